@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+)
+
+//msgp:tuple Node Token Settings Genesis
+
+// PublicKey is a node's Ed25519 public key.
+type PublicKey [32]byte
+
+// GetInitialDiskID returns the disk ID that "node init" writes to the node's first data directory. Any
+// later data directory gets a random ID, so an empty disk never holds the state of a new cluster.
+func (key PublicKey) GetInitialDiskID() DiskID {
+	digest := sha256.Sum256(key[:])
+	return DiskID(binary.BigEndian.Uint64(digest[:]))
+}
+
+// Node is one entry of the roster.
+type Node struct {
+	ID NodeID
+	// Address is the IP address and port of the node's UDP socket and TCP listener for peers.
+	Address string
+	// PublicURL is the base URL of the node's HTTP listener for clients.
+	PublicURL string
+	// PublicKeys has one key, or two while the node's key is being replaced. Peers accept either.
+	PublicKeys []PublicKey
+	Host       string
+	Zone       string
+	// IsDraining excludes the node from new groups and new copies, and relocates the copies that it holds.
+	IsDraining bool
+}
+
+// Roles is a set of permissions.
+type Roles uint8
+
+// The roles of a token.
+const (
+	RoleWrite Roles = 1 << iota
+	RoleAdmin
+	RoleMetrics
+	RoleBackup
+	AllRoles = RoleWrite | RoleAdmin | RoleMetrics | RoleBackup
+)
+
+// Token describes a bearer token. The secret itself is never stored.
+type Token struct {
+	// Hash is the SHA-256 hash of the secret.
+	Hash  Digest
+	Roles Roles
+	// Prefix limits the token to the keys that start with it.
+	Prefix string
+	// Holder names who the token was issued to, and Issuer the holder of the token that created it.
+	Holder    string
+	Issuer    string
+	CreatedAt Timestamp
+	// ExpiresAt is zero for a token that does not expire.
+	ExpiresAt Timestamp
+	// RateLimit is the number of writes per second that each node admits. Zero means no limit.
+	RateLimit uint32
+}
+
+// Settings control maintenance in the whole cluster.
+type Settings struct {
+	// EpochDuration is the mean time between two rotations of a shard.
+	EpochDuration time.Duration
+	// RelocationPeriod is the time in which relocation covers all data.
+	RelocationPeriod   time.Duration
+	IsRelocationPaused bool
+	// RotateBefore makes every group that was drawn before this time rotate now.
+	RotateBefore Timestamp
+	// RelocateBefore makes the objects that were placed before this time, and whose keys start with
+	// RelocatePrefix, relocate now, ahead of the periodic scan and of its rate limit.
+	RelocateBefore Timestamp
+	RelocatePrefix string
+}
+
+// Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.
+type Genesis struct {
+	ClusterID ClusterID
+	CreatedAt Timestamp
+	// ShardCount is the number of data shards. It never changes.
+	ShardCount int
+	Nodes      []Node
+	Tokens     []Token
+	Settings   Settings
+}
