@@ -1,0 +1,47 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+)
+
+// MinValueSize is the size of a value's header: the key index, the value's size and its ID.
+const MinValueSize = 16
+
+// GenerateValue returns the value of key with the given ID. Its length is max(size, MinValueSize). The
+// bytes after the header are pseudorandom, so they do not compress.
+func GenerateValue(key KeyIndex, id ValueID, size int) []byte {
+	size = max(size, MinValueSize)
+	value := make([]byte, 0, size+7)
+	keyAndSize := uint64(key)<<32 | uint64(uint32(size))
+	value = binary.BigEndian.AppendUint64(value, keyAndSize)
+	value = binary.BigEndian.AppendUint64(value, uint64(id))
+	filler := rand.NewPCG(keyAndSize, uint64(id))
+	for len(value) < size {
+		value = binary.BigEndian.AppendUint64(value, filler.Uint64())
+	}
+	return value[:size]
+}
+
+// VerifyValue returns the ID of value, and whether GenerateValue produces exactly these bytes for key.
+func VerifyValue(key KeyIndex, value []byte) (ValueID, bool) {
+	if len(value) < MinValueSize {
+		return 0, false
+	}
+	id := ValueID(binary.BigEndian.Uint64(value[8:]))
+	if id == 0 || !bytes.Equal(value, GenerateValue(key, id, len(value))) {
+		return 0, false
+	}
+	return id, true
+}
+
+// SetReadValue completes a get that returned value: it sets Value, and Outcome to OutcomeOK or
+// OutcomeCorrupt.
+func (o *Operation) SetReadValue(value []byte) {
+	id, isValid := VerifyValue(o.Key, value)
+	o.Value, o.Outcome = id, OutcomeOK
+	if !isValid {
+		o.Outcome = OutcomeCorrupt
+	}
+}
