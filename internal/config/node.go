@@ -1,0 +1,143 @@
+package config
+
+import (
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+// The defaults and limits of a node's configuration.
+const (
+	DefaultKeyFile       = "node.key"
+	DefaultClusterFile   = "cluster.yaml"
+	DefaultDataDirectory = "data"
+	DefaultPublicListen  = ":7000"
+	DefaultAdminListen   = "127.0.0.1:7002"
+	DefaultCacheSize     = 16 << 20
+	MinCacheSize         = 1 << 20
+)
+
+// Node is the configuration of one node.
+type Node struct {
+	KeyFile       string
+	ClusterFile   string
+	DataDirectory string
+	// PeerListen is empty if the node listens for peers on its roster address.
+	PeerListen   string
+	PublicListen string
+	AdminListen  string
+	// CacheSize is the size in bytes of the cache of values and pages.
+	CacheSize int64
+	PublicTLS TLSFiles
+	AdminTLS  TLSFiles
+	LogLevel  slog.Level
+}
+
+// TLSFiles names a PEM certificate chain and its private key. The zero value selects plain HTTP.
+type TLSFiles struct {
+	CertificateFile string `yaml:"certificate_file"`
+	KeyFile         string `yaml:"key_file"`
+}
+
+// LoadNode reads a node's configuration and applies the defaults. It makes every path absolute: a relative
+// path is relative to the directory of the configuration file.
+func LoadNode(path string) (Node, error) {
+	file, err := loadDocument(path)
+	if err != nil {
+		return Node{}, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Node{}, err
+	}
+	parsePath := func(text string) (string, error) {
+		_, err := parseText(text)
+		return ResolvePath(directory, text), err
+	}
+	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "peer_listen",
+		"public_listen", "admin_listen", "cache_size", "public_tls", "admin_tls", "log_level")
+	node := Node{
+		KeyFile:       readOptional(fields, "key_file", parsePath, ResolvePath(directory, DefaultKeyFile)),
+		ClusterFile:   readOptional(fields, "cluster_file", parsePath, ResolvePath(directory, DefaultClusterFile)),
+		DataDirectory: readOptional(fields, "data_directory", parsePath, ResolvePath(directory, DefaultDataDirectory)),
+		PeerListen:    readOptional(fields, "peer_listen", ParseListenAddress, ""),
+		PublicListen:  readOptional(fields, "public_listen", ParseListenAddress, DefaultPublicListen),
+		AdminListen:   readOptional(fields, "admin_listen", ParseListenAddress, DefaultAdminListen),
+		CacheSize:     readOptional(fields, "cache_size", parseCacheSize, DefaultCacheSize),
+		PublicTLS:     readTLSFiles(fields, "public_tls", parsePath),
+		AdminTLS:      readTLSFiles(fields, "admin_tls", parsePath),
+		LogLevel:      readOptional(fields, "log_level", parseLogLevel, slog.LevelInfo),
+	}
+	checkListenersDiffer(fields, node)
+	return node, file.getError()
+}
+
+// ResolvePath returns path if it is absolute, and otherwise joins it to directory.
+func ResolvePath(directory, path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(directory, path)
+}
+
+func readTLSFiles(parent mapping, name string, parsePath func(string) (string, error)) TLSFiles {
+	if parent.fields[name] == nil {
+		return TLSFiles{}
+	}
+	fields := parent.document.readMapping(parent.fields[name], "certificate_file", "key_file")
+	return TLSFiles{
+		CertificateFile: readRequired(fields, "certificate_file", parsePath),
+		KeyFile:         readRequired(fields, "key_file", parsePath),
+	}
+}
+
+func checkListenersDiffer(fields mapping, node Node) {
+	listeners := []struct{ name, address string }{
+		{"peer_listen", node.PeerListen}, {"public_listen", node.PublicListen}, {"admin_listen", node.AdminListen},
+	}
+	for index, listener := range listeners {
+		for _, earlier := range listeners[:index] {
+			if listener.address != "" && listener.address == earlier.address {
+				fields.document.addErrorf(max(fields.getLine(listener.name), fields.getLine(earlier.name)),
+					"%s and %s have the same address %q", earlier.name, listener.name, listener.address)
+			}
+		}
+	}
+}
+
+// WriteNode creates a configuration file with the fields of node that are not zero. It fails if path exists.
+func WriteNode(path string, node Node) error {
+	content, err := encodeYAML(struct {
+		KeyFile       string   `yaml:"key_file,omitempty"`
+		ClusterFile   string   `yaml:"cluster_file,omitempty"`
+		DataDirectory string   `yaml:"data_directory,omitempty"`
+		PeerListen    string   `yaml:"peer_listen,omitempty"`
+		PublicListen  string   `yaml:"public_listen,omitempty"`
+		AdminListen   string   `yaml:"admin_listen,omitempty"`
+		CacheSize     string   `yaml:"cache_size,omitempty"`
+		PublicTLS     TLSFiles `yaml:"public_tls,omitempty"`
+		AdminTLS      TLSFiles `yaml:"admin_tls,omitempty"`
+		LogLevel      string   `yaml:"log_level"`
+	}{
+		node.KeyFile, node.ClusterFile, node.DataDirectory, node.PeerListen, node.PublicListen, node.AdminListen,
+		formatCacheSize(node.CacheSize), node.PublicTLS, node.AdminTLS, strings.ToLower(node.LogLevel.String()),
+	})
+	if err != nil {
+		return err
+	}
+	return createFile(path, content, 0o644)
+}
+
+func formatCacheSize(size int64) string {
+	switch {
+	case size == 0:
+		return ""
+	case size%humanize.MiByte == 0:
+		return strconv.FormatInt(size/humanize.MiByte, 10) + " MiB"
+	default:
+		return strconv.FormatInt(size, 10) + " B"
+	}
+}
