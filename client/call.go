@@ -1,0 +1,206 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// maxPendingAttempts is the capacity of a call's reply channel, so a losing attempt never blocks.
+	maxPendingAttempts = 24
+	// maxAttemptDuration ends an attempt of a call with a distant deadline.
+	maxAttemptDuration = 10 * time.Second
+	// promptReplyFactor times the first hedge delay is the longest latency that ends a suspicion. For
+	// reads that is less than TCP's retransmission timeout, so a reply that needed one does not count.
+	promptReplyFactor = 4
+)
+
+// call starts the attempts of one operation on schedule, and hands their replies to its owner, who decides
+// which of them is final. An attempt is never cancelled: it runs to its reply or its deadline, so the
+// connection of a losing attempt stays reusable.
+type call struct {
+	client   *Client
+	ctx      context.Context
+	class    *trafficClass
+	deadline time.Time
+	timer    *time.Timer
+	replies  chan *reply
+	// pendingCount counts the attempts whose replies awaitReply has not returned yet.
+	pendingCount int
+	answer       *reply
+	lastFailure  *reply
+
+	// The remaining fields describe the current request, which is nil once no attempt may start.
+	request           *request
+	timeout           time.Duration
+	attempts          []*reply
+	earlyAt, latestAt time.Time
+}
+
+func (client *Client) startCall(ctx context.Context, class *trafficClass, request *request) *call {
+	class.recordCall()
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		deadline = time.Now().Add(class.schedule.defaultTimeout)
+	}
+	call := &call{client: client, ctx: ctx, class: class, deadline: deadline, replies: make(chan *reply, maxPendingAttempts)}
+	call.replaceRequest(request)
+	return call
+}
+
+// replaceRequest restarts the schedule for request. Replies to earlier requests still arrive.
+func (call *call) replaceRequest(request *request) {
+	now := time.Now()
+	call.request, call.attempts = request, nil
+	call.timeout, call.earlyAt, call.latestAt = call.deadline.Sub(now), now, now
+}
+
+func (call *call) stop() {
+	if call.timer != nil {
+		call.timer.Stop()
+	}
+}
+
+// awaitReply returns the next reply, or nil once until has passed or the context has ended.
+func (call *call) awaitReply(until time.Time) *reply {
+	for {
+		now := time.Now()
+		// A reply that has arrived goes first: after a pause of this process, every timer is overdue.
+		if len(call.replies) > 0 {
+			return call.acceptReply(<-call.replies)
+		}
+		if !now.Before(until) || call.ctx.Err() != nil || call.client.lifetime.Err() != nil {
+			return nil
+		}
+		delay := until.Sub(now)
+		if call.request != nil {
+			if !now.Before(call.earlyAt) {
+				call.tryAttempt(now)
+			}
+			delay = min(delay, call.earlyAt.Sub(now))
+		}
+		if call.timer == nil {
+			call.timer = time.NewTimer(delay)
+		} else {
+			call.timer.Reset(delay)
+		}
+		select {
+		case reply := <-call.replies:
+			return call.acceptReply(reply)
+		case <-call.timer.C:
+		case <-call.ctx.Done():
+		}
+	}
+}
+
+func (call *call) acceptReply(reply *reply) *reply {
+	call.pendingCount--
+	reply.isAccepted = true
+	return reply
+}
+
+// tryAttempt starts an attempt if an endpoint and the budget allow it, and sets the time of the next try.
+func (call *call) tryAttempt(now time.Time) {
+	isDue := !now.Before(call.latestAt)
+	var endpoint *endpoint
+	if call.pendingCount < maxPendingAttempts {
+		endpoint = call.selectEndpoint(now, isDue)
+	}
+	if endpoint != nil && (isDue || call.class.spendRetryBudget()) {
+		latestDelay := call.class.schedule.getLatestDelay(len(call.attempts), call.timeout)
+		if len(call.attempts) >= len(call.class.schedule.latestDelays)-1 || now.Sub(call.latestAt) > latestDelay {
+			call.latestAt = now
+		}
+		call.latestAt = call.latestAt.Add(addJitter(latestDelay))
+		call.startAttempt(endpoint, now)
+	}
+	earlyDelay := call.class.getEarlyDelay(len(call.attempts)-1) + time.Duration(len(call.request.body))*uploadDelayPerByte
+	call.earlyAt = now.Add(addJitter(earlyDelay))
+	if call.latestAt.After(now) && call.latestAt.Before(call.earlyAt) {
+		call.earlyAt = call.latestAt
+	}
+}
+
+// selectEndpoint prefers an endpoint that the call has not tried. Only a first attempt may go to one that
+// is within its Retry-After, and only if all are: the client then neither multiplies the load on an
+// overloaded cluster nor leaves it idle.
+func (call *call) selectEndpoint(now time.Time, isDue bool) *endpoint {
+	endpoints := *call.client.endpoints.Load()
+	isBusy := func(candidate *endpoint) bool { return isPending(candidate.getBusyUntil(call.request), now) }
+	selected := pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+		return !isBusy(candidate) && !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return attempt.endpoint == candidate })
+	})
+	switch {
+	case selected != nil:
+		return selected
+	case len(call.attempts) == 0:
+		return endpoints[rand.IntN(len(endpoints))]
+	default:
+		// A second connection to a node that has not replied helps only if the first one is broken.
+		return pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+			return !isBusy(candidate) && (isDue || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool {
+				return attempt.endpoint == candidate && !attempt.isAccepted
+			}))
+		})
+	}
+}
+
+func (call *call) startAttempt(endpoint *endpoint, now time.Time) {
+	call.client.attemptCount.Add(1)
+	if call.pendingCount > 0 {
+		call.client.hedgeCount.Add(1)
+	} else if len(call.attempts) > 0 {
+		call.client.retryCount.Add(1)
+	}
+	reply := &reply{request: call.request, endpoint: endpoint, startedAt: now}
+	call.attempts = append(call.attempts, reply)
+	call.pendingCount++
+	timeout := min(call.deadline.Sub(now), maxAttemptDuration)
+	promptLatency := promptReplyFactor * call.class.getEarlyDelay(0)
+	go func() {
+		endpoint.send(reply, timeout)
+		reply.updateHealth(time.Now(), promptLatency)
+		call.replies <- reply
+	}()
+}
+
+// recordAnswer suspects the endpoints that were asked before the one that gave the final reply.
+func (call *call) recordAnswer(answer *reply) {
+	call.answer = answer
+	call.class.recordLatency(answer.latency)
+	for _, attempt := range call.attempts {
+		if !attempt.isAccepted && attempt.startedAt.Before(answer.startedAt) && !attempt.isComplete.Load() {
+			attempt.endpoint.recordFailure(time.Now())
+		}
+	}
+}
+
+// recordFailure makes the next attempt start at once, unless every endpoint has been tried.
+func (call *call) recordFailure(failure *reply) {
+	// An explanation from a node is more useful to the caller than a later network error.
+	if call.lastFailure == nil || call.lastFailure.problem == nil || failure.problem != nil {
+		call.lastFailure = failure
+	}
+	if len(call.attempts) < min(len(*call.client.endpoints.Load()), len(call.class.schedule.latestDelays)) {
+		call.earlyAt = time.Time{}
+	}
+}
+
+// getTimeoutError explains why awaitReply returned nil.
+func (call *call) getTimeoutError() error {
+	if call.client.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	cause := call.ctx.Err()
+	if cause == nil {
+		cause = context.DeadlineExceeded
+	}
+	err := fmt.Errorf("%w in %d attempts: %w", ErrUnavailable, len(call.attempts), cause)
+	if call.lastFailure == nil {
+		return err
+	}
+	return fmt.Errorf("%w; last failure, from %s: %w", err, call.lastFailure.endpoint.url, call.lastFailure.getError())
+}

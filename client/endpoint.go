@@ -1,0 +1,167 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"net"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+)
+
+const (
+	// maxConnections is the limit for each endpoint. It is below a node's own limit.
+	maxConnections = 768
+	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
+	idleTimeout = 50 * time.Second
+	// maxResponseSize leaves room for the endpoint list of the largest cluster.
+	maxResponseSize = 8 << 20
+)
+
+// endpoint is the connection pool and the health of one node.
+type endpoint struct {
+	health
+	url, host, basePath string
+	config              *Config
+	pool                *fasthttp.HostClient
+	isClosed            atomic.Bool
+}
+
+// dialError marks a failure before any byte of a request was sent.
+type dialError struct{ error }
+
+func (err dialError) Unwrap() error { return err.error }
+
+func newEndpoint(lifetime context.Context, base *url.URL, config *Config) *endpoint {
+	address := net.JoinHostPort(base.Hostname(), cmp.Or(base.Port(), "80"))
+	var tlsConfig *tls.Config
+	if base.Scheme == "https" {
+		address = net.JoinHostPort(base.Hostname(), cmp.Or(base.Port(), "443"))
+		tlsConfig = newTLSConfig(config.TLSConfig, base.Hostname())
+	}
+	return &endpoint{url: base.String(), host: base.Host, basePath: base.EscapedPath(), config: config, pool: &fasthttp.HostClient{
+		Addr:                     address,
+		MaxConns:                 maxConnections,
+		MaxIdleConnDuration:      idleTimeout,
+		MaxResponseBodySize:      maxResponseSize,
+		ConnPoolStrategy:         fasthttp.LIFO,
+		NoDefaultUserAgentHeader: true,
+		DisablePathNormalizing:   true,
+		SecureErrorLogMessage:    true,
+		// A resend inside the library would hide an attempt that may have been delivered.
+		MaxIdemponentCallAttempts: 1,
+		DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(lifetime, timeout)
+			defer cancel()
+			connection, err := dialEndpoint(ctx, config, address, tlsConfig)
+			if err != nil {
+				return nil, dialError{err}
+			}
+			return connection, nil
+		},
+	}}
+}
+
+// newTLSConfig gives each endpoint its own session cache: a cache is keyed by host name, but nodes on one
+// host do not share ticket keys.
+func newTLSConfig(template *tls.Config, hostname string) *tls.Config {
+	config := cmp.Or(template, &tls.Config{MinVersion: tls.VersionTLS12}).Clone()
+	config.ServerName = cmp.Or(config.ServerName, hostname)
+	config.NextProtos = []string{"http/1.1"}
+	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	return config
+}
+
+func dialEndpoint(ctx context.Context, config *Config, address string, tlsConfig *tls.Config) (net.Conn, error) {
+	connection, err := config.DialContext(ctx, "tcp", address)
+	if err != nil || tlsConfig == nil {
+		return connection, err
+	}
+	tlsConnection := tls.Client(connection, tlsConfig)
+	if err := tlsConnection.HandshakeContext(ctx); err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return tlsConnection, nil
+}
+
+func (endpoint *endpoint) close() {
+	endpoint.isClosed.Store(true)
+	endpoint.pool.CloseIdleConnections()
+}
+
+// send transmits reply.request at most once, and stores the result in reply.
+func (endpoint *endpoint) send(reply *reply, timeout time.Duration) {
+	httpRequest, httpResponse := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(httpRequest)
+	defer fasthttp.ReleaseResponse(httpResponse)
+	endpoint.encodeRequest(reply.request, httpRequest)
+	err := endpoint.pool.DoTimeout(httpRequest, httpResponse, timeout)
+	if endpoint.isClosed.Load() {
+		endpoint.pool.CloseIdleConnections()
+	}
+	if err != nil {
+		_, isDialError := errors.AsType[dialError](err)
+		reply.networkError, reply.isUnsent = err, isDialError || errors.Is(err, fasthttp.ErrNoFreeConns)
+		return
+	}
+	decodeResponse(httpResponse, reply)
+}
+
+func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.Request) {
+	header := &httpRequest.Header
+	header.SetMethod(request.method)
+	header.SetHost(endpoint.host)
+	header.SetRequestURI(endpoint.basePath + request.target)
+	if endpoint.config.DisableKeepAlives {
+		header.SetConnectionClose()
+	}
+	if request.needsToken && endpoint.config.Token != "" {
+		header.Set(fasthttp.HeaderAuthorization, "Bearer "+endpoint.config.Token)
+	}
+	if request.writeID != "" {
+		header.Set(protocol.WriteIDHeader, request.writeID)
+	}
+	if request.ifMatch != nil {
+		header.SetBytesV(fasthttp.HeaderIfMatch, request.ifMatch)
+	}
+	if request.ifNoneMatch != nil {
+		header.SetBytesV(fasthttp.HeaderIfNoneMatch, request.ifNoneMatch)
+	}
+	if request.method == fasthttp.MethodPost {
+		header.SetContentType("application/json")
+	}
+	httpRequest.SetBodyRaw(request.body)
+}
+
+func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
+	header := &httpResponse.Header
+	reply.status, reply.contentLength = header.StatusCode(), header.ContentLength()
+	if reply.status < fasthttp.StatusBadRequest {
+		reply.version = protocol.ParseETag(header.Peek(fasthttp.HeaderETag))
+		reply.body = bytes.Clone(httpResponse.Body())
+		return
+	}
+	if seconds, err := fasthttp.ParseUint(header.Peek(fasthttp.HeaderRetryAfter)); err == nil {
+		reply.retryAfter = time.Duration(min(seconds, int(maxRetryAfter/time.Second))) * time.Second
+	}
+	problemType := string(header.Peek(protocol.ProblemHeader))
+	switch problemType {
+	case "":
+	case protocol.ErrKeyNotFound.Type:
+		reply.problem = protocol.ErrKeyNotFound
+	default:
+		reply.problem = new(Problem)
+		if json.Unmarshal(httpResponse.Body(), reply.problem) != nil {
+			*reply.problem = Problem{Type: problemType, Title: problemType, Status: reply.status}
+		}
+	}
+}

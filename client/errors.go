@@ -1,0 +1,43 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+)
+
+// Problem is an error response of a node. Its Type is stable. Use errors.As to obtain it.
+type Problem = protocol.Problem
+
+// Errors that a node reports. Test for them with errors.Is.
+var (
+	// ErrNotFound means that the cluster has proved the key absent.
+	ErrNotFound error = protocol.ErrKeyNotFound
+	// ErrConflict means that the key's version did not satisfy IfVersion or IfAbsent.
+	ErrConflict error = protocol.ErrPreconditionFailed
+	// ErrUnauthenticated means that the token is missing, unknown, revoked or expired.
+	ErrUnauthenticated error = protocol.ErrUnauthenticated
+	// ErrForbidden means that the token's roles or key prefix do not allow the request.
+	ErrForbidden error = protocol.ErrForbidden
+	// ErrInvalidKey means that the key is empty or longer than MaxKeySize.
+	ErrInvalidKey error = protocol.ErrInvalidKey
+	// ErrValueTooLarge means that the value is longer than MaxValueSize.
+	ErrValueTooLarge error = protocol.ErrBodyTooLarge
+	// ErrWriteCancelled means that the write ID was resolved as failed before the write took effect.
+	ErrWriteCancelled error = protocol.ErrWriteCancelled
+	// ErrWriteIDReused means that the write ID was used for a different request on the same key.
+	ErrWriteIDReused error = protocol.ErrWriteIDReused
+	// ErrWriteIDExpired means that the write can no longer take effect. Whether it once did is not known.
+	ErrWriteIDExpired error = protocol.ErrWriteIDExpired
+)
+
+// Errors that the client itself reports.
+var (
+	// ErrNotModified means that the version passed to GetIfChanged is still current.
+	ErrNotModified = errors.New("the known version is still current")
+	// ErrUnavailable means that the context ended before any node gave a final answer. The error also
+	// wraps the context's error.
+	ErrUnavailable = errors.New("no node gave a final answer")
+	// ErrClosed means that Close was called.
+	ErrClosed = errors.New("the client is closed")
+)

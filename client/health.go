@@ -1,0 +1,97 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// An endpoint that fails is avoided for minAvoidDuration, doubled at most maxAvoidDoublings times.
+	minAvoidDuration  = time.Second
+	maxAvoidDoublings = 2
+	// maxRetryAfter limits how long one response can exclude an endpoint.
+	maxRetryAfter = 10 * time.Second
+	// sampleCount is the number of random draws for one attempt. It is also the greatest factor by which
+	// avoiding other endpoints can raise an endpoint's share of first attempts.
+	sampleCount = 8
+)
+
+// health is what a client remembers about one endpoint. It is advisory, so its fields change separately.
+type health struct {
+	// avoidUntil is nil while the endpoint is not suspected.
+	avoidUntil   atomic.Pointer[time.Time]
+	failureCount atomic.Int32
+	// The ends of Retry-After are separate, because a limit on a token's writes says nothing about reads.
+	readsBusyUntil, writesBusyUntil atomic.Pointer[time.Time]
+}
+
+// recordFailure suspects the endpoint. Failures within one period of avoidance count once.
+func (health *health) recordFailure(now time.Time) {
+	if !isPending(&health.avoidUntil, now) {
+		health.extendAvoidance(health.avoidUntil.Load(), now)
+	}
+}
+
+func (health *health) extendAvoidance(previous *time.Time, now time.Time) bool {
+	doublings := health.failureCount.Load()
+	until := now.Add(addJitter(minAvoidDuration << doublings))
+	if !health.avoidUntil.CompareAndSwap(previous, &until) {
+		return false
+	}
+	health.failureCount.Store(min(doublings+1, maxAvoidDoublings))
+	return true
+}
+
+// recordSuccess ends the suspicion. The failure count only decays, so an endpoint that loses most of its
+// packets is avoided for longer than one that failed once.
+func (health *health) recordSuccess() {
+	if health.avoidUntil.Load() != nil {
+		health.avoidUntil.Store(nil)
+	}
+	if count := health.failureCount.Load(); count > 0 {
+		health.failureCount.CompareAndSwap(count, count-1)
+	}
+}
+
+// admitAttempt reports whether the endpoint is not suspected. Once a period of avoidance has ended, it
+// admits one attempt as a probe and starts the next period, which a prompt reply ends.
+func (health *health) admitAttempt(now time.Time) bool {
+	until := health.avoidUntil.Load()
+	return until == nil || (!now.Before(*until) && health.extendAvoidance(until, now))
+}
+
+func (health *health) getBusyUntil(request *request) *atomic.Pointer[time.Time] {
+	if request.needsToken {
+		return &health.writesBusyUntil
+	}
+	return &health.readsBusyUntil
+}
+
+func isPending(instant *atomic.Pointer[time.Time], now time.Time) bool {
+	until := instant.Load()
+	return until != nil && now.Before(*until)
+}
+
+// pickEndpoint returns a random eligible endpoint, preferably one that is not suspected, or nil.
+func pickEndpoint(endpoints []*endpoint, now time.Time, isEligible func(*endpoint) bool) *endpoint {
+	var suspected *endpoint
+	for range sampleCount {
+		if candidate := endpoints[rand.IntN(len(endpoints))]; isEligible(candidate) {
+			if candidate.admitAttempt(now) {
+				return candidate
+			}
+			suspected = candidate
+		}
+	}
+	if suspected != nil {
+		return suspected
+	}
+	offset := rand.IntN(len(endpoints))
+	for index := range endpoints {
+		if candidate := endpoints[(offset+index)%len(endpoints)]; isEligible(candidate) {
+			return candidate
+		}
+	}
+	return nil
+}

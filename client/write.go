@@ -1,0 +1,214 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+)
+
+// Outcome says whether a write took effect.
+type Outcome string
+
+// The outcomes of a write.
+const (
+	// OutcomeSaved means that the write is durable and visible.
+	OutcomeSaved Outcome = protocol.OutcomeSaved
+	// OutcomeFailed means that the write has not taken effect and never will.
+	OutcomeFailed Outcome = protocol.OutcomeFailed
+	// OutcomeUnknown means that the write may or may not take effect. Repeat it with WithWriteID, or Resolve it.
+	OutcomeUnknown Outcome = protocol.OutcomeUnknown
+)
+
+// The last fifth of a write's timeout, but at most maxResolveDuration, is spent on resolving it.
+const (
+	resolveTimeoutDivisor = 5
+	maxResolveDuration    = 2 * time.Second
+)
+
+// WriteResult is valid also when it is returned with an error.
+type WriteResult struct {
+	Outcome Outcome
+	// Version is set if Outcome is OutcomeSaved.
+	Version uint64
+	// WriteID is the UUIDv7 that all attempts of the write carried.
+	WriteID string
+}
+
+// WriteOption modifies a Put or a Delete.
+type WriteOption func(*request)
+
+// IfVersion makes a write fail with ErrConflict unless the key exists and has this version.
+func IfVersion(version uint64) WriteOption {
+	return func(request *request) { request.ifMatch = protocol.AppendETag(nil, version) }
+}
+
+// IfAbsent makes a write fail with ErrConflict if the key exists.
+func IfAbsent() WriteOption {
+	return func(request *request) { request.ifNoneMatch = []byte("*") }
+}
+
+// WithWriteID sets the write ID, to repeat a write whose outcome is unknown, or to persist the ID before
+// the write starts. An earlier call may have used the ID, so only the shard can then report OutcomeFailed.
+func WithWriteID(writeID string) WriteOption {
+	return func(request *request) { request.writeID = writeID }
+}
+
+// NewWriteID returns a new UUIDv7 for WithWriteID.
+func NewWriteID() string { return protocol.NewWriteID().String() }
+
+// Put stores value under key. The error is nil if and only if the outcome is OutcomeSaved. Without a
+// deadline in ctx, the timeout is 15 s.
+func (client *Client) Put(ctx context.Context, key string, value []byte, options ...WriteOption) (WriteResult, error) {
+	// A losing attempt may still be sending the body after Put has returned.
+	return client.write(ctx, key, &request{method: http.MethodPut, body: bytes.Clone(value)}, options)
+}
+
+// Delete removes key, and succeeds also if it is absent. Its results are those of Put.
+func (client *Client) Delete(ctx context.Context, key string, options ...WriteOption) (WriteResult, error) {
+	return client.write(ctx, key, &request{method: http.MethodDelete}, options)
+}
+
+// Resolve settles an earlier write of key. If that write has not taken effect yet, it never will. The
+// error is nil if and only if the outcome is OutcomeSaved or OutcomeFailed.
+func (client *Client) Resolve(ctx context.Context, key, writeID string) (WriteResult, error) {
+	unknown := WriteResult{Outcome: OutcomeUnknown, WriteID: writeID}
+	if err := checkWrite(key, writeID, nil); err != nil {
+		return unknown, err
+	}
+	call := client.startCall(ctx, &client.writes, newResolveRequest(key, writeID))
+	defer call.stop()
+	return awaitResolution(call, writeID)
+}
+
+func (client *Client) write(ctx context.Context, key string, request *request, options []WriteOption) (WriteResult, error) {
+	for _, option := range options {
+		option(request)
+	}
+	isIDReused := request.writeID != ""
+	if !isIDReused {
+		request.writeID = NewWriteID()
+	}
+	if err := checkWrite(key, request.writeID, request.body); err != nil {
+		// No node accepts this request, so no earlier call can have applied it either.
+		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, err
+	}
+	request.target, request.needsToken = formatKeyTarget(key), true
+	call := client.startCall(ctx, &client.writes, request)
+	defer call.stop()
+
+	// mayTakeEffect records that some completed attempt with this ID may have reached the shard.
+	mayTakeEffect := isIDReused
+	resolveAt := call.deadline.Add(-min(time.Until(call.deadline)/resolveTimeoutDivisor, maxResolveDuration))
+	var cause error
+	for cause == nil {
+		reply := call.awaitReply(resolveAt)
+		if reply == nil {
+			cause = call.getTimeoutError()
+			break
+		}
+		if result, isFinal := reply.getWriteResult(request.writeID); isFinal {
+			call.recordAnswer(reply)
+			return result, reply.getWriteError(result)
+		}
+		mayTakeEffect = mayTakeEffect || !reply.provesNoEffect()
+		if reply.isRejection() {
+			cause = reply.problem
+		} else {
+			call.recordFailure(reply)
+		}
+	}
+	if !mayTakeEffect && call.pendingCount == 0 {
+		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, cause
+	}
+
+	call.replaceRequest(newResolveRequest(key, request.writeID))
+	result, _ := awaitResolution(call, request.writeID)
+	switch {
+	case result.Outcome == OutcomeSaved:
+		return result, nil
+	case result.Outcome == OutcomeFailed && call.answer.problem != nil:
+		return result, call.answer.problem
+	default:
+		return result, cause
+	}
+}
+
+// awaitResolution waits for a final outcome, from a resolve request or from a write attempt that is
+// still in progress.
+func awaitResolution(call *call, writeID string) (WriteResult, error) {
+	unknown := WriteResult{Outcome: OutcomeUnknown, WriteID: writeID}
+	var rejection error
+	for rejection == nil || call.pendingCount > 0 {
+		reply := call.awaitReply(call.deadline)
+		if reply == nil {
+			return unknown, call.getTimeoutError()
+		}
+		result, isFinal := reply.getWriteResult(writeID)
+		switch {
+		case isFinal && result.Outcome == OutcomeUnknown:
+			return unknown, ErrWriteIDExpired
+		case isFinal:
+			call.recordAnswer(reply)
+			return result, nil
+		case reply.request == call.request && reply.isRejection():
+			rejection = reply.problem
+			call.replaceRequest(nil)
+		default:
+			call.recordFailure(reply)
+		}
+	}
+	return unknown, rejection
+}
+
+// getWriteResult reports whether reply ends the write: saved, failed at the shard, or expired.
+func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
+	var response protocol.WriteResponse
+	if reply.problem != nil {
+		response.Outcome = reply.problem.Outcome
+	} else if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
+		return WriteResult{}, false
+	}
+	switch response.Outcome {
+	case protocol.OutcomeSaved:
+		return WriteResult{Outcome: OutcomeSaved, Version: response.Version, WriteID: writeID}, response.Version != 0
+	case protocol.OutcomeFailed:
+		return WriteResult{Outcome: OutcomeFailed, WriteID: writeID}, true
+	case protocol.OutcomeExpired:
+		return WriteResult{Outcome: OutcomeUnknown, WriteID: writeID}, true
+	default:
+		return WriteResult{}, false
+	}
+}
+
+func (reply *reply) getWriteError(result WriteResult) error {
+	if result.Outcome == OutcomeSaved {
+		return nil
+	}
+	return reply.getError()
+}
+
+// provesNoEffect reports whether this attempt of a write certainly did not reach the shard.
+func (reply *reply) provesNoEffect() bool {
+	return reply.isUnsent || (reply.problem != nil && reply.problem.Outcome == protocol.OutcomeNotAttempted)
+}
+
+func newResolveRequest(key, writeID string) *request {
+	// Strings and bytes always encode.
+	body, _ := json.Marshal(protocol.ResolveRequest{JSONKey: protocol.NewJSONKey(key), WriteID: writeID})
+	return &request{method: http.MethodPost, target: protocol.ResolvePath, body: body, needsToken: true}
+}
+
+func checkWrite(key, writeID string, value []byte) error {
+	if _, err := protocol.ParseWriteID(writeID); err != nil {
+		return fmt.Errorf("write ID %q: %w", writeID, err)
+	}
+	if len(value) > MaxValueSize {
+		return protocol.ErrBodyTooLarge.WithDetail("the value has %d bytes, and the limit is %d", len(value), MaxValueSize)
+	}
+	return checkKey(key)
+}

@@ -1,0 +1,106 @@
+package adminapi
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const maxResponseSize = 64 << 20
+
+// Client sends requests to one node's administration listener. A node's refusal is a *protocol.Problem.
+type Client struct {
+	adminURL, token      string
+	transport            *http.Transport
+	allowPlaintextTokens bool
+}
+
+// Option configures a Client.
+type Option func(*Client)
+
+// WithTLSConfig sets the TLS configuration for an https URL.
+func WithTLSConfig(config *tls.Config) Option {
+	return func(client *Client) { client.transport.TLSClientConfig = config }
+}
+
+// WithPlaintextTokens permits an http URL that is not on loopback.
+func WithPlaintextTokens() Option {
+	return func(client *Client) { client.allowPlaintextTokens = true }
+}
+
+// NewClient returns a client for adminURL. An invalid URL makes every request fail.
+func NewClient(adminURL, token string, options ...Option) *Client {
+	client := &Client{adminURL: adminURL, token: token, transport: &http.Transport{IdleConnTimeout: 30 * time.Second}}
+	for _, option := range options {
+		option(client)
+	}
+	return client
+}
+
+// Close closes idle connections.
+func (client *Client) Close() { client.transport.CloseIdleConnections() }
+
+// GetStatus describes every shard.
+func (client *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
+	return getDocument[ClusterStatus](ctx, client, StatusPath)
+}
+
+// GetNodeStatus describes the node itself.
+func (client *Client) GetNodeStatus(ctx context.Context) (NodeStatus, error) {
+	return getDocument[NodeStatus](ctx, client, NodePath)
+}
+
+// ScanLayout returns at most limit keys of a data shard that are not less than start, with their holders.
+func (client *Client) ScanLayout(ctx context.Context, shard wire.ShardID, start string, limit int) (Layout, error) {
+	query := url.Values{"shard": {strconv.Itoa(int(shard))}, "start": {start}, "limit": {strconv.Itoa(limit)}}
+	return getDocument[Layout](ctx, client, LayoutPath+"?"+query.Encode())
+}
+
+func getDocument[Document any](ctx context.Context, client *Client, target string) (Document, error) {
+	var document Document
+	if err := client.send(ctx, http.MethodGet, target, &document); err != nil {
+		return document, fmt.Errorf("administration API at %q: %w", client.adminURL, err)
+	}
+	return document, nil
+}
+
+func (client *Client) send(ctx context.Context, method, target string, document any) error {
+	base, err := protocol.ParseBaseURL(client.adminURL)
+	if err == nil && !client.allowPlaintextTokens {
+		err = protocol.CheckTokenTransport(base)
+	}
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, method, base.String()+target, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+client.token)
+	response, err := client.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusOK {
+		return json.Unmarshal(body, document)
+	}
+	problem := new(protocol.Problem)
+	if json.Unmarshal(body, problem) != nil || problem.Type == "" {
+		return fmt.Errorf("unexpected response with HTTP status %d", response.StatusCode)
+	}
+	return problem
+}

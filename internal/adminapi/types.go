@@ -1,0 +1,108 @@
+// Package adminapi defines the documents of the administration API, and a client for it. Everything here
+// reveals placement.
+package adminapi
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// The paths of the administration listener.
+const (
+	MetricsPath = "/metrics"
+	StatusPath  = "/v1/status"
+	NodePath    = "/v1/node"
+	LayoutPath  = "/v1/layout"
+)
+
+// MaxLayoutLimit is the greatest limit of one layout request.
+const MaxLayoutLimit = 10000
+
+// ClusterStatus is the body of GET /v1/status.
+type ClusterStatus struct {
+	ClusterID string `json:"cluster_id"`
+	NodeCount int    `json:"node_count"`
+	// ShardCount is the number of data shards.
+	ShardCount            int `json:"shard_count"`
+	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// ExposureAgeSeconds is the age of the oldest live placement. It is a lower bound unless every shard
+	// is available.
+	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
+	// Shards is indexed by shard. Index 0 is the system shard.
+	Shards []ShardStatus `json:"shards"`
+}
+
+// ShardStatus is api.ShardStatus in JSON. An unavailable shard has only Shard and Error.
+type ShardStatus struct {
+	Shard                  wire.ShardID  `json:"shard"`
+	IsAvailable            bool          `json:"is_available"`
+	Error                  string        `json:"error,omitempty"`
+	Epoch                  wire.Epoch    `json:"epoch"`
+	Members                []wire.NodeID `json:"members"`
+	ActiveMembers          []wire.NodeID `json:"active_members"`
+	Leader                 wire.NodeID   `json:"leader"`
+	HasLeader              bool          `json:"has_leader"`
+	GroupDrawnAt           time.Time     `json:"group_drawn_at,omitzero"`
+	OldestPlacementAt      time.Time     `json:"oldest_placement_at,omitzero"`
+	PendingRelocationCount int           `json:"pending_relocation_count"`
+	PageCount              int           `json:"page_count"`
+	PagedKeyCount          int           `json:"paged_key_count"`
+	RecentCount            int           `json:"recent_count"`
+	ResultCount            int           `json:"result_count"`
+	Watermark              wire.Epoch    `json:"watermark"`
+	Version                wire.Version  `json:"version,string"`
+}
+
+// NodeStatus is the body of GET /v1/node.
+type NodeStatus struct {
+	ID             wire.NodeID  `json:"id"`
+	ClusterID      string       `json:"cluster_id"`
+	ShardCount     int          `json:"shard_count"`
+	IsReady        bool         `json:"is_ready"`
+	CatalogVersion wire.Version `json:"catalog_version,string"`
+	Nodes          []Node       `json:"nodes"`
+	// Directory is indexed by shard. Index 0 is the system shard.
+	Directory  []GroupSummary `json:"directory"`
+	GroupCount int            `json:"group_count"`
+	// ClientRequestCount counts the requests that the public listener has received.
+	ClientRequestCount uint64       `json:"client_request_count"`
+	Counters           api.Counters `json:"counters"`
+}
+
+// Node is one entry of the roster.
+type Node struct {
+	ID         wire.NodeID `json:"id"`
+	Address    string      `json:"address"`
+	PublicURL  string      `json:"public_url"`
+	Host       string      `json:"host"`
+	Zone       string      `json:"zone"`
+	IsDraining bool        `json:"is_draining"`
+}
+
+// GroupSummary is one entry of a node's directory.
+type GroupSummary struct {
+	Epoch   wire.Epoch    `json:"epoch"`
+	Members []wire.NodeID `json:"members"`
+	DrawnAt time.Time     `json:"drawn_at,omitzero"`
+}
+
+// Layout is the body of GET /v1/layout: a run of consecutive keys, which may be empty before the end.
+type Layout struct {
+	Entries []LayoutEntry `json:"entries"`
+	// NextStart continues the scan. It is empty when the scan is complete.
+	NextStart []byte `json:"next_start_base64,omitempty"`
+}
+
+// LayoutEntry says where one key is stored.
+type LayoutEntry struct {
+	Key     []byte       `json:"key_base64"`
+	Version wire.Version `json:"version,string"`
+	Size    int          `json:"size"`
+	// ValueHolders is empty for a value that is stored inside its record.
+	ValueHolders []wire.NodeID `json:"value_holders"`
+	// PageHolders is empty for a record that is not in a page yet.
+	PageHolders []wire.NodeID `json:"page_holders"`
+	PlacedAt    time.Time     `json:"placed_at,omitzero"`
+}
