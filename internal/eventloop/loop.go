@@ -1,0 +1,163 @@
+// Package eventloop runs a node's protocol code one task at a time, and implements env.Clock.
+package eventloop
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// maxQueuedTasks is the queue length at which Run blocks.
+	maxQueuedTasks = 1024
+	// targetBatchSize is the task count at which a batch stops accepting tasks that arrive while it runs.
+	targetBatchSize = 64
+	// maxBatchesPerCaller limits the work that one call of Run does for other callers.
+	maxBatchesPerCaller = 4
+)
+
+// Hooks run once after each batch. A nil hook is skipped.
+type Hooks struct {
+	// EndBatch runs on the loop, after the last RunAfterBatch callback.
+	EndBatch func()
+	// Flush runs after the loop is released, so it may run concurrently with a later batch and with itself.
+	Flush func()
+}
+
+// Loop serialises tasks without a goroutine of its own, because handing a task to another goroutine costs
+// a thread wake-up, which is more than most tasks cost.
+//
+// A caller of Run that finds the loop free becomes its owner, and runs a batch: the queued tasks, the
+// timers that are due, the RunAfterBatch callbacks and the hooks. A caller that finds an owner queues its
+// task and returns, so under contention many tasks share one batch and nobody sleeps on a lock.
+//
+// Run, Close, Now and GetWallTime are safe on any goroutine. RunAfter, RunAfterBatch and Timer.Stop may be
+// called only on the loop.
+type Loop struct {
+	hooks  Hooks
+	origin time.Time
+
+	mutex sync.Mutex
+	// stateChanged is signalled when the queue is emptied, and when a closed loop is released.
+	stateChanged sync.Cond
+	queue        []func()
+	hasOwner     bool
+	isClosed     bool
+
+	// Only the owner accesses the remaining fields.
+	spareQueue          []func()
+	afterBatchCallbacks []func()
+	timers              timerHeap
+	timerCount          uint64
+	runtimeTimer        *time.Timer
+	// armedDeadline is when runtimeTimer fires, or zero if it is stopped or has fired.
+	armedDeadline time.Duration
+}
+
+// New returns an idle loop.
+func New(hooks Hooks) *Loop {
+	// The offset keeps Now positive.
+	loop := &Loop{hooks: hooks, origin: time.Now().Add(-time.Second)}
+	loop.stateChanged.L = &loop.mutex
+	return loop
+}
+
+// Run runs task on the loop, after every task that was passed to an earlier call. It may return before task
+// has run. It blocks while the queue is full, so code on the loop must not call it. After Close it discards task.
+func (l *Loop) Run(task func()) {
+	l.mutex.Lock()
+	for len(l.queue) >= maxQueuedTasks {
+		l.stateChanged.Wait()
+	}
+	if !l.isClosed {
+		l.queue = append(l.queue, task)
+	}
+	l.runBatchesAndUnlock()
+}
+
+// RunAfterBatch implements env.Clock.
+func (l *Loop) RunAfterBatch(callback func()) {
+	l.afterBatchCallbacks = append(l.afterBatchCallbacks, callback)
+}
+
+// Close discards the queued tasks and the timers, and waits for the current batch. No task or callback runs
+// after it returns. Code on the loop must not call it.
+func (l *Loop) Close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+	l.queue = nil
+	l.stateChanged.Broadcast()
+	for l.hasOwner {
+		l.stateChanged.Wait()
+	}
+	if l.runtimeTimer != nil {
+		l.runtimeTimer.Stop()
+	}
+}
+
+// runBatchesAndUnlock returns once the queue is empty or another goroutine is responsible for it.
+func (l *Loop) runBatchesAndUnlock() {
+	for range maxBatchesPerCaller {
+		if l.hasOwner || len(l.queue) == 0 {
+			l.mutex.Unlock()
+			return
+		}
+		l.hasOwner = true
+		l.runTasksAndUnlock()
+		l.finishBatch()
+
+		l.mutex.Lock()
+		l.hasOwner = false
+		hasQueuedTasks := len(l.queue) > 0
+		if l.isClosed {
+			l.stateChanged.Broadcast()
+		}
+		l.mutex.Unlock()
+
+		if l.hooks.Flush != nil {
+			l.hooks.Flush()
+		}
+		if !hasQueuedTasks {
+			return
+		}
+		l.mutex.Lock()
+	}
+	if !l.hasOwner && len(l.queue) > 0 {
+		go func() {
+			l.mutex.Lock()
+			l.runBatchesAndUnlock()
+		}()
+	}
+	l.mutex.Unlock()
+}
+
+func (l *Loop) runTasksAndUnlock() {
+	for taskCount := 0; len(l.queue) > 0 && taskCount < targetBatchSize; {
+		tasks := l.queue
+		l.queue = l.spareQueue
+		l.stateChanged.Broadcast()
+		l.mutex.Unlock()
+		for _, task := range tasks {
+			task()
+		}
+		taskCount += len(tasks)
+		clear(tasks)
+		l.spareQueue = tasks[:0]
+		l.mutex.Lock()
+	}
+	l.mutex.Unlock()
+}
+
+func (l *Loop) finishBatch() {
+	l.runDueTimers()
+	// A callback may append further callbacks, which a range loop would miss.
+	for index := 0; index < len(l.afterBatchCallbacks); index++ {
+		l.afterBatchCallbacks[index]()
+	}
+	clear(l.afterBatchCallbacks)
+	l.afterBatchCallbacks = l.afterBatchCallbacks[:0]
+	if l.hooks.EndBatch != nil {
+		l.hooks.EndBatch()
+	}
+	l.armRuntimeTimer()
+}

@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+const databaseDirectoryName = "pebble"
+
+const (
+	// memTableSize also sets the disk space that Pebble preallocates for each write-ahead log.
+	memTableSize = 2 << 20
+	// blockCacheSize is for filter and index blocks. Data blocks come from the kernel's page cache. Pebble
+	// charges the active and the recycled memtable to the same budget.
+	blockCacheSize = 2*memTableSize + 3<<20
+)
+
+func (s *Store) getDatabasePath() string {
+	return s.fileSystem.PathJoin(s.directory, databaseDirectoryName)
+}
+
+// lockDirectory creates the data directory if it is missing, and excludes other processes from it.
+func (s *Store) lockDirectory() error {
+	if err := createDirectory(s.fileSystem, s.getDatabasePath()); err != nil {
+		return err
+	}
+	lock, err := pebble.LockDirectory(s.getDatabasePath(), s.fileSystem)
+	if _, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+		return err
+	}
+	if err != nil {
+		return &Error{Kind: KindUnavailable, Cause: fmt.Errorf("another process holds its lock: %w", err)}
+	}
+	s.lock = lock
+	return nil
+}
+
+// createDirectory is MkdirAll with an fsync of each parent that gains an entry.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := fileSystem.PathDir(path)
+	if parent == path {
+		return &fs.PathError{Op: "mkdir", Path: path, Err: syscall.ENOENT}
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// openDatabase requires an existing database if hasIdentity is set, and otherwise one that is missing or empty.
+func (s *Store) openDatabase(hasIdentity bool) error {
+	options := s.newPebbleOptions()
+	options.ErrorIfNotExists = hasIdentity
+	options.ErrorIfNotPristine = !hasIdentity
+	database, err := pebble.Open(s.getDatabasePath(), options)
+	if errors.Is(err, pebble.ErrDBNotPristine) {
+		return fmt.Errorf("it has data but no %s file", identityFileName)
+	}
+	s.database = database
+	return err
+}
+
+// newPebbleOptions tunes Pebble for a small process. journal/event-loop-and-storage.md has the measurements.
+func (s *Store) newPebbleOptions() *pebble.Options {
+	corruptionLog := &rate.Sometimes{Interval: time.Minute}
+	options := &pebble.Options{
+		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
+		FS:   s.fileSystem,
+		Lock: s.lock,
+		// This version records sync offsets in the write-ahead log, which distinguishes damage from a torn tail.
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   blockCacheSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: 3,
+		MaxManifestFileSize:         4 << 20,
+		Logger:                      pebbleLogger{s},
+		EventListener: &pebble.EventListener{
+			// Pebble retries a failed flush or compaction at once and without limit.
+			BackgroundError: s.failure.failAndBlock,
+			// The operation that found the damage also returns it, and only a point read continues after that.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				corruptionLog.Do(func() { s.logger.Error("a database file is damaged", "path", info.Path, "error", info.Details.Error()) })
+			},
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.counters.writeStalls.Add(1) },
+		},
+	}
+	// The default scheduler wakes every 100 ms to see whether the compaction concurrency has changed. Here
+	// the concurrency is always 1, and this is the same scheduler without that ticker.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.FileCacheShards = 1
+	// The other levels inherit from level 0. Every level has a filter, because reads of missing copies are common.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+	return options
+}
+
+// pebbleLogger implements pebble.Logger.
+type pebbleLogger struct{ store *Store }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.store.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.store.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble would then report a failed commit as a success.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			l.store.failure.failAndBlock(cause)
+		}
+	}
+	l.store.failure.failAndBlock(fmt.Errorf(format, arguments...))
+}
