@@ -1,0 +1,181 @@
+package simenv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/env"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// ErrReadFailed is the result of a read that DiskConditions.ReadErrorRate selects.
+var ErrReadFailed = errors.New("simulated read error")
+
+// DiskConditions apply to each read and sync independently.
+type DiskConditions struct {
+	ReadLatency   Latency
+	SyncLatency   Latency
+	ReadErrorRate float64
+}
+
+type pendingWrite struct {
+	mutations []env.Mutation
+	onDurable func()
+}
+
+// Disk is the storage of a Machine: a durable image, and the writes that are not durable yet. One sync
+// runs at a time, and covers the writes that preceded its start.
+type Disk struct {
+	Conditions DiskConditions
+	// IsOverloaded is the result of env.Disk.IsOverloaded.
+	IsOverloaded bool
+	// ShouldFailSync makes the next sync fail, which crashes the process and resets the field.
+	ShouldFailSync bool
+	// FailedSyncCount counts the syncs that have failed.
+	FailedSyncCount int
+
+	machine   *Machine
+	durable   Image
+	pending   []pendingWrite
+	isSyncing bool
+}
+
+func newDisk(machine *Machine, id wire.DiskID) *Disk {
+	return &Disk{
+		Conditions: DiskConditions{
+			ReadLatency: Latency{Min: 20 * time.Microsecond, Max: 500 * time.Microsecond},
+			SyncLatency: Latency{Min: 200 * time.Microsecond, Max: 3 * time.Millisecond},
+		},
+		machine: machine,
+		durable: NewEmptyImage(id),
+	}
+}
+
+// SaveImage returns the durable content in constant time.
+func (d *Disk) SaveImage() Image { return d.durable.clone() }
+
+// RestoreImage replaces the content and the disk ID of a stopped machine.
+func (d *Disk) RestoreImage(image Image) {
+	if d.machine.IsRunning() {
+		panic(fmt.Sprintf("simenv: RestoreImage was called on node %d, which is running", d.machine.ID))
+	}
+	d.durable = image.clone()
+}
+
+// FlipBit inverts a random bit of the durable value of key. It returns false if there is no such bit.
+func (d *Disk) FlipBit(key string) bool {
+	value, _ := d.durable.Get(key)
+	if len(value) == 0 {
+		return false
+	}
+	bitIndex := d.machine.world.Random.IntN(8 * len(value))
+	damaged := bytes.Clone(value)
+	damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+	d.durable.entries.Set(key, damaged)
+	return true
+}
+
+func (d *Disk) dropPendingWrites(keptCount int) {
+	for _, write := range d.pending[:min(keptCount, len(d.pending))] {
+		d.durable.apply(write.mutations)
+	}
+	d.pending = nil
+	d.isSyncing = false
+}
+
+func (d *Disk) startSync(process *Process) {
+	d.isSyncing = true
+	writeCount := len(d.pending)
+	process.world.Schedule(d.Conditions.SyncLatency.Draw(process.world.Random), func() {
+		if !process.isStopped {
+			d.finishSync(process, writeCount)
+		}
+	})
+}
+
+func (d *Disk) finishSync(process *Process, writeCount int) {
+	if d.ShouldFailSync {
+		d.ShouldFailSync = false
+		d.FailedSyncCount++
+		process.world.Logger.Info("sync failed", "node", d.machine.ID)
+		d.machine.Crash()
+		return
+	}
+	for _, write := range d.pending[:writeCount] {
+		d.durable.apply(write.mutations)
+		if write.onDurable != nil {
+			process.RunAfter(0, write.onDurable)
+		}
+	}
+	d.pending = slices.Delete(d.pending, 0, writeCount)
+	d.isSyncing = false
+	if slices.ContainsFunc(d.pending, func(write pendingWrite) bool { return write.onDurable != nil }) {
+		d.startSync(process)
+	}
+}
+
+// lookUp returns the value of key after the first visibleCount pending writes.
+func (d *Disk) lookUp(key []byte, visibleCount int) ([]byte, bool) {
+	for _, write := range slices.Backward(d.pending[:visibleCount]) {
+		for _, mutation := range slices.Backward(write.mutations) {
+			if affectsKey(mutation, key) {
+				return mutation.Value, mutation.Kind == env.MutationSet
+			}
+		}
+	}
+	return d.durable.Get(string(key))
+}
+
+// diskHandle implements env.Disk for one process.
+type diskHandle struct {
+	disk    *Disk
+	process *Process
+}
+
+func (h *diskHandle) GetID() wire.DiskID { return h.disk.durable.id }
+
+func (h *diskHandle) IsOverloaded() bool { return h.disk.IsOverloaded }
+
+func (h *diskHandle) Write(mutations []env.Mutation, onDurable func()) {
+	if h.process.isStopped {
+		return
+	}
+	h.disk.pending = append(h.disk.pending, pendingWrite{mutations, onDurable})
+	if onDurable != nil && !h.disk.isSyncing {
+		h.disk.startSync(h.process)
+	}
+}
+
+// Read sees a random prefix of the pending writes, since the contract promises none and forbids none.
+func (h *diskHandle) Read(key []byte, done func(value []byte, err error)) {
+	random := h.process.world.Random
+	value, isFound := h.disk.lookUp(key, random.IntN(len(h.disk.pending)+1))
+	isFailed := DrawBool(random, h.disk.Conditions.ReadErrorRate)
+	h.process.RunAfter(h.disk.Conditions.ReadLatency.Draw(random), func() {
+		switch {
+		case isFailed:
+			done(nil, ErrReadFailed)
+		case !isFound:
+			done(nil, env.ErrNotFound)
+		default:
+			done(bytes.Clone(value), nil)
+		}
+	})
+}
+
+func (h *diskHandle) Scan(prefix []byte, visit func(key, value []byte) error) error {
+	image := h.disk.SaveImage()
+	for _, write := range h.disk.pending {
+		image.apply(write.mutations)
+	}
+	for _, key := range image.ListKeys(string(prefix)) {
+		value, _ := image.Get(key)
+		if err := visit([]byte(key), bytes.Clone(value)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package simenv
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/env"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// Handler receives the messages of one process.
+type Handler func(from wire.NodeID, payload []byte)
+
+// Machine is the part of a node that outlives its processes: the disk and the wall clock.
+type Machine struct {
+	ID   wire.NodeID
+	Disk *Disk
+	// ClockOffset is the error of the wall clock.
+	ClockOffset time.Duration
+	// BatchLatency is the time that a batch occupies the process. Events that arrive meanwhile form the
+	// next batch.
+	BatchLatency Latency
+	// OnCrash, unless nil, runs after each crash, including one that a failed sync causes.
+	OnCrash func()
+
+	world   *World
+	process *Process
+}
+
+// AddMachine adds a stopped machine with an empty disk. Machines have consecutive IDs from 0.
+func (w *World) AddMachine(diskID wire.DiskID) *Machine {
+	machine := &Machine{
+		ID:           wire.NodeID(len(w.machines)),
+		BatchLatency: Latency{Min: 5 * time.Microsecond, Max: 200 * time.Microsecond},
+		world:        w,
+	}
+	machine.Disk = newDisk(machine, diskID)
+	w.machines = append(w.machines, machine)
+	return machine
+}
+
+// IsRunning reports whether the machine has a process, which may be paused.
+func (m *Machine) IsRunning() bool { return m.process != nil }
+
+// IsPaused reports whether the machine has a paused process.
+func (m *Machine) IsPaused() bool { return m.process != nil && m.process.isPaused }
+
+// Start creates a process on a stopped machine, and runs initialize as its first batch. If initialize
+// returns an error, the process crashes and Start returns that error. A panic fails the world.
+func (m *Machine) Start(initialize func(env.Env) (Handler, error)) error {
+	if m.process != nil {
+		panic(fmt.Sprintf("simenv: Start was called on node %d, which is running", m.ID))
+	}
+	defer m.world.recoverPanic()
+	process := newProcess(m)
+	m.process = process
+	handler, err := initialize(process.createEnv())
+	if err != nil {
+		m.Crash()
+		return err
+	}
+	process.handler = handler
+	process.finishBatch()
+	return nil
+}
+
+// Submit runs task on the event loop of the current process. The task is lost if that process crashes
+// first, or if there is none.
+func (m *Machine) Submit(task func()) {
+	if m.process != nil {
+		m.process.RunAfter(0, task)
+	}
+}
+
+// Crash ends the process, if any, and drops a random suffix of the writes that are not durable.
+func (m *Machine) Crash() {
+	m.CrashKeepingWrites(m.world.Random.IntN(len(m.Disk.pending) + 1))
+}
+
+// CrashKeepingWrites is like Crash, but keeps at most the first keptCount writes that are not durable.
+func (m *Machine) CrashKeepingWrites(keptCount int) {
+	if m.process == nil {
+		return
+	}
+	m.process.isStopped = true
+	m.process = nil
+	m.Disk.dropPendingWrites(keptCount)
+	if m.OnCrash != nil {
+		m.OnCrash()
+	}
+}
+
+// Pause stops the process, if any, from running callbacks. Its clocks and its disk keep running.
+func (m *Machine) Pause() {
+	if m.process != nil {
+		m.process.isPaused = true
+	}
+}
+
+// Resume ends a pause. The events that became ready meanwhile run as one batch.
+func (m *Machine) Resume() {
+	if m.IsPaused() {
+		m.process.isPaused = false
+		m.process.scheduleBatch()
+	}
+}
