@@ -81,10 +81,13 @@ type Result struct {
 	ViolatedKeyCount     int `json:"violated_key_count"`
 	// InconclusiveKeyCount counts the keys that passed the direct checks, but whose search timed out.
 	InconclusiveKeyCount int `json:"inconclusive_key_count"`
-	// SearchedOperationCount counts the operations that remained for Porcupine after the reduction.
+	// PorcupineKeyCount counts the linearizable keys that Porcupine decided. The frontier search decided
+	// the others, which exceeded Porcupine's limits.
+	PorcupineKeyCount int `json:"porcupine_key_count"`
+	// SearchedOperationCount counts the operations that remained after the reduction.
 	SearchedOperationCount int `json:"searched_operation_count"`
-	// WrittenKeyCount counts the keys with a saved write. FinalReadKeyCount counts the keys with a saved
-	// write or a preloaded value that a read in PhaseFinalRead got an answer for.
+	// WrittenKeyCount counts the keys with a saved write or a preloaded value. FinalReadKeyCount counts
+	// those among them for which a get in PhaseFinalRead was answered.
 	WrittenKeyCount   int `json:"written_key_count"`
 	FinalReadKeyCount int `json:"final_read_key_count"`
 	// ViolationCounts counts all violations. Violations and InconclusiveKeys hold only examples.
@@ -113,6 +116,7 @@ func (r *Result) Merge(other Result) {
 	r.LinearizableKeyCount += other.LinearizableKeyCount
 	r.ViolatedKeyCount += other.ViolatedKeyCount
 	r.InconclusiveKeyCount += other.InconclusiveKeyCount
+	r.PorcupineKeyCount += other.PorcupineKeyCount
 	r.SearchedOperationCount += other.SearchedOperationCount
 	r.WrittenKeyCount += other.WrittenKeyCount
 	r.FinalReadKeyCount += other.FinalReadKeyCount
