@@ -17,7 +17,7 @@ const (
 	LayoutPath  = "/v1/layout"
 )
 
-// MaxLayoutLimit is the greatest limit of one layout request.
+// MaxLayoutLimit is the greatest number of entries in one Layout, whatever limit is requested.
 const MaxLayoutLimit = 10000
 
 // ClusterStatus is the body of GET /v1/status.

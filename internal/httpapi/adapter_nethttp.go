@@ -1,0 +1,134 @@
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// netHTTPAdapter serves HTTP/2 and HTTP/1.1 connections with net/http. It is the net.Listener of its own
+// server, because net/http has no other way to take a connection that is already open.
+type netHTTPAdapter struct {
+	handler     handler
+	server      *http.Server
+	address     net.Addr
+	accepted    chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+	streamCount atomic.Int32
+}
+
+type connectionContextKey struct{}
+
+func newNetHTTPAdapter(handler handler, address net.Addr, logger *slog.Logger) *netHTTPAdapter {
+	adapter := &netHTTPAdapter{handler: handler, address: address, accepted: make(chan net.Conn), closed: make(chan struct{})}
+	adapter.server = &http.Server{
+		// There is no ServeMux, which would clean paths.
+		Handler:                      adapter,
+		DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout:            transferTimeout,
+		ReadTimeout:                  transferTimeout,
+		// This timeout starts before the handler runs.
+		WriteTimeout:   backendTimeout + 2*transferTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderSize,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxStreamsPerConnection,
+			MaxReadFrameSize:              16 << 10,
+			MaxReceiveBufferPerConnection: 64 << 10,
+			MaxReceiveBufferPerStream:     64 << 10,
+			WriteByteTimeout:              transferTimeout,
+		},
+		ConnContext: func(ctx context.Context, stream net.Conn) context.Context {
+			return context.WithValue(ctx, connectionContextKey{}, getConnection(stream))
+		},
+		ConnState: func(stream net.Conn, state http.ConnState) {
+			// Shutdown waits 5 s for a connection that has sent nothing, so the table closes those.
+			if state == http.StateActive {
+				getConnection(stream).isDrainedByNetHTTP.Store(true)
+			}
+		},
+	}
+	return adapter
+}
+
+func (adapter *netHTTPAdapter) serve() {
+	// Accept fails only after Shutdown.
+	_ = adapter.server.Serve(adapter)
+}
+
+func (adapter *netHTTPAdapter) serveConnection(stream net.Conn) {
+	select {
+	case adapter.accepted <- stream:
+	case <-adapter.closed:
+		_ = stream.Close()
+	}
+}
+
+// Accept implements net.Listener.
+func (adapter *netHTTPAdapter) Accept() (net.Conn, error) {
+	select {
+	case stream := <-adapter.accepted:
+		return stream, nil
+	case <-adapter.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener.
+func (adapter *netHTTPAdapter) Close() error {
+	adapter.closeOnce.Do(func() { close(adapter.closed) })
+	return nil
+}
+
+// Addr implements net.Listener.
+func (adapter *netHTTPAdapter) Addr() net.Addr { return adapter.address }
+
+// ServeHTTP implements http.Handler. net/http sends 100 Continue by itself, on the first read of the body.
+func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	connection, _ := httpRequest.Context().Value(connectionContextKey{}).(*connection)
+	defer adapter.streamCount.Add(-1)
+	if adapter.streamCount.Add(1) > maxStreams && connection.requestCount.Load() > 0 {
+		// This resets the stream. An error response could itself be blocked by the client's flow control.
+		panic(http.ErrAbortHandler)
+	}
+	connection.startRequest()
+	defer connection.finishRequest()
+
+	request := request{
+		connection:    connection,
+		method:        httpRequest.Method,
+		target:        []byte(httpRequest.RequestURI),
+		headers:       netHTTPHeaders(httpRequest.Header),
+		contentLength: int(httpRequest.ContentLength),
+		body:          httpRequest.Body,
+	}
+	response := adapter.handler.serveRequest(&request)
+	if response.onSent != nil {
+		defer response.onSent()
+	}
+	headers := writer.Header()
+	response.visitHeaders(func(name, value string) { headers[name] = []string{value} })
+	if response.status != http.StatusNotModified && response.status != http.StatusNoContent {
+		headers.Set("Content-Length", response.formatContentLength())
+	}
+	if request.hasUnreadBody() && httpRequest.ProtoMajor == 1 {
+		connection.hasUnreadInput.Store(true)
+		headers.Set("Connection", "close")
+	}
+	writer.WriteHeader(response.status)
+	// An error means that the client went away.
+	_, _ = writer.Write(response.body)
+}
+
+type netHTTPHeaders http.Header
+
+func (headers netHTTPHeaders) getHeader(name string) ([]byte, bool) {
+	values := http.Header(headers).Values(name)
+	return []byte(strings.Join(values, ", ")), len(values) > 0
+}

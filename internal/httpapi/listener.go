@@ -1,0 +1,127 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+)
+
+const acceptRetryDelay = 100 * time.Millisecond
+
+type listenerConfig struct {
+	address        string
+	tlsFiles       TLSFiles
+	maxConnections int
+	useNetHTTP     bool
+	handler        handler
+	logger         *slog.Logger
+}
+
+// listener accepts connections, terminates TLS, and passes each connection to the adapter for its protocol.
+type listener struct {
+	listenerConfig
+	socket      net.Listener
+	tlsConfig   *tls.Config
+	connections *connectionTable
+	fastHTTP    *fastHTTPAdapter
+	netHTTP     *netHTTPAdapter
+}
+
+func bindListener(ctx context.Context, config listenerConfig) (*listener, error) {
+	tlsConfig, err := newTLSConfig(config.tlsFiles, config.logger)
+	if err != nil {
+		return nil, err
+	}
+	// The idle timeout makes TCP keep-alive, and its four system calls for each connection, unnecessary.
+	socket, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", config.address)
+	if err != nil {
+		return nil, err
+	}
+	return &listener{
+		listenerConfig: config,
+		socket:         socket,
+		tlsConfig:      tlsConfig,
+		connections:    newConnectionTable(config.maxConnections),
+		fastHTTP:       newFastHTTPAdapter(config.handler, config.logger),
+		netHTTP:        newNetHTTPAdapter(config.handler, socket.Addr(), config.logger),
+	}, nil
+}
+
+func (listener *listener) start() {
+	go listener.netHTTP.serve()
+	go listener.acceptConnections()
+}
+
+func (listener *listener) acceptConnections() {
+	refusal := formatConnectionRefusal()
+	isFailing := false
+	for {
+		socket, err := listener.socket.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			if !isFailing {
+				listener.logger.Warn("cannot accept HTTP connections", "address", listener.address, "error", err)
+			}
+			isFailing = true
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		isFailing = false
+		if connection := listener.connections.add(socket, time.Now()); connection != nil {
+			go listener.serveConnection(connection)
+			continue
+		}
+		if listener.tlsConfig == nil {
+			// The send buffer of a new socket is empty, so this does not block.
+			_, _ = socket.Write(refusal)
+		}
+		_ = socket.Close()
+	}
+}
+
+func (listener *listener) serveConnection(connection *connection) {
+	stream, useNetHTTP := net.Conn(connection), listener.useNetHTTP
+	if listener.tlsConfig != nil {
+		tlsStream := tls.Server(connection, listener.tlsConfig)
+		if err := completeHandshake(tlsStream); err != nil {
+			_ = connection.Close()
+			return
+		}
+		stream, connection.isConfidential = tlsStream, true
+		useNetHTTP = useNetHTTP || tlsStream.ConnectionState().NegotiatedProtocol == http2Protocol
+	}
+	if useNetHTTP {
+		listener.netHTTP.serveConnection(stream)
+	} else {
+		listener.fastHTTP.serveConnection(stream)
+	}
+}
+
+func completeHandshake(stream *tls.Conn) error {
+	if err := stream.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if err := stream.HandshakeContext(context.Background()); err != nil {
+		return err
+	}
+	return stream.SetDeadline(time.Time{})
+}
+
+func (listener *listener) shutdown(ctx context.Context) error {
+	_ = listener.socket.Close()
+	drained := listener.connections.startDrain()
+	// The only error is that of ctx, which the select below reports.
+	_ = listener.netHTTP.server.Shutdown(ctx)
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		listener.connections.closeAll()
+		return ctx.Err()
+	}
+}
