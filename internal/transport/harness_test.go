@@ -226,3 +226,34 @@ func (p *testProxy) forwardDatagrams(from, to *testNode) {
 func (p *testProxy) injectDatagram(to *testNode, datagram []byte) {
 	_, _ = p.sockets[to].WriteToUDPAddrPort(datagram, netip.MustParseAddrPort(to.config.ListenAddress))
 }
+
+// startRecording returns a function that lists the datagrams forwarded so far, in both directions.
+func (p *testProxy) startRecording() (getDatagrams func() [][]byte) {
+	var datagrams [][]byte
+	p.setFilter(func(_ *testNode, datagram []byte) bool {
+		datagrams = append(datagrams, datagram)
+		return true
+	})
+	return func() [][]byte {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return datagrams
+	}
+}
+
+func (p *testProxy) dropFirstPacket(kind packetType) {
+	hasDropped := false
+	p.setFilter(func(_ *testNode, datagram []byte) bool {
+		isDropped := !hasDropped && packetType(datagram[1]) == kind
+		hasDropped = hasDropped || isDropped
+		return !isDropped
+	})
+}
+
+func (n *testNode) waitForStreamsToClose(t testing.TB) {
+	t.Helper()
+	waitUntil(t, "every stream is closed and its memory is released", func() bool {
+		streams := readState(n, func() streamState { return n.streams })
+		return streams.outboundCount == 0 && streams.outboundByteCount == 0 && streams.inboundCount == 0 && streams.inboundByteCount == 0
+	})
+}
