@@ -14,7 +14,7 @@ const (
 	// maxAttemptDuration ends an attempt of a call with a distant deadline.
 	maxAttemptDuration = 10 * time.Second
 	// promptReplyFactor times the first hedge delay is the longest latency that ends a suspicion. For
-	// reads that is less than TCP's retransmission timeout, so a reply that needed one does not count.
+	// reads in a data center, that excludes a reply that needed TCP's retransmission timeout of 200 ms.
 	promptReplyFactor = 4
 )
 
@@ -178,13 +178,15 @@ func (call *call) recordAnswer(answer *reply) {
 	}
 }
 
-// recordFailure makes the next attempt start at once, unless every endpoint has been tried.
+// recordFailure makes the next attempt start at once, unless another endpoint cannot do better.
 func (call *call) recordFailure(failure *reply) {
 	// An explanation from a node is more useful to the caller than a later network error.
 	if call.lastFailure == nil || call.lastFailure.problem == nil || failure.problem != nil {
 		call.lastFailure = failure
 	}
-	if len(call.attempts) < min(len(*call.client.endpoints.Load()), len(call.class.schedule.latestDelays)) {
+	if failure.isShardFull() {
+		call.earlyAt = time.Now().Add(failure.retryAfter)
+	} else if len(call.attempts) < min(len(*call.client.endpoints.Load()), len(call.class.schedule.latestDelays)) {
 		call.earlyAt = time.Time{}
 	}
 }

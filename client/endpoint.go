@@ -22,6 +22,8 @@ const (
 	maxConnections = 768
 	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
 	idleTimeout = 50 * time.Second
+	// dialTimeout allows TCP one retransmission of SYN, and includes the TLS handshake.
+	dialTimeout = 3 * time.Second
 	// maxResponseSize leaves room for the endpoint list of the largest cluster.
 	maxResponseSize = 8 << 20
 )
@@ -59,7 +61,7 @@ func newEndpoint(lifetime context.Context, base *url.URL, config *Config) *endpo
 		// A resend inside the library would hide an attempt that may have been delivered.
 		MaxIdemponentCallAttempts: 1,
 		DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(lifetime, timeout)
+			ctx, cancel := context.WithTimeout(lifetime, min(timeout, dialTimeout))
 			defer cancel()
 			connection, err := dialEndpoint(ctx, config, address, tlsConfig)
 			if err != nil {
@@ -111,6 +113,10 @@ func (endpoint *endpoint) send(reply *reply, timeout time.Duration) {
 	if err != nil {
 		_, isDialError := errors.AsType[dialError](err)
 		reply.networkError, reply.isUnsent = err, isDialError || errors.Is(err, fasthttp.ErrNoFreeConns)
+		if !reply.isUnsent && !errors.Is(err, fasthttp.ErrTimeout) {
+			// If the node has restarted, each idle connection would waste one more attempt.
+			endpoint.pool.CloseIdleConnections()
+		}
 		return
 	}
 	decodeResponse(httpResponse, reply)

@@ -17,6 +17,8 @@ type request struct {
 	writeID              string
 	body                 []byte
 	needsToken           bool
+	// isIDReused means that the caller chose writeID, so an earlier call may have sent it.
+	isIDReused bool
 }
 
 // reply is one attempt and, once it has passed through the call's channel, its result.
@@ -48,6 +50,10 @@ func (reply *reply) isRejection() bool {
 		reply.status != http.StatusTooManyRequests && !errors.Is(reply.problem, protocol.ErrUnknownPath)
 }
 
+func (reply *reply) isShardFull() bool {
+	return reply.problem != nil && reply.problem.Type == protocol.ErrShardFull.Type
+}
+
 // getError describes a reply that is not a success.
 func (reply *reply) getError() error {
 	switch {
@@ -65,6 +71,8 @@ func (reply *reply) updateHealth(now time.Time, promptLatency time.Duration) {
 	reply.latency = now.Sub(reply.startedAt)
 	reply.isComplete.Store(true)
 	switch {
+	case reply.isShardFull():
+		// This says nothing about the endpoint.
 	case reply.retryAfter > 0:
 		until := now.Add(reply.retryAfter)
 		reply.endpoint.getBusyUntil(reply.request).Store(&until)

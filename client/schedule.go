@@ -14,7 +14,7 @@ type schedule struct {
 	defaultTimeout time.Duration
 	// minHedgeDelay plus 1.5 times the median latency is the early delay of the first hedge.
 	minHedgeDelay time.Duration
-	// latestDelays[i] is the longest delay between attempts i and i+1. The last element repeats.
+	// latestDelays[i] separates the latest times of attempts i and i+1. The last element repeats.
 	latestDelays []time.Duration
 	// referenceTimeout is the timeout for which latestDelays is designed. A shorter one scales them down.
 	referenceTimeout time.Duration
@@ -98,7 +98,7 @@ func (class *trafficClass) getEarlyDelay(attemptIndex int) time.Duration {
 	return time.Duration(min(first*growth, float64(time.Minute)))
 }
 
-// getLatestDelay returns the longest delay after the attempt with the given index, without jitter.
+// getLatestDelay returns latestDelays[attemptIndex] for a call with the given timeout, without jitter.
 func (schedule *schedule) getLatestDelay(attemptIndex int, timeout time.Duration) time.Duration {
 	delay := schedule.latestDelays[min(attemptIndex, len(schedule.latestDelays)-1)]
 	return time.Duration(float64(delay) * min(float64(timeout)/float64(schedule.referenceTimeout), 1))

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
@@ -55,7 +56,7 @@ func IfAbsent() WriteOption {
 // WithWriteID sets the write ID, to repeat a write whose outcome is unknown, or to persist the ID before
 // the write starts. An earlier call may have used the ID, so only the shard can then report OutcomeFailed.
 func WithWriteID(writeID string) WriteOption {
-	return func(request *request) { request.writeID = writeID }
+	return func(request *request) { request.writeID, request.isIDReused = writeID, true }
 }
 
 // NewWriteID returns a new UUIDv7 for WithWriteID.
@@ -89,8 +90,7 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 	for _, option := range options {
 		option(request)
 	}
-	isIDReused := request.writeID != ""
-	if !isIDReused {
+	if !request.isIDReused {
 		request.writeID = NewWriteID()
 	}
 	if err := checkWrite(key, request.writeID, request.body); err != nil {
@@ -101,40 +101,50 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 	call := client.startCall(ctx, &client.writes, request)
 	defer call.stop()
 
-	// mayTakeEffect records that some completed attempt with this ID may have reached the shard.
-	mayTakeEffect := isIDReused
 	resolveAt := call.deadline.Add(-min(time.Until(call.deadline)/resolveTimeoutDivisor, maxResolveDuration))
-	var cause error
-	for cause == nil {
-		reply := call.awaitReply(resolveAt)
-		if reply == nil {
-			cause = call.getTimeoutError()
-			break
-		}
-		if result, isFinal := reply.getWriteResult(request.writeID); isFinal {
-			call.recordAnswer(reply)
-			return result, reply.getWriteError(result)
-		}
-		mayTakeEffect = mayTakeEffect || !reply.provesNoEffect()
-		if reply.isRejection() {
-			cause = reply.problem
-		} else {
-			call.recordFailure(reply)
-		}
+	result, cause := awaitWrite(call, resolveAt)
+	if result.Outcome != "" {
+		return result, cause
 	}
-	if !mayTakeEffect && call.pendingCount == 0 {
-		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, cause
+	// A refusal speaks only for its own attempt, and an attempt with no reply may still reach the shard.
+	attempts := call.attempts
+	mayTakeEffect := func() bool { return request.isIDReused || slices.ContainsFunc(attempts, (*reply).mayTakeEffect) }
+	if mayTakeEffect() {
+		call.replaceRequest(newResolveRequest(key, request.writeID))
+		result, _ = awaitResolution(call, request.writeID)
 	}
-
-	call.replaceRequest(newResolveRequest(key, request.writeID))
-	result, _ := awaitResolution(call, request.writeID)
 	switch {
 	case result.Outcome == OutcomeSaved:
 		return result, nil
 	case result.Outcome == OutcomeFailed && call.answer.problem != nil:
 		return result, call.answer.problem
+	case !mayTakeEffect():
+		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, cause
 	default:
 		return result, cause
+	}
+}
+
+// awaitWrite returns a result with no outcome if a node rejects the request, or until passes.
+func awaitWrite(call *call, until time.Time) (WriteResult, error) {
+	for {
+		reply := call.awaitReply(until)
+		if reply == nil {
+			return WriteResult{}, call.getTimeoutError()
+		}
+		result, isFinal := reply.getWriteResult(call.request.writeID)
+		switch {
+		case isFinal && result.Outcome == OutcomeSaved:
+			call.recordAnswer(reply)
+			return result, nil
+		case isFinal:
+			call.recordAnswer(reply)
+			return result, reply.getError()
+		case reply.isRejection():
+			return WriteResult{}, reply.problem
+		default:
+			call.recordFailure(reply)
+		}
 	}
 }
 
@@ -170,6 +180,10 @@ func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
 	var response protocol.WriteResponse
 	if reply.problem != nil {
 		response.Outcome = reply.problem.Outcome
+		if reply.problem.Type == protocol.ErrWriteIDReused.Type {
+			// Resolving the ID would report the outcome of the other request.
+			response.Outcome = protocol.OutcomeFailed
+		}
 	} else if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
 		return WriteResult{}, false
 	}
@@ -185,16 +199,9 @@ func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
 	}
 }
 
-func (reply *reply) getWriteError(result WriteResult) error {
-	if result.Outcome == OutcomeSaved {
-		return nil
-	}
-	return reply.getError()
-}
-
-// provesNoEffect reports whether this attempt of a write certainly did not reach the shard.
-func (reply *reply) provesNoEffect() bool {
-	return reply.isUnsent || (reply.problem != nil && reply.problem.Outcome == protocol.OutcomeNotAttempted)
+// mayTakeEffect reports whether this attempt of a write may have reached the shard, or may yet.
+func (reply *reply) mayTakeEffect() bool {
+	return !reply.isAccepted || (!reply.isUnsent && (reply.problem == nil || reply.problem.Outcome != protocol.OutcomeNotAttempted))
 }
 
 func newResolveRequest(key, writeID string) *request {

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -19,21 +17,14 @@ import (
 type fastHTTPAdapter struct {
 	handler handler
 	server  *fasthttp.Server
-	date    atomic.Pointer[formattedDate]
-}
-
-type formattedDate struct {
-	unixSeconds int64
-	text        string
 }
 
 func newFastHTTPAdapter(handler handler, logger *slog.Logger) *fastHTTPAdapter {
 	adapter := &fastHTTPAdapter{handler: handler}
-	adapter.date.Store(new(formattedDate))
 	adapter.server = &fasthttp.Server{
 		Handler:       func(ctx *fasthttp.RequestCtx) { adapter.serveRequest(ctx, false) },
 		ExpectHandler: func(ctx *fasthttp.RequestCtx) int { return adapter.serveRequest(ctx, true) },
-		ErrorHandler:  adapter.serveParseError,
+		ErrorHandler:  serveParseError,
 		ConnState: func(stream net.Conn, state fasthttp.ConnState) {
 			if state == fasthttp.StateIdle || state == fasthttp.StateClosed {
 				finishFastHTTPRequest(getConnection(stream))
@@ -54,8 +45,6 @@ func newFastHTTPAdapter(handler handler, logger *slog.Logger) *fastHTTPAdapter {
 		SecureErrorLogMessage: true,
 		NoDefaultServerHeader: true,
 		NoDefaultContentType:  true,
-		// fasthttp's own Date header comes from a goroutine that wakes an idle node every second.
-		NoDefaultDate: true,
 	}
 	return adapter
 }
@@ -96,7 +85,7 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 	if request.hasUnreadBody() || connection.table.isDraining.Load() {
 		ctx.SetConnectionClose()
 	}
-	adapter.writeResponse(ctx, &response)
+	encodeFastHTTPResponse(&response, &ctx.Response)
 	return response.status
 }
 
@@ -115,25 +104,14 @@ func finishFastHTTPRequest(connection *connection) {
 	}
 }
 
-func (adapter *fastHTTPAdapter) serveParseError(ctx *fasthttp.RequestCtx, err error) {
+func serveParseError(ctx *fasthttp.RequestCtx, err error) {
 	problem := getReceiveProblem(err)
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 		problem = protocol.ErrHeaderTooLarge.WithDetail("the limit is %d bytes", maxHeaderSize)
 	}
 	getConnection(ctx.Conn()).hasUnreadInput.Store(true)
 	response := newProblemResponse(problem)
-	adapter.writeResponse(ctx, &response)
-}
-
-func (adapter *fastHTTPAdapter) writeResponse(ctx *fasthttp.RequestCtx, response *response) {
-	encodeFastHTTPResponse(response, &ctx.Response)
-	now, date := time.Now(), adapter.date.Load()
-	if date.unixSeconds != now.Unix() {
-		date = &formattedDate{unixSeconds: now.Unix(), text: now.UTC().Format(http.TimeFormat)}
-		adapter.date.Store(date)
-	}
-	// fasthttp ignores a field that is spelled "Date" only while it normalizes names.
-	ctx.Response.Header.Add("date", date.text)
+	encodeFastHTTPResponse(&response, &ctx.Response)
 }
 
 func encodeFastHTTPResponse(response *response, encoded *fasthttp.Response) {

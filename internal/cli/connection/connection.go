@@ -1,0 +1,210 @@
+// Package connection defines the flags and environment variables with which a command finds a cluster.
+package connection
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+)
+
+const (
+	// tokenVariable has no flag, because other users can read a process's arguments.
+	tokenVariable = "SHIFTKV_TOKEN"
+	// A node that is blocked costs adminProbeTimeout, and at most maxAdminProbes nodes are tried.
+	adminProbeTimeout = time.Second
+	maxAdminProbes    = 16
+)
+
+// Flags holds the connection flags of one command.
+type Flags struct {
+	flagSet *pflag.FlagSet
+
+	clusterFile, tokenFile, caFile string
+	endpoints, adminURLs           []string
+	allowPlaintextTokens           bool
+	timeout                        time.Duration
+}
+
+// AddFlags adds the connection flags to command. The variable of --admin-url is SHIFTKV_ADMIN_URL, and so on.
+func AddFlags(command *cobra.Command, defaultTimeout time.Duration) *Flags {
+	flagSet := pflag.NewFlagSet("connection", pflag.ContinueOnError)
+	flags := &Flags{flagSet: flagSet}
+	flagSet.StringVar(&flags.clusterFile, "cluster", "", "`FILE` with the URLs and the token of a local cluster (cluster.json)")
+	flagSet.StringSliceVar(&flags.endpoints, "endpoints", nil, "comma-separated public `URLs` of nodes")
+	flagSet.StringSliceVar(&flags.adminURLs, "admin-url", nil, "comma-separated administration `URLs` of nodes")
+	flagSet.StringVar(&flags.tokenFile, "token-file", "", "`FILE` with the token, instead of $"+tokenVariable)
+	flagSet.StringVar(&flags.caFile, "ca-file", "", "`FILE` with the PEM certificates to trust, instead of the system's")
+	flagSet.BoolVar(&flags.allowPlaintextTokens, "allow-plaintext-tokens", false, "send the token to http URLs that are not on loopback")
+	flagSet.DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit, including retries")
+	flagSet.VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + getVariableName(flag.Name) + "]" })
+	command.Flags().AddFlagSet(flagSet)
+	return flags
+}
+
+func getVariableName(flagName string) string {
+	return "SHIFTKV_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// Settings is the result of combining flags, environment variables and files.
+type Settings struct {
+	Endpoints, AdminURLs []string
+	Timeout              time.Duration
+
+	getToken             func() (string, error)
+	tlsConfig            *tls.Config
+	allowPlaintextTokens bool
+}
+
+// Load resolves the settings. A flag overrides its variable, and both override the cluster file, except
+// that --cluster overrides the variables that name URLs.
+func (flags *Flags) Load() (Settings, error) {
+	if err := flags.applyEnvironment(); err != nil {
+		return Settings{}, err
+	}
+	if flags.timeout <= 0 {
+		return Settings{}, fmt.Errorf("--timeout is %s, and must be positive", flags.timeout)
+	}
+	settings := Settings{
+		Endpoints: flags.endpoints, AdminURLs: flags.adminURLs, Timeout: flags.timeout, allowPlaintextTokens: flags.allowPlaintextTokens,
+	}
+	var cluster client.ClusterFile
+	var err error
+	if flags.clusterFile != "" {
+		if cluster, err = client.LoadClusterFile(flags.clusterFile); err != nil {
+			return Settings{}, err
+		}
+	}
+	if len(settings.Endpoints) == 0 {
+		settings.Endpoints = cluster.GetEndpoints()
+	}
+	if len(settings.AdminURLs) == 0 {
+		for _, node := range cluster.Nodes {
+			settings.AdminURLs = append(settings.AdminURLs, node.AdminURL)
+		}
+	}
+	settings.getToken = func() (string, error) { return flags.loadToken(cluster.Token) }
+	if flags.caFile != "" {
+		settings.tlsConfig, err = loadTLSConfig(flags.caFile)
+	}
+	return settings, err
+}
+
+func (flags *Flags) applyEnvironment() error {
+	var errs []error
+	flags.flagSet.VisitAll(func(flag *pflag.Flag) {
+		name := getVariableName(flag.Name)
+		isOverridden := flag.Changed || (flags.flagSet.Changed("cluster") && (flag.Name == "endpoints" || flag.Name == "admin-url"))
+		if value := os.Getenv(name); value != "" && !isOverridden {
+			if err := flag.Value.Set(value); err != nil {
+				errs = append(errs, fmt.Errorf("invalid value %q of $%s: %w", value, name, err))
+			}
+		}
+	})
+	return errors.Join(errs...)
+}
+
+func (flags *Flags) loadToken(clusterToken string) (string, error) {
+	token := os.Getenv(tokenVariable)
+	if flags.tokenFile != "" && (token == "" || flags.flagSet.Changed("token-file")) {
+		content, err := os.ReadFile(flags.tokenFile)
+		if err != nil {
+			return "", fmt.Errorf("read token file: %w", err)
+		}
+		if token = strings.TrimSpace(string(content)); token == "" {
+			return "", fmt.Errorf("token file %q is empty", flags.tokenFile)
+		}
+	}
+	if token = cmp.Or(token, clusterToken); token == "" {
+		return "", fmt.Errorf("no token: set $%s, --token-file or --cluster", tokenVariable)
+	}
+	return strings.TrimSpace(token), nil
+}
+
+func loadTLSConfig(caFile string) (*tls.Config, error) {
+	content, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("read CA file: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("CA file %q has no PEM certificate", caFile)
+	}
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}, nil
+}
+
+// NewReadClient returns a client that has no token.
+func (settings Settings) NewReadClient() (*client.Client, error) { return settings.newClient("") }
+
+// NewWriteClient returns a client that has the token.
+func (settings Settings) NewWriteClient() (*client.Client, error) {
+	token, err := settings.getToken()
+	if err != nil {
+		return nil, err
+	}
+	return settings.newClient(token)
+}
+
+func (settings Settings) newClient(token string) (*client.Client, error) {
+	if len(settings.Endpoints) == 0 {
+		return nil, errors.New("no endpoints: set --cluster or --endpoints")
+	}
+	return client.New(client.Config{
+		Endpoints: settings.Endpoints, Token: token, TLSConfig: settings.tlsConfig, AllowPlaintextTokens: settings.allowPlaintextTokens,
+	})
+}
+
+// ConnectAdmin returns a client for one of AdminURLs. Given several, it probes them in random order for a
+// node that is ready, and settles for one that answers.
+func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, error) {
+	if len(settings.AdminURLs) == 0 {
+		return nil, errors.New("no administration URL: set --cluster or --admin-url")
+	}
+	token, err := settings.getToken()
+	if err != nil {
+		return nil, err
+	}
+	options := []adminapi.Option{adminapi.WithTLSConfig(settings.tlsConfig)}
+	if settings.allowPlaintextTokens {
+		options = append(options, adminapi.WithPlaintextTokens())
+	}
+	if len(settings.AdminURLs) == 1 {
+		return adminapi.NewClient(settings.AdminURLs[0], token, options...), nil
+	}
+	var answering *adminapi.Client
+	order := rand.Perm(len(settings.AdminURLs))
+	for _, index := range order[:min(len(order), maxAdminProbes)] {
+		candidate := adminapi.NewClient(settings.AdminURLs[index], token, options...)
+		var isReady bool
+		if isReady, err = probeNode(ctx, candidate); err == nil {
+			answering = candidate
+		}
+		if isReady || ctx.Err() != nil {
+			break
+		}
+	}
+	if answering == nil {
+		return nil, err
+	}
+	return answering, nil
+}
+
+func probeNode(ctx context.Context, candidate *adminapi.Client) (isReady bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, adminProbeTimeout)
+	defer cancel()
+	defer candidate.Close()
+	status, err := candidate.GetNodeStatus(ctx)
+	return status.IsReady, err
+}

@@ -1,0 +1,134 @@
+package data
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+)
+
+// The exit codes of "status --check" follow the convention of monitoring plugins.
+const (
+	checkWarning  = 1
+	checkCritical = 2
+	checkUnknown  = 3
+)
+
+// degradedShare is the inverse of the share of inactive members at which a group should have rotated.
+const degradedShare = 4
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of every shard, and the exposure age",
+		Long: `Show the health of every shard, and the exposure age: the age of the oldest live placement.
+
+With --check, the exit code is 0 (healthy), 1 (a shard is degraded, or the exposure age is too high),
+2 (a shard is unavailable) or 3 (the status could not be read).`,
+		Args: cobra.NoArgs,
+	}
+	flags := addCommonFlags(command)
+	isCheck := command.Flags().Bool("check", false, "report the health in the exit code")
+	maxExposureAge := command.Flags().Duration("max-exposure-age", 0, "with --check, warn above this exposure age")
+	showsAllShards := command.Flags().Bool("shards", false, "list healthy shards too")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		status, err := fetchStatus(command.Context(), flags)
+		switch {
+		case err != nil && *isCheck:
+			return exitError{err, checkUnknown}
+		case err != nil:
+			return err
+		case flags.isJSON:
+			err = printJSON(command.OutOrStdout(), status)
+		default:
+			err = printStatus(command.OutOrStdout(), status, *showsAllShards)
+		}
+		if err != nil || !*isCheck {
+			return err
+		}
+		return checkStatus(status, *maxExposureAge)
+	}
+	return command
+}
+
+func fetchStatus(ctx context.Context, flags *commonFlags) (adminapi.ClusterStatus, error) {
+	settings, err := flags.connection.Load()
+	if err != nil {
+		return adminapi.ClusterStatus{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
+	defer cancel()
+	admin, err := settings.ConnectAdmin(ctx)
+	if err != nil {
+		return adminapi.ClusterStatus{}, err
+	}
+	defer admin.Close()
+	return admin.GetStatus(ctx)
+}
+
+// isDegraded ignores a missing leader, which every rotation causes for a moment.
+func isDegraded(shard adminapi.ShardStatus) bool {
+	return shard.IsAvailable && (len(shard.Members)-len(shard.ActiveMembers))*degradedShare >= len(shard.Members)
+}
+
+func countDegradedShards(status adminapi.ClusterStatus) int {
+	count := 0
+	for _, shard := range status.Shards {
+		if isDegraded(shard) {
+			count++
+		}
+	}
+	return count
+}
+
+func getExposureAge(status adminapi.ClusterStatus) time.Duration {
+	return time.Duration(status.ExposureAgeSeconds * float64(time.Second)).Round(time.Second)
+}
+
+func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) error {
+	switch degradedCount, exposureAge := countDegradedShards(status), getExposureAge(status); {
+	case status.UnavailableShardCount > 0:
+		return exitError{fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkCritical}
+	case degradedCount > 0:
+		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
+	case maxExposureAge > 0 && exposureAge > maxExposureAge:
+		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
+	default:
+		return nil
+	}
+}
+
+func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	degradedCount, qualifier := countDegradedShards(status), ""
+	if status.UnavailableShardCount > 0 {
+		qualifier = "at least "
+	}
+	fmt.Fprintf(table, "Nodes:\t%d\n", status.NodeCount)
+	fmt.Fprintf(table, "Shards:\t%d data and 1 system; %d degraded, %d unavailable\n", status.ShardCount, degradedCount, status.UnavailableShardCount)
+	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
+	if showsAllShards || degradedCount+status.UnavailableShardCount > 0 {
+		fmt.Fprintln(table, "\nSHARD\tSTATE\tEPOCH\tACTIVE MEMBERS\tPAGES\tPAGED KEYS\tRECENT RECORDS")
+	}
+	for _, shard := range status.Shards {
+		switch {
+		case !shard.IsAvailable:
+			fmt.Fprintf(table, "%d\tunavailable\t-\t-\t-\t-\t-\n", shard.Shard)
+		case isDegraded(shard):
+			printShard(table, shard, "degraded")
+		case showsAllShards:
+			printShard(table, shard, "healthy")
+		}
+	}
+	return table.Flush()
+}
+
+func printShard(table io.Writer, shard adminapi.ShardStatus, state string) {
+	fmt.Fprintf(table, "%d\t%s\t%d\t%d/%d\t%d\t%d\t%d\n",
+		shard.Shard, state, shard.Epoch, len(shard.ActiveMembers), len(shard.Members), shard.PageCount, shard.PagedKeyCount, shard.RecentCount)
+}
