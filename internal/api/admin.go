@@ -24,49 +24,18 @@ type CatalogUpdate struct {
 	Settings *wire.Settings
 }
 
-// Floors are lower bounds in a shard's state. They never decrease, and a zero field has no effect.
-type Floors struct {
-	// CatalogVersion refuses writes that were authorized by an older catalog. A revocation is complete
-	// once every data shard has committed its version.
-	CatalogVersion wire.Version
-	// Version is less than the version of every later write.
-	Version wire.Version
-	// WriteIDTime expires the write IDs that are older.
-	WriteIDTime wire.Timestamp
-}
+// Floors are lower bounds in a shard's state. A zero field has no effect.
+type Floors = wire.Floors
 
-// ShardStatus describes a shard. Members reveals placement.
-type ShardStatus struct {
-	Shard   wire.ShardID
-	Epoch   wire.Epoch
-	Members []wire.NodeID
-	// ActiveMembers are the members that answered a barrier now, so they are up and not silent.
-	ActiveMembers []wire.NodeID
-	// Leader is meaningful only if HasLeader is set.
-	Leader       wire.NodeID
-	HasLeader    bool
-	GroupDrawnAt wire.Timestamp
-	// OldestPlacementAt is the placement time of the oldest live object, or GroupDrawnAt if that is older.
-	OldestPlacementAt wire.Timestamp
-	// PendingRelocationCount counts the pages that Settings.RelocateBefore or a draining node has yet to move.
-	PendingRelocationCount int
-	PageCount              int
-	// PagedKeyCount counts the keys in pages, and RecentCount the records that are not in a page yet.
-	PagedKeyCount int
-	RecentCount   int
-	ResultCount   int
-	Watermark     wire.Epoch
-	// Version is the version counter: no key of the shard has a greater version.
-	Version wire.Version
-}
+// ShardStatus describes a shard.
+type ShardStatus = wire.ShardStatus
 
 // NodeStatus describes one node. Directory and GroupCount reveal placement.
 type NodeStatus struct {
 	ID         wire.NodeID
 	ClusterID  wire.ClusterID
 	ShardCount int
-	// IsReady reports that the node has heard from the cluster recently, and knows a rotated group of
-	// every shard.
+	// IsReady reports that the node has read from the shards since it started.
 	IsReady        bool
 	CatalogVersion wire.Version
 	// Nodes is the roster, sorted by ID.

@@ -29,7 +29,7 @@ type Node struct {
 	PublicKeys []PublicKey
 	Host       string
 	Zone       string
-	// IsDraining excludes the node from new groups and new copies, and relocates the copies that it holds.
+	// IsDraining excludes the node from new groups and new copies.
 	IsDraining bool
 }
 

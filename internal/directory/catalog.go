@@ -1,0 +1,218 @@
+package directory
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/env"
+	"github.com/jorvik-press/shiftkv/internal/placement"
+	"github.com/jorvik-press/shiftkv/internal/rpc"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// The keys of the system shard, and the prefix of their copies on disk.
+const (
+	nodeKeyPrefix     = "node/"
+	tokenKeyPrefix    = "token/"
+	settingsKey       = "settings"
+	catalogDiskPrefix = "c"
+)
+
+// Catalog is this node's copy of the system shard, as of Version. Tombstones are kept, so any node can
+// give any other the records after a version. Only the catalog changes its exported fields.
+type Catalog struct {
+	Version  wire.Version
+	Settings wire.Settings
+	Roster   *Roster
+
+	endpoint *rpc.Endpoint
+	records  btree.Map[string, wire.Record]
+	tuning   Sizes
+	shards   int
+}
+
+// Sizes overrides the sizes that follow from the node count. A zero field keeps the default.
+type Sizes struct {
+	GroupSize int
+	CopyCount int
+}
+
+// Roster is an immutable list of nodes, with the sizes that follow from it.
+type Roster struct {
+	Sizes
+	// Nodes is sorted by ID. Order leaves out the draining ones.
+	Nodes       []wire.Node
+	Order       placement.Order
+	RelayRegion []wire.NodeID
+	NextNodeID  wire.NodeID
+	HostCount   int
+	ZoneCount   int
+}
+
+// FindNode returns the node with the given ID, or nil.
+func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
+	if index, exists := slices.BinarySearchFunc(r.Nodes, id, func(node wire.Node, id wire.NodeID) int {
+		return int(node.ID) - int(id)
+	}); exists {
+		return &r.Nodes[index]
+	}
+	return nil
+}
+
+func getNodeKey(id wire.NodeID) string {
+	return string(binary.BigEndian.AppendUint16([]byte(nodeKeyPrefix), uint16(id)))
+}
+
+func getTokenKey(hash wire.Digest) string { return tokenKeyPrefix + string(hash[:]) }
+
+// EncodeUpdate returns the records of the system shard that carry update, at version 1.
+func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
+	addRecord := func(key string, value wire.Value) {
+		record := wire.Record{Key: key, Version: 1, IsTombstone: value == nil}
+		if value != nil {
+			record.Inline = slices.Clone(wire.AppendValue(nil, value))
+		}
+		records = append(records, record)
+	}
+	for _, node := range update.PutNodes {
+		addRecord(getNodeKey(node.ID), &node)
+	}
+	for _, id := range update.DeleteNodes {
+		addRecord(getNodeKey(id), nil)
+	}
+	for _, token := range update.PutTokens {
+		addRecord(getTokenKey(token.Hash), &token)
+	}
+	for _, hash := range update.DeleteTokens {
+		addRecord(getTokenKey(hash), nil)
+	}
+	if update.Settings != nil {
+		addRecord(settingsKey, update.Settings)
+	}
+	return records
+}
+
+// GetGenesisRecords returns the records of the system shard in a new cluster.
+func GetGenesisRecords(genesis *wire.Genesis) []wire.Record {
+	return EncodeUpdate(api.CatalogUpdate{PutNodes: genesis.Nodes, PutTokens: genesis.Tokens, Settings: &genesis.Settings})
+}
+
+// load overlays the records on disk. A cluster file that was exported later only adds peers to contact:
+// its records count as version 1, so every later change replaces them.
+func (c *Catalog) load() error {
+	err := c.endpoint.Disk.Scan([]byte(catalogDiskPrefix), func(key, value []byte) error {
+		var record wire.Record
+		if err := wire.DecodeDiskRecord(value, &record); err != nil {
+			return fmt.Errorf("catalog record %q: %w", key, err)
+		}
+		c.records.Set(record.Key, record)
+		c.Version = max(c.Version, record.Version)
+		return nil
+	})
+	c.rebuildRoster()
+	return err
+}
+
+// Merge applies view, which must hold every record after a version that is not above c.Version.
+func (c *Catalog) Merge(view *wire.View) {
+	if view.Version <= c.Version {
+		return
+	}
+	var mutations []env.Mutation
+	hasOnlyTokens := true
+	for _, record := range view.Records {
+		c.records.Set(record.Key, record)
+		hasOnlyTokens = hasOnlyTokens && strings.HasPrefix(record.Key, tokenKeyPrefix)
+		mutations = append(mutations, env.Mutation{Key: []byte(catalogDiskPrefix + record.Key), Value: wire.EncodeDiskRecord(&record)})
+	}
+	c.Version = view.Version
+	c.endpoint.Disk.Write(mutations, func() {})
+	if !hasOnlyTokens {
+		c.rebuildRoster()
+	}
+}
+
+func (c *Catalog) getChanges(afterVersion wire.Version) *wire.View {
+	view := &wire.View{Version: c.Version}
+	c.records.Scan(func(_ string, record wire.Record) bool {
+		if record.Version > afterVersion {
+			view.Records = append(view.Records, record)
+		}
+		return true
+	})
+	return view
+}
+
+func (c *Catalog) visitRecords(prefix string, visit func(wire.Record)) {
+	c.records.Ascend(prefix, func(key string, record wire.Record) bool {
+		hasPrefix := strings.HasPrefix(key, prefix)
+		if hasPrefix {
+			visit(record)
+		}
+		return hasPrefix
+	})
+}
+
+// decodeRecord reports whether record is live and holds a value of that type.
+func decodeRecord(record wire.Record, value wire.Value) bool {
+	return !record.IsTombstone && wire.DecodeValue(record.Inline, value) == nil
+}
+
+func (c *Catalog) rebuildRoster() {
+	var settings wire.Settings
+	if record, _ := c.records.Get(settingsKey); decodeRecord(record, &settings) && settings.EpochDuration > 0 && settings.RelocationPeriod > 0 {
+		c.Settings = settings
+	}
+	roster := &Roster{Sizes: c.tuning}
+	hosts, zones := map[string]bool{}, map[string]bool{}
+	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
+		if id := record.Key[len(nodeKeyPrefix):]; len(id) == 2 {
+			roster.NextNodeID = wire.NodeID(binary.BigEndian.Uint16([]byte(id))) + 1
+		}
+		if node := (wire.Node{}); decodeRecord(record, &node) {
+			roster.Nodes = append(roster.Nodes, node)
+			hosts[node.Host], zones[node.Zone] = true, true
+		}
+	})
+	roster.Order = placement.NewOrder(roster.Nodes)
+	roster.RelayRegion = roster.Order.GetRelayRegion(c.endpoint.Self)
+	roster.HostCount, roster.ZoneCount = max(1, len(hosts)), max(1, len(zones))
+	nodeCount := max(1, len(roster.Order))
+	if roster.GroupSize == 0 {
+		roster.GroupSize = placement.GetGroupSize(nodeCount, c.shards)
+	}
+	if roster.CopyCount == 0 {
+		roster.CopyCount = placement.MaxCopyCount
+	}
+	roster.GroupSize, roster.CopyCount = min(roster.GroupSize, nodeCount), min(roster.CopyCount, nodeCount)
+	c.Roster = roster
+	c.endpoint.Network.SetRoster(roster.Nodes)
+}
+
+// Authorize returns the token with the given hash, if it has not expired and has one of roles.
+func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Token, err error) {
+	record, _ := c.records.Get(getTokenKey(hash))
+	if !decodeRecord(record, &token) || token.ExpiresAt != 0 && token.ExpiresAt <= c.endpoint.GetTimestamp() {
+		return wire.Token{}, api.ErrUnauthenticated
+	}
+	if token.Roles&roles == 0 {
+		return wire.Token{}, api.ErrForbidden
+	}
+	return token, nil
+}
+
+// GetSnapshot decodes the whole catalog.
+func (c *Catalog) GetSnapshot() api.Catalog {
+	snapshot := api.Catalog{Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Settings: c.Settings}
+	c.visitRecords(tokenKeyPrefix, func(record wire.Record) {
+		if token := (wire.Token{}); decodeRecord(record, &token) {
+			snapshot.Tokens = append(snapshot.Tokens, token)
+		}
+	})
+	return snapshot
+}

@@ -1,0 +1,94 @@
+// Package placement holds the arithmetic of where things live: shard, group and copy counts, their odds,
+// and the nested regions of the roster. It does no I/O, and takes its randomness as arguments.
+package placement
+
+import (
+	"math"
+	"math/bits"
+)
+
+const (
+	// BlockedShare is the share of nodes that the attacker blocks, and DownShare adds the crashed ones.
+	BlockedShare = 0.10
+	DownShare    = 0.12
+	// MaxStallOdds bounds the odds that a newly chosen blocked set stalls any shard.
+	MaxStallOdds = 1e-5
+	// MaxCopyCount is the number of copies of an object: one in each region around each root.
+	MaxCopyCount = rootCount * levelCount
+
+	smallClusterSize = 64
+	smallGroupSize   = 17
+	nodesPerShard    = 16
+	minShardCount    = 8
+)
+
+// GetShardCount returns the number of data shards for a new cluster: a power of two, about one for every
+// 16 nodes, and at least 8 once there are 8 nodes.
+func GetShardCount(nodeCount int) int {
+	limit := max(nodeCount/nodesPerShard, min(nodeCount, minShardCount), 1)
+	return 1 << (bits.Len(uint(limit)) - 1)
+}
+
+// GetGroupSize returns the smallest odd group size, from 17, that meets MaxStallOdds. Below 64 nodes it
+// returns min(nodeCount, 17).
+func GetGroupSize(nodeCount, shardCount int) int {
+	size := min(nodeCount, smallGroupSize)
+	for nodeCount >= smallClusterSize && GetStallOdds(nodeCount, shardCount, size) > MaxStallOdds {
+		size += 2
+	}
+	return size
+}
+
+// GetStallOdds returns the odds that some shard has no majority when DownShare of the nodes go down. The
+// attacker may move, so the groups are assumed to have been drawn from the nodes that it spared before.
+func GetStallOdds(nodeCount, shardCount, groupSize int) float64 {
+	population := max(nodeCount-int(float64(nodeCount)*BlockedShare), groupSize)
+	downCount := int(math.Round(float64(nodeCount) * DownShare))
+	groupOdds := GetHypergeometricTail(population, downCount, groupSize, groupSize-GetMajority(groupSize)+1)
+	return min(1, float64(shardCount)*groupOdds)
+}
+
+// GetHypergeometricTail returns the odds that drawCount draws without replacement, from a population with
+// markedCount marked items, include at least threshold marked ones.
+func GetHypergeometricTail(population, markedCount, drawCount, threshold int) float64 {
+	odds := 0.0
+	for count := max(threshold, drawCount-(population-markedCount), 0); count <= min(markedCount, drawCount); count++ {
+		odds += math.Exp(getLogBinomial(markedCount, count) + getLogBinomial(population-markedCount, drawCount-count) -
+			getLogBinomial(population, drawCount))
+	}
+	return odds
+}
+
+func getLogBinomial(total, chosen int) float64 {
+	getLogFactorial := func(value int) float64 {
+		result, _ := math.Lgamma(float64(value + 1))
+		return result
+	}
+	return getLogFactorial(total) - getLogFactorial(chosen) - getLogFactorial(total-chosen)
+}
+
+// GetMajority returns the smallest count that is more than half of size.
+func GetMajority(size int) int { return size/2 + 1 }
+
+// GetRollbackLimit returns k, the number of a group's members that may have an old or empty disk.
+func GetRollbackLimit(groupSize int) int {
+	if groupSize < 5 {
+		return 0
+	}
+	return max(1, groupSize/6)
+}
+
+// GetRecoveryQuorum returns majority + k, the number of replies that a restarted member needs.
+func GetRecoveryQuorum(groupSize int) int { return GetMajority(groupSize) + GetRollbackLimit(groupSize) }
+
+// GetHandoverQuorum returns majority + 2k, the number of members that must hold a group's state before
+// its predecessor is deleted.
+func GetHandoverQuorum(groupSize int) int {
+	return GetMajority(groupSize) + 2*GetRollbackLimit(groupSize)
+}
+
+// GetMinGroupSize returns the size to which a group may shrink when too few nodes answer.
+func GetMinGroupSize(fullSize int) int { return max(GetHandoverQuorum(fullSize), min(fullSize, 3)) }
+
+// GetRequiredCopyCount returns how many copies must be synced before an object counts as stored.
+func GetRequiredCopyCount(nodeCount, copyCount int) int { return min(copyCount, GetMajority(nodeCount)) }

@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const (
+	minLossTimeout = 250 * time.Millisecond
+	// A peer is suspected for suspicionUnit after one lost request, and twice as long after each further one.
+	suspicionUnit = time.Second
+	maxLossScore  = 4 * repliesPerLoss
+	// repliesPerLoss replies cancel one loss, so a flooded peer that answers some requests stays suspected.
+	repliesPerLoss = 4
+)
+
+// detector suspects the peers that leave requests unanswered. Suspicion only orders candidates and never
+// excludes one, so a wrong suspicion costs no answer. The loss timeout grows with the measured round trip,
+// so a node that is slow itself does not suspect everyone. It needs no timer: queries expire old calls.
+type detector struct {
+	watched  []*call
+	suspects map[wire.NodeID]suspicion
+}
+
+type suspicion struct {
+	lossScore int
+	until     time.Duration
+}
+
+func (d *detector) recordReply(peer wire.NodeID) {
+	state, isKnown := d.suspects[peer]
+	if !isKnown {
+		return
+	}
+	if state.lossScore--; state.lossScore <= 0 {
+		delete(d.suspects, peer)
+		return
+	}
+	state.until = 0
+	d.suspects[peer] = state
+}
+
+func (d *detector) recordLoss(peer wire.NodeID, sentAt time.Duration) {
+	state := d.suspects[peer]
+	if sentAt < state.until {
+		return
+	}
+	state.lossScore = min(state.lossScore+repliesPerLoss, maxLossScore)
+	state.until = sentAt + suspicionUnit<<(state.lossScore/repliesPerLoss)
+	d.suspects[peer] = state
+}
+
+func (e *Endpoint) watchCall(request *call) {
+	e.expireCalls(request.sentAt)
+	request.isWatched = true
+	e.detector.watched = append(e.detector.watched, request)
+}
+
+func (e *Endpoint) expireCalls(now time.Duration) {
+	d := &e.detector
+	sentBefore := now - max(minLossTimeout, 3*e.RoundTrip.GetTimeout())
+	for len(d.watched) > 0 && (d.watched[0].isAnswered || d.watched[0].sentAt < sentBefore) {
+		request := d.watched[0]
+		d.watched[0], d.watched = nil, d.watched[1:]
+		request.isWatched = false
+		if request.isAnswered {
+			continue
+		}
+		d.recordLoss(request.to, request.sentAt)
+		if request.onReply == nil {
+			delete(e.calls, request.id)
+		}
+	}
+}
+
+// IsSuspected reports whether peer has recently left a request unanswered.
+func (e *Endpoint) IsSuspected(peer wire.NodeID) bool {
+	now := e.Clock.Now()
+	e.expireCalls(now)
+	return now < e.detector.suspects[peer].until
+}
+
+// OrderCandidates returns a copy of nodes that starts at index first and wraps, with suspected nodes last.
+func (e *Endpoint) OrderCandidates(nodes []wire.NodeID, first int) []wire.NodeID {
+	now := e.Clock.Now()
+	e.expireCalls(now)
+	ordered := make([]wire.NodeID, 0, len(nodes))
+	var suspected []wire.NodeID
+	for offset := range nodes {
+		if node := nodes[(first+offset)%len(nodes)]; now < e.detector.suspects[node].until {
+			suspected = append(suspected, node)
+		} else {
+			ordered = append(ordered, node)
+		}
+	}
+	return append(ordered, suspected...)
+}

@@ -1,0 +1,41 @@
+package rpc
+
+import (
+	"math"
+	"time"
+)
+
+// Latency estimates how long an operation takes, as TCP estimates a round trip (RFC 6298).
+type Latency struct {
+	// Minimum and Maximum clamp the timeout.
+	Minimum, Maximum time.Duration
+	mean, deviation  time.Duration
+}
+
+// Observe adds a sample.
+func (l *Latency) Observe(sample time.Duration) {
+	difference := min(sample, l.Maximum) - l.mean
+	l.mean += difference / 8
+	l.deviation += (difference.Abs() - l.deviation) / 8
+}
+
+// GetTimeout returns a duration that few operations exceed.
+func (l *Latency) GetTimeout() time.Duration {
+	return min(max(l.mean+4*l.deviation, l.Minimum), l.Maximum)
+}
+
+// rateWindow is the time constant of a Rate.
+const rateWindow = 3 * time.Second
+
+// Rate is an exponentially decaying count of events.
+type Rate struct {
+	count     float64
+	updatedAt time.Duration
+}
+
+// Add counts weight events at time now, and returns the events per second.
+func (r *Rate) Add(now time.Duration, weight float64) float64 {
+	r.count = r.count*math.Exp(-float64(now-r.updatedAt)/float64(rateWindow)) + weight
+	r.updatedAt = now
+	return r.count / rateWindow.Seconds()
+}

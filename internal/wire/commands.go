@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+//msgp:tuple Command Write Cancel Swap Floors CatalogChange Result
+
+// Command is one input of a shard's state machine. At most one of its pointers is set. Applying a command
+// twice is harmless, because proposals are retried.
+type Command struct {
+	// Nonce lets the leader match the applied entry with its proposer.
+	Nonce   uint64
+	Write   *Write
+	Cancel  *Cancel
+	Swap    *Swap
+	Floors  *Floors
+	Catalog *CatalogChange
+	Seal    *Descriptor
+}
+
+// Write stores Record, under a version that the state machine assigns.
+type Write struct {
+	ID WriteID
+	// Fingerprint is a hash of the request, which detects a reused ID.
+	Fingerprint uint64
+	Record      Record
+	Condition   Condition
+	// PageSeed and PageVersion are the lookup of a conditional write: the key's version in that page.
+	PageSeed    Seed
+	PageVersion Version
+	// CatalogVersion is the version of the catalog that authorized the write.
+	CatalogVersion Version
+}
+
+// Cancel records that the write of Key with the given ID failed, unless it has a result already.
+type Cancel struct {
+	ID  WriteID
+	Key string
+}
+
+// Swap replaces consecutive pages, and drops the records of their key range from recent up to Version.
+type Swap struct {
+	// OldSeeds identifies the pages to replace. The first one starts at NewPages[0].Start.
+	OldSeeds []Seed
+	NewPages []Page
+	// Version is the version counter that the merge saw.
+	Version Version
+	// ImportedKeys lists the keys that NewPages add at Version + 1. If any was written after Version, the
+	// swap is rejected. CatalogVersion authorizes them.
+	ImportedKeys   []KeyHash
+	CatalogVersion Version
+}
+
+// Floors are lower bounds in a shard's state. They never decrease.
+type Floors struct {
+	// CatalogVersion refuses writes that were authorized by an older catalog. A revocation is complete
+	// once every data shard has committed its version.
+	CatalogVersion Version
+	// Version is less than the version of every later write.
+	Version Version
+	// WriteIDTime expires the write IDs that are older.
+	WriteIDTime Timestamp
+}
+
+// CatalogChange stores Records in the system shard, under one new version.
+type CatalogChange struct {
+	ID WriteID
+	// ExpectedVersion, unless zero, must equal the catalog's version.
+	ExpectedVersion Version
+	Records         []Record
+}
+
+// Status is the result of a command.
+type Status uint8
+
+// The statuses. The first three are recorded under a write ID; the others change nothing.
+const (
+	StatusApplied Status = iota
+	StatusPreconditionFailed
+	StatusCancelled
+	StatusIDReused
+	StatusIDExpired
+	// StatusOutdated rejects a lookup or a swap whose page or keys have changed.
+	StatusOutdated
+	StatusBelowWatermark
+	StatusCatalogOutdated
+	StatusFull
+	// StatusSealed is the result of every entry after a seal.
+	StatusSealed
+	StatusMalformed
+)
+
+// Result is the result of a command. Version is set for an applied write or catalog change.
+type Result struct {
+	Status  Status
+	Version Version
+}
+
+// Scope says which reads must wait for an undecided entry.
+type Scope uint8
+
+// The scopes.
+const (
+	ScopeNoKey Scope = iota
+	ScopeOneKey
+	ScopeAllKeys
+)
+
+// commandHeaderSize covers the scope and the key hash, which a barrier reads without decoding the rest.
+const commandHeaderSize = 9
+
+// EncodeCommand returns the form of command in a log entry.
+func EncodeCommand(command *Command) []byte {
+	header := make([]byte, commandHeaderSize, commandHeaderSize+command.Msgsize())
+	switch {
+	case command.Write != nil:
+		header[0] = byte(ScopeOneKey)
+		binary.BigEndian.PutUint64(header[1:], uint64(HashKey(command.Write.Record.Key)))
+	case command.Seal != nil, command.Catalog != nil, command.Swap != nil && len(command.Swap.ImportedKeys) > 0:
+		header[0] = byte(ScopeAllKeys)
+	}
+	return AppendValue(header, command)
+}
+
+// DecodeCommand reverses EncodeCommand.
+func DecodeCommand(data []byte) (*Command, error) {
+	if len(data) < commandHeaderSize {
+		return nil, errors.New("command is shorter than its header")
+	}
+	command := new(Command)
+	return command, DecodeValue(data[commandHeaderSize:], command)
+}
+
+// GetCommandScope returns the scope of an encoded command, and for ScopeOneKey the hash of the key.
+func GetCommandScope(data []byte) (Scope, KeyHash) {
+	if len(data) < commandHeaderSize {
+		return ScopeNoKey, 0
+	}
+	return Scope(data[0]), KeyHash(binary.BigEndian.Uint64(data[1:]))
+}
