@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 )
 
-// createFile durably creates a file. If path exists, it fails with an error that wraps fs.ErrExist.
-func createFile(path string, content []byte, mode fs.FileMode) error {
+// CreateFile durably creates a file. If path exists, it fails with an error that wraps fs.ErrExist.
+func CreateFile(path string, content []byte, mode fs.FileMode) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("refusing to overwrite %s: %w", path, fs.ErrExist)

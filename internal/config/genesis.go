@@ -144,7 +144,7 @@ func WriteGenesis(path string, genesis wire.Genesis) error {
 	if err != nil {
 		return err
 	}
-	return createFile(path, append([]byte(clusterFileHeader), content...), 0o644)
+	return CreateFile(path, append([]byte(clusterFileHeader), content...), 0o644)
 }
 
 func encodeToken(token wire.Token) encodedToken {

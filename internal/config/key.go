@@ -24,7 +24,7 @@ func CreateKeyFile(path string) (wire.PublicKey, error) {
 		return wire.PublicKey{}, err
 	}
 	content := pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded})
-	return GetPublicKey(privateKey), createFile(path, content, 0o600)
+	return GetPublicKey(privateKey), CreateFile(path, content, 0o600)
 }
 
 // LoadKeyFile reads a node's private key. It refuses a file that other users can access.

@@ -100,9 +100,9 @@ func checkListenersDiffer(fields mapping, node Node) {
 	}
 	for index, listener := range listeners {
 		for _, earlier := range listeners[:index] {
-			if listener.address != "" && listener.address == earlier.address {
+			if DoListenersOverlap(listener.address, earlier.address) {
 				fields.document.addErrorf(max(fields.getLine(listener.name), fields.getLine(earlier.name)),
-					"%s and %s have the same address %q", earlier.name, listener.name, listener.address)
+					"%s %q overlaps %s %q: each listener needs its own port", listener.name, listener.address, earlier.name, earlier.address)
 			}
 		}
 	}
@@ -128,7 +128,7 @@ func WriteNode(path string, node Node) error {
 	if err != nil {
 		return err
 	}
-	return createFile(path, content, 0o644)
+	return CreateFile(path, content, 0o644)
 }
 
 func formatCacheSize(size int64) string {

@@ -93,3 +93,12 @@ func FormatRoster(entries ...RosterEntry) ([]byte, error) {
 	}
 	return encodeYAML(encoded)
 }
+
+// WriteRoster creates a roster file. It fails if path exists.
+func WriteRoster(path string, entries ...RosterEntry) error {
+	content, err := FormatRoster(entries...)
+	if err != nil {
+		return err
+	}
+	return CreateFile(path, content, 0o644)
+}

@@ -42,6 +42,20 @@ func ParseListenAddress(text string) (string, error) {
 	return text, nil
 }
 
+// DoListenersOverlap reports whether two listen addresses cannot both be bound. An invalid address overlaps nothing.
+func DoListenersOverlap(first, second string) bool {
+	firstHost, firstPort, firstErr := net.SplitHostPort(first)
+	secondHost, secondPort, secondErr := net.SplitHostPort(second)
+	return firstErr == nil && secondErr == nil && firstPort == secondPort &&
+		(firstHost == secondHost || IsWildcardHost(firstHost) || IsWildcardHost(secondHost))
+}
+
+// IsWildcardHost reports whether the host of a listen address means every interface.
+func IsWildcardHost(host string) bool {
+	address, _ := netip.ParseAddr(host)
+	return host == "" || address.IsUnspecified()
+}
+
 // ParsePublicURL checks the base URL of a node's listener for clients, and removes trailing slashes.
 func ParsePublicURL(text string) (string, error) {
 	parsed, err := url.Parse(text)
