@@ -122,11 +122,8 @@ func (s *frontierSearch) run(obligations []obligation, width int) (stoppedAt *Op
 		if !slices.ContainsFunc(frontier, due.isOpen) {
 			continue
 		}
-		if s.isTimedOut() {
-			return due.Operation, false
-		}
 		if frontier = s.meetObligation(frontier, due); len(frontier) == 0 {
-			return due.Operation, isExhaustive
+			return due.Operation, isExhaustive && !s.isTimedOut()
 		}
 		if len(frontier) > width {
 			// Deletes are the scarcest: only they explain a "not found".
@@ -163,7 +160,8 @@ func (s *frontierSearch) isSatisfied(index int, state keyState) bool {
 }
 
 // meetObligation extends each configuration in every way that ends with the linearization of due. It
-// visits the chain indexes in ascending order, so that it compares only configurations at one index.
+// visits the chain indexes in ascending order, so that it compares only configurations at one index. It
+// returns nil after the timeout.
 func (s *frontierSearch) meetObligation(frontier []configuration, due obligation) []configuration {
 	slices.SortStableFunc(frontier, func(a, b configuration) int { return cmp.Compare(a.chainIndex, b.chainIndex) })
 	var met, level, advanced []configuration
@@ -178,6 +176,9 @@ func (s *frontierSearch) meetObligation(frontier []configuration, due obligation
 		advanced = advanced[:0]
 		for index := 0; index < len(level); index++ {
 			if current := level[index]; due.isOpen(current) {
+				if s.isTimedOut() {
+					return nil
+				}
 				level = s.addUnorderedWrites(level, current, due.deadline)
 				if next, isPossible := s.advanceChain(current, due.deadline); isPossible {
 					advanced = append(advanced, next)
