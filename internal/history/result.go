@@ -34,17 +34,17 @@ const (
 	ViolationMalformedHistory ViolationKind = "malformed_history"
 )
 
-// GetPromises returns the promises that a violation of this kind breaks.
+// GetPromises returns the promises that a violation of this kind breaks. None is linearizable.
 func (k ViolationKind) GetPromises() []string {
 	switch k {
 	case ViolationCorruptValue, ViolationInventedValue:
-		return []string{"S1"}
+		return []string{"S1", "S2"}
 	case ViolationLostWrite:
 		return []string{"S2", "S3"}
 	case ViolationVisibleFailedWrite:
-		return []string{"S4"}
+		return []string{"S2", "S4"}
 	case ViolationDuplicateEffect:
-		return []string{"S5"}
+		return []string{"S2", "S5"}
 	default:
 		return []string{"S2"}
 	}

@@ -40,6 +40,8 @@ type Input struct {
 	Cutoff history.Time `json:"cutoff,omitempty"`
 	// ExposurePassedAt is when the oldest live placement became newer than Cutoff, or zero if it never did.
 	ExposurePassedAt history.Time `json:"exposure_passed_at,omitempty"`
+	// Epoch is the rotation period. Only the goal of A2 needs it.
+	Epoch time.Duration `json:"epoch_ns,omitempty"`
 	// Baseline is the load before the first fault, Attack lasts until the last fault ends, and Recovery is
 	// the load after that. Baseline and Recovery may be empty.
 	Baseline Interval `json:"baseline"`

@@ -1,5 +1,7 @@
 package report
 
+import "github.com/jorvik-press/shiftkv/internal/history"
+
 // Status is the verdict on one gate or on a whole run.
 type Status string
 
@@ -27,30 +29,144 @@ type Gate struct {
 	IsGoalMet *bool `json:"is_goal_met,omitempty"`
 }
 
-// Report is the evaluation of one run.
+// Report is the evaluation of one run. Its times are seconds from Start. docs/report.md defines each figure.
 type Report struct {
+	Scenario   string            `json:"scenario"`
+	Seed       uint64            `json:"seed"`
+	NodeCount  int               `json:"node_count"`
+	Parameters map[string]string `json:"parameters,omitempty"`
+	IsControl  bool              `json:"is_control"`
+
 	Status Status `json:"status"`
-	Gates  []Gate `json:"gates"`
+	// Reasons says why Status is not StatusPassed.
+	Reasons      []string `json:"reasons,omitempty"`
+	Gates        []Gate   `json:"gates"`
+	NotExercised []string `json:"not_exercised"`
+
+	History history.Result `json:"history"`
+	Traffic Traffic        `json:"traffic"`
+	Load    Load           `json:"load"`
+
+	Measurements []Measurement `json:"measurements,omitempty"`
+
+	Start    history.Time `json:"start"`
+	Timeline Timeline     `json:"timeline"`
 }
 
 // IsPassed reports whether every gate held and the run was conclusive.
 func (r *Report) IsPassed() bool { return r.Status == StatusPassed }
 
-// Evaluate checks the history of input, and counts the run against the promises.
-func Evaluate(input Input) Report { return Report{Status: StatusInconclusive} }
+// Traffic summarizes the legitimate operations, by class.
+type Traffic struct {
+	AllReads   ClassSummary `json:"all_reads"`
+	PostCutoff ClassSummary `json:"post_cutoff_reads"`
+	PreCutoff  ClassSummary `json:"pre_cutoff_reads"`
+	Absent     ClassSummary `json:"absent_reads"`
+	// AfterExposure holds the pre-cutoff and absent reads from Input.ExposurePassedAt on.
+	AfterExposure ClassSummary `json:"after_exposure_reads"`
+	// Writes leaves out the conflicts that were reported in time.
+	Writes ClassSummary `json:"writes"`
+	// Outcomes counts the operations of every phase, by the name of their outcome.
+	Outcomes map[string]int `json:"outcomes"`
+}
 
-// Merge combines the inputs of the machines of one run.
-func Merge(inputs ...Input) (Input, error) { return inputs[0], nil }
+// ClassSummary describes one class of operations. Latencies are in milliseconds.
+type ClassSummary struct {
+	Count int `json:"count"`
+	// MissCount counts the errors, which ErrorCount counts alone, and the answers after the deadline.
+	MissCount       int     `json:"miss_count"`
+	ErrorCount      int     `json:"error_count"`
+	AttackCount     int     `json:"attack_count"`
+	AttackMissCount int     `json:"attack_miss_count"`
+	P50             float64 `json:"p50_ms"`
+	P99             float64 `json:"p99_ms"`
+	P999            float64 `json:"p999_ms"`
+	Max             float64 `json:"max_ms"`
+	// WorstSecond has the most misses, or else the greatest latency.
+	WorstSecond          int `json:"worst_second"`
+	WorstSecondCount     int `json:"worst_second_count"`
+	WorstSecondMissCount int `json:"worst_second_miss_count"`
+	// WorstWindowP999 is the greatest p99.9 of any 5 s window, which starts at WorstWindowStart.
+	WorstWindowP999  float64 `json:"worst_5s_p999_ms"`
+	WorstWindowStart int     `json:"worst_5s_start"`
+}
 
-// Write writes report.json and report.html to directory, which it creates if necessary.
-func Write(directory string, report Report) error { return nil }
+// Load summarizes the samples of the nodes.
+type Load struct {
+	// UnsampledNodeCount counts the nodes without a fault whose samples cover less than half of the run.
+	UnsampledNodeCount int     `json:"unsampled_node_count"`
+	ReadRatePerNode    float64 `json:"reads_per_second_per_node"`
+	RotationCount      int     `json:"rotation_count"`
 
-// Read returns the report that Write wrote to directory.
-func Read(directory string) (Report, error) { return Report{}, nil }
+	RequestRatio       LoadRatio `json:"request_ratio"`
+	OneSecondRatio     LoadRatio `json:"one_second_request_ratio"`
+	ClientRequestRatio LoadRatio `json:"client_request_ratio"`
+	ByteRatio          LoadRatio `json:"byte_ratio"`
+	CPURatio           LoadRatio `json:"cpu_ratio"`
 
-// FormatSummary returns a short text for a terminal.
-func FormatSummary(report Report) string { return string(report.Status) }
+	BaselineCost ReadCost `json:"baseline_cost"`
+	AttackCost   ReadCost `json:"attack_cost"`
 
-// WriteComparison plots the latency and the misses of two reports side by side. The extension of path,
-// ".svg" or ".png", selects the format.
-func WriteComparison(path string, left, right Report) error { return nil }
+	// The maintenance rates are in bytes a second for one node, averaged over the run.
+	MeanMaintenanceRate float64 `json:"mean_maintenance_bytes_per_second"`
+	MaxMaintenanceRate  float64 `json:"max_maintenance_bytes_per_second"`
+	PeakResidentBytes   uint64  `json:"peak_resident_bytes"`
+}
+
+// LoadRatio is the count of the busiest unblocked node over the mean, in the worst window. It is zero if
+// no window had samples.
+type LoadRatio struct {
+	Ratio       float64 `json:"ratio"`
+	Node        int     `json:"node"`
+	WindowStart int     `json:"window_start"`
+}
+
+// ReadCost holds totals of all nodes, divided by the number of reads.
+type ReadCost struct {
+	PeerReadRequests float64 `json:"peer_read_requests"`
+	PeerRequests     float64 `json:"peer_requests"`
+	Packets          float64 `json:"packets"`
+	CPUMicroseconds  float64 `json:"cpu_us"`
+}
+
+// Timeline holds what the plots show. Each series has one element for each second.
+type Timeline struct {
+	SecondCount int     `json:"second_count"`
+	AttackStart float64 `json:"attack_start"`
+	AttackEnd   float64 `json:"attack_end"`
+	// ExposurePassedAt is nil if that did not happen.
+	ExposurePassedAt *float64 `json:"exposure_passed_at,omitempty"`
+
+	// The latencies are in milliseconds, and zero in a second without such operations.
+	ReadP50  []float64 `json:"read_p50_ms"`
+	ReadP99  []float64 `json:"read_p99_ms"`
+	ReadP999 []float64 `json:"read_p999_ms"`
+	WriteP99 []float64 `json:"write_p99_ms"`
+
+	Reads            []float64 `json:"reads"`
+	Writes           []float64 `json:"writes"`
+	PostCutoffMisses []float64 `json:"post_cutoff_misses"`
+	PreCutoffMisses  []float64 `json:"pre_cutoff_misses"`
+	AbsentMisses     []float64 `json:"absent_misses"`
+	WriteMisses      []float64 `json:"write_misses"`
+
+	// FaultedNodes counts the nodes under each kind of fault.
+	FaultedNodes map[FaultKind][]float64 `json:"faulted_nodes"`
+	// LoadRatio is the load ratio of each second, or zero if too few nodes were sampled.
+	LoadRatio []float64 `json:"load_ratio"`
+	HeatMap   HeatMap   `json:"heat_map"`
+}
+
+// HeatMap holds the load of each node over time, as a percentage of the mean of the unblocked nodes. A
+// cell that covers several nodes or seconds holds their maximum, so that no busy node is averaged away.
+type HeatMap struct {
+	NodeCount int `json:"node_count"`
+	// Rows is indexed by node and then by time.
+	Rows [][]int `json:"rows"`
+}
+
+// The cells of a HeatMap that have no load.
+const (
+	cellUnsampled = -2
+	cellBlocked   = -1
+)

@@ -1,0 +1,149 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// evaluation holds what the gates are computed from.
+type evaluation struct {
+	input    *Input
+	schedule *schedule
+	traffic  *trafficCounts
+	load     *clusterLoad
+	report   *Report
+}
+
+// Evaluate checks the history of input, and counts the run against the promises.
+func Evaluate(input Input) Report {
+	report := Report{
+		Scenario: input.Scenario, Seed: input.Seed, NodeCount: input.NodeCount, Parameters: input.Parameters,
+		IsControl: input.IsControl, Measurements: slices.Clone(input.Measurements), Status: StatusPassed,
+	}
+	if input.CheckResult != nil {
+		report.History = *input.CheckResult
+	} else {
+		report.History = history.Check(input.Operations, history.Options{ClockError: input.ClockError, PreloadedKeyCount: input.PreloadedKeyCount})
+	}
+	schedule := newSchedule(&input)
+	if duration := schedule.span.End.Sub(schedule.span.Start); duration < 0 || duration > maxRunDuration {
+		report.lowerStatus(StatusInconclusive, fmt.Sprintf("the windows and operations span %v, but a run may last at most %v", duration, maxRunDuration))
+		input.Operations, input.Baseline, input.Attack, input.Recovery = nil, Interval{}, Interval{}, Interval{}
+		schedule = newSchedule(&input)
+	}
+	e := evaluation{&input, &schedule, countTraffic(&input, &schedule), newClusterLoad(&input, &schedule), &report}
+	report.Start = schedule.span.Start
+	report.Traffic = e.traffic.summarize()
+	report.Load = e.load.summarize(&input, &schedule, e.traffic)
+	report.Timeline = e.buildTimeline()
+	report.Gates = slices.Concat(e.evaluateSafetyGates(), e.evaluateAttackGates())
+	for _, gate := range report.Gates {
+		if gate.Status == StatusNotExercised {
+			report.NotExercised = append(report.NotExercised, gate.ID)
+		}
+	}
+	report.Gates = slices.Concat(report.Gates, e.evaluateControlGates(), e.evaluateScenarioGates(), input.ExtraGates)
+	report.replaceNonFiniteValues()
+	e.decideStatus()
+	return report
+}
+
+// replaceNonFiniteValues zeroes a scenario's NaN or infinity, which JSON cannot encode.
+func (r *Report) replaceNonFiniteValues() {
+	isFinite := func(value float64) bool { return !math.IsNaN(value) && !math.IsInf(value, 0) }
+	for index := range r.Measurements {
+		if measurement := &r.Measurements[index]; !isFinite(measurement.Value) {
+			measurement.Value, measurement.Unit = 0, fmt.Sprintf("(invalid: %v)", measurement.Value)
+		}
+	}
+	for index := range r.Gates {
+		if !isFinite(r.Gates[index].Value) {
+			r.Gates[index].Value = 0
+		}
+	}
+}
+
+// lowerStatus records a reason why the run did not pass. A failure outranks an inconclusive result.
+func (r *Report) lowerStatus(status Status, reason string) {
+	if r.Status != StatusFailed {
+		r.Status = status
+	}
+	r.Reasons = append(r.Reasons, reason)
+}
+
+func (e *evaluation) decideStatus() {
+	report := e.report
+	for _, gate := range report.Gates {
+		switch gate.Status {
+		case StatusPassed, StatusNotExercised:
+		case StatusFailed:
+			report.lowerStatus(StatusFailed, fmt.Sprintf("%s failed: %s (limit: %s)", gate.ID, gate.Measured, gate.Limit))
+		default:
+			report.lowerStatus(StatusInconclusive, fmt.Sprintf("%s is inconclusive: %s", gate.ID, gate.Measured))
+		}
+	}
+	for _, id := range e.input.Gates {
+		if !slices.ContainsFunc(report.Gates, func(gate Gate) bool { return gate.ID == id }) {
+			report.lowerStatus(StatusInconclusive, fmt.Sprintf("the scenario requires the gate %q, which does not exist", id))
+		}
+	}
+	if report.Load.RotationCount == 0 && !e.input.IsControl {
+		report.lowerStatus(StatusInconclusive, "no group rotated during the run")
+	}
+	if e.traffic.savedCount == 0 {
+		report.lowerStatus(StatusInconclusive, "no write of the load was saved")
+	}
+}
+
+func (e *evaluation) buildTimeline() Timeline {
+	traffic := e.traffic
+	timeline := Timeline{
+		SecondCount: e.schedule.secondCount,
+		ReadP50:     traffic.allReads.listPercentiles(50), ReadP99: traffic.allReads.listPercentiles(99),
+		ReadP999: traffic.allReads.listPercentiles(99.9), WriteP99: traffic.writes.listPercentiles(99),
+		Reads: traffic.allReads.counts, Writes: traffic.writes.counts,
+		PostCutoffMisses: traffic.postCutoff.misses, PreCutoffMisses: traffic.preCutoff.misses,
+		AbsentMisses: traffic.absent.misses, WriteMisses: traffic.writes.misses,
+		FaultedNodes: e.countFaultedNodes(), LoadRatio: e.load.listRatios(), HeatMap: e.load.buildHeatMap(),
+	}
+	if attack := e.input.Attack; !attack.IsEmpty() {
+		timeline.AttackStart, timeline.AttackEnd = e.schedule.getOffset(attack.Start), e.schedule.getOffset(attack.End)
+	}
+	if e.input.ExposurePassedAt != 0 {
+		timeline.ExposurePassedAt = new(e.schedule.getOffset(e.input.ExposurePassedAt))
+	}
+	return timeline
+}
+
+// countFaultedNodes counts the distinct nodes under each kind of fault at any time in each second.
+func (e *evaluation) countFaultedNodes() map[FaultKind][]float64 {
+	type faultedNode struct {
+		kind FaultKind
+		id   wire.NodeID
+	}
+	counts := map[FaultKind][]float64{}
+	isCounted := map[faultedNode][]bool{}
+	for _, fault := range e.input.Faults {
+		if counts[fault.Kind] == nil {
+			counts[fault.Kind] = make([]float64, e.schedule.secondCount)
+		}
+		seconds := e.schedule.getOverlappingSeconds(e.schedule.getFaultInterval(fault))
+		for _, id := range fault.Nodes {
+			node := faultedNode{fault.Kind, id}
+			if isCounted[node] == nil {
+				isCounted[node] = make([]bool, e.schedule.secondCount)
+			}
+			for second := seconds.first; second < seconds.end; second++ {
+				if !isCounted[node][second] {
+					isCounted[node][second] = true
+					counts[fault.Kind][second]++
+				}
+			}
+		}
+	}
+	return counts
+}

@@ -1,0 +1,92 @@
+package report
+
+import (
+	"bytes"
+	_ "embed"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"html/template"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	jsonFileName = "report.json"
+	htmlFileName = "report.html"
+)
+
+//go:embed report.html.tmpl
+var pageSource string
+
+var pageTemplate = template.Must(template.New(htmlFileName).Funcs(template.FuncMap{
+	"formatNumber": formatNumber,
+	"formatStatus": formatStatus,
+	"toMebibytes":  func(size uint64) float64 { return float64(size) / mebibyte },
+	"isTrue":       func(value *bool) bool { return value != nil && *value },
+	"addLabel":     func(label string, value any) map[string]any { return map[string]any{"Label": label, "Value": value} },
+}).Parse(pageSource))
+
+// Write writes report.json and report.html to directory, which it creates if necessary. It attempts each
+// file even if the other fails.
+func Write(directory string, report Report) error {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return fmt.Errorf("create the report directory: %w", err)
+	}
+	encoded, encodeErr := json.Marshal(report)
+	page, renderErr := renderPage(&report)
+	return errors.Join(
+		writeOutput(filepath.Join(directory, jsonFileName), append(encoded, '\n'), encodeErr),
+		writeOutput(filepath.Join(directory, htmlFileName), page, renderErr))
+}
+
+// Read returns the report that Write wrote to directory.
+func Read(directory string) (Report, error) {
+	var report Report
+	path := filepath.Join(directory, jsonFileName)
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &report)
+	}
+	if err != nil {
+		return Report{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return report, nil
+}
+
+// WriteComparison plots the latency and the misses of two reports side by side, on equal axes. The
+// extension of path, ".svg" or ".png", selects the format.
+func WriteComparison(path string, left, right Report) error {
+	format := strings.TrimPrefix(filepath.Ext(path), ".")
+	if format != "svg" && format != "png" {
+		return fmt.Errorf("path %q must end in .svg or .png", path)
+	}
+	figure, err := renderComparison(format, &left, &right)
+	return writeOutput(path, figure, err)
+}
+
+// writeOutput writes content to path, unless producing it failed with err.
+func writeOutput(path string, content []byte, err error) error {
+	if err == nil {
+		err = os.WriteFile(path, content, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
+
+func renderPage(report *Report) ([]byte, error) {
+	figure, err := renderTimeline(report)
+	if err != nil {
+		return nil, err
+	}
+	var page bytes.Buffer
+	err = pageTemplate.Execute(&page, struct {
+		*Report
+		Figure template.URL
+	}{report, template.URL("data:image/svg+xml;base64," + base64.StdEncoding.EncodeToString(figure))})
+	return page.Bytes(), err
+}
