@@ -28,7 +28,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		if len(r.messages) > 0 || !readState(first, func() bool { return first.peers[2].current == established && established.canSend() }) {
 			t.Fatal("an unauthenticated datagram was delivered or changed the session")
 		}
-		if r.replies.count > 1 || r.replies.count == 1 && len(r.replies.buffers[0][0]) > len(datagram) {
+		if r.replies.count > 1 || r.replies.count == 1 && len(r.replies.datagrams[0].content) > len(datagram) {
 			t.Fatal("the reply is larger than the datagram")
 		}
 	})

@@ -65,7 +65,7 @@ func (p *peer) setKeys(keys []wire.PublicKey) {
 
 // SetRoster replaces the set of peers. It keeps the state of unchanged peers, and discards the sessions
 // and streams of removed nodes, changed addresses and removed keys. It ignores the local node, and any
-// node whose Address is not an IP address and a port.
+// node whose Address is not an IP address without a zone and a port.
 func (t *Transport) SetRoster(nodes []wire.Node) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -84,8 +84,8 @@ func (t *Transport) replacePeers(nodes []wire.Node) {
 			continue
 		}
 		address, err := netip.ParseAddrPort(node.Address)
-		if err != nil {
-			t.logger.Warn("ignored a roster node with an invalid address", "node", node.ID, "error", err)
+		if err != nil || address.Addr().Zone() != "" {
+			t.logger.Warn("ignored a roster node with an invalid address", "node", node.ID, "address", node.Address)
 			continue
 		}
 		address = unmapAddress(address)

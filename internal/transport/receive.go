@@ -17,7 +17,7 @@ type receiver struct {
 }
 
 func newReceiver(t *Transport) *receiver {
-	return &receiver{Transport: t, reassembler: newReassembler(&t.counters), replies: newSendBatch()}
+	return &receiver{Transport: t, reassembler: newReassembler(&t.counters), replies: new(sendBatch)}
 }
 
 func (r *receiver) receiveDatagrams() {
@@ -26,15 +26,13 @@ func (r *receiver) receiveDatagrams() {
 	}
 }
 
-func (r *receiver) handleBatch(datagrams []receivedDatagram) {
+func (r *receiver) handleBatch(datagrams []addressedDatagram) {
 	r.now = r.getTime()
-	byteCount := 0
 	for _, datagram := range datagrams {
-		byteCount += len(datagram.content)
-		r.handleDatagram(datagram.content, datagram.source)
+		r.handleDatagram(datagram.content, datagram.address)
 	}
 	r.counters.packetsIn.Add(uint64(len(datagrams)))
-	r.counters.bytesIn.Add(uint64(byteCount))
+	r.counters.bytesIn.Add(getTotalSize(datagrams))
 	r.socket.writeBatch(r.replies, &r.counters)
 	if len(r.messages) > 0 {
 		r.deliver(r.messages)

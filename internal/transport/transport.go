@@ -95,7 +95,7 @@ func Listen(config Config) (*Transport, error) {
 		startTime:  time.Now(),
 		socket:     socket,
 		listener:   listener,
-		flushBatch: newSendBatch(),
+		flushBatch: new(sendBatch),
 		privateKey: config.PrivateKey,
 		sender:     newSenderState(),
 	}

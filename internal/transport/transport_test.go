@@ -39,6 +39,16 @@ func TestRoundTripOverIPv6(t *testing.T) {
 	requireDelivery(t, second, first, streamMessageSize)
 }
 
+func TestSocketErrorDropsOnlyItsDatagram(t *testing.T) {
+	first, second := startPair(t)
+	requireDelivery(t, first, second, 10)
+	// The kernel refuses destination port 0.
+	first.SetRoster([]wire.Node{second.getRosterEntry(), {ID: 3, Address: "127.0.0.1:0"}})
+	first.Send(3, nil)
+	requireDelivery(t, first, second, 10)
+	first.waitForDrops(t, DropSocketError, 1)
+}
+
 func startPairAt(t *testing.T, firstAddress, secondAddress string) (first, second *testNode) {
 	firstConfig, secondConfig := newTestConfig(t, 1), newTestConfig(t, 2)
 	firstConfig.ListenAddress, secondConfig.ListenAddress = firstAddress, secondAddress
@@ -51,10 +61,13 @@ func TestFlushPacksMessagesIntoSharedDatagrams(t *testing.T) {
 	first, second := startPair(t)
 	requireDelivery(t, first, second, 1)
 	requireDelivery(t, second, first, 1)
+	getSentCount := func() uint64 {
+		first.flushMutex.Lock() // Waits until a concurrent flush has updated the counters.
+		defer first.flushMutex.Unlock()
+		return first.GetCounters().PacketsOut
+	}
 	countPackets := func(payloads ...[]byte) uint64 {
-		first.flushMutex.Lock() // Waits until an earlier flush has updated the counters.
-		initialCount := first.GetCounters().PacketsOut
-		first.flushMutex.Unlock()
+		initialCount := getSentCount()
 		for _, payload := range payloads {
 			first.Send(2, payload)
 		}
@@ -62,7 +75,7 @@ func TestFlushPacksMessagesIntoSharedDatagrams(t *testing.T) {
 		for _, payload := range payloads {
 			second.requireMessage(t, 1, payload)
 		}
-		return first.GetCounters().PacketsOut - initialCount
+		return getSentCount() - initialCount
 	}
 	if count := countPackets(slices.Repeat([][]byte{generatePayload(50)}, 20)...); count != 1 {
 		t.Errorf("20 small messages took %d datagrams, expected 1", count)
