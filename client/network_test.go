@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+)
+
+// fakeNetwork runs scripted nodes over in-memory connections, inside a synctest bubble.
+type fakeNetwork struct {
+	client   *Client
+	accepted chan net.Conn
+	closed   chan struct{}
+	// dialError, unless nil, fails every dial.
+	dialError error
+
+	mutex     sync.Mutex
+	requests  []receivedRequest
+	dialCount int
+}
+
+type receivedRequest struct {
+	// index counts the requests of all nodes.
+	index, node     int
+	method, writeID string
+	receivedAt      time.Time
+}
+
+// behaviour responds to one request.
+type behaviour func(http.ResponseWriter, *http.Request)
+
+func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) behaviour) *fakeNetwork {
+	network := &fakeNetwork{accepted: make(chan net.Conn), closed: make(chan struct{})}
+	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		received := receivedRequest{method: request.Method, writeID: request.Header.Get(protocol.WriteIDHeader), receivedAt: time.Now()}
+		_, _ = fmt.Sscanf(request.Host, "node%d", &received.node)
+		network.mutex.Lock()
+		received.index = len(network.requests)
+		network.requests = append(network.requests, received)
+		network.mutex.Unlock()
+		script(received)(writer, request)
+	})}
+	go func() { _ = server.Serve(network) }()
+	config := Config{Token: "secret", AllowPlaintextTokens: true, DialContext: network.dial}
+	for node := range nodeCount {
+		config.Endpoints = append(config.Endpoints, fmt.Sprintf("http://node%d", node))
+	}
+	var err error
+	if network.client, err = New(config); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		network.client.Close()
+		_ = server.Close()
+		// Virtual time must advance for the connection pools' goroutines to end.
+		time.Sleep(3 * idleTimeout)
+	})
+	return network
+}
+
+func (network *fakeNetwork) dial(context.Context, string, string) (net.Conn, error) {
+	if network.dialError != nil {
+		return nil, network.dialError
+	}
+	network.mutex.Lock()
+	network.dialCount++
+	network.mutex.Unlock()
+	clientSide, serverSide := net.Pipe()
+	select {
+	case network.accepted <- serverSide:
+		return clientSide, nil
+	case <-network.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (network *fakeNetwork) Accept() (net.Conn, error) {
+	select {
+	case connection := <-network.accepted:
+		return connection, nil
+	case <-network.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (network *fakeNetwork) Close() error {
+	close(network.closed)
+	return nil
+}
+
+func (*fakeNetwork) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (network *fakeNetwork) getRequests() []receivedRequest {
+	network.mutex.Lock()
+	defer network.mutex.Unlock()
+	return slices.Clone(network.requests)
+}
+
+// runReads starts reads at a fixed interval, each with a timeout of 2 s, and returns the sorted latencies
+// of those that succeeded.
+func (network *fakeNetwork) runReads(count int, interval time.Duration) []time.Duration {
+	results := make([]time.Duration, count)
+	var readers sync.WaitGroup
+	for index := range count {
+		readers.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+			defer cancel()
+			startedAt := time.Now()
+			_, err := network.client.Get(ctx, "key")
+			if results[index] = time.Since(startedAt); err != nil {
+				results[index] = -1
+			}
+		})
+		time.Sleep(interval)
+	}
+	readers.Wait()
+	slices.Sort(results)
+	return slices.DeleteFunc(results, func(latency time.Duration) bool { return latency < 0 })
+}
+
+var errRefused = errors.New("connection refused")
+
+func staySilent(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+
+func dropConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func sendValue(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("ETag", `"7"`)
+	_, _ = io.WriteString(writer, "value")
+}
+
+func respondAfter(delay time.Duration, respond behaviour) behaviour {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(delay)
+		respond(writer, request)
+	}
+}
+
+func sendStatus(status int) behaviour {
+	return func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) }
+}
+
+func sendOutcome(outcome string) behaviour {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		response := protocol.WriteResponse{Outcome: outcome}
+		if outcome == protocol.OutcomeSaved {
+			response.Version = 7
+		}
+		_ = json.NewEncoder(writer).Encode(response)
+	}
+}
+
+func sendProblem(problem *protocol.Problem, outcome string) behaviour {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set(protocol.ProblemHeader, problem.Type)
+		if problem == protocol.ErrOverloaded || problem == protocol.ErrShardFull {
+			writer.Header().Set("Retry-After", "1")
+		}
+		writer.WriteHeader(problem.Status)
+		extended := *problem
+		extended.Outcome = outcome
+		_ = json.NewEncoder(writer).Encode(extended)
+	}
+}

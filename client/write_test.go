@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+)
+
+func TestWriteOutcomes(t *testing.T) {
+	saved, failed := sendOutcome(protocol.OutcomeSaved), sendOutcome(protocol.OutcomeFailed)
+	unauthenticated := sendProblem(protocol.ErrUnauthenticated, protocol.OutcomeNotAttempted)
+	unavailable := sendProblem(protocol.ErrUnavailable, protocol.OutcomeNotAttempted)
+	unknown := sendProblem(protocol.ErrOutcomeUnknown, protocol.OutcomeUnknown)
+	conflict := sendProblem(protocol.ErrPreconditionFailed, protocol.OutcomeFailed)
+	tests := []struct {
+		name string
+		// The first PUT gets first, every later one gets later, and every POST gets resolve.
+		first, later, resolve behaviour
+		isIDReused            bool
+		dialError             error
+		outcome               Outcome
+		err                   error
+	}{
+		{name: "saved", first: saved, outcome: OutcomeSaved},
+		{name: "lost reply, then saved", first: dropConnection, later: saved, outcome: OutcomeSaved},
+		{name: "silent node, then saved", first: staySilent, later: saved, outcome: OutcomeSaved},
+		{name: "lost reply, then conflict", first: dropConnection, later: conflict, outcome: OutcomeFailed, err: ErrConflict},
+		{name: "rejected at once", first: unauthenticated, outcome: OutcomeFailed, err: ErrUnauthenticated},
+		{name: "never attempted", first: unavailable, later: unavailable, outcome: OutcomeFailed, err: ErrUnavailable},
+		{name: "never connected", dialError: errRefused, outcome: OutcomeFailed, err: errRefused},
+		{name: "lost reply, then rejected", first: dropConnection, later: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
+		{name: "silent node, then rejected", first: staySilent, later: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
+		{name: "proxy error, then rejected", first: sendStatus(502), later: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
+		{name: "slow success, then rejected", first: respondAfter(time.Second, saved), later: unauthenticated, resolve: unauthenticated, outcome: OutcomeSaved},
+		{name: "slow rejection, then rejected", first: respondAfter(time.Second, unauthenticated), later: unauthenticated, resolve: unauthenticated, outcome: OutcomeFailed, err: ErrUnauthenticated},
+		{name: "lost reply, never attempted again, resolved as saved", first: dropConnection, later: unavailable, resolve: saved, outcome: OutcomeSaved},
+		{name: "lost reply, never attempted again", first: dropConnection, later: unavailable, resolve: unknown, outcome: OutcomeUnknown, err: ErrUnavailable},
+		{name: "timeouts, resolved as failed", first: unknown, later: unknown, resolve: failed, outcome: OutcomeFailed, err: ErrUnavailable},
+		{name: "all silent", first: staySilent, later: staySilent, resolve: staySilent, outcome: OutcomeUnknown, err: ErrUnavailable},
+		{name: "expired", first: sendProblem(protocol.ErrWriteIDExpired, protocol.OutcomeExpired), outcome: OutcomeUnknown, err: ErrWriteIDExpired},
+		{name: "caller's ID, rejected", isIDReused: true, first: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
+		{name: "caller's ID, never connected", isIDReused: true, dialError: errRefused, outcome: OutcomeUnknown, err: errRefused},
+		{name: "caller's ID of another request", isIDReused: true, first: sendProblem(protocol.ErrWriteIDReused, protocol.OutcomeNotAttempted), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour {
+					switch {
+					case request.method == http.MethodPost:
+						return test.resolve
+					case request.index == 0:
+						return test.first
+					default:
+						return test.later
+					}
+				})
+				network.dialError = test.dialError
+				var options []WriteOption
+				if test.isIDReused {
+					options = append(options, WithWriteID(NewWriteID()))
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				startedAt := time.Now()
+				result, err := network.client.Put(ctx, "key", []byte("value"), options...)
+				if result.Outcome != test.outcome || !errors.Is(err, test.err) || (result.Version == 7) != (err == nil) || time.Since(startedAt) > 5*time.Second {
+					t.Errorf("expected %s and %v, got %+v and %v after %s", test.outcome, test.err, result, err, time.Since(startedAt))
+				}
+				requests := network.getRequests()
+				for _, request := range requests {
+					if request.method == http.MethodPut && request.writeID != result.WriteID {
+						t.Errorf("an attempt had write ID %q, and the result %q", request.writeID, result.WriteID)
+					}
+				}
+				if attempts := network.client.GetCounters().Attempts; uint64(len(requests)) > attempts {
+					t.Errorf("%d attempts sent %d requests", attempts, len(requests))
+				}
+			})
+		})
+	}
+}
+
+func TestFullShardDelaysOnlyItsOwnWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		script := []behaviour{sendProblem(protocol.ErrShardFull, protocol.OutcomeNotAttempted), sendOutcome(protocol.OutcomeSaved)}
+		network := startFakeNetwork(t, 5, func(request receivedRequest) behaviour { return script[request.index] })
+		startedAt := time.Now()
+		if _, err := network.client.Delete(t.Context(), "key"); err != nil || time.Since(startedAt) != time.Second {
+			t.Errorf("got %v after %s", err, time.Since(startedAt))
+		}
+		for _, endpoint := range *network.client.endpoints.Load() {
+			if endpoint.writesBusyUntil.Load() != nil || endpoint.avoidUntil.Load() != nil {
+				t.Errorf("endpoint %s is avoided", endpoint.url)
+			}
+		}
+	})
+}
