@@ -1,0 +1,274 @@
+// Package sim runs whole clusters of the production protocol code in virtual time.
+//
+// A Cluster is driven by a script, and RunSeed drives one with a random workload and random faults.
+// docs/simulator.md describes both.
+package sim
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/env"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// Config describes a new cluster.
+type Config struct {
+	Seed       uint64
+	NodeCount  int
+	ShardCount int
+	Settings   wire.Settings
+	Tuning     core.Tuning
+	CacheSize  int64
+	// Trace, unless nil, receives the logs of the nodes, the faults and the client operations.
+	Trace io.Writer
+	// TraceMessages adds every message to Trace.
+	TraceMessages bool
+}
+
+// Cluster is a set of simulated nodes and their clients. It checks the consensus invariants while it
+// runs, and stops at the first failure. The embedded World has the clock, the network and the run loop.
+type Cluster struct {
+	*simenv.World
+	Config  Config
+	Genesis wire.Genesis
+
+	nodes      []*node
+	invariants *invariantChecker
+	log        operationLog
+	// pastCounters sums the counters of the processes that have ended.
+	pastCounters Counters
+	startCount   int
+}
+
+type node struct {
+	machine *simenv.Machine
+	// protocol is nil while the node is stopped.
+	protocol *core.Node
+	// calls holds the client calls that the current process has not answered.
+	calls []*call
+	// mayBeUnreadable is set if a key other than an object copy has a flipped bit.
+	mayBeUnreadable bool
+}
+
+// NewCluster creates a cluster and starts all of its nodes, without advancing the time.
+func NewCluster(config Config) *Cluster {
+	world := simenv.NewWorld(config.Seed, config.Trace)
+	cluster := &Cluster{
+		World:      world,
+		Config:     config,
+		Genesis:    createGenesis(config, wire.NewTimestamp(world.GetWallTime())),
+		invariants: newInvariantChecker(world, config.ShardCount),
+		log:        newOperationLog(),
+	}
+	if config.TraceMessages {
+		world.Network.Describe = describeMessage
+	}
+	for i := range cluster.Genesis.Nodes {
+		added := &node{machine: world.AddMachine(cluster.Genesis.Nodes[i].PublicKeys[0].GetInitialDiskID())}
+		added.machine.OnCrash = func() { cluster.handleCrash(added) }
+		cluster.nodes = append(cluster.nodes, added)
+	}
+	for _, id := range cluster.ListNodes() {
+		cluster.Restart(id)
+	}
+	return cluster
+}
+
+func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
+	genesis := wire.Genesis{
+		CreatedAt:  createdAt,
+		ShardCount: config.ShardCount,
+		Settings:   config.Settings,
+		Tokens: []wire.Token{
+			{Hash: sha256.Sum256([]byte("simulator")), Roles: wire.AllRoles, Holder: "simulator", CreatedAt: createdAt},
+		},
+	}
+	binary.BigEndian.PutUint64(genesis.ClusterID[:], config.Seed)
+	genesis.ClusterID[len(genesis.ClusterID)-1] = 1
+	for index := range config.NodeCount {
+		host := fmt.Sprintf("192.0.2.%d", index+1)
+		genesis.Nodes = append(genesis.Nodes, wire.Node{
+			ID:         wire.NodeID(index),
+			Address:    host + ":7000",
+			Host:       host,
+			PublicKeys: []wire.PublicKey{sha256.Sum256([]byte(host))},
+		})
+	}
+	return genesis
+}
+
+func describeMessage(payload []byte) string {
+	const maxLength = 400
+	envelope, err := wire.DecodeMessage(payload)
+	if err != nil {
+		return err.Error()
+	}
+	description := fmt.Sprintf("%T request=%x %+v", envelope.Body, envelope.RequestID, envelope.Body)
+	return description[:min(len(description), maxLength)]
+}
+
+// ListNodes returns the IDs of all nodes, in order.
+func (c *Cluster) ListNodes() []wire.NodeID {
+	ids := make([]wire.NodeID, len(c.nodes))
+	for index := range ids {
+		ids[index] = wire.NodeID(index)
+	}
+	return ids
+}
+
+// GetNode returns the protocol state of a node's current process, or nil if the node is stopped. Call its
+// mutating methods from Machine.Submit.
+func (c *Cluster) GetNode(id wire.NodeID) *core.Node { return c.nodes[id].protocol }
+
+// Crash ends the processes of the given nodes. Each disk drops a random suffix of its unsynced writes.
+func (c *Cluster) Crash(ids ...wire.NodeID) {
+	for _, id := range ids {
+		c.nodes[id].machine.Crash()
+	}
+}
+
+func (c *Cluster) handleCrash(crashed *node) {
+	c.Logger.Info("process ended", "node", crashed.machine.ID)
+	if crashed.protocol != nil {
+		c.pastCounters.addProcess(crashed.protocol.GetNodeStatus().Counters)
+		crashed.protocol = nil
+	}
+	for _, aborted := range crashed.calls {
+		c.Schedule(0, aborted.abort)
+	}
+	crashed.calls = nil
+}
+
+// Restart starts a new process on each given node, after crashing its current one. If a flipped bit makes
+// the store unreadable, it empties the disk as an operator would. Any other start-up error is a failure.
+func (c *Cluster) Restart(ids ...wire.NodeID) {
+	for _, id := range ids {
+		c.Crash(id)
+		err := c.Start(id)
+		if err != nil && c.nodes[id].mayBeUnreadable {
+			c.WipeDisk(id)
+			err = c.Start(id)
+		}
+		if err != nil {
+			c.Fail(fmt.Errorf("node %d did not start on an undamaged disk: %w", id, err))
+		}
+	}
+}
+
+// Start starts a process on a stopped node, and returns the error of core.New.
+func (c *Cluster) Start(id wire.NodeID) error {
+	started := c.nodes[id]
+	c.startCount++
+	c.Logger.Info("process starts", "node", id)
+	return started.machine.Start(func(environment env.Env) (simenv.Handler, error) {
+		protocol, err := core.New(environment, core.Config{
+			NodeID:    id,
+			Genesis:   c.Genesis,
+			CacheSize: c.Config.CacheSize,
+			Tuning:    c.Config.Tuning,
+			Observer:  c.invariants.createObserver(processID{node: id, startIndex: c.startCount}),
+		})
+		if err != nil {
+			return nil, err
+		}
+		started.protocol = protocol
+		return protocol.HandleMessage, nil
+	})
+}
+
+// Pause stops the given nodes from running callbacks until Resume.
+func (c *Cluster) Pause(ids ...wire.NodeID) {
+	c.Logger.Info("pause", "nodes", ids)
+	for _, id := range ids {
+		c.nodes[id].machine.Pause()
+	}
+}
+
+// Resume ends the pause of the given nodes.
+func (c *Cluster) Resume(ids ...wire.NodeID) {
+	c.Logger.Info("resume", "nodes", ids)
+	for _, id := range ids {
+		c.nodes[id].machine.Resume()
+	}
+}
+
+// StepClock adds step to the wall clock of a node.
+func (c *Cluster) StepClock(id wire.NodeID, step time.Duration) {
+	c.Logger.Info("clock step", "node", id, "step", step)
+	c.nodes[id].machine.ClockOffset += step
+}
+
+// Block drops the messages from senders to receivers, in that direction only, until Unblock or Heal.
+func (c *Cluster) Block(senders, receivers []wire.NodeID) {
+	c.Logger.Info("block", "senders", senders, "receivers", receivers)
+	c.Network.Block(senders, receivers)
+}
+
+// Unblock reverts one call of Block.
+func (c *Cluster) Unblock(senders, receivers []wire.NodeID) {
+	c.Logger.Info("unblock", "senders", senders, "receivers", receivers)
+	c.Network.Unblock(senders, receivers)
+}
+
+// Isolate blocks all messages to and from the given nodes, until Heal.
+func (c *Cluster) Isolate(ids ...wire.NodeID) {
+	c.Block(ids, c.ListNodes())
+	c.Block(c.ListNodes(), ids)
+}
+
+// Heal reverts every call of Block and Isolate.
+func (c *Cluster) Heal() {
+	c.Logger.Info("heal")
+	c.Network.Heal()
+}
+
+// SetLayoutFrozen calls core.Node.SetLayoutFrozen on the current process of every running node.
+func (c *Cluster) SetLayoutFrozen(isFrozen bool) {
+	for _, target := range c.nodes {
+		target.machine.Submit(func() { target.protocol.SetLayoutFrozen(isFrozen) })
+	}
+}
+
+// GetCounters sums the counters of all processes so far.
+func (c *Cluster) GetCounters() Counters {
+	counters := c.pastCounters
+	for _, counted := range c.nodes {
+		if counted.protocol != nil {
+			counters.addProcess(counted.protocol.GetNodeStatus().Counters)
+		}
+	}
+	return counters
+}
+
+// GetShardProgress returns what the observers have seen of a shard.
+func (c *Cluster) GetShardProgress(shard wire.ShardID) ShardProgress {
+	return c.invariants.progress[shard]
+}
+
+// GetShardStatus asks one node for the status of a shard, and runs the cluster until it answers.
+func (c *Cluster) GetShardStatus(via wire.NodeID, shard wire.ShardID) (api.ShardStatus, error) {
+	return await(c, func(done func(api.ShardStatus, error)) {
+		StartCall(c, via, func(operations api.Operations, done func(api.ShardStatus, error)) {
+			operations.GetShardStatus(shard, done)
+		}, done)
+	})
+}
+
+// Check returns the first failure of the run, or else the violations in its history, or else nil.
+func (c *Cluster) Check() error {
+	if err := c.GetFailure(); err != nil {
+		return err
+	}
+	if c.GetCounters().MalformedMessages > 0 {
+		return errors.New("a node counted a message from another node as malformed")
+	}
+	return c.checkHistory()
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// ShardProgress is the newest state of a shard that any process has reported.
+type ShardProgress struct {
+	// Leader won the greatest (LeaderEpoch, LeaderTerm). It may have crashed since. LeaderEpoch is zero
+	// before the first election.
+	Leader      wire.NodeID
+	LeaderEpoch wire.Epoch
+	LeaderTerm  uint64
+	// AppliedEpoch is the greatest epoch in which an entry was applied.
+	AppliedEpoch wire.Epoch
+}
+
+// processID identifies one process start.
+type processID struct {
+	node       wire.NodeID
+	startIndex int
+}
+
+// groupPosition is a term or a log index of one group.
+type groupPosition struct {
+	shard    wire.ShardID
+	epoch    wire.Epoch
+	position uint64
+}
+
+type appliedEntry struct {
+	term, commandHash uint64
+	node              wire.NodeID
+}
+
+// invariantChecker fails the world if a term has two leaders or an index has two entries.
+type invariantChecker struct {
+	world   *simenv.World
+	leaders map[groupPosition]processID
+	entries map[groupPosition]appliedEntry
+	// progress is indexed by shard, including the system shard.
+	progress []ShardProgress
+}
+
+func newInvariantChecker(world *simenv.World, shardCount int) *invariantChecker {
+	return &invariantChecker{
+		world:    world,
+		leaders:  map[groupPosition]processID{},
+		entries:  map[groupPosition]appliedEntry{},
+		progress: make([]ShardProgress, shardCount+1),
+	}
+}
+
+func (c *invariantChecker) createObserver(process processID) core.Observer {
+	return core.Observer{
+		OnLeader: func(shard wire.ShardID, epoch wire.Epoch, term uint64) {
+			c.checkLeader(groupPosition{shard, epoch, term}, process)
+		},
+		OnApply: func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte) {
+			c.checkEntry(groupPosition{shard, epoch, index}, appliedEntry{term, xxhash.Sum64(command), process.node})
+		},
+	}
+}
+
+func (c *invariantChecker) checkLeader(term groupPosition, leader processID) {
+	if earlier, exists := c.leaders[term]; exists && earlier != leader {
+		c.world.Fail(fmt.Errorf("shard %d, epoch %d, term %d has two leaders: %+v and %+v",
+			term.shard, term.epoch, term.position, earlier, leader))
+	}
+	c.leaders[term] = leader
+	progress := &c.progress[term.shard]
+	if term.epoch > progress.LeaderEpoch || term.epoch == progress.LeaderEpoch && term.position > progress.LeaderTerm {
+		progress.Leader, progress.LeaderEpoch, progress.LeaderTerm = leader.node, term.epoch, term.position
+	}
+}
+
+func (c *invariantChecker) checkEntry(index groupPosition, entry appliedEntry) {
+	earlier, exists := c.entries[index]
+	if !exists {
+		c.entries[index] = entry
+		c.progress[index.shard].AppliedEpoch = max(c.progress[index.shard].AppliedEpoch, index.epoch)
+	} else if earlier.term != entry.term || earlier.commandHash != entry.commandHash {
+		c.world.Fail(fmt.Errorf("shard %d, epoch %d, index %d has two applied entries: %+v and %+v",
+			index.shard, index.epoch, index.position, earlier, entry))
+	}
+}

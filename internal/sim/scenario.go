@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// The random streams of a seed. Stream 0 belongs to the world.
+const (
+	scenarioStream = iota + 1
+	workloadStream
+	faultStream
+)
+
+// scenario is everything that a seed fixes before its run starts.
+type scenario struct {
+	Config   Config
+	Workload workloadConfig
+	Faults   faultConfig
+	// FaultDuration is the least duration of the fault phase.
+	FaultDuration time.Duration
+	// HasFinalPowerLoss restarts all nodes before the final reads, so that no cache hides a lost object.
+	HasFinalPowerLoss bool
+}
+
+func drawScenario(seed uint64) scenario {
+	random := simenv.NewRandom(seed, scenarioStream)
+	config := drawConfig(random)
+	config.Seed = seed
+	return scenario{
+		Config:            config,
+		Workload:          drawWorkloadConfig(random, config.Tuning.InlineValueSize),
+		Faults:            drawFaultConfig(random),
+		FaultDuration:     simenv.DrawDuration(random, 5*time.Second, 15*time.Second),
+		HasFinalPowerLoss: simenv.DrawBool(random, 0.7),
+	}
+}
+
+func drawConfig(random *rand.Rand) Config {
+	nodeCount := drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 5, 5, 6, 6, 6, 7, 7, 7, 8, 9, 9, 10+random.IntN(7))
+	return Config{
+		NodeCount:  nodeCount,
+		ShardCount: drawElement(random, 1, 1, 2, 3),
+		CacheSize:  drawElement[int64](random, 1, 4<<10, 1<<20),
+		Settings: wire.Settings{
+			EpochDuration:    simenv.DrawDuration(random, time.Second, 3*time.Second),
+			RelocationPeriod: simenv.DrawDuration(random, 2*time.Second, 10*time.Second),
+		},
+		Tuning: core.Tuning{
+			GroupSize:       min(nodeCount, drawElement(random, 3, 3, 4, 5, 5, 5, 5, 6, 7, 7, 9, 16)),
+			CopyCount:       drawElement(random, 2, 3, 3, 4, 4, 6, 16),
+			PageSize:        drawElement(random, 256, 512, 1024, 4096),
+			RecentBudget:    drawElement(random, 512, 1024, 2048, 4096),
+			InlineValueSize: drawElement(random, 16, 32, 64),
+			CompactionBytes: drawElement(random, 512, 4<<10, 64<<10),
+			DeletionDelay:   drawElement(random, time.Millisecond, 100*time.Millisecond, 2*time.Second),
+			ResultRetention: drawElement(random, 2*time.Second, 6*time.Second, time.Minute),
+			WatermarkWindow: drawElement(random, 1, 2, 4),
+			HotShardRate:    drawElement[float64](random, 0, 2, 20),
+		},
+	}
+}
+
+// drawElement returns one of choices, uniformly.
+func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// drawWeightedIndex returns an index of weights in proportion to its weight. The sum must be positive.
+func drawWeightedIndex(random *rand.Rand, weights []int) int {
+	total := 0
+	for _, weight := range weights {
+		total += weight
+	}
+	index, remainder := 0, random.IntN(total)
+	for remainder >= weights[index] {
+		remainder -= weights[index]
+		index++
+	}
+	return index
+}
+
+// drawInterval returns the time to the next event of a Poisson process.
+func drawInterval(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.ExpFloat64() * float64(mean))
+}
+
+// drawRunningNode returns a running node, or any node if all are stopped.
+func (c *Cluster) drawRunningNode(random *rand.Rand) wire.NodeID {
+	index := random.IntN(len(c.nodes))
+	for range c.nodes {
+		if c.nodes[index].machine.IsRunning() {
+			break
+		}
+		index = (index + 1) % len(c.nodes)
+	}
+	return wire.NodeID(index)
+}
