@@ -1,0 +1,158 @@
+// Package provision creates the files of a machine's nodes.
+//
+// Keys and the token derive from the run ID, so that all machines write the same cluster file without
+// exchanging anything. They protect nothing from someone who knows the command line.
+package provision
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/jorvik-press/shiftkv/internal/auth"
+	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/topology"
+	"github.com/jorvik-press/shiftkv/internal/placement"
+	"github.com/jorvik-press/shiftkv/internal/storage"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// Cluster describes the files of one machine.
+type Cluster struct {
+	// Directory is an absolute path that only this run uses.
+	Directory string
+	RunID     string
+	CreatedAt time.Time
+	Scenario  scenario.Scenario
+	Topology  topology.Topology
+}
+
+// GetToken returns the secret of a token with every role.
+func (c Cluster) GetToken() string { return "lab_" + hex.EncodeToString(c.deriveBytes("token")) }
+
+// GetConfigPath returns the path of a node's configuration.
+func (c Cluster) GetConfigPath(id wire.NodeID) string { return c.getNodePath(id, "node.yaml") }
+
+// GetDataDirectory returns the path of a node's data directory.
+func (c Cluster) GetDataDirectory(id wire.NodeID) string {
+	return c.getNodePath(id, config.DefaultDataDirectory)
+}
+
+// GetBackupDirectory returns the path of the directory for copies of data directories.
+func (c Cluster) GetBackupDirectory() string { return filepath.Join(c.Directory, "backups") }
+
+func (c Cluster) getNodePath(id wire.NodeID, name string) string {
+	return filepath.Join(c.Directory, fmt.Sprintf("node-%d", id), name)
+}
+
+func (c Cluster) getClusterFilePath() string {
+	return filepath.Join(c.Directory, config.DefaultClusterFile)
+}
+
+func (c Cluster) deriveBytes(purpose string) []byte {
+	digest := sha256.Sum256([]byte(c.RunID + "/" + purpose))
+	return digest[:]
+}
+
+func (c Cluster) derivePrivateKey(id wire.NodeID) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(c.deriveBytes(fmt.Sprintf("node-%d", id)))
+}
+
+// Create replaces the content of Directory with the cluster file and the files of the local nodes.
+func (c Cluster) Create() error {
+	if err := os.RemoveAll(c.Directory); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.Directory, 0o700); err != nil {
+		return err
+	}
+	if err := c.checkFreeSpace(); err != nil {
+		return err
+	}
+	if err := config.WriteGenesis(c.getClusterFilePath(), c.buildGenesis()); err != nil {
+		return err
+	}
+	for _, node := range c.Topology.GetLocalNodes() {
+		if err := c.createNode(node); err != nil {
+			return fmt.Errorf("create node %d: %w", node.ID, err)
+		}
+	}
+	if c.Topology.IsMultiMachine() {
+		return syncFileSystem(c.Directory)
+	}
+	return nil
+}
+
+func (c Cluster) buildGenesis() wire.Genesis {
+	createdAt := wire.NewTimestamp(c.CreatedAt)
+	genesis := wire.Genesis{
+		ClusterID:  wire.ClusterID(c.deriveBytes("cluster")),
+		CreatedAt:  createdAt,
+		ShardCount: placement.GetShardCount(len(c.Topology.Nodes)),
+		Tokens:     []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},
+		Settings:   wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
+	}
+	for _, node := range c.Topology.Nodes {
+		genesis.Nodes = append(genesis.Nodes, wire.Node{
+			ID: node.ID, Address: node.Peer.String(), PublicURL: node.GetPublicURL(), Host: node.Peer.Addr().String(),
+			PublicKeys: []wire.PublicKey{config.GetPublicKey(c.derivePrivateKey(node.ID))},
+		})
+	}
+	return genesis
+}
+
+func (c Cluster) createNode(node topology.Node) error {
+	keyPath, privateKey := c.getNodePath(node.ID, config.DefaultKeyFile), c.derivePrivateKey(node.ID)
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(filepath.Dir(keyPath), 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
+		return err
+	}
+	if err := storage.Initialize(c.GetDataDirectory(node.ID), config.GetPublicKey(privateKey)); err != nil {
+		return err
+	}
+	return config.WriteNode(c.GetConfigPath(node.ID), config.Node{
+		ClusterFile: c.getClusterFilePath(), PublicListen: node.Public.String(), AdminListen: node.Admin.String(),
+	})
+}
+
+// checkFreeSpace compares the free space with an estimate that errs on the high side.
+func (c Cluster) checkFreeSpace() error {
+	const copyCount, storageAmplification, recordOverhead, nodeOverhead = 16, 2, 256, 16 << 20
+	s := c.Scenario
+	loadDuration := s.Schedule.Rotation + s.Schedule.Baseline + s.Duration + s.Schedule.Recovery
+	valueCount := float64(s.Keys.Count) + s.Workload.WritesPerNode*float64(s.NodeCount)*loadDuration.Seconds()
+	clusterBytes := valueCount * float64(s.Keys.MeanValueSize+recordOverhead) * copyCount * storageAmplification
+	requiredBytes := (clusterBytes/float64(s.NodeCount) + nodeOverhead) * float64(len(c.Topology.GetLocalNodes()))
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(c.Directory, &fileSystem); err != nil {
+		return fmt.Errorf("get the free space of %s: %w", c.Directory, err)
+	}
+	if freeBytes := float64(fileSystem.Bavail) * float64(fileSystem.Bsize); freeBytes < requiredBytes {
+		return fmt.Errorf("%s has %.1f GB free, but the run needs about %.1f GB", c.Directory, freeBytes/1e9, requiredBytes/1e9)
+	}
+	return nil
+}
+
+func syncFileSystem(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+}

@@ -1,0 +1,221 @@
+// Package scenario reads and validates the YAML files that describe a harness run.
+package scenario
+
+import (
+	"math"
+	"time"
+)
+
+// Scenario describes a cluster, its load and its faults. Every start time is an offset from the start of
+// the attack phase.
+type Scenario struct {
+	Name      string `yaml:"name"`
+	NodeCount int    `yaml:"nodes"`
+	Seed      uint64 `yaml:"seed"`
+	// Duration is the length of the attack phase.
+	Duration time.Duration `yaml:"duration"`
+	Cluster  Cluster       `yaml:"cluster"`
+	Schedule Schedule      `yaml:"schedule"`
+	Keys     Keys          `yaml:"keys"`
+	Workload Workload      `yaml:"workload"`
+	Attacks  []Attack      `yaml:"attacks"`
+	Faults   []Fault       `yaml:"faults"`
+	Gates    Gates         `yaml:"gates"`
+}
+
+// Cluster configures the node processes.
+type Cluster struct {
+	Epoch            time.Duration `yaml:"epoch"`
+	RelocationPeriod time.Duration `yaml:"relocation_period"`
+	// IsLayoutFrozen stops rotation and relocation before the cutoff, which makes the run a control.
+	IsLayoutFrozen bool `yaml:"frozen_layout"`
+	GOMAXPROCS     int  `yaml:"gomaxprocs"`
+	// ProfiledNodeCount is the number of nodes, from ID 0, that write a CPU profile of the attack phase.
+	ProfiledNodeCount int `yaml:"profiled_nodes"`
+}
+
+// Schedule gives the length of the phases. On one machine Startup, Preload, Snapshot and Rotation are
+// timeouts. On several machines they are exact lengths, so that no machine has to tell another to proceed.
+type Schedule struct {
+	Startup  time.Duration `yaml:"startup"`
+	Preload  time.Duration `yaml:"preload"`
+	Snapshot time.Duration `yaml:"snapshot"`
+	// Rotation is the time from the start of the load until every shard is on a post-cutoff group.
+	Rotation time.Duration `yaml:"rotation"`
+	Baseline time.Duration `yaml:"baseline"`
+	Recovery time.Duration `yaml:"recovery"`
+	// FinalRead is the timeout of the final read. On several machines the nodes run until it ends.
+	FinalRead time.Duration `yaml:"final_read"`
+	// WaitForExposure also delays the attack until every placement is newer than the cutoff.
+	WaitForExposure bool `yaml:"wait_for_exposure"`
+}
+
+// Keys describes the preloaded keys.
+type Keys struct {
+	Count         int `yaml:"count"`
+	MeanValueSize int `yaml:"mean_value_size"`
+	// SnapshotCount is the number of most-read keys whose holders are in the attacker's snapshot.
+	SnapshotCount int `yaml:"snapshot_count"`
+	// SweepCount is the greatest number of keys that the sweep reads.
+	SweepCount int `yaml:"sweep_count"`
+}
+
+// Window is a part of the attack phase. A zero Duration extends to the end of the phase.
+type Window struct {
+	Start    time.Duration `yaml:"start"`
+	Duration time.Duration `yaml:"duration"`
+}
+
+// GetEnd returns the end of the window in an attack phase of length phaseDuration.
+func (w Window) GetEnd(phaseDuration time.Duration) time.Duration {
+	if w.Duration == 0 {
+		return phaseDuration
+	}
+	return min(w.Start+w.Duration, phaseDuration)
+}
+
+// Contains reports whether offset is in the window.
+func (w Window) Contains(offset, phaseDuration time.Duration) bool {
+	return w.Start <= offset && offset < w.GetEnd(phaseDuration)
+}
+
+// Workload describes the clients. Rates are operations per second for each node of the cluster.
+type Workload struct {
+	ReadsPerNode  float64 `yaml:"reads_per_node"`
+	WritesPerNode float64 `yaml:"writes_per_node"`
+	// ZipfExponent is zero for a uniform distribution.
+	ZipfExponent float64 `yaml:"zipf_exponent"`
+	// RankingShiftPeriod, unless zero, is how often other keys become the most popular ones.
+	RankingShiftPeriod time.Duration `yaml:"ranking_shift_period"`
+	AbsentReadShare    float64       `yaml:"absent_read_share"`
+	DeleteShare        float64       `yaml:"delete_share"`
+	ConditionalShare   float64       `yaml:"conditional_share"`
+	// ColdClientShare of the reads use a new client with no connection and no knowledge of failures.
+	// NewConnectionShare of the reads use a long-lived client that opens a connection for each attempt.
+	ColdClientShare    float64 `yaml:"cold_client_share"`
+	NewConnectionShare float64 `yaml:"new_connection_share"`
+	// WriteTimeout is how long a client retries and resolves a write before it reports unknown.
+	WriteTimeout time.Duration `yaml:"write_timeout"`
+	// SyncHistory makes the record of each write durable before the write is sent and after its answer.
+	SyncHistory bool        `yaml:"sync_history"`
+	Bursts      []Burst     `yaml:"bursts"`
+	HotKey      *HotKey     `yaml:"hot_key"`
+	ShardFlood  *ShardFlood `yaml:"shard_flood"`
+}
+
+// Burst multiplies the read rate during a window.
+type Burst struct {
+	Window     `yaml:",inline"`
+	ReadFactor float64 `yaml:"read_factor"`
+}
+
+// HotKey is one key that is absent until FirstWrite, and that takes a share of the reads.
+type HotKey struct {
+	Stages      []HotKeyStage `yaml:"stages"`
+	FirstWrite  time.Duration `yaml:"first_write"`
+	WriterCount int           `yaml:"writers"`
+	// WritesPerWriter is the rate of each writer, in writes per second.
+	WritesPerWriter float64 `yaml:"writes_per_writer"`
+}
+
+// HotKeyStage directs ReadShare of the reads to the hot key during a window.
+type HotKeyStage struct {
+	Window    `yaml:",inline"`
+	ReadShare float64 `yaml:"read_share"`
+}
+
+// ShardFlood is the attacker's reads of distinct keys that all hash to the shard of the most-read key.
+type ShardFlood struct {
+	Window       `yaml:",inline"`
+	ReadsPerNode float64 `yaml:"reads_per_node"`
+	AbsentShare  float64 `yaml:"absent_share"`
+}
+
+// AttackMode says which packets of an attacked node are dropped.
+type AttackMode string
+
+// The attack modes.
+const (
+	ModeBlock        AttackMode = "block"
+	ModeBlockInbound AttackMode = "block_inbound"
+	ModeBlockPeers   AttackMode = "block_peers"
+	ModeFlood        AttackMode = "flood"
+	ModeFloodInbound AttackMode = "flood_inbound"
+)
+
+// IsFlood reports whether the mode drops packets at random and sends reads.
+func (m AttackMode) IsFlood() bool { return m == ModeFlood || m == ModeFloodInbound }
+
+// AttackTarget says how the attacker chooses nodes.
+type AttackTarget string
+
+// The attack targets.
+const (
+	// TargetHottest considers both groups and copies.
+	TargetHottest   AttackTarget = "hottest"
+	TargetGroups    AttackTarget = "groups"
+	TargetCopies    AttackTarget = "copies"
+	TargetPrefixes  AttackTarget = "prefixes"
+	TargetEndpoints AttackTarget = "endpoints"
+	TargetRandom    AttackTarget = "random"
+)
+
+// Attack blocks or floods a share of the nodes during a window.
+type Attack struct {
+	Window `yaml:",inline"`
+	Mode   AttackMode   `yaml:"mode"`
+	Target AttackTarget `yaml:"target"`
+	// Share of the nodes is attacked, rounded down.
+	Share    float64  `yaml:"share"`
+	Prefixes []string `yaml:"prefixes"`
+	// OnTime, unless zero, splits the attack into pulses of this length, with OffTime between them.
+	OnTime  time.Duration `yaml:"on_time"`
+	OffTime time.Duration `yaml:"off_time"`
+	// IsMoving makes each pulse attack other nodes than the pulses before it.
+	IsMoving bool `yaml:"moving"`
+	// FloodReadsPerNode is the attacker's read rate at each flooded node.
+	FloodReadsPerNode float64 `yaml:"flood_reads_per_node"`
+}
+
+// GetNodeCount returns the number of attacked nodes in a cluster of clusterSize nodes.
+func (a Attack) GetNodeCount(clusterSize int) int { return scaleShare(a.Share, clusterSize) }
+
+// FaultKind names a fault of processes, disks or replies.
+type FaultKind string
+
+// The fault kinds.
+const (
+	FaultRollingCrash     FaultKind = "rolling_crash"
+	FaultKill             FaultKind = "kill"
+	FaultPause            FaultKind = "pause"
+	FaultWipe             FaultKind = "wipe"
+	FaultOldDisk          FaultKind = "old_disk"
+	FaultKillAll          FaultKind = "kill_all"
+	FaultLoseWriteReplies FaultKind = "lose_write_replies"
+)
+
+// Fault happens at the start of its window, and again every Period within it.
+type Fault struct {
+	Window `yaml:",inline"`
+	Kind   FaultKind `yaml:"kind"`
+	// Share is the share of the nodes, or of the writes for FaultLoseWriteReplies.
+	Share float64 `yaml:"share"`
+	// Period is zero for a fault that happens once.
+	Period   time.Duration `yaml:"period"`
+	Downtime time.Duration `yaml:"downtime"`
+	// BackupAge is how long before a FaultOldDisk the data directory is copied.
+	BackupAge time.Duration `yaml:"backup_age"`
+}
+
+// GetNodeCount returns Share of clusterSize, rounded down, but at least 1.
+func (f Fault) GetNodeCount(clusterSize int) int { return max(1, scaleShare(f.Share, clusterSize)) }
+
+// Gates says what decides the verdict, in addition to the safety promises.
+type Gates struct {
+	Promises        []string `yaml:"promises"`
+	MinSuccessShare float64  `yaml:"min_success_share"`
+	MaxResidentMiB  uint64   `yaml:"max_resident_mib"`
+}
+
+// scaleShare rounds share * total down. The tolerance makes 0.29 * 100 equal 29.
+func scaleShare(share float64, total int) int { return int(math.Floor(share*float64(total) + 1e-9)) }

@@ -1,0 +1,223 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const (
+	maxNodeCount = 16384
+	maxKeyCount  = 1_000_000_000
+	maxRate      = 1e6
+	// minRepeatPeriod bounds the number of events that one attack or fault expands to.
+	minRepeatPeriod = 50 * time.Millisecond
+)
+
+var promisePattern = regexp.MustCompile(`^(S[1-5]|A[1-7])$`)
+
+// validator collects the mistakes in the YAML mapping at path, such as "attacks.0.".
+type validator struct {
+	root     *yaml.Node
+	path     string
+	mistakes *[]error
+}
+
+func validate(s *Scenario, root *yaml.Node) error {
+	v := validator{root: root, mistakes: new([]error)}
+	requireRange(v, "nodes", s.NodeCount, 1, maxNodeCount)
+	v.requireDuration("duration", s.Duration, time.Second)
+	v.enter("cluster").validateCluster(s.Cluster)
+	v.enter("schedule").validateSchedule(s.Schedule)
+	v.enter("keys").validateKeys(s.Keys)
+	v.enter("workload").validateWorkload(s.Workload)
+	for index, attack := range s.Attacks {
+		v.enterItem("attacks", index).validateAttack(attack, s.NodeCount)
+	}
+	for index, fault := range s.Faults {
+		v.enterItem("faults", index).validateFault(fault)
+	}
+	for index, promise := range s.Gates.Promises {
+		v.require(promisePattern.MatchString(promise), "gates.promises."+strconv.Itoa(index), promise, "S1 to S5 or A1 to A7")
+	}
+	v.requireShare("gates.min_success_share", s.Gates.MinSuccessShare)
+	v.require(!s.Cluster.IsLayoutFrozen || len(s.Faults) == 0, "cluster.frozen_layout", true,
+		"false in a scenario with faults, because a restarted node would not be frozen")
+	v.require(!s.Cluster.IsLayoutFrozen || !s.Schedule.WaitForExposure, "schedule.wait_for_exposure", true,
+		"false while the layout is frozen")
+	return errors.Join(*v.mistakes...)
+}
+
+func (v validator) validateCluster(cluster Cluster) {
+	v.requireDuration("epoch", cluster.Epoch, time.Second)
+	v.requireDuration("relocation_period", cluster.RelocationPeriod, time.Second)
+	requireRange(v, "gomaxprocs", cluster.GOMAXPROCS, 1, 1024)
+	requireRange(v, "profiled_nodes", cluster.ProfiledNodeCount, 0, maxNodeCount)
+}
+
+func (v validator) validateSchedule(schedule Schedule) {
+	v.requireDuration("startup", schedule.Startup, time.Second)
+	v.requireDuration("preload", schedule.Preload, time.Second)
+	v.requireDuration("snapshot", schedule.Snapshot, time.Second)
+	v.requireDuration("rotation", schedule.Rotation, time.Second)
+	v.requireDuration("baseline", schedule.Baseline, 0)
+	v.requireDuration("recovery", schedule.Recovery, 0)
+	v.requireDuration("final_read", schedule.FinalRead, time.Second)
+}
+
+func (v validator) validateKeys(keys Keys) {
+	requireRange(v, "count", keys.Count, 1, maxKeyCount)
+	requireRange(v, "mean_value_size", keys.MeanValueSize, history.MinValueSize, wire.MaxValueSize)
+	requireRange(v, "snapshot_count", keys.SnapshotCount, 0, maxKeyCount)
+	requireRange(v, "sweep_count", keys.SweepCount, 0, maxKeyCount)
+}
+
+func (v validator) validateWorkload(workload Workload) {
+	v.requireRate("reads_per_node", workload.ReadsPerNode)
+	v.requireRate("writes_per_node", workload.WritesPerNode)
+	requireRange(v, "zipf_exponent", workload.ZipfExponent, 0, 10)
+	v.requireDuration("ranking_shift_period", workload.RankingShiftPeriod, 0)
+	v.requireShare("absent_read_share", workload.AbsentReadShare)
+	v.requireShare("delete_share", workload.DeleteShare)
+	v.requireShare("conditional_share", workload.ConditionalShare)
+	v.requireShare("cold_client_share", workload.ColdClientShare)
+	requireRange(v, "new_connection_share", workload.NewConnectionShare, 0, max(0, 1-workload.ColdClientShare))
+	v.requireDuration("write_timeout", workload.WriteTimeout, 5*time.Second)
+	for index, burst := range workload.Bursts {
+		item := v.enterItem("bursts", index)
+		item.validateWindow(burst.Window)
+		requireRange(item, "read_factor", burst.ReadFactor, 0.01, 1000)
+	}
+	if workload.HotKey != nil {
+		v.enter("hot_key").validateHotKey(*workload.HotKey)
+	}
+	if flood := workload.ShardFlood; flood != nil {
+		section := v.enter("shard_flood")
+		section.validateWindow(flood.Window)
+		requireRange(section, "reads_per_node", flood.ReadsPerNode, 0.01, maxRate)
+		section.requireShare("absent_share", flood.AbsentShare)
+	}
+}
+
+func (v validator) validateHotKey(hotKey HotKey) {
+	v.require(len(hotKey.Stages) > 0, "stages", "empty", "at least one stage")
+	v.requireDuration("first_write", hotKey.FirstWrite, 0)
+	requireRange(v, "writers", hotKey.WriterCount, 0, 1000)
+	v.requireRate("writes_per_writer", hotKey.WritesPerWriter)
+	for index, stage := range hotKey.Stages {
+		item := v.enterItem("stages", index)
+		item.validateWindow(stage.Window)
+		item.requireShare("read_share", stage.ReadShare)
+	}
+}
+
+func (v validator) validateAttack(attack Attack, nodeCount int) {
+	v.validateWindow(attack.Window)
+	requireOneOf(v, "mode", attack.Mode, ModeBlock, ModeBlockInbound, ModeBlockPeers, ModeFlood, ModeFloodInbound)
+	requireOneOf(v, "target", attack.Target,
+		TargetHottest, TargetGroups, TargetCopies, TargetPrefixes, TargetEndpoints, TargetRandom)
+	v.requireShare("share", attack.Share)
+	v.require(attack.GetNodeCount(nodeCount) != 0, "share", attack.Share,
+		fmt.Sprintf("a share that selects at least one of %d nodes", nodeCount))
+	v.require((attack.Target == TargetPrefixes) == (len(attack.Prefixes) > 0), "prefixes", attack.Prefixes,
+		"a list if and only if target is prefixes")
+	v.requireDuration("off_time", attack.OffTime, 0)
+	if attack.OnTime != 0 || attack.OffTime != 0 || attack.IsMoving {
+		v.requireDuration("on_time", attack.OnTime, minRepeatPeriod)
+	}
+	v.requireRate("flood_reads_per_node", attack.FloodReadsPerNode)
+	v.require(attack.Mode.IsFlood() || attack.FloodReadsPerNode == 0, "flood_reads_per_node",
+		attack.FloodReadsPerNode, "no value unless mode is a flood")
+}
+
+func (v validator) validateFault(fault Fault) {
+	v.validateWindow(fault.Window)
+	requireOneOf(v, "kind", fault.Kind,
+		FaultRollingCrash, FaultKill, FaultPause, FaultWipe, FaultOldDisk, FaultKillAll, FaultLoseWriteReplies)
+	v.requireShare("share", fault.Share)
+	if fault.Kind == FaultLoseWriteReplies {
+		v.require(fault.Share > 0, "share", fault.Share, "a positive share of the writes")
+	} else {
+		v.requireDuration("downtime", fault.Downtime, minRepeatPeriod)
+	}
+	if fault.Kind == FaultLoseWriteReplies || fault.Kind == FaultRollingCrash {
+		v.require(fault.Period == 0, "period", fault.Period, "no value, because this fault is continuous")
+	} else if fault.Period != 0 {
+		v.requireDuration("period", fault.Period, minRepeatPeriod)
+	}
+	if fault.Kind == FaultOldDisk {
+		v.require(fault.BackupAge > 0 && fault.BackupAge <= fault.Start, "backup_age", fault.BackupAge,
+			fmt.Sprintf("a positive duration of at most start (%v)", fault.Start))
+	} else {
+		v.require(fault.BackupAge == 0, "backup_age", fault.BackupAge, "no value unless kind is old_disk")
+	}
+}
+
+func (v validator) validateWindow(window Window) {
+	v.requireDuration("start", window.Start, 0)
+	v.requireDuration("duration", window.Duration, 0)
+}
+
+func (v validator) enter(field string) validator {
+	v.path += field + "."
+	return v
+}
+
+func (v validator) enterItem(field string, index int) validator {
+	return v.enter(field).enter(strconv.Itoa(index))
+}
+
+func (v validator) require(isValid bool, field string, value any, expected string) {
+	if !isValid {
+		path := v.path + field
+		*v.mistakes = append(*v.mistakes, fmt.Errorf("line %d: %s is %v, expected %s", findLine(v.root, path), path, value, expected))
+	}
+}
+
+func (v validator) requireShare(field string, value float64) { requireRange(v, field, value, 0, 1) }
+
+func (v validator) requireRate(field string, value float64) {
+	requireRange(v, field, value, 0, maxRate)
+}
+
+func (v validator) requireDuration(field string, value, minimum time.Duration) {
+	v.require(value >= minimum, field, value, fmt.Sprintf("at least %v", minimum))
+}
+
+func requireRange[Number int | float64](v validator, field string, value, minimum, maximum Number) {
+	v.require(minimum <= value && value <= maximum, field, value, fmt.Sprintf("%v to %v", minimum, maximum))
+}
+
+func requireOneOf[Name ~string](v validator, field string, value Name, allowed ...Name) {
+	v.require(slices.Contains(allowed, value), field, strconv.Quote(string(value)), fmt.Sprintf("one of %v", allowed))
+}
+
+// findLine returns the line of the value at the dotted path, or of its nearest ancestor that exists.
+func findLine(node *yaml.Node, path string) int {
+	line := node.Line
+	for segment := range strings.SplitSeq(path, ".") {
+		for index, child := range node.Content {
+			if node.Kind == yaml.SequenceNode && strconv.Itoa(index) == segment {
+				node, line = child, child.Line
+				break
+			}
+			if node.Kind == yaml.MappingNode && index%2 == 0 && child.Value == segment {
+				node, line = node.Content[index+1], child.Line
+				break
+			}
+			if index == len(node.Content)-1 {
+				return line
+			}
+		}
+	}
+	return line
+}

@@ -1,0 +1,177 @@
+// Package topology assigns nodes to machines, and addresses to nodes and clients.
+package topology
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// Every port is below 16384, so none is an ephemeral port. The nodes of one machine use consecutive ports
+// from each base.
+const (
+	ClockPort          = 6999
+	publicBasePort     = 7000
+	FirstPeerPort      = 9000
+	LastPeerPort       = FirstPeerPort + maxNodesPerMachine - 1
+	adminBasePort      = 11000
+	maxNodesPerMachine = 2000
+)
+
+// firstUnixGroupID is the Unix group ID of node 0 on several machines.
+const firstUnixGroupID = 40000
+
+// The second byte of the loopback addresses on one machine.
+const (
+	nodeNetwork = iota + 1
+	adminNetwork
+	clientNetwork
+	attackerNetwork
+)
+
+// sourceAddressCount is the number of loopback addresses of the clients, and of the attacker.
+const sourceAddressCount = 4096
+
+// Node is where one node runs and listens.
+type Node struct {
+	ID           wire.NodeID
+	MachineIndex int
+	Public       netip.AddrPort
+	Peer         netip.AddrPort
+	Admin        netip.AddrPort
+	// UnixGroupID identifies the outbound TCP connections of a node that shares its IP address with other
+	// nodes. It is zero for a node that has its own address.
+	UnixGroupID uint32
+}
+
+// GetPublicURL returns the base URL of the node's listener for clients.
+func (n Node) GetPublicURL() string { return "http://" + n.Public.String() }
+
+// GetAdminURL returns the base URL of the node's administration listener.
+func (n Node) GetAdminURL() string { return "http://" + n.Admin.String() }
+
+// Topology is the whole run, as seen from one machine.
+type Topology struct {
+	// Nodes is indexed by node ID.
+	Nodes []Node
+	// Machines is empty for a run on one machine.
+	Machines     []netip.Addr
+	MachineIndex int
+	// The last LoadMachineCount machines generate the load. LoadIndex is this machine's index among them,
+	// or negative.
+	LoadMachineCount int
+	LoadIndex        int
+}
+
+// NewSingleMachine gives each of nodeCount nodes its own loopback address.
+func NewSingleMachine(nodeCount int) Topology {
+	topology := Topology{LoadMachineCount: 1}
+	for index := range nodeCount {
+		address := getLoopbackAddress(nodeNetwork, index)
+		topology.Nodes = append(topology.Nodes, Node{
+			ID:     wire.NodeID(index),
+			Public: netip.AddrPortFrom(address, publicBasePort),
+			Peer:   netip.AddrPortFrom(address, FirstPeerPort),
+			Admin:  netip.AddrPortFrom(getLoopbackAddress(adminNetwork, index), adminBasePort),
+		})
+	}
+	return topology
+}
+
+// NewMultiMachine distributes nodeCount nodes round-robin over nodeMachines. The load comes from
+// loadMachines, or from nodeMachines if there are none. machineIndex counts through both lists.
+func NewMultiMachine(nodeCount int, nodeMachines, loadMachines []netip.Addr, machineIndex int) (Topology, error) {
+	machines := slices.Concat(nodeMachines, loadMachines)
+	if len(nodeMachines) == 0 || nodeCount < len(nodeMachines) || nodeCount > maxNodesPerMachine*len(nodeMachines) {
+		return Topology{}, fmt.Errorf("%d nodes on %d machines, expected 1 to %d nodes on each machine",
+			nodeCount, len(nodeMachines), maxNodesPerMachine)
+	}
+	if machineIndex < 0 || machineIndex >= len(machines) {
+		return Topology{}, fmt.Errorf("machine index is %d, expected 0 to %d", machineIndex, len(machines)-1)
+	}
+	for index, address := range machines {
+		if slices.Index(machines, address) != index {
+			return Topology{}, fmt.Errorf("machine %v is listed twice", address)
+		}
+	}
+	topology := Topology{Machines: machines, MachineIndex: machineIndex, LoadMachineCount: len(machines)}
+	if len(loadMachines) > 0 {
+		topology.LoadMachineCount = len(loadMachines)
+	}
+	topology.LoadIndex = machineIndex - (len(machines) - topology.LoadMachineCount)
+	for index := range nodeCount {
+		hostIndex, portOffset := index%len(nodeMachines), uint16(index/len(nodeMachines))
+		topology.Nodes = append(topology.Nodes, Node{
+			ID:           wire.NodeID(index),
+			MachineIndex: hostIndex,
+			Public:       netip.AddrPortFrom(machines[hostIndex], publicBasePort+portOffset),
+			Peer:         netip.AddrPortFrom(machines[hostIndex], FirstPeerPort+portOffset),
+			Admin:        netip.AddrPortFrom(getLoopbackAddress(0, 0), adminBasePort+portOffset),
+			UnixGroupID:  uint32(firstUnixGroupID + index),
+		})
+	}
+	return topology, nil
+}
+
+// ResolveHosts returns the first IPv4 address of each host name or address.
+func ResolveHosts(ctx context.Context, hosts []string) ([]netip.Addr, error) {
+	addresses := make([]netip.Addr, len(hosts))
+	for index, host := range hosts {
+		results, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
+		if err != nil {
+			return nil, fmt.Errorf("resolve machine %q: %w", host, err)
+		}
+		addresses[index] = results[0].Unmap()
+	}
+	return addresses, nil
+}
+
+// IsMultiMachine reports whether the run has a machine list and a fixed schedule.
+func (t Topology) IsMultiMachine() bool { return len(t.Machines) > 0 }
+
+// IsLocal reports whether the node runs on this machine.
+func (t Topology) IsLocal(id wire.NodeID) bool { return t.Nodes[id].MachineIndex == t.MachineIndex }
+
+// GetLocalNodes returns the nodes that run on this machine.
+func (t Topology) GetLocalNodes() []Node {
+	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return !t.IsLocal(node.ID) })
+}
+
+// GetPublicURLs returns the endpoint list of the clients, indexed by node ID.
+func (t Topology) GetPublicURLs() []string {
+	urls := make([]string, len(t.Nodes))
+	for index, node := range t.Nodes {
+		urls[index] = node.GetPublicURL()
+	}
+	return urls
+}
+
+// GetClientAddresses returns the source addresses of legitimate clients. It is empty on several machines,
+// where the kernel chooses the address.
+func (t Topology) GetClientAddresses() []netip.Addr { return t.getSourceAddresses(clientNetwork) }
+
+// GetAttackerAddresses is GetClientAddresses for the attacker's reads.
+func (t Topology) GetAttackerAddresses() []netip.Addr { return t.getSourceAddresses(attackerNetwork) }
+
+// GetAttackerPrefix returns the leading bytes that all of the attacker's addresses have in common.
+func GetAttackerPrefix() []byte { return []byte{127, attackerNetwork} }
+
+func (t Topology) getSourceAddresses(network byte) []netip.Addr {
+	if t.IsMultiMachine() {
+		return nil
+	}
+	addresses := make([]netip.Addr, sourceAddressCount)
+	for index := range addresses {
+		addresses[index] = getLoopbackAddress(network, index)
+	}
+	return addresses
+}
+
+func getLoopbackAddress(network byte, index int) netip.Addr {
+	const hostsPerSubnet = 250
+	return netip.AddrFrom4([4]byte{127, network, byte(index / hostsPerSubnet), byte(index%hostsPerSubnet + 1)})
+}

@@ -1,0 +1,217 @@
+// Package workload sends reads and writes through the Go client, and records each one in the history.
+package workload
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
+	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/timing"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// readTimeout is the promised deadline of a read.
+const readTimeout = 2 * time.Second
+
+// knownVersionCount is the size of the direct-mapped cache of versions. A collision only makes a
+// conditional write conflict.
+const knownVersionCount = 1 << 20
+
+// Config describes one machine's part of the load.
+type Config struct {
+	Scenario  scenario.Scenario
+	Endpoints []string
+	Token     string
+	// Each connection comes from a random one of these addresses, or from the default if there are none.
+	ClientAddresses, AttackerAddresses []netip.Addr
+	// This generator is number Index of Count. RestartCount counts its earlier processes in this run.
+	Index, Count, RestartCount int
+	Recorder                   *history.Recorder
+	// WrittenKeys were written by the earlier processes.
+	WrittenKeys []history.KeyIndex
+}
+
+// Generator is safe for concurrent use.
+type Generator struct {
+	config   Config
+	workload scenario.Workload
+	keys     keyspace.Keyspace
+	ranking  keyspace.Zipf
+	clients  *clientPool
+
+	// attackStart is nil until it is known.
+	attackStart    atomic.Pointer[time.Time]
+	replyLossShare atomic.Uint64 // The bits of a float64.
+	lastValueID    atomic.Uint64
+	knownVersions  []atomic.Uint64
+
+	mutex         sync.Mutex
+	writtenKeys   map[history.KeyIndex]struct{}
+	unknownWrites []unknownWrite
+}
+
+type unknownWrite struct {
+	operation history.Operation
+	handle    history.WriteHandle
+	writeID   string
+}
+
+// NewGenerator returns an idle generator.
+func NewGenerator(config Config) (*Generator, error) {
+	clients, err := newClientPool(config)
+	if err != nil {
+		return nil, err
+	}
+	s := config.Scenario
+	g := &Generator{
+		config: config, workload: s.Workload, clients: clients,
+		keys:          keyspace.Keyspace{Seed: s.Seed, PreloadedCount: s.Keys.Count},
+		ranking:       keyspace.NewZipf(s.Keys.Count, s.Workload.ZipfExponent),
+		knownVersions: make([]atomic.Uint64, min(s.Keys.Count+1, knownVersionCount)),
+		writtenKeys:   map[history.KeyIndex]struct{}{},
+	}
+	g.lastValueID.Store(g.getProcessID() << 36)
+	for _, key := range config.WrittenKeys {
+		g.writtenKeys[key] = struct{}{}
+	}
+	return g, nil
+}
+
+// Close closes all connections.
+func (g *Generator) Close() { g.clients.close() }
+
+// SetAttackStart sets the origin of the scenario's windows.
+func (g *Generator) SetAttackStart(start time.Time) { g.attackStart.Store(&start) }
+
+// SetReplyLossShare sets the share of the writes whose replies are lost.
+func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(math.Float64bits(share)) }
+
+// GetClientCounters returns the sums over the long-lived legitimate clients.
+func (g *Generator) GetClientCounters() (total client.Counters) {
+	for _, member := range g.clients.legitimate {
+		counters := member.GetCounters()
+		total.Hedges += counters.Hedges
+		total.Retries += counters.Retries
+	}
+	return total
+}
+
+// getProcessID returns 28 bits that no other generator process of the run has.
+func (g *Generator) getProcessID() uint64 {
+	return uint64(g.config.Index)<<12 | uint64(g.config.RestartCount)
+}
+
+// newRandom returns the random sequence of one stream of operations.
+func (g *Generator) newRandom(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(g.config.Scenario.Seed, g.getProcessID()<<34^stream))
+}
+
+func (g *Generator) getKnownVersion(key history.KeyIndex) *atomic.Uint64 {
+	return &g.knownVersions[int(key)%len(g.knownVersions)]
+}
+
+// readKey reads and records one key, and returns an error unless the store gave an answer.
+func (g *Generator) readKey(ctx context.Context, reader *client.Client, key history.KeyIndex, phase history.Phase, scheduled time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	operation := history.Operation{
+		Kind: history.KindGet, Key: key, Phase: phase, Scheduled: timing.ToHistoryTime(scheduled), Call: timing.GetHistoryTime(),
+	}
+	item, err := reader.Get(ctx, g.keys.GetName(key))
+	operation.Return = timing.GetHistoryTime()
+	switch {
+	case err == nil:
+		operation.SetReadValue(item.Value)
+		operation.Version = wire.Version(item.Version)
+	case errors.Is(err, client.ErrNotFound):
+		operation.Outcome, err = history.OutcomeNotFound, nil
+	default:
+		operation.Outcome = history.OutcomeError
+	}
+	g.config.Recorder.Record(operation)
+	if err == nil && key <= g.keys.GetHotKey() {
+		g.getKnownVersion(key).Store(item.Version)
+	}
+	return err
+}
+
+// newPut returns a put of a new value, and its size. Sizes are uniform around the scenario's mean.
+func (g *Generator) newPut(key history.KeyIndex, phase history.Phase, random *rand.Rand) (history.Operation, int) {
+	mean := g.config.Scenario.Keys.MeanValueSize
+	spread := min(mean-history.MinValueSize, wire.MaxValueSize-mean)
+	operation := history.Operation{Kind: history.KindPut, Key: key, Phase: phase, Value: history.ValueID(g.lastValueID.Add(1))}
+	return operation, mean - spread + random.IntN(2*spread+1)
+}
+
+// writeKey sends and records operation, and returns an error unless it was saved.
+func (g *Generator) writeKey(ctx context.Context, writer *client.Client, operation history.Operation, size int, scheduled time.Time) error {
+	operation.Scheduled, operation.Call = timing.ToHistoryTime(scheduled), timing.GetHistoryTime()
+	handle, err := g.config.Recorder.StartWrite(operation)
+	if err = errors.Join(err, g.syncHistory(operation.Phase)); err != nil {
+		return err
+	}
+	result, err := g.sendWrite(ctx, writer, operation, size)
+	operation = completeWrite(operation, result)
+	if operation.Outcome == history.OutcomeFailed && errors.Is(err, client.ErrConflict) {
+		operation.Outcome = history.OutcomeConflict
+	}
+	g.config.Recorder.CompleteWrite(handle, operation)
+	if operation.Outcome == history.OutcomeSaved && operation.Kind == history.KindPut {
+		g.getKnownVersion(operation.Key).Store(result.Version)
+	}
+	g.mutex.Lock()
+	if operation.Phase != history.PhasePreload {
+		g.writtenKeys[operation.Key] = struct{}{}
+	}
+	if operation.Outcome == history.OutcomeUnknown {
+		g.unknownWrites = append(g.unknownWrites, unknownWrite{operation, handle, result.WriteID})
+	}
+	g.mutex.Unlock()
+	return errors.Join(err, g.syncHistory(operation.Phase))
+}
+
+func (g *Generator) syncHistory(phase history.Phase) error {
+	if !g.workload.SyncHistory || phase == history.PhasePreload {
+		return nil
+	}
+	return g.config.Recorder.Sync()
+}
+
+func (g *Generator) sendWrite(ctx context.Context, writer *client.Client, operation history.Operation, size int) (client.WriteResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.workload.WriteTimeout)
+	defer cancel()
+	var options []client.WriteOption
+	switch operation.Condition {
+	case history.ConditionIfVersion:
+		options = append(options, client.IfVersion(uint64(operation.ExpectedVersion)))
+	case history.ConditionIfAbsent:
+		options = append(options, client.IfAbsent())
+	}
+	name := g.keys.GetName(operation.Key)
+	if operation.Kind == history.KindDelete {
+		return writer.Delete(ctx, name, options...)
+	}
+	return writer.Put(ctx, name, history.GenerateValue(operation.Key, operation.Value, size), options...)
+}
+
+func completeWrite(operation history.Operation, result client.WriteResult) history.Operation {
+	operation.Return = timing.GetHistoryTime()
+	switch result.Outcome {
+	case client.OutcomeSaved:
+		operation.Outcome, operation.Version = history.OutcomeSaved, wire.Version(result.Version)
+	case client.OutcomeFailed:
+		operation.Outcome = history.OutcomeFailed
+	default:
+		operation.Outcome = history.OutcomeUnknown
+	}
+	return operation
+}

@@ -1,0 +1,174 @@
+package workload
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/timing"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// The random streams of a generator. The bits above them distinguish nodes or batch items.
+const (
+	streamReads uint64 = iota
+	streamWrites
+	streamHotKey
+	streamSweep
+	streamShardFlood
+	streamNodeFlood
+	streamBatch
+)
+
+// idleInterval is how often a stream whose rate is zero evaluates its rate again.
+const idleInterval = 10 * time.Millisecond
+
+// rankingShiftStep is the golden ratio: its multiples modulo 1 never come close to a recent one.
+const rankingShiftStep = math.Phi - 1
+
+// request sends one operation. Its failure is in the history, so it returns nothing.
+type request func(ctx context.Context)
+
+// runOpenLoop starts requests at Poisson arrival times until ctx ends, and then waits for them. A slow
+// request never delays a later one. drawRequest may return nil to skip an arrival.
+func runOpenLoop(ctx context.Context, random *rand.Rand, getRate func(time.Time) float64, drawRequest func(scheduled time.Time) request) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	requestContext := context.WithoutCancel(ctx)
+	for scheduled := time.Now(); ; {
+		rate, delay := getRate(scheduled), idleInterval
+		if rate > 0 {
+			delay = time.Duration(min(random.ExpFloat64()/rate, 1e9) * float64(time.Second))
+		}
+		if scheduled = scheduled.Add(delay); !timing.SleepUntil(ctx, scheduled) {
+			return
+		}
+		if rate > 0 {
+			if send := drawRequest(scheduled); send != nil {
+				requests.Go(func() { send(requestContext) })
+			}
+		}
+	}
+}
+
+// RunLoad sends the scenario's load until ctx ends, and then waits for the operations in progress.
+func (g *Generator) RunLoad(ctx context.Context) {
+	var streams sync.WaitGroup
+	streams.Go(func() { g.runReads(ctx) })
+	streams.Go(func() { g.runWrites(ctx) })
+	if g.workload.HotKey != nil {
+		streams.Go(func() { g.runHotKeyWriters(ctx) })
+	}
+	streams.Wait()
+}
+
+// scaleRate converts a rate for each node to this generator's rate.
+func (g *Generator) scaleRate(ratePerNode float64) float64 {
+	return ratePerNode * float64(g.config.Scenario.NodeCount) / float64(g.config.Count)
+}
+
+// getAttackOffset returns the time since the start of the attack phase. It is negative before that.
+func (g *Generator) getAttackOffset(instant time.Time) time.Duration {
+	if start := g.attackStart.Load(); start != nil {
+		return instant.Sub(*start)
+	}
+	return -1
+}
+
+func (g *Generator) drawKey(random *rand.Rand, scheduled time.Time) history.KeyIndex {
+	shift := 0
+	if period := g.workload.RankingShiftPeriod; period > 0 {
+		shiftCount := min(max(g.getAttackOffset(scheduled), 0), g.config.Scenario.Duration) / period
+		shift = int(float64(shiftCount) * rankingShiftStep * float64(g.keys.PreloadedCount))
+	}
+	return history.KeyIndex((g.ranking.DrawRank(random) + shift) % g.keys.PreloadedCount)
+}
+
+func (g *Generator) drawReadKey(random *rand.Rand, scheduled time.Time) history.KeyIndex {
+	if hotKey := g.workload.HotKey; hotKey != nil {
+		for _, stage := range hotKey.Stages {
+			if stage.Contains(g.getAttackOffset(scheduled), g.config.Scenario.Duration) && random.Float64() < stage.ReadShare {
+				return g.keys.GetHotKey()
+			}
+		}
+	}
+	key := g.drawKey(random, scheduled)
+	if random.Float64() < g.workload.AbsentReadShare {
+		return g.keys.GetAbsentKey(int(key))
+	}
+	return key
+}
+
+func (g *Generator) getReadRate(instant time.Time) float64 {
+	rate := g.scaleRate(g.workload.ReadsPerNode)
+	for _, burst := range g.workload.Bursts {
+		if burst.Contains(g.getAttackOffset(instant), g.config.Scenario.Duration) {
+			rate *= burst.ReadFactor
+		}
+	}
+	return rate
+}
+
+func (g *Generator) runReads(ctx context.Context) {
+	random := g.newRandom(streamReads)
+	runOpenLoop(ctx, random, g.getReadRate, func(scheduled time.Time) request {
+		key, reader, clientDraw := g.drawReadKey(random, scheduled), g.clients.pickClient(random), random.Float64()
+		isCold := clientDraw < g.workload.ColdClientShare
+		if !isCold && clientDraw < g.workload.ColdClientShare+g.workload.NewConnectionShare {
+			reader = g.clients.reconnecting
+		}
+		return func(ctx context.Context) {
+			if isCold {
+				reader = g.clients.createColdClient()
+				defer reader.Close()
+			}
+			_ = g.readKey(ctx, reader, key, history.PhaseLoad, scheduled)
+		}
+	})
+}
+
+func (g *Generator) runWrites(ctx context.Context) {
+	random := g.newRandom(streamWrites)
+	getRate := func(time.Time) float64 { return g.scaleRate(g.workload.WritesPerNode) }
+	runOpenLoop(ctx, random, getRate, func(scheduled time.Time) request {
+		return g.drawWrite(random, g.drawKey(random, scheduled), scheduled)
+	})
+}
+
+// runHotKeyWriters merges the writers into one stream: a sum of Poisson processes is a Poisson process.
+func (g *Generator) runHotKeyWriters(ctx context.Context) {
+	random, hotKey := g.newRandom(streamHotKey), g.workload.HotKey
+	getRate := func(instant time.Time) float64 {
+		if offset := g.getAttackOffset(instant); offset < hotKey.FirstWrite || offset >= g.config.Scenario.Duration {
+			return 0
+		}
+		return float64(hotKey.WriterCount) * hotKey.WritesPerWriter / float64(g.config.Count)
+	}
+	runOpenLoop(ctx, random, getRate, func(scheduled time.Time) request {
+		return g.drawWrite(random, g.keys.GetHotKey(), scheduled)
+	})
+}
+
+func (g *Generator) drawWrite(random *rand.Rand, key history.KeyIndex, scheduled time.Time) request {
+	const ifAbsentShare, totalLossShare = 0.2, 0.1
+	operation, size := g.newPut(key, history.PhaseLoad, random)
+	if random.Float64() < g.workload.DeleteShare {
+		operation.Kind, operation.Value = history.KindDelete, 0
+	}
+	if draw := random.Float64(); draw < g.workload.ConditionalShare {
+		operation.Condition = history.ConditionIfAbsent
+		if version := g.getKnownVersion(key).Load(); version != 0 && draw >= ifAbsentShare*g.workload.ConditionalShare {
+			operation.Condition, operation.ExpectedVersion = history.ConditionIfVersion, wire.Version(version)
+		}
+	}
+	writer, lossShare := g.clients.pickClient(random), math.Float64frombits(g.replyLossShare.Load())
+	if draw := random.Float64(); draw < totalLossShare*lossShare {
+		writer = g.clients.losingAllReplies
+	} else if draw < lossShare {
+		writer = g.clients.losingSomeReplies
+	}
+	return func(ctx context.Context) { _ = g.writeKey(ctx, writer, operation, size, scheduled) }
+}
