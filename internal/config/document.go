@@ -3,6 +3,7 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func loadDocument(path string) (*document, error) {
 	}
 	var roots []yaml.Node
 	if err := yaml.Load(content, &roots, yaml.WithAllDocuments()); err != nil {
-		return nil, describeSyntaxError(path, err)
+		return nil, describeSyntaxError(path, content, err)
 	}
 	switch len(roots) {
 	case 0:
@@ -47,7 +48,7 @@ func loadDocument(path string) (*document, error) {
 	}
 }
 
-func describeSyntaxError(path string, err error) error {
+func describeSyntaxError(path string, content []byte, err error) error {
 	loadError, isLoadError := errors.AsType[*yaml.LoadError](err)
 	if !isLoadError {
 		return fmt.Errorf("%s: invalid YAML: %w", path, err)
@@ -56,7 +57,12 @@ func describeSyntaxError(path string, err error) error {
 	if loadError.ContextMsg != "" {
 		message += fmt.Sprintf(" (%s that starts on line %d)", loadError.ContextMsg, loadError.ContextMark.Line)
 	}
-	return fmt.Errorf("%s:%d: invalid YAML: %s", path, max(loadError.Mark.Line, 1), message)
+	line := max(loadError.Mark.Line, 1)
+	if loadError.Stage == yaml.ReaderStage {
+		// An encoding error has only a byte offset.
+		line = 1 + bytes.Count(content[:min(loadError.Mark.Index, len(content))], []byte("\n"))
+	}
+	return fmt.Errorf("%s:%d: invalid YAML: %s", path, line, message)
 }
 
 func (d *document) addErrorf(line int, format string, arguments ...any) {
