@@ -88,7 +88,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	corruptionLog := &rate.Sometimes{Interval: time.Minute}
 	options := &pebble.Options{
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
-		FS:   s.fileSystem,
+		FS:   guardedFileSystem{s.fileSystem, s.failure},
 		Lock: s.lock,
 		// This version records sync offsets in the write-ahead log, which distinguishes damage from a torn tail.
 		FormatMajorVersion:          pebble.FormatTableFormatV6,

@@ -73,6 +73,9 @@ func describeRuntimeError(err error) *Error {
 	if described, isDescribed := errors.AsType[*Error](err); isDescribed {
 		return &Error{Kind: described.Kind, Cause: described.Cause}
 	}
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return &Error{Kind: KindDamaged, Cause: info.Details}
+	}
 	switch {
 	case isAnyError(err, syscall.ENOSPC, syscall.EDQUOT):
 		return &Error{Kind: KindFull, Cause: err}
@@ -122,6 +125,14 @@ func (f *failureState) failAndBlock(err error) {
 	select {}
 }
 
+// blockOnError returns nil if err is nil, and otherwise never returns.
+func (f *failureState) blockOnError(err error) error {
+	if err != nil {
+		f.failAndBlock(err)
+	}
+	return nil
+}
+
 func (f *failureState) getError() error {
 	select {
 	case <-f.failed:
@@ -148,8 +159,7 @@ func (f *failureState) runGuarded(describe func(error) *Error, operation func() 
 	return f.getError()
 }
 
-// callRecovering turns a panic of operation into an error. Pebble panics when it cannot write or replace its
-// write-ahead log, and on some kinds of damage.
+// callRecovering turns a panic of operation into an error. Pebble panics on some kinds of damage.
 func callRecovering(operation func() error) (err error) {
 	defer func() {
 		switch recovered := recover().(type) {

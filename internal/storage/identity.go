@@ -18,7 +18,8 @@ import (
 )
 
 // FormatVersion is the version of the data directory: its files, its keys and the encoding of its values.
-const FormatVersion = 1
+// It follows that of the values, so that an old program refuses a newer directory and does not call it damaged.
+const FormatVersion = wire.FormatVersion
 
 // The identity file is outside the database, so that Pebble never modifies a directory that is then refused.
 // In every format version it is one line of JSON with a format_version, and one line with the CRC-32 of that.

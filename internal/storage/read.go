@@ -85,7 +85,8 @@ func (s *Store) getValue(key []byte) ([]byte, error) {
 
 // Scan implements env.Disk. It returns an error of visit unchanged. Any other error is a failure of the store.
 func (s *Store) Scan(prefix []byte, visit func(key, value []byte) error) error {
-	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: getPrefixEnd(prefix)})
+	lowerBound := []byte(max(string(prefix), firstUserKey))
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: getPrefixEnd(prefix)})
 	if err != nil {
 		return s.failScan(err)
 	}

@@ -33,6 +33,8 @@ type Options struct {
 // Write and Read only queue their work. Flush starts it, and the event loop calls Flush after each batch,
 // so the writes of a batch share one fsync and its reads share one wake-up.
 //
+// Keys that start with a zero byte are reserved.
+//
 // After a failure the store runs no further onDurable, and the process must exit: Pebble cannot continue or
 // be closed, so its goroutines stay blocked and the directory stays locked.
 type Store struct {
@@ -50,7 +52,8 @@ type Store struct {
 	// queuedWriteBytes and pendingReadCount include the requests that a worker is processing.
 	queuedWriteBytes atomic.Int64
 	pendingReadCount atomic.Int64
-	// hasUnsyncedWrites belongs to the writer goroutine.
+	// lastSequence and hasUnsyncedWrites belong to the writer goroutine.
+	lastSequence      uint64
 	hasUnsyncedWrites bool
 	freeSpace         freeSpaceMonitor
 
@@ -66,10 +69,7 @@ var _ env.Disk = (*Store)(nil)
 // Initialize creates a node's first data directory, with the initial disk ID of publicKey. The directory
 // must not have been used before. The first Open assigns it to a cluster.
 func Initialize(directory string, publicKey wire.PublicKey) error {
-	return initializeOn(vfs.Default, directory, publicKey)
-}
-
-func initializeOn(fileSystem vfs.FS, directory string, publicKey wire.PublicKey) error {
+	fileSystem := vfs.Default
 	store := newStore(Options{Directory: directory, FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
 	return store.failure.runGuarded(describeOpenError, func() (err error) {
 		for _, name := range []string{identityFileName, databaseDirectoryName} {
@@ -145,6 +145,9 @@ func (s *Store) openAs(owner Owner) error {
 		return err
 	}
 	if err := s.openDatabase(exists); err != nil {
+		return err
+	}
+	if err := s.checkContinuity(); err != nil {
 		return err
 	}
 	s.diskID = claimed.DiskID

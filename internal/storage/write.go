@@ -103,14 +103,13 @@ func (s *Store) commitGroup(group []writeRequest, needsSync bool) error {
 }
 
 func (s *Store) commitBatch(batch *pebble.Batch, needsSync bool) error {
-	if batch.Empty() {
-		if !needsSync || !s.hasUnsyncedWrites {
-			return batch.Close()
-		}
-		// Pebble skips an empty batch, and its sync too.
-		if err := batch.LogData(nil, nil); err != nil {
-			return err
-		}
+	needsCommit := !batch.Empty() || (needsSync && s.hasUnsyncedWrites)
+	if !needsCommit {
+		return batch.Close()
+	}
+	// This also keeps the batch from being empty, in which case Pebble would skip its sync.
+	if err := s.addSequenceKey(batch); err != nil {
+		return err
 	}
 	startTime := time.Now()
 	if err := batch.Commit(&pebble.WriteOptions{Sync: needsSync}); err != nil {

@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// guardedFileSystem fails the store at the first error in creating, writing or syncing a file, and blocks the
+// caller instead of returning that error. Pebble must not see it: an error while it replaces its write-ahead
+// log ends in "fatal error: sync: unlock of unlocked mutex", which no recover can catch.
+type guardedFileSystem struct {
+	vfs.FS
+	failure *failureState
+}
+
+func (g guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := g.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(g.PathBase(name), "MANIFEST-") {
+		// Pebble syncs the directory only after it has also created the marker that names the new manifest. A
+		// file system that reorders the two entries would leave a database that does not open after a power loss.
+		err = syncDirectory(g.FS, g.PathDir(name))
+	}
+	return guardedFile{file, g.failure}, g.failure.blockOnError(err)
+}
+
+func (g guardedFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := g.FS.ReuseForWrite(oldName, newName, category)
+	return guardedFile{file, g.failure}, g.failure.blockOnError(err)
+}
+
+func (g guardedFileSystem) OpenDir(name string) (vfs.File, error) {
+	directory, err := g.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return guardedFile{directory, g.failure}, nil
+}
+
+func (g guardedFileSystem) Unwrap() vfs.FS { return g.FS }
+
+type guardedFile struct {
+	vfs.File
+	failure *failureState
+}
+
+func (g guardedFile) Write(content []byte) (int, error) {
+	count, err := g.File.Write(content)
+	return count, g.failure.blockOnError(err)
+}
+
+func (g guardedFile) Stat() (vfs.FileInfo, error) {
+	info, err := g.File.Stat()
+	return info, g.failure.blockOnError(err)
+}
+
+func (g guardedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	isFullSync, err = g.File.SyncTo(length)
+	return isFullSync, g.failure.blockOnError(err)
+}
+
+func (g guardedFile) Sync() error     { return g.failure.blockOnError(g.File.Sync()) }
+func (g guardedFile) SyncData() error { return g.failure.blockOnError(g.File.SyncData()) }
+func (g guardedFile) Close() error    { return g.failure.blockOnError(g.File.Close()) }
