@@ -75,6 +75,7 @@ func TestCheckNamesPlantedViolations(t *testing.T) {
 		{name: "version decreases", operations: []Operation{first, newPut(20, 30, OutcomeSaved, 2, 4)}, expected: ViolationVersionOrder},
 		{name: "version repeats", operations: []Operation{first, newPut(0, 30, OutcomeSaved, 2, 5)}, expected: ViolationVersionOrder},
 		{name: "false conflict", operations: []Operation{first, setCondition(5, newPut(20, 30, OutcomeConflict, 2, 0))}, expected: ViolationNotLinearizable},
+		{name: "false conflict around a true one", operations: []Operation{first, setCondition(5, newPut(20, 30, OutcomeConflict, 2, 0)), setCondition(4, newPut(22, 28, OutcomeConflict, 3, 0))}, expected: ViolationNotLinearizable},
 		{name: "conflict caused by an unknown put", operations: []Operation{first, unknownPut, setCondition(5, newPut(20, 30, OutcomeConflict, 2, 0))}},
 		{name: "two writes win one condition", operations: []Operation{first, setCondition(5, second), setCondition(5, newPut(20, 30, OutcomeSaved, 3, 8))}, expected: ViolationNotLinearizable},
 		{name: "if-absent overwrites", operations: []Operation{first, setCondition(0, second)}, expected: ViolationNotLinearizable},
@@ -141,6 +142,25 @@ func TestCheckRefutesHotKeyBeyondDirectChecks(t *testing.T) {
 	result := Check(operations, Options{})
 	if len(result.Violations) != 1 || result.Violations[0].Operations[0] != operations[len(operations)-1] {
 		t.Errorf("GetError() = %v, expected a violation at the last operation", result.GetError())
+	}
+}
+
+func TestTruncatedFrontierNeverRefutes(t *testing.T) {
+	w, stoppedCount := contendedWorkload, 0
+	w.operationCount = 100
+	for seed := range uint64(300) {
+		history := keyHistory{operations: generateHistory(rand.New(rand.NewPCG(seed, 1)), w), result: &Result{}}
+		history.runDirectChecks()
+		reduced := history.reduce()
+		search := newFrontierSearch(&reduced, time.Minute)
+		if stoppedAt, isExhaustive := search.run(search.listObligations(), 1); stoppedAt != nil {
+			if stoppedCount++; isExhaustive {
+				t.Fatalf("seed %d: a search of width 1 refuted a valid history at %v", seed, stoppedAt)
+			}
+		}
+	}
+	if stoppedCount == 0 {
+		t.Error("a width of 1 sufficed for every history, so no truncation was tested")
 	}
 }
 

@@ -5,12 +5,15 @@ import (
 	"image"
 	"image/color"
 	"math"
+	"slices"
 
+	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg/draw"
 )
 
-// The raster is larger than its place in the figure, because a browser would blur a small one.
-const heatMapPixelWidth, heatMapPixelHeight = 1200, 512
+// heatMapPixelsPerPoint makes the raster finer than the screen, because a browser blurs one that it enlarges.
+const heatMapPixelsPerPoint = 2
 
 // heatMapBands maps a load, in percent of the mean, to the color of the first band that contains it.
 var heatMapBands = []struct {
@@ -38,25 +41,35 @@ func newHeatMapPanel(timeline *Timeline) *panel {
 	if heatMap.NodeCount > len(heatMap.Rows) {
 		p.Title.Text += fmt.Sprintf(" (a row is the busiest of up to %d nodes)", (heatMap.NodeCount+len(heatMap.Rows)-1)/len(heatMap.Rows))
 	}
+	for _, band := range slices.Backward(heatMapBands) {
+		p.legend.Add(band.label, &plotter.Polygon{Color: band.color, LineStyle: plotter.DefaultGridLineStyle})
+	}
+	p.Y.Max, p.Y.Label.Text = float64(heatMap.NodeCount), "nodes, in order of ID"
+	p.Add(heatMapRaster(heatMap.Rows))
+	return p
+}
+
+// heatMapRaster fills a panel with one image. plotter.HeatMap would emit an SVG element for each cell.
+type heatMapRaster [][]int
+
+// Plot implements plot.Plotter. The image has the aspect ratio of the canvas, since SVG does not stretch it.
+func (rows heatMapRaster) Plot(canvas draw.Canvas, _ *plot.Plot) {
 	var palette color.Palette
 	for _, band := range heatMapBands {
 		palette = append(palette, band.color)
 	}
-	for index := range heatMapBands {
-		band := heatMapBands[len(heatMapBands)-1-index]
-		p.legend.Add(band.label, &plotter.Polygon{Color: band.color, LineStyle: plotter.DefaultGridLineStyle})
-	}
-	raster := image.NewPaletted(image.Rect(0, 0, heatMapPixelWidth, heatMapPixelHeight), palette)
-	for y := range heatMapPixelHeight {
-		row := heatMap.Rows[(heatMapPixelHeight-1-y)*len(heatMap.Rows)/heatMapPixelHeight]
-		for x := range heatMapPixelWidth {
+	size := canvas.Size().Scale(heatMapPixelsPerPoint)
+	width, height := int(size.X), int(size.Y)
+	raster := image.NewPaletted(image.Rect(0, 0, width, height), palette)
+	for y := range height {
+		row := rows[(height-1-y)*len(rows)/height]
+		for x := range width {
 			bandIndex := uint8(0)
-			for row[x*len(row)/heatMapPixelWidth] > heatMapBands[bandIndex].maxPercent {
+			for row[x*len(row)/width] > heatMapBands[bandIndex].maxPercent {
 				bandIndex++
 			}
 			raster.SetColorIndex(x, y, bandIndex)
 		}
 	}
-	p.Add(plotter.NewImage(raster, 0, 0, p.X.Max, float64(heatMap.NodeCount)))
-	return p
+	canvas.DrawImage(canvas.Rectangle, raster)
 }

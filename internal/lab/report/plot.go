@@ -19,7 +19,9 @@ import (
 
 const (
 	figureWidth = vg.Length(900)
-	panelHeight = vg.Length(170)
+	panelHeight = vg.Length(180)
+	// heatMapExtraHeight gives each of maxHeatMapRows rows at least one pixel on a screen.
+	heatMapExtraHeight = vg.Length(160)
 	// legendWidth is the margin to the right of the panels.
 	legendWidth = vg.Length(125)
 )
@@ -62,14 +64,14 @@ func newPanel(timeline *Timeline, title string) *panel {
 	return p
 }
 
-// listRoundTicks returns up to seven multiples of 1, 2 or 5 times a power of ten.
+// listRoundTicks returns up to seven multiples of 1, 2 or 5 times a power of ten, from zero on.
 func listRoundTicks(minimum, maximum float64) []plot.Tick {
 	step := 1.0
 	for index := 0; (maximum-minimum)/step > 6.5; index++ {
 		step *= []float64{2, 2.5, 2}[index%3]
 	}
 	var ticks []plot.Tick
-	for value := math.Ceil(minimum/step) * step; value <= maximum; value += step {
+	for value := 0.0; value <= maximum; value += step {
 		ticks = append(ticks, plot.Tick{Value: value, Label: formatNumber(value)})
 	}
 	return ticks
@@ -168,7 +170,7 @@ func renderTimeline(report *Report) ([]byte, error) {
 	timeline := &report.Timeline
 	return renderFigure("svg", [][]*panel{
 		{newLatencyPanel(timeline)}, {newMissPanel(timeline)}, {newFaultPanel(timeline)}, {newLoadRatioPanel(timeline)}, {newHeatMapPanel(timeline)},
-	}, 1.1*panelHeight)
+	}, heatMapExtraHeight)
 }
 
 func renderComparison(format string, left, right *Report) ([]byte, error) {
@@ -183,12 +185,12 @@ func renderComparison(format string, left, right *Report) ([]byte, error) {
 		row[0].Y.Min, row[0].Y.Max = min(row[0].Y.Min, row[1].Y.Min), max(row[0].Y.Max, row[1].Y.Max)
 		row[1].Y.Min, row[1].Y.Max = row[0].Y.Min, row[0].Y.Max
 	}
-	return renderFigure(format, rows, 1.2*panelHeight)
+	return renderFigure(format, rows, 0)
 }
 
 // renderFigure aligns the panels in a grid, and draws the legend of the last panel of each row.
-func renderFigure(format string, rows [][]*panel, rowHeight vg.Length) ([]byte, error) {
-	output, err := draw.NewFormattedCanvas(figureWidth, rowHeight*vg.Length(len(rows)), format)
+func renderFigure(format string, rows [][]*panel, lastRowExtraHeight vg.Length) ([]byte, error) {
+	output, err := draw.NewFormattedCanvas(figureWidth, panelHeight*vg.Length(len(rows))+lastRowExtraHeight, format)
 	if err != nil {
 		return nil, fmt.Errorf("create a canvas of format %q: %w", format, err)
 	}
@@ -204,9 +206,12 @@ func renderFigure(format string, rows [][]*panel, rowHeight vg.Length) ([]byte, 
 			}
 		}
 	}
-	tiles := draw.Tiles{Rows: len(rows), Cols: len(rows[0]), PadX: 16, PadY: 12, PadTop: 6, PadBottom: 6, PadLeft: 6, PadRight: legendWidth}
+	tiles := draw.Tiles{Rows: len(rows), Cols: len(rows[0]), PadX: 16, PadY: 12, PadTop: 6, PadBottom: 6 + lastRowExtraHeight, PadLeft: 6, PadRight: legendWidth}
 	for rowIndex, canvases := range plot.Align(plots, tiles, figure) {
 		for columnIndex, canvas := range canvases {
+			if rowIndex == len(rows)-1 {
+				canvas.Min.Y -= lastRowExtraHeight
+			}
 			plots[rowIndex][columnIndex].Draw(canvas)
 		}
 		margin := canvases[len(canvases)-1]
@@ -216,6 +221,10 @@ func renderFigure(format string, rows [][]*panel, rowHeight vg.Length) ([]byte, 
 	var content bytes.Buffer
 	if _, err := output.WriteTo(&content); err != nil {
 		return nil, fmt.Errorf("encode the figure as %s: %w", format, err)
+	}
+	if format == "svg" {
+		// Without a fallback, a browser that lacks the font would use one with serifs. Arial has its metrics.
+		return bytes.ReplaceAll(content.Bytes(), []byte("font-family:Liberation Sans;"), []byte("font-family:Liberation Sans,Arial,sans-serif;")), nil
 	}
 	return content.Bytes(), nil
 }
