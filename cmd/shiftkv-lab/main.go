@@ -1,0 +1,52 @@
+// Command shiftkv-lab attacks a shiftkv cluster that it starts itself, and checks what the clients saw.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
+)
+
+// The exit codes other than 0.
+const (
+	exitNotPassed = 1
+	exitError     = 2
+)
+
+// exitCodeError ends the program with its value, after the cause has been printed.
+type exitCodeError int
+
+func (e exitCodeError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
+
+func main() {
+	root := &cobra.Command{
+		Use:           "shiftkv-lab",
+		Short:         "Run attack and fault scenarios against real shiftkv processes",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(newRunCommand(), newCheckCommand(), newNodeCommand())
+	err := root.Execute()
+	if code, hasCode := errors.AsType[exitCodeError](err); hasCode {
+		os.Exit(int(code))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "shiftkv-lab:", err)
+		os.Exit(exitError)
+	}
+}
+
+func newNodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "node CONFIG_FILE SAMPLE_FILE PROFILE_FILE",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(command *cobra.Command, paths []string) error {
+			return labnode.Run(command.Context(), labnode.Options{ConfigPath: paths[0], SamplePath: paths[1], ProfilePath: paths[2]})
+		},
+	}
+}

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/namespace"
+	"github.com/jorvik-press/shiftkv/internal/lab/recording"
+	"github.com/jorvik-press/shiftkv/internal/lab/runner"
+	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/topology"
+)
+
+// loadGCPercent trades memory for fewer collections in the load generator, which show as client latency.
+const loadGCPercent = 400
+
+var stopSignals = []os.Signal{syscall.SIGINT, syscall.SIGTERM}
+
+type runFlags struct {
+	overrides                      scenario.Overrides
+	outputDirectory, dataDirectory string
+	nodeMachines, loadMachines     []string
+	machineIndex                   int
+	startTime                      string
+}
+
+func newRunCommand() *cobra.Command {
+	var flags runFlags
+	var seed uint64
+	command := &cobra.Command{
+		Use:   "run SCENARIO_FILE",
+		Short: "Run a scenario, and exit with 0 only if every gate held",
+		Long: "Run a scenario in a private network namespace, and exit with 0 only if every gate held.\n\n" +
+			"With --machines, run this machine's part of the scenario on its own network instead.\n" +
+			"The verdict then comes from \"shiftkv-lab check\".",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("seed") {
+				flags.overrides.Seed = &seed
+			}
+			return runScenario(command, arguments[0], flags)
+		},
+	}
+	set := command.Flags()
+	set.IntVar(&flags.overrides.NodeCount, "nodes", 0, "node count, which also scales the rates (default: the scenario's)")
+	set.Uint64Var(&seed, "seed", 0, "seed of the load and the faults (default: the scenario's)")
+	set.DurationVar(&flags.overrides.Duration, "duration", 0, "length of the attack phase (default: the scenario's)")
+	set.StringVar(&flags.outputDirectory, "output-dir", "", "directory for the history, logs and report (default: lab-output/NAME)")
+	set.StringVar(&flags.dataDirectory, "data-dir", "", "parent directory of the nodes' data (default: the output directory)")
+	set.StringSliceVar(&flags.nodeMachines, "machines", nil, "host names or IPv4 addresses of the machines that run nodes")
+	set.StringSliceVar(&flags.loadMachines, "load-machines", nil, "further machines that send all of the load and run no nodes")
+	set.IntVar(&flags.machineIndex, "machine-index", 0, "index of this machine in --machines followed by --load-machines")
+	set.StringVar(&flags.startTime, "start-time", "", "start of the schedule on all machines, in Unix seconds or RFC 3339")
+	command.MarkFlagsRequiredTogether("machines", "machine-index", "start-time")
+	return command
+}
+
+func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) error {
+	options, err := buildOptions(command.Context(), scenarioPath, flags)
+	if err != nil {
+		return err
+	}
+	if !options.Topology.IsMultiMachine() {
+		if !namespace.IsInside() {
+			return runInNamespace()
+		}
+		if err := namespace.EnableLoopback(); err != nil {
+			return err
+		}
+	}
+	options.Progress = command.ErrOrStderr()
+	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
+	previousGCPercent := debug.SetGCPercent(loadGCPercent)
+	err = runner.Run(ctx, options)
+	debug.SetGCPercent(previousGCPercent)
+	stop()
+	if err != nil {
+		return err
+	}
+	if options.Topology.IsMultiMachine() {
+		fmt.Fprintf(command.OutOrStdout(), "recorded in %s; pass the directories of all machines to \"shiftkv-lab check\"\n", options.Output)
+		return nil
+	}
+	return checkRun([]recording.Directory{options.Output}, string(options.Output), command.OutOrStdout())
+}
+
+func runInNamespace() error {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, stopSignals...)
+	code, err := namespace.Reexecute(os.Args[1:], signals)
+	if code != 0 {
+		return exitCodeError(code)
+	}
+	return err
+}
+
+func buildOptions(ctx context.Context, scenarioPath string, flags runFlags) (options runner.Options, err error) {
+	if options.Scenario, err = scenario.Load(scenarioPath, flags.overrides); err != nil {
+		return options, err
+	}
+	outputDirectory, err := filepath.Abs(cmp.Or(flags.outputDirectory, filepath.Join("lab-output", options.Scenario.Name)))
+	if err != nil {
+		return options, err
+	}
+	options.Output = recording.Directory(outputDirectory)
+	if options.DataDirectory, err = filepath.Abs(cmp.Or(flags.dataDirectory, outputDirectory)); err != nil {
+		return options, err
+	}
+	// This path stays valid, and names the same program, if the file is rebuilt during the run.
+	options.NodeCommand = []string{"/proc/self/exe", "node"}
+	if len(flags.nodeMachines) == 0 && len(flags.loadMachines) == 0 {
+		options.Topology, options.StartTime = topology.NewSingleMachine(options.Scenario.NodeCount), time.Now()
+		return options, nil
+	}
+	if options.Topology, err = buildTopology(ctx, options.Scenario.NodeCount, flags); err != nil {
+		return options, err
+	}
+	options.StartTime, err = parseStartTime(flags.startTime)
+	return options, err
+}
+
+func buildTopology(ctx context.Context, nodeCount int, flags runFlags) (topology.Topology, error) {
+	nodeMachines, err := topology.ResolveHosts(ctx, flags.nodeMachines)
+	if err != nil {
+		return topology.Topology{}, err
+	}
+	loadMachines, err := topology.ResolveHosts(ctx, flags.loadMachines)
+	if err != nil {
+		return topology.Topology{}, err
+	}
+	return topology.NewMultiMachine(nodeCount, nodeMachines, loadMachines, flags.machineIndex)
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	instant, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("--start-time is %q, expected Unix seconds or an RFC 3339 time", text)
+	}
+	return instant, nil
+}

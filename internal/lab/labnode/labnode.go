@@ -1,0 +1,132 @@
+// Package labnode runs a production node, and adds only what the harness needs to observe it and to run a
+// control: counter samples, a CPU profile and a signal that freezes the layout.
+package labnode
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/pprof"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/recording"
+	"github.com/jorvik-press/shiftkv/internal/lab/report"
+	"github.com/jorvik-press/shiftkv/internal/lab/timing"
+	"github.com/jorvik-press/shiftkv/internal/node"
+	"github.com/jorvik-press/shiftkv/internal/transport"
+)
+
+// The signals that the harness sends to a node.
+const (
+	SignalFreezeLayout = syscall.SIGUSR1
+	// SignalToggleProfile starts the CPU profile, or ends it.
+	SignalToggleProfile = syscall.SIGUSR2
+)
+
+// Options names the files of a node.
+type Options struct {
+	ConfigPath, SamplePath, ProfilePath string
+}
+
+// Run serves until the node fails. The harness ends a node with SIGKILL.
+func Run(ctx context.Context, options Options) error {
+	// A terminal sends SIGINT to the whole process group, but only the harness decides when a node ends.
+	signal.Ignore(syscall.SIGINT)
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, SignalFreezeLayout, SignalToggleProfile)
+	nodeConfig, err := config.LoadNode(options.ConfigPath)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: nodeConfig.LogLevel}))
+	server, err := node.Start(nodeConfig, logger)
+	if err != nil {
+		return err
+	}
+	failures := make(chan error, 3)
+	go func() { failures <- server.Wait(ctx) }()
+	go func() { failures <- writeSamples(ctx, server, options.SamplePath) }()
+	go func() { failures <- handleSignals(signals, server, options.ProfilePath) }()
+	return <-failures
+}
+
+func handleSignals(signals <-chan os.Signal, server *node.Node, profilePath string) error {
+	var profile *os.File
+	var err error
+	for err == nil {
+		switch {
+		case <-signals == SignalFreezeLayout:
+			server.SetLayoutFrozen(true)
+		case profile == nil:
+			if profile, err = os.Create(profilePath); err == nil {
+				err = pprof.StartCPUProfile(profile)
+			}
+		default:
+			pprof.StopCPUProfile()
+			profile, err = nil, profile.Close()
+		}
+	}
+	return err
+}
+
+// writeSamples appends a sample at each whole second of the wall clock, so all nodes sample together.
+func writeSamples(ctx context.Context, server *node.Node, path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	incarnation := uint64(time.Now().UnixMicro())
+	for err == nil && timing.SleepUntil(ctx, time.Now().Truncate(time.Second).Add(time.Second)) {
+		var sample recording.Sample
+		if sample, err = takeSample(ctx, server); err == nil {
+			sample.Incarnation = incarnation
+			err = recording.AppendSample(file, sample)
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+func takeSample(ctx context.Context, server *node.Node) (recording.Sample, error) {
+	status, statusErr := api.Call(ctx, server, func(operations api.Operations, done func(api.NodeStatus, error)) {
+		done(operations.GetNodeStatus(), nil)
+	})
+	var usage syscall.Rusage
+	usageErr := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	memory, memoryErr := readProcessStatus()
+	traffic := server.GetTransportCounters()
+	sample := recording.Sample{
+		Sample: report.Sample{
+			Node: status.ID, Time: history.NewTime(time.Now()), Counters: status.Counters,
+			ClientRequests: server.GetClientRequestCount(),
+			Packets:        traffic.PacketsIn + traffic.PacketsOut,
+			Bytes:          traffic.BytesIn + traffic.BytesOut,
+			CPUTime:        time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+			ResidentBytes:  memory.VmRSS,
+		},
+		PeakBytes: memory.VmHWM,
+		Drops:     map[string]uint64{},
+	}
+	for cause, count := range traffic.Drops {
+		if count > 0 {
+			sample.Drops[transport.DropCause(cause).String()] = count
+		}
+	}
+	return sample, errors.Join(statusErr, usageErr, memoryErr)
+}
+
+// readProcessStatus is needed because the peak memory of getrusage includes the parent's before execve.
+func readProcessStatus() (procfs.ProcStatus, error) {
+	process, err := procfs.Self()
+	if err != nil {
+		return procfs.ProcStatus{}, err
+	}
+	return process.NewStatus()
+}

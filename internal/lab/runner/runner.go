@@ -1,0 +1,200 @@
+// Package runner runs one machine's part of a scenario: its nodes, its load and its firewall rules.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/firewall"
+	"github.com/jorvik-press/shiftkv/internal/lab/provision"
+	"github.com/jorvik-press/shiftkv/internal/lab/recording"
+	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/supervisor"
+	"github.com/jorvik-press/shiftkv/internal/lab/timing"
+	"github.com/jorvik-press/shiftkv/internal/lab/topology"
+	"github.com/jorvik-press/shiftkv/internal/lab/workload"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// Options describes one machine's part of a run.
+type Options struct {
+	Scenario scenario.Scenario
+	Topology topology.Topology
+	// StartTime is the origin of the schedule. On several machines it must be equal on all of them.
+	StartTime time.Time
+	// Output and DataDirectory are absolute. The nodes' files are in a new subdirectory of DataDirectory.
+	Output        recording.Directory
+	DataDirectory string
+	// NodeCommand runs labnode.Run, given the paths of labnode.Options as further arguments.
+	NodeCommand []string
+	Progress    io.Writer
+}
+
+type runner struct {
+	Options
+	logger  *log.Logger
+	cluster provision.Cluster
+	record  *recording.Writer
+	// restartCount is not zero if this process rejoins a run after a power loss.
+	restartCount int
+	firewall     *firewall.Firewall
+	localNodes   []topology.Node
+	processes    map[wire.NodeID]*supervisor.Process
+	admin        *adminPool
+	// generator is nil on a machine that sends no load.
+	generator *workload.Generator
+	// phaseEnd is the end of the latest phase.
+	phaseEnd time.Time
+	// background has the goroutines that end with the context of the phases.
+	background sync.WaitGroup
+	// cleanups run in reverse order when the run ends.
+	cleanups []func() error
+}
+
+// Run executes the scenario, and writes what it observed to options.Output. It changes the firewall of the
+// current network namespace. It returns an error if the run could not reach its end; a run that reached it
+// may still fail its gates.
+func Run(ctx context.Context, options Options) (err error) {
+	r := &runner{
+		Options: options, logger: log.New(options.Progress, "", log.Ltime), phaseEnd: options.StartTime,
+		localNodes: options.Topology.GetLocalNodes(), processes: map[wire.NodeID]*supervisor.Process{},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		r.background.Wait()
+		for index := len(r.cleanups) - 1; index >= 0; index-- {
+			err = errors.Join(err, r.cleanups[index]())
+		}
+	}()
+	for _, setUp := range []func(context.Context) error{
+		r.openRecord, r.createCluster, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes,
+	} {
+		if err := setUp(ctx); err != nil {
+			return err
+		}
+	}
+	r.addCleanup(r.saveRecord)
+	r.repeatInBackground(ctx, time.Second, func() { r.reportProblem(r.saveRecord()) })
+	if err := r.runPhases(ctx); err != nil {
+		r.record.AddProblem(err)
+		return err
+	}
+	r.record.AccessRecord(func(record *recording.Record) { record.IsComplete = true })
+	return nil
+}
+
+func (r *runner) addCleanup(cleanup func() error) { r.cleanups = append(r.cleanups, cleanup) }
+
+func (r *runner) repeatInBackground(ctx context.Context, interval time.Duration, task func()) {
+	r.background.Go(func() {
+		for timing.SleepUntil(ctx, time.Now().Add(interval)) {
+			task()
+		}
+	})
+}
+
+// reportProblem fails the run but lets it continue. It has no effect if problem is nil.
+func (r *runner) reportProblem(problem error) {
+	if problem != nil {
+		r.logger.Printf("problem: %v", problem)
+		r.record.AddProblem(problem)
+	}
+}
+
+func (r *runner) saveRecord() error { return r.record.Save(timing.GetHistoryTime()) }
+
+func (r *runner) createCluster(context.Context) error {
+	r.addCleanup(func() error {
+		// A machine that was interrupted may rejoin the others, and then needs its data.
+		isComplete := false
+		r.record.AccessRecord(func(record *recording.Record) { isComplete = record.IsComplete })
+		if r.Topology.IsMultiMachine() && !isComplete {
+			return nil
+		}
+		return os.RemoveAll(r.cluster.Directory)
+	})
+	if r.restartCount > 0 {
+		return errors.Join(os.RemoveAll(r.cluster.GetBackupDirectory()), r.saveRecord())
+	}
+	if err := r.cluster.Create(); err != nil {
+		return err
+	}
+	// The record is first saved now, so a machine that finds its record also finds its nodes' files.
+	return r.saveRecord()
+}
+
+func (r *runner) openFirewall(context.Context) (err error) {
+	if len(r.Scenario.Attacks) == 0 {
+		return nil
+	}
+	if r.firewall, err = firewall.Open(); err == nil {
+		r.addCleanup(r.firewall.Close)
+	}
+	return err
+}
+
+func (r *runner) createGenerator(context.Context) error {
+	if r.Topology.LoadIndex < 0 {
+		return nil
+	}
+	earlierOperations, err := history.ReadFiles(r.Output.ListHistoryPaths()...)
+	if err != nil {
+		return err
+	}
+	var writtenKeys []history.KeyIndex
+	for _, operation := range earlierOperations {
+		if operation.IsWrite() && operation.Phase != history.PhasePreload {
+			writtenKeys = append(writtenKeys, operation.Key)
+		}
+	}
+	recorder, err := history.CreateRecorder(r.Output.GetHistoryPath(r.restartCount))
+	if err != nil {
+		return err
+	}
+	r.addCleanup(recorder.Close)
+	r.generator, err = workload.NewGenerator(workload.Config{
+		Scenario: r.Scenario, Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(),
+		ClientAddresses: r.Topology.GetClientAddresses(), AttackerAddresses: r.Topology.GetAttackerAddresses(),
+		Index: r.Topology.LoadIndex, Count: r.Topology.LoadMachineCount, RestartCount: r.restartCount,
+		Recorder: recorder, WrittenKeys: writtenKeys,
+	})
+	if err == nil {
+		r.addCleanup(func() error { r.generator.Close(); return nil })
+	}
+	return err
+}
+
+func (r *runner) startNodes(ctx context.Context) error {
+	r.admin = newAdminPool(r.localNodes, r.cluster.GetToken())
+	if r.Topology.IsMultiMachine() {
+		r.logger.Printf("the schedule runs from %s to %s", r.StartTime.Format(time.RFC3339), r.getScheduleEnd().Format(time.RFC3339))
+	}
+	if !timing.SleepUntil(ctx, r.StartTime) {
+		return ctx.Err()
+	}
+	r.logger.Printf("starting %d of %d nodes", len(r.localNodes), r.Scenario.NodeCount)
+	for _, node := range r.localNodes {
+		paths := []string{r.cluster.GetConfigPath(node.ID), r.Output.GetSamplePath(node.ID), r.Output.GetProfilePath(node.ID)}
+		process := supervisor.New(supervisor.Config{
+			Command:     slices.Concat(r.NodeCommand, paths),
+			Environment: []string{fmt.Sprintf("GOMAXPROCS=%d", r.Scenario.Cluster.GOMAXPROCS)},
+			UnixGroupID: node.UnixGroupID, LogPath: r.Output.GetLogPath(node.ID), DataDirectory: r.cluster.GetDataDirectory(node.ID),
+			OnUnexpectedExit: func(err error) { r.reportProblem(fmt.Errorf("node %d exited: %w", node.ID, err)) },
+		})
+		r.processes[node.ID] = process
+		r.addCleanup(process.Kill)
+		if err := process.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
