@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"net"
 	"net/netip"
+	"os"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -51,8 +53,18 @@ func generatePayload(size int) []byte {
 	return payload
 }
 
+// getTestAddress returns a loopback address with port 0. On Linux the IP address is unique to the process,
+// so that no other process binds the port of a node while it restarts.
+func getTestAddress() *net.TCPAddr {
+	if runtime.GOOS != "linux" {
+		return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}
+	}
+	processID := os.Getpid()
+	return &net.TCPAddr{IP: net.IPv4(127, 128|byte(processID>>16), byte(processID>>8), byte(processID))}
+}
+
 func newTestConfig(t testing.TB, id wire.NodeID) Config {
-	return Config{ClusterID: testClusterID, NodeID: id, PrivateKey: generateKey(t), ListenAddress: "127.0.0.1:0"}
+	return Config{ClusterID: testClusterID, NodeID: id, PrivateKey: generateKey(t), ListenAddress: getTestAddress().String()}
 }
 
 // listenNode returns a node that is not started.

@@ -22,7 +22,8 @@ const (
 	// unreachable peers leave room for the rest.
 	maxOutboundByteCount = 1 << 30
 	// pingInterval is the time between the pings that precede a dial.
-	pingInterval = 100 * time.Millisecond
+	pingInterval        = 100 * time.Millisecond
+	maxDialAttemptCount = 3
 )
 
 // outboundStream is the queue of large messages for one peer. Its goroutine exists while it is in use, so
@@ -94,7 +95,7 @@ func (t *Transport) runOutboundStream(stream *outboundStream) {
 	defer stream.cancel()
 	for isRunning := true; isRunning; {
 		writtenCount := 0
-		if connection, err := t.dialStream(stream); err == nil {
+		if connection, err := t.openStream(stream); err == nil {
 			t.counters.streamsOut.Add(1)
 			writtenCount = t.writeStreamMessages(stream, connection)
 			t.unregisterConnection(stream.peer, connection)
@@ -112,19 +113,30 @@ func (t *Transport) runOutboundStream(stream *outboundStream) {
 	}
 }
 
-func (t *Transport) dialStream(stream *outboundStream) (*streamConnection, error) {
-	deadline := time.Now().Add(streamSetupTimeout)
-	setup, cancelSetup := context.WithDeadline(stream.lifetime, deadline)
+// openStream makes several attempts, because pingPeer can mistake a datagram from before a restart of the
+// peer for the reply, and the peer then refuses the session.
+func (t *Transport) openStream(stream *outboundStream) (*streamConnection, error) {
+	setup, cancelSetup := context.WithTimeout(stream.lifetime, streamSetupTimeout)
 	defer cancelSetup()
-	s, err := t.pingPeer(setup, stream)
-	if err != nil {
-		return nil, err
+	for attemptCount := 1; ; attemptCount++ {
+		s, err := t.pingPeer(setup, stream)
+		if err != nil {
+			return nil, err
+		}
+		connection, err := t.dialStream(setup, stream.peer, s)
+		if err == nil || attemptCount == maxDialAttemptCount {
+			return connection, err
+		}
 	}
+}
+
+// dialStream closes the socket of a failed attempt when setup is cancelled.
+func (t *Transport) dialStream(setup context.Context, p *peer, s *session) (*streamConnection, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	if local := t.GetAddress().Addr(); !local.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.AsSlice(), Zone: local.Zone()}
 	}
-	socket, err := dialer.DialContext(setup, "tcp", stream.peer.address.String())
+	socket, err := dialer.DialContext(setup, "tcp", p.address.String())
 	if err != nil {
 		return nil, err
 	}
@@ -132,14 +144,14 @@ func (t *Transport) dialStream(stream *outboundStream) (*streamConnection, error
 	if _, err := socket.Write(encodeStreamPreamble(t.nodeID, s.id)); err != nil {
 		return nil, err
 	}
-	connection, err := t.authenticateStream(socket, stream.peer, s, tls.Client)
+	connection, err := t.authenticateStream(socket, p, s, tls.Client)
 	if err == nil {
 		stopClosing()
 	}
 	return connection, err
 }
 
-// pingPeer returns a session that the peer has used since the call. This detects a restart of the peer
+// pingPeer returns the session of the next datagram from the peer. This detects a restart of the peer
 // before the dial, and spends no socket on an unreachable peer.
 func (t *Transport) pingPeer(setup context.Context, stream *outboundStream) (*session, error) {
 	select {

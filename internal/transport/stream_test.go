@@ -16,7 +16,7 @@ import (
 )
 
 func dialNode(t *testing.T, target *testNode) net.Conn {
-	socket, err := net.Dial("tcp", target.config.ListenAddress)
+	socket, err := (&net.Dialer{LocalAddr: getTestAddress()}).Dial("tcp", target.config.ListenAddress)
 	requireNoError(t, err)
 	t.Cleanup(func() { closeSocket(socket) })
 	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
@@ -153,4 +153,19 @@ func TestStreamToUnreachablePeerReleasesItsQueue(t *testing.T) {
 	proxy.first.sendNow(2, make([]byte, streamMessageSize))
 	proxy.first.waitForDrops(t, DropStreamFailure, 1)
 	proxy.first.waitForStreamsToClose(t)
+}
+
+func TestStreamRetriesAfterStalePingReply(t *testing.T) {
+	first, second, staleSession := startPairWithSession(t)
+	requireNoError(t, second.Close())
+	restarted := listenNode(t, second.config)
+	connectNodes(first, restarted)
+	initialCount, payload := first.GetCounters().PacketsOut, generatePayload(streamMessageSize)
+	first.sendNow(2, payload)
+	waitUntil(t, "the ping is sent", func() bool { return first.GetCounters().PacketsOut > initialCount })
+	first.mutex.Lock()
+	first.peers[2].outbound.reportSession(staleSession)
+	first.mutex.Unlock()
+	restarted.startCollecting()
+	restarted.requireMessage(t, 1, payload)
 }
