@@ -95,8 +95,12 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		CacheSize:                   blockCacheSize,
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: 3,
-		MaxManifestFileSize:         4 << 20,
-		Logger:                      pebbleLogger{s},
+		// With small memtables and random keys, the defaults rewrite the whole base level for every 4 MiB written.
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 24,
+		LBaseMaxBytes:         16 << 20,
+		MaxManifestFileSize:   4 << 20,
+		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			// Pebble retries a failed flush or compaction at once and without limit.
 			BackgroundError: s.failure.failAndBlock,
