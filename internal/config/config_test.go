@@ -169,6 +169,7 @@ func TestNodeRoundTrips(t *testing.T) {
 	expected := Node{
 		KeyFile: "/a/key", ClusterFile: "/a/cluster", DataDirectory: "/a/data: 1", PeerListen: "[::]:1", PublicListen: ":2",
 		AdminListen: "[::1]:3", CacheSize: 3<<20 + 1, AdminTLS: TLSFiles{"/a/crt", "/a/pem"}, LogLevel: slog.LevelWarn,
+		AllowPlaintextTokens: true, MaxConnections: 5,
 	}
 	path := filepath.Join(t.TempDir(), "config.yaml")
 	requireNoError(t, WriteNode(path, expected))

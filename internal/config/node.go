@@ -2,6 +2,7 @@ package config
 
 import (
 	"log/slog"
+	"math"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -33,7 +34,11 @@ type Node struct {
 	CacheSize int64
 	PublicTLS TLSFiles
 	AdminTLS  TLSFiles
-	LogLevel  slog.Level
+	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback.
+	AllowPlaintextTokens bool
+	// MaxConnections limits the connections of the public listener. Zero selects the listener's default.
+	MaxConnections int
+	LogLevel       slog.Level
 }
 
 // TLSFiles names a PEM certificate chain and its private key. The zero value selects plain HTTP.
@@ -58,18 +63,20 @@ func LoadNode(path string) (Node, error) {
 		return ResolvePath(directory, text), err
 	}
 	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "peer_listen",
-		"public_listen", "admin_listen", "cache_size", "public_tls", "admin_tls", "log_level")
+		"public_listen", "admin_listen", "cache_size", "public_tls", "admin_tls", "allow_plaintext_tokens", "max_connections", "log_level")
 	node := Node{
-		KeyFile:       readOptional(fields, "key_file", parsePath, ResolvePath(directory, DefaultKeyFile)),
-		ClusterFile:   readOptional(fields, "cluster_file", parsePath, ResolvePath(directory, DefaultClusterFile)),
-		DataDirectory: readOptional(fields, "data_directory", parsePath, ResolvePath(directory, DefaultDataDirectory)),
-		PeerListen:    readOptional(fields, "peer_listen", ParseListenAddress, ""),
-		PublicListen:  readOptional(fields, "public_listen", ParseListenAddress, DefaultPublicListen),
-		AdminListen:   readOptional(fields, "admin_listen", ParseListenAddress, DefaultAdminListen),
-		CacheSize:     readOptional(fields, "cache_size", parseCacheSize, DefaultCacheSize),
-		PublicTLS:     readTLSFiles(fields, "public_tls", parsePath),
-		AdminTLS:      readTLSFiles(fields, "admin_tls", parsePath),
-		LogLevel:      readOptional(fields, "log_level", parseLogLevel, slog.LevelInfo),
+		KeyFile:              readOptional(fields, "key_file", parsePath, ResolvePath(directory, DefaultKeyFile)),
+		ClusterFile:          readOptional(fields, "cluster_file", parsePath, ResolvePath(directory, DefaultClusterFile)),
+		DataDirectory:        readOptional(fields, "data_directory", parsePath, ResolvePath(directory, DefaultDataDirectory)),
+		PeerListen:           readOptional(fields, "peer_listen", ParseListenAddress, ""),
+		PublicListen:         readOptional(fields, "public_listen", ParseListenAddress, DefaultPublicListen),
+		AdminListen:          readOptional(fields, "admin_listen", ParseListenAddress, DefaultAdminListen),
+		CacheSize:            readOptional(fields, "cache_size", parseCacheSize, DefaultCacheSize),
+		PublicTLS:            readTLSFiles(fields, "public_tls", parsePath),
+		AdminTLS:             readTLSFiles(fields, "admin_tls", parsePath),
+		AllowPlaintextTokens: readOptional(fields, "allow_plaintext_tokens", parseBoolean, false),
+		MaxConnections:       readOptional(fields, "max_connections", newIntegerParser(1, math.MaxInt32), 0),
+		LogLevel:             readOptional(fields, "log_level", parseLogLevel, slog.LevelInfo),
 	}
 	checkListenersDiffer(fields, node)
 	return node, file.getError()
@@ -111,19 +118,22 @@ func checkListenersDiffer(fields mapping, node Node) {
 // WriteNode creates a configuration file with the fields of node that are not zero. It fails if path exists.
 func WriteNode(path string, node Node) error {
 	content, err := encodeYAML(struct {
-		KeyFile       string   `yaml:"key_file,omitempty"`
-		ClusterFile   string   `yaml:"cluster_file,omitempty"`
-		DataDirectory string   `yaml:"data_directory,omitempty"`
-		PeerListen    string   `yaml:"peer_listen,omitempty"`
-		PublicListen  string   `yaml:"public_listen,omitempty"`
-		AdminListen   string   `yaml:"admin_listen,omitempty"`
-		CacheSize     string   `yaml:"cache_size,omitempty"`
-		PublicTLS     TLSFiles `yaml:"public_tls,omitempty"`
-		AdminTLS      TLSFiles `yaml:"admin_tls,omitempty"`
-		LogLevel      string   `yaml:"log_level"`
+		KeyFile              string   `yaml:"key_file,omitempty"`
+		ClusterFile          string   `yaml:"cluster_file,omitempty"`
+		DataDirectory        string   `yaml:"data_directory,omitempty"`
+		PeerListen           string   `yaml:"peer_listen,omitempty"`
+		PublicListen         string   `yaml:"public_listen,omitempty"`
+		AdminListen          string   `yaml:"admin_listen,omitempty"`
+		CacheSize            string   `yaml:"cache_size,omitempty"`
+		PublicTLS            TLSFiles `yaml:"public_tls,omitempty"`
+		AdminTLS             TLSFiles `yaml:"admin_tls,omitempty"`
+		AllowPlaintextTokens bool     `yaml:"allow_plaintext_tokens,omitempty"`
+		MaxConnections       int      `yaml:"max_connections,omitempty"`
+		LogLevel             string   `yaml:"log_level"`
 	}{
 		node.KeyFile, node.ClusterFile, node.DataDirectory, node.PeerListen, node.PublicListen, node.AdminListen,
-		formatCacheSize(node.CacheSize), node.PublicTLS, node.AdminTLS, strings.ToLower(node.LogLevel.String()),
+		formatCacheSize(node.CacheSize), node.PublicTLS, node.AdminTLS, node.AllowPlaintextTokens, node.MaxConnections,
+		strings.ToLower(node.LogLevel.String()),
 	})
 	if err != nil {
 		return err

@@ -110,6 +110,14 @@ func parseText(text string) (string, error) {
 	return text, nil
 }
 
+func parseBoolean(text string) (bool, error) {
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, errors.New("expected true or false")
+	}
+	return value, nil
+}
+
 func parseCacheSize(text string) (int64, error) {
 	// ParseBytes discards commas, so it would read the decimal comma of "1,5 GiB" as 15 GiB.
 	size, err := humanize.ParseBytes(text)
