@@ -38,6 +38,8 @@ type call struct {
 	timeout           time.Duration
 	attempts          []*reply
 	earlyAt, latestAt time.Time
+	// tryCount also counts the tries that found no endpoint or no budget, so that those back off too.
+	tryCount int
 }
 
 func (client *Client) startCall(ctx context.Context, class *trafficClass, request *request) *call {
@@ -54,7 +56,7 @@ func (client *Client) startCall(ctx context.Context, class *trafficClass, reques
 // replaceRequest restarts the schedule for request. Replies to earlier requests still arrive.
 func (call *call) replaceRequest(request *request) {
 	now := time.Now()
-	call.request, call.attempts = request, nil
+	call.request, call.attempts, call.tryCount = request, nil, 0
 	call.timeout, call.earlyAt, call.latestAt = call.deadline.Sub(now), now, now
 }
 
@@ -117,7 +119,8 @@ func (call *call) tryAttempt(now time.Time) {
 		call.latestAt = call.latestAt.Add(addJitter(latestDelay))
 		call.startAttempt(endpoint, now)
 	}
-	earlyDelay := call.class.getEarlyDelay(len(call.attempts)-1) + time.Duration(len(call.request.body))*uploadDelayPerByte
+	earlyDelay := call.class.getEarlyDelay(call.tryCount) + time.Duration(len(call.request.body))*uploadDelayPerByte
+	call.tryCount++
 	call.earlyAt = now.Add(addJitter(earlyDelay))
 	if call.latestAt.After(now) && call.latestAt.Before(call.earlyAt) {
 		call.earlyAt = call.latestAt

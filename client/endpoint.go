@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxConnections is the limit for each endpoint. It is below a node's own limit.
-	maxConnections = 768
+	maxConnections = 640
 	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
 	idleTimeout = 50 * time.Second
 	// dialTimeout allows TCP one retransmission of SYN, and includes the TLS handshake.

@@ -111,8 +111,8 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		script := []behaviour{sendProblem(protocol.ErrOverloaded, ""), sendValue}
 		network := startFakeNetwork(t, 1, func(request receivedRequest) behaviour { return script[request.index] })
-		if latencies := network.runReads(1, 0); len(latencies) != 1 || latencies[0] < time.Second || latencies[0] > 1100*millisecond {
-			t.Errorf("expected one read of about 1s, got %v", latencies)
+		if latencies := network.runReads(1, 0); len(latencies) != 1 || latencies[0] < time.Second || latencies[0] > 1400*millisecond {
+			t.Errorf("expected one read of 1s to 1.4s, got %v", latencies)
 		}
 	})
 }

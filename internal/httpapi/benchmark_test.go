@@ -52,19 +52,25 @@ func runBenchmarkServer(encoded string) error {
 		return err
 	}
 	backend, result := fakebackend.New(), api.ReadResult{Version: 1, Value: make([]byte, options.ValueSize)}
-	queue := make(chan func(api.ReadResult, error), 2*readAdmission.Capacity)
-	backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) {
+	queue := make(chan func(), 2*readAdmission.Capacity)
+	backend.OnRead = func(request api.ReadRequest, done func(api.ReadResult, error)) {
 		if options.ReadCost == 0 {
 			done(result, nil)
-		} else {
-			queue <- done
+			return
+		}
+		queue <- func() {
+			copied := api.ReadResult{Version: 1, Size: options.ValueSize}
+			if !request.OmitValue {
+				copied.Value = slices.Clone(result.Value)
+			}
+			done(copied, nil)
 		}
 	}
 	go func() {
-		for done := range queue {
+		for completeRead := range queue {
 			for startedAt := time.Now(); time.Since(startedAt) < options.ReadCost; {
 			}
-			done(api.ReadResult{Version: 1, Value: slices.Clone(result.Value)}, nil)
+			completeRead()
 		}
 	}()
 	server, err := Start(Config{
@@ -219,7 +225,10 @@ func BenchmarkOverload(b *testing.B) {
 	for _, test := range []struct {
 		rate, valueSize int
 		tls             TLSFiles
-	}{{8000, 1000, TLSFiles{}}, {16000, 1000, TLSFiles{}}, {32000, 1000, TLSFiles{}}, {8000, 1000, files}, {16000, 1000, files}, {4000, 1 << 20, TLSFiles{}}} {
+	}{
+		{6000, 1000, TLSFiles{}}, {7000, 1000, TLSFiles{}}, {14000, 1000, TLSFiles{}}, {28000, 1000, TLSFiles{}},
+		{14000, 1000, files}, {4000, 1 << 20, TLSFiles{}},
+	} {
 		b.Run(fmt.Sprintf("rate=%d,size=%d,tls=%t", test.rate, test.valueSize, test.tls == files), func(b *testing.B) {
 			url, reportUsage := startBenchmarkServer(b, serverOptions{ValueSize: test.valueSize, ReadCost: 100 * time.Microsecond, TLS: test.tls})
 			config := client.Config{Endpoints: []string{url}, TLSConfig: newClientTLSConfig(b, files)}

@@ -9,10 +9,10 @@ import (
 
 // Together these limits bound the memory of the listeners. docs/http-api.md lists them for users.
 const (
-	defaultMaxConnections = 1024
+	defaultMaxConnections = 768
 	maxAdminConnections   = 128
 	// maxStreams limits the HTTP/2 requests in progress on all connections of a listener.
-	maxStreams              = 1024
+	maxStreams              = 768
 	maxStreamsPerConnection = 32
 
 	// maxHeaderSize includes the request line, in which a key takes up to 3 KiB.

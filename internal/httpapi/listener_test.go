@@ -11,10 +11,15 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/httpapi/fakebackend"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
@@ -213,6 +218,55 @@ func TestTLSSessionsResume(t *testing.T) {
 	if len(resumptions) != 2 || resumptions[0] || !resumptions[1] {
 		t.Errorf("expected only the second handshake to resume, got %v", resumptions)
 	}
+}
+
+func TestGoClientResumesTLSSessions(t *testing.T) {
+	files := writeCertificate(t, t.TempDir())
+	f := startFixture(t, Config{PublicTLS: files})
+	config, didResume := newClientTLSConfig(t, files), new(atomic.Bool)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		didResume.Store(state.DidResume)
+		return nil
+	}
+	reader, err := client.New(client.Config{Endpoints: []string{f.baseURL}, TLSConfig: config, DisableKeepAlives: true})
+	requireNoError(t, err)
+	defer reader.Close()
+	for range 2 {
+		if _, err := reader.Get(t.Context(), "a"); !errors.Is(err, client.ErrNotFound) {
+			t.Fatalf("expected ErrNotFound, got %v", err)
+		}
+	}
+	if !didResume.Load() {
+		t.Error("the second handshake did not resume")
+	}
+}
+
+func TestReadsOfAClientThatWaitsForResponseBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend, address := fakebackend.New(), clientAddress{}
+		values := map[string]string{"large": strings.Repeat("x", wire.MaxValueSize), "small": "v", "empty": ""}
+		for key, value := range values {
+			_, err := backend.WriteNow(api.WriteRequest{Key: key, Value: []byte(value)})
+			requireNoError(t, err)
+		}
+		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: backend}, newRequestMetrics())
+		handler.responses.TryAcquire(address, responseAdmission.Capacity)
+		if _, err := handler.readWithinBudget(address, api.ReadRequest{Key: "large"}); !errors.Is(err, api.ErrOverloaded) {
+			t.Errorf("expected ErrOverloaded, got %v", err)
+		}
+		var readers sync.WaitGroup
+		for _, key := range []string{"large", "large", "small", "empty", "absent"} {
+			readers.Go(func() {
+				result, err := handler.readWithinBudget(address, api.ReadRequest{Key: key})
+				if err != nil || string(result.Value) != values[key] || (result.chargedSize > 0) != (key == "large") {
+					t.Errorf("key %q: %d bytes, %d charged, error %v", key, len(result.Value), result.chargedSize, err)
+				}
+			})
+			synctest.Wait()
+		}
+		handler.responses.Release(address, responseAdmission.Capacity)
+		readers.Wait()
+	})
 }
 
 func TestCertificateReloads(t *testing.T) {

@@ -25,7 +25,7 @@ type Config struct {
 	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. Set it only
 	// behind a proxy that terminates TLS, or on a test network.
 	AllowPlaintextTokens bool
-	// MaxConnections limits the connections of the public listener. The default is 1,024.
+	// MaxConnections limits the connections of the public listener. The default is 768.
 	MaxConnections int
 	// UseNetHTTP serves public HTTP/1.1 with net/http instead of fasthttp. It gains the standard library's
 	// parser, and is off because it costs more CPU for each read. Turn it on to avoid a defect in fasthttp,

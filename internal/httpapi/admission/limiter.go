@@ -72,6 +72,13 @@ func (limiter *Limiter[Key]) Acquire(key Key, cost int) bool {
 	}
 }
 
+// IsWaiting reports whether a call of Acquire with key is blocked.
+func (limiter *Limiter[Key]) IsWaiting(key Key) bool {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	return limiter.findQueue(key) >= 0
+}
+
 // Release returns all or part of the cost that key acquired.
 func (limiter *Limiter[Key]) Release(key Key, cost int) {
 	limiter.mutex.Lock()
