@@ -1,0 +1,61 @@
+// Command shiftkv is the server, the local cluster and the command-line client of shiftkv.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/cli/data"
+	"github.com/jorvik-press/shiftkv/internal/cli/setup"
+)
+
+// version overrides the module version of the build. Set it with -ldflags "-X main.version=v1.2.3".
+var version string
+
+// exitCoder is an error that selects the exit code of the process.
+type exitCoder interface {
+	error
+	ExitCode() int
+}
+
+func main() {
+	err := newRootCommand().Execute()
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "shiftkv:", err)
+	if coder, hasExitCode := errors.AsType[exitCoder](err); hasExitCode {
+		os.Exit(coder.ExitCode())
+	}
+	os.Exit(1)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "shiftkv",
+		Short:         "A key-value store that answers correctly while an insider blocks a share of its servers",
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w\nRun '%s --help' for usage", err, command.CommandPath())
+	})
+	root.AddCommand(setup.NewCommands()...)
+	root.AddCommand(data.NewCommands()...)
+	return root
+}
+
+func getVersion() string {
+	if version != "" {
+		return version
+	}
+	if info, hasInfo := debug.ReadBuildInfo(); hasInfo && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

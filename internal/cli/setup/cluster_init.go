@@ -1,0 +1,62 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/node"
+)
+
+func newClusterInitCommand() *cobra.Command {
+	var rosterPath, outputPath string
+	var options node.GenesisOptions
+	command := &cobra.Command{
+		Use:   "init --roster FILE",
+		Short: "Create the cluster file and the first token",
+		Long: `Create the cluster file from a roster, and print the first token, which has every role.
+
+The token is printed once: the cluster file holds only its hash. Copy the cluster file to every
+node. A cluster is created once, so an existing cluster file is never overwritten.`,
+		Example: "  (umask 077; shiftkv cluster init --roster roster.yaml > admin.token)",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := rejectZeroFlags(command, "epoch", "relocation-period", "shards"); err != nil {
+				return err
+			}
+			return runClusterInit(command, rosterPath, outputPath, options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&rosterPath, "roster", "", `roster file: the entries that "shiftkv node init" printed`)
+	flags.StringVar(&outputPath, "output", config.DefaultClusterFile, "cluster file to create")
+	flags.DurationVar(&options.EpochDuration, "epoch", config.DefaultEpochDuration, "mean time between two rotations of a shard")
+	flags.DurationVar(&options.RelocationPeriod, "relocation-period", config.DefaultRelocationPeriod, "time in which relocation covers all data")
+	flags.IntVar(&options.ShardCount, "shards", 0, "number of shards, which never changes (default: computed from the node count)")
+	requireFlag(command, "roster")
+	return command
+}
+
+func runClusterInit(command *cobra.Command, rosterPath, outputPath string, options node.GenesisOptions) error {
+	roster, err := config.LoadRoster(rosterPath)
+	if err != nil {
+		return err
+	}
+	genesis, token, err := node.NewGenesis(roster, options)
+	if err != nil {
+		return err
+	}
+	if err := config.WriteGenesis(outputPath, genesis); err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(command.OutOrStdout(), token); err != nil {
+		// Nobody could administer a cluster whose only token is lost.
+		return errors.Join(fmt.Errorf("print the token: %w", err), os.Remove(outputPath))
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Wrote %s (nodes: %d, shards: %d). Copy it to every node.\nStore the token safely: it has every role and is not shown again.\n",
+		outputPath, len(genesis.Nodes), genesis.ShardCount)
+	return nil
+}

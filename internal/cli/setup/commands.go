@@ -1,0 +1,53 @@
+// Package setup implements the commands that create and run nodes: node init, cluster init, serve and dev.
+package setup
+
+import (
+	"context"
+	"fmt"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// NewCommands returns the top-level commands of this package.
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newParentCommand("node", "Set up a node", newNodeInitCommand()),
+		newParentCommand("cluster", "Set up a cluster", newClusterInitCommand()),
+		newServeCommand(),
+		newDevCommand(),
+	}
+}
+
+func newParentCommand(name, description string, children ...*cobra.Command) *cobra.Command {
+	// Without RunE, cobra skips Args, and exits with 0 after an unknown subcommand.
+	parent := &cobra.Command{
+		Use: name, Short: description, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(children...)
+	return parent
+}
+
+func requireFlag(command *cobra.Command, name string) {
+	cobra.CheckErr(command.MarkFlagRequired(name))
+}
+
+// rejectZeroFlags is for numeric flags whose zero value would otherwise select a default.
+func rejectZeroFlags(command *cobra.Command, names ...string) error {
+	for _, name := range names {
+		flag := command.Flags().Lookup(name)
+		if value := flag.Value.String(); flag.Changed && (value == "0" || value == "0s") {
+			return fmt.Errorf("--%s must be greater than 0", name)
+		}
+	}
+	return nil
+}
+
+// newStopContext ends at the first SIGINT or SIGTERM. A second signal then terminates the process.
+func newStopContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(parent, syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}

@@ -1,0 +1,209 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/env"
+	"github.com/jorvik-press/shiftkv/internal/eventloop"
+	"github.com/jorvik-press/shiftkv/internal/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/storage"
+	"github.com/jorvik-press/shiftkv/internal/transport"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// Node is a running node. Its methods are goroutine-safe.
+type Node struct {
+	logger    *slog.Logger
+	loop      *eventloop.Loop
+	store     *storage.Store
+	transport *transport.Transport
+	network   batchedNetwork
+	core      *core.Node
+	server    *httpapi.Server
+}
+
+var _ api.Backend = (*Node)(nil)
+
+// identity is what a node reads from its key file and its cluster file.
+type identity struct {
+	privateKey ed25519.PrivateKey
+	genesis    wire.Genesis
+	self       wire.Node
+}
+
+// Start opens the data directory and the listeners. The caller must then call Wait. An error that a restart
+// cannot fix has an ExitCode method that returns storage.ExitCodePermanent.
+func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
+	loaded, err := loadIdentity(configuration)
+	if err != nil {
+		return nil, &ConfigurationError{Cause: err}
+	}
+	n := &Node{logger: logger.With("node", loaded.self.ID)}
+	n.loop = eventloop.New(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch})
+	if err := n.startComponents(configuration, loaded); err != nil {
+		if closeErr := n.closeComponents(); closeErr != nil && !errors.Is(err, closeErr) {
+			err = errors.Join(err, closeErr)
+		}
+		return nil, err
+	}
+	n.logger.Info("node started", "peer_address", loaded.self.Address, "public_listen", configuration.PublicListen,
+		"admin_listen", configuration.AdminListen, "data_directory", configuration.DataDirectory)
+	return n, nil
+}
+
+func loadIdentity(configuration config.Node) (identity, error) {
+	privateKey, err := config.LoadKeyFile(configuration.KeyFile)
+	if err != nil {
+		return identity{}, fmt.Errorf("key_file: %w", err)
+	}
+	genesis, err := config.LoadGenesis(configuration.ClusterFile)
+	if err != nil {
+		return identity{}, fmt.Errorf("cluster_file: %w", err)
+	}
+	publicKey := config.GetPublicKey(privateKey)
+	index := slices.IndexFunc(genesis.Nodes, func(entry wire.Node) bool { return slices.Contains(entry.PublicKeys, publicKey) })
+	if index < 0 {
+		return identity{}, fmt.Errorf("no node in %s has the public key %s of %s",
+			configuration.ClusterFile, config.FormatPublicKey(publicKey), configuration.KeyFile)
+	}
+	return identity{privateKey, genesis, genesis.Nodes[index]}, nil
+}
+
+func (n *Node) startComponents(configuration config.Node, loaded identity) (err error) {
+	n.store, err = storage.Open(storage.Options{
+		Directory: configuration.DataDirectory,
+		Owner: storage.Owner{
+			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
+		},
+		Loop:   n.loop,
+		Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.transport, err = transport.Listen(transport.Config{
+		ClusterID:     loaded.genesis.ClusterID,
+		NodeID:        loaded.self.ID,
+		PrivateKey:    loaded.privateKey,
+		ListenAddress: cmp.Or(configuration.PeerListen, loaded.self.Address),
+		Logger:        n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.network.Network = n.transport
+	if err := n.startCore(configuration, loaded); err != nil {
+		return err
+	}
+	n.transport.Start(n.deliverMessages)
+	n.server, err = httpapi.Start(httpapi.Config{
+		Backend:              n,
+		PublicListen:         configuration.PublicListen,
+		AdminListen:          configuration.AdminListen,
+		PublicTLS:            httpapi.TLSFiles(configuration.PublicTLS),
+		AdminTLS:             httpapi.TLSFiles(configuration.AdminTLS),
+		AllowPlaintextTokens: configuration.AllowPlaintextTokens,
+		MaxConnections:       configuration.MaxConnections,
+		Registry:             newRegistry(n.transport, n.store),
+		Logger:               n.logger,
+	})
+	return err
+}
+
+func (n *Node) startCore(configuration config.Node, loaded identity) error {
+	environment := env.Env{Clock: n.loop, Network: &n.network, Disk: n.store, Random: rand.New(&systemSource{}), Logger: n.logger}
+	results := make(chan error, 1)
+	// core.New scans the store, and can block forever if Pebble fails in the background meanwhile.
+	go n.loop.Run(func() {
+		var err error
+		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: configuration.CacheSize})
+		results <- err
+	})
+	select {
+	case err := <-results:
+		if err == nil {
+			return nil
+		}
+		return cmp.Or[error](n.store.GetFailure(), &storage.Error{Kind: storage.KindDamaged, Directory: configuration.DataDirectory, Cause: err})
+	case <-n.store.Failed():
+		return n.store.GetFailure()
+	}
+}
+
+func (n *Node) flushBatch() {
+	n.store.Flush()
+	n.transport.Flush()
+}
+
+func (n *Node) deliverMessages(batch []transport.Message) {
+	// The transport reuses batch, and the task may run after this call has returned.
+	messages := slices.Clone(batch)
+	n.loop.Run(func() {
+		for _, message := range messages {
+			n.core.HandleMessage(message.From, message.Payload)
+		}
+	})
+}
+
+// Submit implements api.Backend. Code on the event loop must not call it. A node that has stopped discards task.
+func (n *Node) Submit(task func(api.Operations)) {
+	n.loop.Run(func() { task(n.core) })
+}
+
+// SetLayoutFrozen stops or resumes rotation and relocation on this node. A frozen layout removes the
+// protection against an insider, so it exists only for the harness's control run.
+func (n *Node) SetLayoutFrozen(isFrozen bool) {
+	n.loop.Run(func() { n.core.SetLayoutFrozen(isFrozen) })
+}
+
+// GetTransportCounters returns the totals of the peer transport.
+func (n *Node) GetTransportCounters() transport.Counters { return n.transport.GetCounters() }
+
+// Wait blocks until ctx ends or the store fails, and then stops the node. When ctx ends, the requests in
+// progress get DrainTimeout to finish, and the result is nil. Wait must be called exactly once.
+func (n *Node) Wait(ctx context.Context) error {
+	drainTimeout := DrainTimeout
+	select {
+	case <-ctx.Done():
+		n.logger.Info("node is stopping")
+	case <-n.store.Failed():
+		drainTimeout = 0
+	}
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if err := n.server.Shutdown(drainContext); err != nil && drainTimeout > 0 {
+		n.logger.Warn("requests were still in progress when the node stopped", "error", err)
+	}
+	return n.closeComponents()
+}
+
+// closeComponents closes what Start has opened, other than the HTTP listeners.
+func (n *Node) closeComponents() error {
+	if n.store == nil {
+		return nil
+	}
+	loopClosed := make(chan struct{})
+	go func() {
+		n.loop.Close()
+		close(loopClosed)
+	}()
+	select {
+	case <-loopClosed:
+	case <-n.store.Failed():
+	}
+	var transportErr error
+	if n.transport != nil {
+		transportErr = n.transport.Close()
+	}
+	return cmp.Or(n.store.Close(), transportErr)
+}
