@@ -128,6 +128,7 @@ func (c Cluster) createNode(node topology.Node) error {
 	}
 	return config.WriteNode(c.GetConfigPath(node.ID), config.Node{
 		ClusterFile: c.getClusterFilePath(), PublicListen: node.Public.String(), AdminListen: node.Admin.String(),
+		AllowPlaintextTokens: c.Topology.IsMultiMachine(),
 	})
 }
 

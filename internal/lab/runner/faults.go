@@ -58,6 +58,7 @@ func (r *runner) selectLocalNodes(nodes []wire.NodeID) []wire.NodeID {
 func (r *runner) runProcessEvents(ctx context.Context, events []faultplan.Event, attackStart time.Time) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	joinedAt := time.Since(attackStart)
 	bound := r.startDiskFaultBound(ctx, events)
 	backups := r.scheduleBackups(ctx, events, attackStart, &tasks)
 	for index, event := range events {
@@ -65,7 +66,8 @@ func (r *runner) runProcessEvents(ctx context.Context, events []faultplan.Event,
 			return
 		}
 		end, nodes := attackStart.Add(event.End), r.selectLocalNodes(event.Nodes)
-		if len(nodes) == 0 || time.Now().After(end) {
+		mayHaveHappened := event.IsDiskFault() && r.restartCount > 0 && event.Start < joinedAt
+		if len(nodes) == 0 || mayHaveHappened || time.Now().After(end) {
 			if event.IsDiskFault() {
 				bound.AssumeFault(end)
 			}
