@@ -43,6 +43,7 @@ var (
 	ErrUnavailable        = errors.New("the shard or the copies did not answer before the timeout")
 	ErrOverloaded         = errors.New("the node has too many requests in progress")
 	ErrShardFull          = errors.New("the shard's write buffer is full")
+	ErrUnknownShard       = errors.New("the cluster has no such shard")
 	ErrUnauthenticated    = errors.New("the token is unknown, revoked or expired")
 	ErrForbidden          = errors.New("the token's roles or key prefix do not allow this request")
 	ErrPreconditionFailed = errors.New("the current version does not satisfy the precondition")

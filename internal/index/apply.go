@@ -165,7 +165,7 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 		return wire.StatusMalformed
 	}
 	start := swap.NewPages[0].Start
-	oldPages, end := s.getPageRun(start, len(swap.OldSeeds))
+	oldPages, end := s.GetPageRun(start, len(swap.OldSeeds))
 	if len(oldPages) == 0 || oldPages[0].Start != start {
 		return wire.StatusOutdated
 	}

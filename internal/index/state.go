@@ -144,8 +144,8 @@ func (s *State) visitRecent(start, end string, visit func(*wire.Record)) {
 	})
 }
 
-// getPageRun returns up to count pages from the one that starts at start, and the first key after them.
-func (s *State) getPageRun(start string, count int) (pages []wire.Page, end string) {
+// GetPageRun returns up to count pages from the one that starts at start, and the first key after them.
+func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end string) {
 	s.pages.Ascend(start, func(pageStart string, page *wire.Page) bool {
 		if len(pages) == count {
 			end = pageStart
@@ -161,7 +161,7 @@ func (s *State) getPageRun(start string, count int) (pages []wire.Page, end stri
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
 	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version}
-	view.Pages, view.End = s.getPageRun(s.FindPage(key).Start, pageCount)
+	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)
 	s.visitRecent(view.Pages[0].Start, view.End, func(record *wire.Record) {
 		if record.Version > afterVersion {
 			view.Records = append(view.Records, *record)

@@ -79,7 +79,9 @@ func GetRollbackLimit(groupSize int) int {
 }
 
 // GetRecoveryQuorum returns majority + k, the number of replies that a restarted member needs.
-func GetRecoveryQuorum(groupSize int) int { return GetMajority(groupSize) + GetRollbackLimit(groupSize) }
+func GetRecoveryQuorum(groupSize int) int {
+	return GetMajority(groupSize) + GetRollbackLimit(groupSize)
+}
 
 // GetHandoverQuorum returns majority + 2k, the number of members that must hold a group's state before
 // its predecessor is deleted.
@@ -91,4 +93,6 @@ func GetHandoverQuorum(groupSize int) int {
 func GetMinGroupSize(fullSize int) int { return max(GetHandoverQuorum(fullSize), min(fullSize, 3)) }
 
 // GetRequiredCopyCount returns how many copies must be synced before an object counts as stored.
-func GetRequiredCopyCount(nodeCount, copyCount int) int { return min(copyCount, GetMajority(nodeCount)) }
+func GetRequiredCopyCount(nodeCount, copyCount int) int {
+	return min(copyCount, GetMajority(nodeCount))
+}

@@ -2349,8 +2349,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrecopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -2360,6 +2360,7 @@ func (z *PrecopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sources {
 		o = msgp.AppendUint16(o, uint16(z.Sources[za0001]))
 	}
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	return
 }
 
@@ -2371,8 +2372,8 @@ func (z *PrecopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -2402,13 +2403,22 @@ func (z *PrecopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Sources[za0001] = NodeID(zb0003)
 		}
 	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		z.Incarnation = Incarnation(zb0004)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PrecopyRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint16Size))
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint16Size)) + msgp.Uint64Size
 	return
 }
 

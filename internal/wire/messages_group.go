@@ -105,6 +105,8 @@ type ProbeReply struct {
 type PrecopyRequest struct {
 	Group   GroupAddress
 	Sources []NodeID
+	// Incarnation is the process that answered the probe. Any other refuses.
+	Incarnation Incarnation
 }
 
 // FollowRequest asks a member for the committed entries after AppliedIndex, or for a snapshot if

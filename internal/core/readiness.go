@@ -1,0 +1,43 @@
+package core
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/rpc"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const (
+	// readinessTimeout is how long a node waits for every shard. After it one shard is enough, so that a
+	// lost shard does not keep every restarted node out of service.
+	readinessTimeout    = 30 * time.Second
+	readinessRetryDelay = 200 * time.Millisecond
+	// maxCheckedShards bounds the cost of a start in a large cluster.
+	maxCheckedShards = 32
+)
+
+// startReadinessCheck reads from the shards in turn, each until it answers from a group that was drawn at
+// random, and then reports the node as ready.
+func (n *Node) startReadinessCheck() {
+	clock, shardCount := n.endpoint.Clock, n.directory.GetShardCount()+1
+	deadline, first, hasAnswer := clock.Now()+readinessTimeout, n.endpoint.Random.IntN(shardCount), false
+	var waitForShard func(offset int, done func(error))
+	waitForShard = func(offset int, done func(error)) {
+		shard := wire.ShardID((first + offset) % shardCount)
+		n.CheckShard(shard, func(isServing bool) {
+			hasAnswer = hasAnswer || isServing
+			if isServing && n.directory.GetDescriptor(shard).Group.Epoch > 1 || clock.Now() >= deadline {
+				done(nil)
+			} else {
+				clock.RunAfter(readinessRetryDelay, func() { waitForShard(offset, done) })
+			}
+		})
+	}
+	rpc.RunParallel(min(shardCount, maxCheckedShards), 1, waitForShard, func(error) {
+		if n.isReady = hasAnswer; !hasAnswer {
+			n.startReadinessCheck()
+		} else {
+			n.RefreshCatalog(func(error) {})
+		}
+	})
+}

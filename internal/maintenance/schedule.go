@@ -1,0 +1,240 @@
+package maintenance
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/index"
+	"github.com/jorvik-press/shiftkv/internal/rpc"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const (
+	// The budget of recent is budgetPerRootPage bytes times the square root of the page count. A larger
+	// budget costs bytes at each rotation, and a smaller one at each flush; this balances the two.
+	budgetPerRootPage = 24 << 10
+	minRecentBudget   = 64 << 10
+	maxRecentBudget   = index.MaxRecentSize / 4
+	// maxJobsPerShard bounds the rewrites that one leader has started. Relocations use at most half.
+	maxJobsPerShard = 8
+	flushTimeout    = 2 * stepTimeout
+	relocateTimeout = 10 * stepTimeout
+	// failureBackoff keeps a page whose rewrite failed from being chosen again.
+	failureBackoff = 2 * time.Second
+	// planInterval is the least time between two passes over a shard's state.
+	planInterval = 20 * time.Millisecond
+	// The periodic scan skips pages younger than a quarter of the period, and runs 4/3 as fast to make up.
+	minAgeDivisor = 4
+	// priorityShare is the relocation rate of often-read pages, as a share of the periodic rate. It is
+	// capped because an attacker can read too.
+	priorityShare = 0.25
+)
+
+// schedule is a leader's plan for one shard and one epoch.
+type schedule struct {
+	epoch wire.Epoch
+	// busyUntil holds, by seed, the pages that are being rewritten or whose rewrite failed lately.
+	busyUntil       map[wire.Seed]time.Duration
+	jobCount        int
+	flushQueue      []index.Range
+	nextFlushPlanAt time.Duration
+	// scanCredit and priorityCredit count the relocations that the rate limits allow now.
+	scanCredit     float64
+	priorityCredit float64
+	creditedAt     time.Duration
+	nextScanAt     time.Duration
+	// readCounts counts the lookups in each page that this leader served: a sample of the shard's reads.
+	readCounts map[wire.Seed]int
+}
+
+// CountPagedRead notes a lookup in page, if this node schedules the shard.
+func (m *Maintainer) CountPagedRead(shard wire.ShardID, page *wire.Page) {
+	if s := m.schedules[shard]; s != nil && s.epoch == m.directory.GetDescriptor(shard).Group.Epoch {
+		s.readCounts[page.Object.Seed]++
+	}
+}
+
+// Schedule starts the flushes and relocations that are due in a shard that this node leads.
+func (m *Maintainer) Schedule(state *index.State) {
+	if state.Shard == wire.SystemShard {
+		return
+	}
+	now, s := m.endpoint.Clock.Now(), m.schedules[state.Shard]
+	if s == nil || s.epoch != state.Epoch {
+		// Random initial credit keeps the mean rate when it is below one relocation an epoch.
+		s = &schedule{
+			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{},
+			scanCredit: m.endpoint.Random.Float64(), priorityCredit: m.endpoint.Random.Float64(), creditedAt: now,
+		}
+		m.schedules[state.Shard] = s
+		m.dropScheduleLater(state.Shard, s)
+	}
+	m.scheduleFlushes(s, state)
+	if now >= s.nextScanAt && !m.store.IsLayoutFrozen {
+		m.scheduleRelocations(s, state)
+	}
+}
+
+func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
+	m.endpoint.Clock.RunAfter(m.directory.Catalog.Settings.EpochDuration, func() {
+		switch {
+		case m.schedules[shard] != s:
+		case m.store.GetLedState(shard) == nil:
+			delete(m.schedules, shard)
+		default:
+			m.dropScheduleLater(shard, s)
+		}
+	})
+}
+
+func (m *Maintainer) getRecentBudget(state *index.State) int {
+	budget := int(budgetPerRootPage * math.Sqrt(float64(state.GetPageCount())))
+	return cmp.Or(m.config.RecentBudget, min(max(budget, minRecentBudget), maxRecentBudget))
+}
+
+// getIdleRanges returns the ranges that no rewrite is using.
+func (s *schedule) getIdleRanges(state *index.State, now time.Duration) []index.Range {
+	maps.DeleteFunc(s.busyUntil, func(_ wire.Seed, until time.Duration) bool { return now >= until })
+	return slices.DeleteFunc(state.GetRanges(), func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
+}
+
+// scheduleFlushes flushes the fullest pages while recent is over its budget.
+func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
+	now, budget := m.endpoint.Clock.Now(), m.getRecentBudget(state)
+	if len(s.flushQueue) == 0 && s.jobCount < maxJobsPerShard && state.GetRecentSize() > budget && now >= s.nextFlushPlanAt {
+		s.nextFlushPlanAt = now + planInterval
+		ranges := s.getIdleRanges(state, now)
+		slices.SortStableFunc(ranges, func(first, second index.Range) int { return second.RecentSize - first.RecentSize })
+		// Ranges that are being flushed already do not count, and a sixteenth of slack saves passes.
+		excess := budget/16 - budget
+		for _, summary := range ranges {
+			excess += summary.RecentSize
+		}
+		for ; excess > 0; ranges = ranges[1:] {
+			s.flushQueue, excess = append(s.flushQueue, ranges[0]), excess-ranges[0].RecentSize
+		}
+	}
+	for len(s.flushQueue) > 0 && s.jobCount < maxJobsPerShard {
+		page := s.flushQueue[0].Page
+		if s.flushQueue = s.flushQueue[1:]; state.FindPage(page.Start) == page {
+			m.startJob(s, state, page, 0)
+		}
+	}
+}
+
+// scheduleRelocations starts, in this order: what the settings ask for now, the oldest pages at the
+// periodic rate, and the most-read page that has been in place for over an epoch.
+func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
+	now, wallTime, settings := m.endpoint.Clock.Now(), m.endpoint.GetTimestamp(), m.directory.Catalog.Settings
+	period := settings.RelocationPeriod
+	rate := float64(state.GetPageCount()) / (period - period/minAgeDivisor).Seconds()
+	elapsed := (now - s.creditedAt).Seconds()
+	s.scanCredit = min(s.scanCredit+rate*elapsed, max(2, rate))
+	s.priorityCredit = min(s.priorityCredit+max(rate*priorityShare, 1/settings.EpochDuration.Seconds())*elapsed, 2)
+	s.creditedAt, s.nextScanAt = now, now+min(time.Second, max(planInterval, time.Duration(float64(time.Second)/rate)))
+	if settings.IsRelocationPaused {
+		return
+	}
+	ranges := slices.DeleteFunc(s.getIdleRanges(state, now), func(summary index.Range) bool { return summary.OldestPlacedAt == index.NeverPlaced })
+	slices.SortStableFunc(ranges, func(first, second index.Range) int { return cmp.Compare(first.OldestPlacedAt, second.OldestPlacedAt) })
+	var mostRead *wire.Page
+	for position, summary := range ranges {
+		// A placement time in the future comes from a wrong clock, and says nothing about the age.
+		age := time.Duration(wallTime-summary.OldestPlacedAt).Abs() * time.Millisecond
+		switch readCount := s.readCounts[summary.Page.Object.Seed]; {
+		case s.jobCount >= maxJobsPerShard/2:
+			return
+		case summary.NeedsUrgentRelocation(settings) && settings.RelocateBefore < wallTime:
+			s.nextScanAt = now + planInterval
+			m.startJob(s, state, summary.Page, settings.RelocateBefore)
+		case age >= period/minAgeDivisor && (s.scanCredit >= 1 || position == 0 && age >= period-period/8):
+			s.scanCredit = max(0, s.scanCredit-1)
+			m.startJob(s, state, summary.Page, index.NeverPlaced)
+		case age > settings.EpochDuration && readCount > 0 && (mostRead == nil || readCount > s.readCounts[mostRead.Object.Seed]):
+			mostRead = summary.Page
+		}
+	}
+	if mostRead != nil && s.priorityCredit >= 1 {
+		s.priorityCredit--
+		m.startJob(s, state, mostRead, index.NeverPlaced)
+	}
+}
+
+// getJobView returns the view of page, together with the following pages while they all fit half a page.
+func (m *Maintainer) getJobView(s *schedule, state *index.State, page *wire.Page) *wire.View {
+	const maxMergedPages = 16
+	pageCount, size := 0, 0
+	pages, _ := state.GetPageRun(page.Start, maxMergedPages)
+	for _, next := range pages {
+		if size += int(next.Object.Size); pageCount > 0 && (size > m.config.PageSize/2 || s.busyUntil[next.Object.Seed] != 0) {
+			break
+		}
+		pageCount++
+	}
+	return state.GetView(page.Start, pageCount, 0)
+}
+
+// startJob has a random node rewrite page, so that the leader does not carry the shard's whole traffic.
+func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, relocateBefore wire.Timestamp) {
+	nodes := m.directory.Catalog.Roster.Order
+	if s.busyUntil[page.Object.Seed] != 0 || len(nodes) == 0 {
+		return
+	}
+	request := &wire.RewriteRequest{View: *m.getJobView(s, state, page), RelocateBefore: relocateBefore}
+	markBusy := func(duration time.Duration) {
+		for _, page := range request.View.Pages {
+			s.busyUntil[page.Object.Seed] = m.endpoint.Clock.Now() + duration
+		}
+	}
+	timeout := flushTimeout
+	if relocateBefore != 0 {
+		timeout = relocateTimeout
+	}
+	markBusy(timeout)
+	s.jobCount++
+	finishJob := func(isRewritten bool) {
+		s.jobCount--
+		markBusy(failureBackoff)
+		if !isRewritten {
+			s.nextScanAt = max(s.nextScanAt, m.endpoint.Clock.Now()+failureBackoff/4)
+		}
+		if current := m.store.GetLedState(request.View.Shard); current != nil {
+			m.Schedule(current)
+		}
+	}
+	m.findWorker(nodes, func(worker wire.NodeID) {
+		race := &rpc.Race{Class: wire.ClassMaintenance, Delay: timeout, Deadline: m.endpoint.Clock.Now() + timeout}
+		race.OnTimeout = func() { finishJob(false) }
+		race.RunRound = func(int) {
+			race.Call(worker, request, func(reply wire.Value) {
+				race.Finish()
+				_, isRewritten := reply.(*wire.Acknowledgement)
+				finishJob(isRewritten)
+			})
+		}
+		m.endpoint.StartRace(race)
+	})
+}
+
+// findWorker passes done a random node that answers a probe now, or else this node. A job is too costly
+// to hedge, and one that went to a blocked node would hold its page until it timed out.
+func (m *Maintainer) findWorker(nodes []wire.NodeID, done func(wire.NodeID)) {
+	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &m.endpoint.RoundTrip, Deadline: m.endpoint.Clock.Now() + 4*m.endpoint.RoundTrip.GetTimeout()}
+	race.OnTimeout = func() { done(m.endpoint.Self) }
+	race.RunRound = func(int) {
+		node := nodes[m.endpoint.Random.IntN(len(nodes))]
+		if m.endpoint.IsSuspected(node) {
+			node = m.endpoint.Self
+		}
+		race.Call(node, &wire.ProbeRequest{}, func(reply wire.Value) {
+			if _, isAvailable := reply.(*wire.ProbeReply); isAvailable {
+				race.Finish()
+				done(node)
+			}
+		})
+	}
+	m.endpoint.StartRace(race)
+}

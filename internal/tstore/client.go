@@ -1,0 +1,214 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/directory"
+	"github.com/jorvik-press/shiftkv/internal/rpc"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const (
+	// slotDuration is how long all coordinators send a shard's reads to the same member, so that those
+	// reads share barriers. Clock skew costs only batching.
+	slotDuration = 100 * time.Millisecond
+	// maxLocalGroupSize is the largest group in which a member's own barrier is cheaper than a hop.
+	maxLocalGroupSize = 7
+	// relayRoundCount is the number of relays that a read tries before it goes to a member.
+	relayRoundCount = 2
+	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
+	slowCallDelay = 150 * time.Millisecond
+)
+
+// Client sends requests to a shard's current group, from any node. It follows redirects and hedges.
+type Client struct {
+	store     *Store
+	endpoint  *rpc.Endpoint
+	directory *directory.Directory
+	// leaders holds the last leader that was heard of for each shard.
+	leaders         map[wire.ShardID]leaderHint
+	readLatency     rpc.Latency
+	proposalLatency rpc.Latency
+}
+
+type leaderHint struct {
+	epoch wire.Epoch
+	node  wire.NodeID
+}
+
+// NewClient returns a client on the node of store.
+func NewClient(store *Store) *Client {
+	return &Client{
+		store: store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
+		readLatency:     rpc.Latency{Minimum: 40 * time.Millisecond, Maximum: 300 * time.Millisecond},
+		proposalLatency: rpc.Latency{Minimum: 60 * time.Millisecond, Maximum: 500 * time.Millisecond},
+	}
+}
+
+// MemberCall is a request that any member can serve.
+type MemberCall struct {
+	Shard    wire.ShardID
+	Class    wire.Class
+	Deadline time.Duration
+	// UsesRelays sends the first attempts to relays in this node's region of the roster.
+	UsesRelays bool
+	// BuildRequest returns the request for one attempt, or nil to give up.
+	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
+	// Done receives the first reply that is not a refusal, or nil.
+	Done func(wire.Value)
+}
+
+type memberCall struct {
+	MemberCall
+	client *Client
+	race   rpc.Race
+	group  wire.GroupAddress
+	// candidates holds the members of group that have not been tried, in the order to try them.
+	candidates []wire.NodeID
+}
+
+// CallMember sends a request to the member of the current time slot, and hedges to the following ones.
+func (c *Client) CallMember(request MemberCall) {
+	call := &memberCall{MemberCall: request, client: c}
+	call.race = rpc.Race{
+		Class: request.Class, Delay: slowCallDelay, Deadline: request.Deadline,
+		RunRound: call.runRound, OnTimeout: func() { request.Done(nil) },
+	}
+	if request.Class == wire.ClassRead {
+		call.race.Latency = &c.readLatency
+	}
+	c.endpoint.StartRace(&call.race)
+}
+
+// orderBySlot orders nodes from the one whose time slot it is.
+func (c *Client) orderBySlot(nodes []wire.NodeID, shard wire.ShardID) []wire.NodeID {
+	slot := uint64(c.endpoint.GetTimestamp())/uint64(slotDuration.Milliseconds()) + 7*uint64(shard)
+	return c.endpoint.OrderCandidates(nodes, int(slot%uint64(len(nodes))))
+}
+
+func (call *memberCall) runRound(round int) {
+	c := call.client
+	group := c.directory.GetDescriptor(call.Shard).Group
+	if region := c.directory.Catalog.Roster.RelayRegion; call.UsesRelays && round < min(relayRoundCount, len(region)) {
+		call.sendAttempt(c.orderBySlot(region, call.Shard)[round], group, true)
+		return
+	}
+	if round >= 3 {
+		c.directory.Refresh()
+	}
+	if members := c.directory.GetMembers(call.Shard); group != call.group || len(call.candidates) == 0 {
+		if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
+			call.candidates = c.endpoint.OrderCandidates(members, local)
+		} else {
+			call.candidates = c.orderBySlot(members, call.Shard)
+		}
+		call.group = group
+	}
+	// After two silent nodes, two attempts at once keep a third silent one from costing another delay.
+	attemptCount := 1
+	if round == 2 {
+		attemptCount = min(2, len(call.candidates))
+	}
+	targets := call.candidates[:attemptCount]
+	call.candidates = call.candidates[attemptCount:]
+	for _, node := range targets {
+		call.sendAttempt(node, group, false)
+	}
+}
+
+func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, isForRelay bool) {
+	request := call.BuildRequest(group, isForRelay)
+	if request == nil {
+		if call.race.IsRunning() {
+			call.race.Finish()
+			call.Done(nil)
+		}
+		return
+	}
+	call.race.Call(node, request, func(reply wire.Value) {
+		refusal, isRefusal := reply.(*wire.Refusal)
+		if !isRefusal {
+			call.race.Finish()
+			call.Done(reply)
+			return
+		}
+		call.client.directory.Learn(refusal.Descriptor, node)
+		if refusal.Reason != wire.RefusalOverloaded {
+			call.race.Retry()
+		}
+	})
+}
+
+// GetView returns the current view of the page of shard that covers key, without the records up to
+// afterVersion.
+func (c *Client) GetView(shard wire.ShardID, key string, afterVersion wire.Version, deadline time.Duration, done func(*wire.View, error)) {
+	c.CallMember(MemberCall{
+		Shard: shard, Class: wire.ClassMaintenance, Deadline: deadline,
+		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+			return &wire.ViewRequest{Group: group, Key: key, AfterVersion: afterVersion}
+		},
+		Done: func(reply wire.Value) {
+			if view, isView := reply.(*wire.View); isView && len(view.Pages) > 0 {
+				done(view, nil)
+			} else {
+				done(nil, api.ErrUnavailable)
+			}
+		},
+	})
+}
+
+func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
+	if hint := c.leaders[descriptor.Group.Shard]; hint.epoch == descriptor.Group.Epoch {
+		return hint.node
+	}
+	return descriptor.Members[0].Node
+}
+
+// Propose commits command in shard, possibly more than once, and returns the result of one application.
+// After ErrUnavailable the command may still commit, at any later time.
+func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
+	command.Nonce = c.endpoint.Random.Uint64() | 1
+	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Deadline: deadline}
+	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
+	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, isLeaderSilent bool) {
+		request := &wire.ProposeRequest{Group: descriptor.Group, Command: command, IsLeaderSilent: isLeaderSilent}
+		race.Call(node, request, func(body wire.Value) {
+			switch reply := body.(type) {
+			case *wire.Result:
+				race.Finish()
+				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
+				done(*reply, nil)
+			case *wire.Refusal:
+				c.directory.Learn(reply.Descriptor, node)
+				current := c.directory.GetDescriptor(shard)
+				hasNewLeader := reply.Leader != nil && *reply.Leader != c.guessLeader(current)
+				if hasNewLeader && current.Group == descriptor.Group {
+					c.leaders[shard] = leaderHint{descriptor.Group.Epoch, *reply.Leader}
+				}
+				if hasNewLeader || current.Group != descriptor.Group || reply.Reason == wire.RefusalSilent {
+					race.Retry()
+				}
+			}
+		})
+	}
+	var previous leaderHint
+	race.RunRound = func(round int) {
+		descriptor := c.directory.GetDescriptor(shard)
+		leader := leaderHint{descriptor.Group.Epoch, c.guessLeader(descriptor)}
+		sendAttempt(descriptor, leader.node, false)
+		// Another member knows of a new leader, or starts the election of one.
+		if members := c.directory.GetMembers(shard); leader == previous || c.endpoint.IsSuspected(leader.node) {
+			others := slices.DeleteFunc(c.endpoint.OrderCandidates(members, c.endpoint.Random.IntN(len(members))),
+				func(node wire.NodeID) bool { return node == leader.node })
+			if len(others) > 0 {
+				sendAttempt(descriptor, others[0], leader == previous)
+			}
+		}
+		if previous = leader; round >= 3 {
+			c.directory.Refresh()
+		}
+	}
+	c.endpoint.StartRace(race)
+}
