@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"syscall"
@@ -21,8 +22,13 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
 )
 
-// loadGCPercent trades memory for fewer collections in the load generator, which show as client latency.
-const loadGCPercent = 400
+const (
+	// loadGCPercent trades memory for fewer collections in the load generator, which show as client latency.
+	loadGCPercent = 400
+	// maxLoadThreadCount limits the generator's GOMAXPROCS. More threads cost the nodes on the same machine
+	// CPU time in wake-ups (journal/harness.md). Set GOMAXPROCS to override it for very high rates.
+	maxLoadThreadCount = 8
+)
 
 var stopSignals = []os.Signal{syscall.SIGINT, syscall.SIGTERM}
 
@@ -80,9 +86,9 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 	}
 	options.Progress = command.ErrOrStderr()
 	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
-	previousGCPercent := debug.SetGCPercent(loadGCPercent)
+	restoreRuntime := tuneRuntimeForLoad()
 	err = runner.Run(ctx, options)
-	debug.SetGCPercent(previousGCPercent)
+	restoreRuntime()
 	stop()
 	if err != nil {
 		return err
@@ -92,6 +98,17 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 		return nil
 	}
 	return checkRun([]recording.Directory{options.Output}, string(options.Output), command.OutOrStdout())
+}
+
+func tuneRuntimeForLoad() (restore func()) {
+	previousGCPercent, previousThreadCount := debug.SetGCPercent(loadGCPercent), runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(previousThreadCount, maxLoadThreadCount))
+	}
+	return func() {
+		debug.SetGCPercent(previousGCPercent)
+		runtime.GOMAXPROCS(previousThreadCount)
+	}
 }
 
 func runInNamespace() error {
