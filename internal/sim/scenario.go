@@ -54,7 +54,7 @@ func drawConfig(random *rand.Rand) Config {
 			GroupSize:       min(nodeCount, drawElement(random, 3, 3, 4, 5, 5, 5, 5, 6, 7, 7, 9, 16)),
 			CopyCount:       drawElement(random, 2, 3, 3, 4, 4, 6, 16),
 			PageSize:        drawElement(random, 256, 512, 1024, 4096),
-			RecentBudget:    drawElement(random, 512, 1024, 2048, 4096),
+			RecentBudget:    drawElement(random, 32, 64, 128, 256),
 			InlineValueSize: drawElement(random, 16, 32, 64),
 			CompactionBytes: drawElement(random, 512, 4<<10, 64<<10),
 			DeletionDelay:   drawElement(random, time.Millisecond, 100*time.Millisecond, 2*time.Second),
