@@ -67,6 +67,22 @@ Pebble charges memtables to the block cache, so its own sizes leave no room for 
 twice as much. The small memtable was meant to save memory, and saves only 2 MiB: what it buys is that room, and logs
 that preallocate 2.2 MiB instead of 4.4. Not measured: 16 KB values, and stores above 156 MiB.
 
+## Memory of a whole node
+
+`shiftkv dev --nodes 3` without cgo, and 16 clients that put 16 KB values and get them, one put to two gets, for 40 s. That
+fills the 16 MiB cache. The four variants ran side by side, three times, at 380 to 1,220 requests a second: the load average
+was 200 to 550. A first try with 1 KB values peaked at 40 MiB and proved nothing, because it never filled the cache.
+
+| Variant | Idle | Peak resident | CPU of node 0 in the three runs |
+|---|---|---|---|
+| `GOGC=100`, `GOMAXPROCS=32` | 23 MiB | 83, 95 and 96 MiB | 10.8, 26.1 and 28.3 s |
+| `GOGC=50`, `GOMAXPROCS=32` | 24 MiB | 70, 77 and 79.7 MiB | 11.0, 25.9 and 30.5 s |
+| `GOGC=100`, `GOMAXPROCS=2` | 22 MiB | 79, 88 and 89 MiB | 9.2, 25.0 and 27.3 s |
+| `GOGC=50`, `GOMAXPROCS=2` | 22 MiB | 66, 75 and 73 MiB | 9.6, 24.8 and 26.7 s |
+
+So `node.Start` sets 50 unless `GOGC` is set. The margin under 80 MiB is thin. `GOMEMLIMIT=56MiB` gave 68 MiB in one slow
+run, but a fixed limit would make the collector run constantly once an import or a larger roster raised the live heap.
+
 ## What the fault tests found in Pebble
 
 1. **`recover` is not enough.** The first version turned Pebble's panics and `Fatalf` into a clean stop. An injected fsync

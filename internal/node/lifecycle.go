@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/storage"
@@ -8,6 +10,17 @@ import (
 
 // DrainTimeout is how long a node that is stopping waits for the requests in progress.
 const DrainTimeout = 10 * time.Second
+
+// garbageCollectionPercent replaces Go's default of 100. Most of the live heap is caches, and doubling it takes
+// a node past 80 MiB. journal/event-loop-and-storage.md has the measurements.
+const garbageCollectionPercent = 50
+
+// tuneGarbageCollector affects the whole process. The GOGC environment variable takes precedence.
+func tuneGarbageCollector() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+	}
+}
 
 // ConfigurationError is an error in a node's configuration, key file or cluster file.
 type ConfigurationError struct {

@@ -42,8 +42,10 @@ type identity struct {
 }
 
 // Start opens the data directory and the listeners. The caller must then call Wait. An error that a restart
-// cannot fix has an ExitCode method that returns storage.ExitCodePermanent.
+// cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
+// garbage collector's target for the whole process.
 func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
+	tuneGarbageCollector()
 	loaded, err := loadIdentity(configuration)
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
