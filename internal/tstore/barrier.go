@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// barrierIntervalPerPeer paces barriers: a busy member starts one each millisecond for each peer that
-	// it must ask, which is 18 ms in a group of 37.
-	barrierIntervalPerPeer = time.Millisecond
+	// barrierIntervalPerPeer paces barriers: a busy member waits this long for each peer after the first
+	// that it must ask, which is 34 ms in a group of 37. See journal/pacing.md.
+	barrierIntervalPerPeer = 2 * time.Millisecond
+	minBarrierInterval     = 200 * time.Microsecond
 	maxRunningBarriers     = 6
 	barrierTimeout         = time.Second
 	// maxListedKeys bounds the key list of a barrier reply. A longer list makes every key wait.
@@ -65,7 +66,7 @@ type barrier struct {
 func (g *group) initializeReads() {
 	g.reads = readState{
 		batcher: rpc.Batcher[Reader]{
-			Clock: g.endpoint.Clock, Interval: time.Duration(g.majority-1) * barrierIntervalPerPeer,
+			Clock: g.endpoint.Clock, Interval: max(minBarrierInterval, time.Duration(g.majority-2)*barrierIntervalPerPeer),
 			MaxRunning: maxRunningBarriers, RunBatch: g.startBarrier,
 		},
 		readerCounts: map[wire.NodeID]int{}, isMemberSilent: make([]bool, len(g.nodes)),

@@ -42,8 +42,8 @@ type leaderHint struct {
 func NewClient(store *Store) *Client {
 	return &Client{
 		store: store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
-		readLatency:     rpc.Latency{Minimum: 40 * time.Millisecond, Maximum: 300 * time.Millisecond},
-		proposalLatency: rpc.Latency{Minimum: 60 * time.Millisecond, Maximum: 500 * time.Millisecond},
+		readLatency:     rpc.Latency{Minimum: 50 * time.Millisecond, Maximum: 300 * time.Millisecond},
+		proposalLatency: rpc.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond},
 	}
 }
 

@@ -3,6 +3,7 @@ package tstore
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,8 +13,13 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// maxPendingProposals bounds the proposals of one group that are queued or undecided.
-const maxPendingProposals = 4096
+const (
+	// maxPendingProposals bounds the proposals of one group that are queued or undecided.
+	maxPendingProposals = 4096
+	// appendIntervalPerPeer paces a busy leader's batches as barrierIntervalPerPeer paces barriers, because
+	// each batch costs every member a sync. That is 68 ms in a group of 37, and nothing in a group of 3.
+	appendIntervalPerPeer = 4 * time.Millisecond
+)
 
 // proposalState batches proposals, and matches applied entries with their proposers. A member without a
 // leader queues them too, and answers once it knows the leader.
@@ -21,6 +27,9 @@ type proposalState struct {
 	queue []*pb.Entry
 	// callers holds the newest attempt for each nonce. Earlier attempts come from the same race.
 	callers map[uint64]rpc.Caller
+	// nextAppendAt is the earliest time of the next batch. hasTimer is set while a timer waits for it.
+	nextAppendAt time.Duration
+	hasTimer     bool
 }
 
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
@@ -61,17 +70,26 @@ func (g *group) proposeProgress() {
 	}
 }
 
-// flushProposals appends the queue as one batch. While a sync is running, the queue grows instead.
+// flushProposals appends the queue as one batch. While a sync or the pacing delays it, the queue grows.
 func (g *group) flushProposals() {
-	switch {
+	switch now := g.endpoint.Clock.Now(); {
 	case len(g.proposals.queue) == 0 || g.raft.leaderID == raft.None:
 	case !g.isLeader():
 		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &g.nodes[g.raft.leaderID-1]})
+	case now < g.proposals.nextAppendAt:
+		if !g.proposals.hasTimer {
+			g.proposals.hasTimer = true
+			g.endpoint.Clock.RunAfter(g.proposals.nextAppendAt-now, func() {
+				g.proposals.hasTimer = false
+				g.scheduleReady()
+			})
+		}
 	case !g.log.isSyncing():
+		g.proposals.nextAppendAt = now + time.Duration(g.majority-2)*appendIntervalPerPeer
 		entries := g.proposals.queue
 		g.proposals.queue = nil
 		g.leader.lastIndex += uint64(len(entries))
-		g.leader.heartbeatAt = min(g.endpoint.Clock.Now()+activeHeartbeatInterval, g.leader.lastHeartbeatAt+idleHeartbeatInterval)
+		g.leader.heartbeatAt = min(now+activeHeartbeatInterval, g.leader.lastHeartbeatAt+idleHeartbeatInterval)
 		g.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})
 	}
 }
