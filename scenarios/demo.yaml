@@ -4,7 +4,6 @@ duration: 15s
 
 cluster:
   epoch: 5s
-  gomaxprocs: 1
 
 schedule:
   baseline: 3s

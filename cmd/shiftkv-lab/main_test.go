@@ -16,7 +16,7 @@ const mainVariable = "SHIFTKV_LAB_TEST_MAIN"
 const smallScenario = `
 nodes: 10
 duration: 6s
-cluster: {epoch: 2s, gomaxprocs: 1}
+cluster: {epoch: 2s}
 schedule: {rotation: 30s, baseline: 1s, recovery: 1s}
 keys: {count: 100}
 workload: {reads_per_node: 5, writes_per_node: 2}

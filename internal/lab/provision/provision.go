@@ -12,6 +12,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -88,7 +89,7 @@ func (c Cluster) Create() error {
 		}
 	}
 	if c.Topology.IsMultiMachine() {
-		return syncFileSystem(c.Directory)
+		return syncTree(c.Directory)
 	}
 	return nil
 }
@@ -150,10 +151,21 @@ func (c Cluster) checkFreeSpace() error {
 	return nil
 }
 
-func syncFileSystem(path string) error {
-	directory, err := os.Open(path)
+// syncTree makes root and everything below it durable. syncfs would also wait for other programs' writes.
+func syncTree(root string) error {
+	syncErr := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return syncFile(path)
+	})
+	return errors.Join(syncErr, syncFile(filepath.Dir(root)))
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -61,7 +61,7 @@ func Parse(content []byte, overrides Overrides) (Scenario, error) {
 func getDefaults() Scenario {
 	return Scenario{
 		Seed:    1,
-		Cluster: Cluster{Epoch: time.Minute, RelocationPeriod: 24 * time.Hour, GOMAXPROCS: 2},
+		Cluster: Cluster{Epoch: time.Minute, RelocationPeriod: 24 * time.Hour, GOMAXPROCS: 1},
 		Schedule: Schedule{
 			Startup: 3 * time.Minute, Preload: 10 * time.Minute, Snapshot: time.Minute,
 			Baseline: 10 * time.Second, Recovery: 20 * time.Second, FinalRead: 2 * time.Minute,

@@ -3,7 +3,7 @@ package timing
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/history"
@@ -42,7 +42,7 @@ func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func
 			return nil
 		}
 		if !SleepUntil(ctx, time.Now().Add(interval)) {
-			return errors.Join(err, ctx.Err())
+			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
 		}
 	}
 }
