@@ -34,6 +34,9 @@ type Catalog struct {
 	records  btree.Map[string, wire.Record]
 	tuning   Sizes
 	shards   int
+	// laterNodes replaces the roster while Version is below laterVersion.
+	laterNodes   []wire.Node
+	laterVersion wire.Version
 }
 
 // Sizes overrides the sizes that follow from the node count. A zero field keeps the default.
@@ -102,9 +105,9 @@ func GetGenesisRecords(genesis *wire.Genesis) []wire.Record {
 	return EncodeUpdate(api.CatalogUpdate{PutNodes: genesis.Nodes, PutTokens: genesis.Tokens, Settings: &genesis.Settings})
 }
 
-// load overlays the records on disk. A cluster file that was exported later only adds peers to contact:
-// its records count as version 1, so every later change replaces them.
-func (c *Catalog) load() error {
+// load overlays the records on disk, and the later roster of the cluster file.
+func (c *Catalog) load(genesis *wire.Genesis) error {
+	c.laterNodes, c.laterVersion = genesis.LaterNodes, genesis.LaterVersion
 	err := c.endpoint.Disk.Scan([]byte(catalogDiskPrefix), func(key, value []byte) error {
 		var record wire.Record
 		if err := wire.DecodeDiskRecord(value, &record); err != nil {
@@ -124,7 +127,7 @@ func (c *Catalog) Merge(view *wire.View) {
 		return
 	}
 	var mutations []env.Mutation
-	hasOnlyTokens := true
+	hasOnlyTokens := c.Version >= c.laterVersion
 	for _, record := range view.Records {
 		c.records.Set(record.Key, record)
 		hasOnlyTokens = hasOnlyTokens && strings.HasPrefix(record.Key, tokenKeyPrefix)
@@ -176,9 +179,14 @@ func (c *Catalog) rebuildRoster() {
 		}
 		if node := (wire.Node{}); decodeRecord(record, &node) {
 			roster.Nodes = append(roster.Nodes, node)
-			hosts[node.Host], zones[node.Zone] = true, true
 		}
 	})
+	if c.Version < c.laterVersion {
+		roster.Nodes = c.laterNodes
+	}
+	for _, node := range roster.Nodes {
+		hosts[node.Host], zones[node.Zone] = true, true
+	}
 	roster.Order = placement.NewOrder(roster.Nodes)
 	roster.RelayRegion = roster.Order.GetRelayRegion(c.endpoint.Self)
 	roster.HostCount, roster.ZoneCount = max(1, len(hosts)), max(1, len(zones))

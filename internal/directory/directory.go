@@ -45,7 +45,7 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 	for shard := range d.descriptors {
 		d.storeDescriptor(drawGenesisGroup(genesis, catalog.Roster, wire.ShardID(shard)))
 	}
-	if err := catalog.load(); err != nil {
+	if err := catalog.load(genesis); err != nil {
 		return nil, err
 	}
 	return d, endpoint.Disk.Scan([]byte{descriptorDiskPrefix}, func(key, value []byte) error {

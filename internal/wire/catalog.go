@@ -86,4 +86,9 @@ type Genesis struct {
 	Nodes      []Node
 	Tokens     []Token
 	Settings   Settings
+	// LaterNodes is the roster at catalog version LaterVersion, in a file that was exported from a running
+	// cluster. A node uses it until its own catalog reaches that version. The fields above never change,
+	// because every node derives the first groups from them.
+	LaterNodes   []Node
+	LaterVersion Version
 }

@@ -1405,8 +1405,8 @@ func (z *FollowRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Genesis) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.ClusterID)[:])
 	o = msgp.AppendInt64(o, int64(z.CreatedAt))
 	o = msgp.AppendInt(o, z.ShardCount)
@@ -1431,6 +1431,15 @@ func (z *Genesis) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Settings")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LaterNodes)))
+	for za0004 := range z.LaterNodes {
+		o, err = z.LaterNodes[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterNodes", za0004)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.LaterVersion))
 	return
 }
 
@@ -1442,8 +1451,8 @@ func (z *Genesis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = msgp.ReadExactBytes(bts, (z.ClusterID)[:])
@@ -1506,6 +1515,33 @@ func (z *Genesis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Settings")
 		return
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LaterNodes")
+		return
+	}
+	if cap(z.LaterNodes) >= int(zb0005) {
+		z.LaterNodes = (z.LaterNodes)[:zb0005]
+	} else {
+		z.LaterNodes = make([]Node, zb0005)
+	}
+	for za0004 := range z.LaterNodes {
+		bts, err = z.LaterNodes[za0004].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterNodes", za0004)
+			return
+		}
+	}
+	{
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterVersion")
+			return
+		}
+		z.LaterVersion = Version(zb0006)
+	}
 	o = bts
 	return
 }
@@ -1520,7 +1556,11 @@ func (z *Genesis) Msgsize() (s int) {
 	for za0003 := range z.Tokens {
 		s += z.Tokens[za0003].Msgsize()
 	}
-	s += z.Settings.Msgsize()
+	s += z.Settings.Msgsize() + msgp.ArrayHeaderSize
+	for za0004 := range z.LaterNodes {
+		s += z.LaterNodes[za0004].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 
