@@ -42,6 +42,9 @@ func Run(ctx context.Context, options Options) error {
 	signal.Ignore(syscall.SIGINT)
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, SignalFreezeLayout, SignalToggleProfile)
+	if err := lowerPriority(); err != nil {
+		return err
+	}
 	nodeConfig, err := config.LoadNode(options.ConfigPath)
 	if err != nil {
 		return err
@@ -56,6 +59,18 @@ func Run(ctx context.Context, options Options) error {
 	go func() { failures <- writeSamples(ctx, server, options.SamplePath) }()
 	go func() { failures <- handleSignals(signals, server, options.ProfilePath) }()
 	return <-failures
+}
+
+// lowerPriority lets the load generator, which stands for clients on other machines, keep its schedule
+// among hundreds of nodes. Linux keeps a priority for each thread, and new threads inherit it.
+func lowerPriority() error {
+	const nodeNiceness = 10
+	threads, err := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		// This fails only for a thread that has exited, or whose priority is lower already.
+		_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, nodeNiceness)
+	}
+	return err
 }
 
 func handleSignals(signals <-chan os.Signal, server *node.Node, profilePath string) error {
