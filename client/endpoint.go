@@ -143,7 +143,7 @@ func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.
 		header.SetBytesV(fasthttp.HeaderIfNoneMatch, request.ifNoneMatch)
 	}
 	if request.method == fasthttp.MethodPost {
-		header.SetContentType("application/json")
+		header.SetContentType(cmp.Or(request.contentType, "application/json"))
 	}
 	httpRequest.SetBodyRaw(request.body)
 }

@@ -16,7 +16,9 @@ type request struct {
 	ifMatch, ifNoneMatch []byte
 	writeID              string
 	body                 []byte
-	needsToken           bool
+	// contentType describes the body of a POST. The default is JSON.
+	contentType string
+	needsToken  bool
 	// isIDReused means that the caller chose writeID, so an earlier call may have sent it.
 	isIDReused bool
 }

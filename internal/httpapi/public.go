@@ -17,7 +17,7 @@ type publicHandler struct {
 	metrics          *requestMetrics
 	authorizer       authorizer
 	reads, responses *admission.Limiter[clientAddress]
-	writes           *admission.Limiter[wire.Digest]
+	writes, imports  *admission.Limiter[wire.Digest]
 	tokenRates       *tokenRates
 }
 
@@ -29,6 +29,7 @@ func newPublicHandler(node *nodeAccess, metrics *requestMetrics) *publicHandler 
 		reads:      admission.NewLimiter[clientAddress](readAdmission),
 		responses:  admission.NewLimiter[clientAddress](responseAdmission),
 		writes:     admission.NewLimiter[wire.Digest](writeAdmission),
+		imports:    admission.NewLimiter[wire.Digest](importAdmission),
 		tokenRates: newTokenRates(),
 	}
 }
@@ -63,6 +64,9 @@ func (handler *publicHandler) routeRequest(request *request) (string, response) 
 		default:
 			return "other", newMethodNotAllowedResponse("GET, HEAD, PUT, DELETE, OPTIONS")
 		}
+	}
+	if route, exists := bulkRoutes[string(path)]; exists {
+		return route.operation, handler.serveBulkRoute(route, request, query)
 	}
 	var serve routeFunc
 	switch string(path) {

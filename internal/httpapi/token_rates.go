@@ -6,6 +6,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func newTokenRates() *tokenRates {
 	return &tokenRates{limiters: limiters}
 }
 
-func (rates *tokenRates) allowWrite(token wire.Token, now time.Time) bool {
+func (rates *tokenRates) allowWrites(token wire.Token, now time.Time, count int) bool {
 	if token.RateLimit == 0 {
 		return true
 	}
@@ -41,5 +42,9 @@ func (rates *tokenRates) allowWrite(token wire.Token, now time.Time) bool {
 			limiter = previous
 		}
 	}
-	return limiter.AllowN(now, 1)
+	return limiter.AllowN(now, count)
+}
+
+func newRateLimitProblem(token wire.Token) *protocol.Problem {
+	return protocol.ErrRateLimited.WithDetail("the limit is %d writes per second on each node", token.RateLimit)
 }

@@ -123,8 +123,8 @@ func (handler *publicHandler) submitWrite(request *request, write api.WriteReque
 
 // admitWrite charges cost to token in handler.writes, unless it returns a problem.
 func (handler *publicHandler) admitWrite(token wire.Token, cost int) *protocol.Problem {
-	if !handler.tokenRates.allowWrite(token, time.Now()) {
-		return protocol.ErrRateLimited.WithDetail("the limit is %d writes per second on each node", token.RateLimit)
+	if !handler.tokenRates.allowWrites(token, time.Now(), 1) {
+		return newRateLimitProblem(token)
 	}
 	if !handler.writes.Acquire(token.Hash, cost) {
 		return protocol.ErrOverloaded
