@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -82,17 +83,29 @@ func (c *Client) CallMember(request MemberCall) {
 	c.endpoint.StartRace(&call.race)
 }
 
-// orderBySlot orders nodes from the one whose time slot it is.
-func (c *Client) orderBySlot(nodes []wire.NodeID, shard wire.ShardID) []wire.NodeID {
-	slot := uint64(c.endpoint.GetTimestamp())/uint64(slotDuration.Milliseconds()) + 7*uint64(shard)
-	return c.endpoint.OrderCandidates(nodes, int(slot%uint64(len(nodes))))
+func (c *Client) getSlot() uint64 {
+	return uint64(c.endpoint.GetTimestamp()) / uint64(slotDuration.Milliseconds())
+}
+
+// orderRelays orders a region from the relay of this slot. Relays are public, so they simply take turns.
+func (c *Client) orderRelays(region []wire.NodeID, shard wire.ShardID) []wire.NodeID {
+	return c.endpoint.OrderCandidates(region, int((c.getSlot()+7*uint64(shard))%uint64(len(region))))
+}
+
+// orderMembers orders a group from the member of this slot, which the secret group ID selects. If members
+// took turns, an attacker who blocks candidates and times its reads could search for each one separately
+// (journal/probing.md).
+func (c *Client) orderMembers(members []wire.NodeID, group wire.GroupID) []wire.NodeID {
+	var source rand.PCG
+	source.Seed(uint64(group), c.getSlot())
+	return c.endpoint.OrderCandidates(members, int(source.Uint64()%uint64(len(members))))
 }
 
 func (call *memberCall) runRound(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
 	if region := c.directory.Catalog.Roster.RelayRegion; call.UsesRelays && round < min(relayRoundCount, len(region)) {
-		call.sendAttempt(c.orderBySlot(region, call.Shard)[round], group, true)
+		call.sendAttempt(c.orderRelays(region, call.Shard)[round], group, true)
 		return
 	}
 	if round >= 3 {
@@ -102,7 +115,7 @@ func (call *memberCall) runRound(round int) {
 		if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
 			call.candidates = c.endpoint.OrderCandidates(members, local)
 		} else {
-			call.candidates = c.orderBySlot(members, call.Shard)
+			call.candidates = c.orderMembers(members, group.ID)
 		}
 		call.group = group
 	}
