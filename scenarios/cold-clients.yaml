@@ -1,0 +1,31 @@
+# The attacker blocks the first endpoints of the list. A third of the reads come from new clients, which have no
+# connection and know of no failure.
+nodes: 256
+duration: 40s
+
+cluster:
+  # Shortened, so that every key has moved since the cutoff when the attack starts, which exercises A2.
+  epoch: 30s
+  relocation_period: 60s
+
+schedule:
+  wait_for_exposure: true
+  rotation: 3m
+
+keys:
+  count: 20000
+
+workload:
+  reads_per_node: 36.72
+  writes_per_node: 1.211
+  cold_client_share: 0.33
+
+attacks:
+  - {mode: block, target: endpoints, share: 0.1}
+
+faults:
+  - {kind: rolling_crash, share: 0.02, downtime: 10s}
+
+gates:
+  promises: [A1, A2, A3, A4, A5, A7]
+  max_resident_mib: 128
