@@ -31,7 +31,25 @@ type Node struct {
 	Zone       string
 	// IsDraining excludes the node from new groups and new copies.
 	IsDraining bool
+	// PendingSteps is what the node has been asked to do. The node clears each step that it completes.
+	PendingSteps NodeSteps
 }
+
+// NodeSteps is a set of steps that a node performs by itself. The protocol packages ignore it.
+type NodeSteps uint8
+
+// The steps. A node performs the three steps of a key replacement in this order.
+const (
+	// StepJoin clears IsDraining once the node is ready.
+	StepJoin NodeSteps = 1 << iota
+	// StepPublishKey adds a new key to PublicKeys.
+	StepPublishKey
+	// StepSaveKeys stores the new keys of all nodes in the node's cluster file.
+	StepSaveKeys
+	// StepSwitchKey starts to use the new key, and removes the old one.
+	StepSwitchKey
+	KeyReplacementSteps = StepPublishKey | StepSaveKeys | StepSwitchKey
+)
 
 // Roles is a set of permissions.
 type Roles uint8
@@ -52,7 +70,8 @@ type Token struct {
 	Roles Roles
 	// Prefix limits the token to the keys that start with it.
 	Prefix string
-	// Holder names who the token was issued to, and Issuer the holder of the token that created it.
+	// Holder names who the token was issued to. Issuer names the holders of the chain of tokens that
+	// created it, one a line.
 	Holder    string
 	Issuer    string
 	CreatedAt Timestamp

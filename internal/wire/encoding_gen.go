@@ -2099,8 +2099,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, uint16(z.ID))
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendString(o, z.PublicURL)
@@ -2111,6 +2111,7 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Host)
 	o = msgp.AppendString(o, z.Zone)
 	o = msgp.AppendBool(o, z.IsDraining)
+	o = msgp.AppendUint8(o, uint8(z.PendingSteps))
 	return
 }
 
@@ -2122,8 +2123,8 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -2178,13 +2179,22 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsDraining")
 		return
 	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PendingSteps")
+			return
+		}
+		z.PendingSteps = NodeSteps(zb0004)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.PublicURL) + msgp.ArrayHeaderSize + (len(z.PublicKeys) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.PublicURL) + msgp.ArrayHeaderSize + (len(z.PublicKeys) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -2213,6 +2223,34 @@ func (z *NodeID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeID) Msgsize() (s int) {
 	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NodeSteps) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeSteps) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = NodeSteps(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NodeSteps) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
