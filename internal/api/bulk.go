@@ -43,7 +43,11 @@ const (
 // Every page that a request touches is rewritten, so a request is cheapest when its keys are a
 // consecutive run of one shard (see wire.GetShard).
 type ImportRequest struct {
-	Entries []ImportEntry
+	// ID names this attempt. It stores nothing more once it is cancelled or has expired, as a write ID does.
+	ID wire.WriteID
+	// CancelIDs lists earlier attempts with the same entries. After a success, none of them can take effect.
+	CancelIDs []wire.WriteID
+	Entries   []ImportEntry
 	// IfAbsent skips the keys that exist.
 	IfAbsent  bool
 	TokenHash wire.Digest

@@ -39,14 +39,15 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
 		},
 	}
-	if c.isInFuture(request.ID) {
+	if c.IsInFuture(request.ID) {
 		w.abort(api.ErrWriteIDInFuture)
 		return
 	}
 	w.authorize()
 }
 
-func (c *Coordinator) isInFuture(id wire.WriteID) bool {
+// IsInFuture reports whether id is too far ahead of this node's clock to be accepted.
+func (c *Coordinator) IsInFuture(id wire.WriteID) bool {
 	return id.GetTimestamp() > c.endpoint.GetTimestamp().Add(maxWriteIDLead)
 }
 
@@ -160,7 +161,7 @@ func getWriteResult(result wire.Result) (api.WriteResult, error) {
 // Resolve implements api.Operations. It commits a cancellation, which has no effect on an ID with a result.
 func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteResult, error)) {
 	unknown := api.WriteResult{Outcome: api.OutcomeUnknown}
-	if c.isInFuture(request.ID) {
+	if c.IsInFuture(request.ID) {
 		done(unknown, api.ErrWriteIDInFuture)
 		return
 	}

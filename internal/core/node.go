@@ -4,6 +4,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
@@ -119,13 +120,24 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 	for index, entry := range request.Entries {
 		keys[index] = entry.Key
 	}
-	n.maintainer.Import(request, func(isRetry bool, done func(wire.Version, error)) {
+	if n.IsInFuture(request.ID) || slices.ContainsFunc(request.CancelIDs, n.IsInFuture) {
+		done(api.ImportResult{}, api.ErrWriteIDInFuture)
+		return
+	}
+	authorize := func(isRetry bool, done func(wire.Version, error)) {
 		if isRetry {
 			n.RefreshCatalog(func(error) { n.AuthorizeKeys(request.TokenHash, keys, done) })
 		} else {
 			n.AuthorizeKeys(request.TokenHash, keys, done)
 		}
-	}, done)
+	}
+	authorize(false, func(_ wire.Version, err error) {
+		if err != nil {
+			done(api.ImportResult{}, err)
+		} else {
+			n.maintainer.Import(request, authorize, done)
+		}
+	})
 }
 
 // GetNodeStatus implements api.Operations.

@@ -182,6 +182,9 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 	if isImport && swap.CatalogVersion < s.Floors.CatalogVersion {
 		return wire.StatusCatalogOutdated
 	}
+	if recorded, isSettled := s.findResult(scopeWriteID(swap.ImportID, "")); isImport && isSettled {
+		return recorded.Status
+	}
 	var merged []*wire.Record
 	hasConflict := false
 	s.visitRecent(start, end, func(record *wire.Record) {

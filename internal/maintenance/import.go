@@ -27,6 +27,7 @@ const (
 type shardImport struct {
 	maintainer *Maintainer
 	shard      wire.ShardID
+	id         wire.WriteID
 	ifAbsent   bool
 	entries    []importEntry
 	// swapLimit is the number of entries to try in the next swap. A rejection halves it.
@@ -57,12 +58,33 @@ func (m *Maintainer) Import(request api.ImportRequest, authorize func(isRetry bo
 		entries := byShard[shards[position]]
 		slices.SortStableFunc(entries, func(first, second importEntry) int { return strings.Compare(first.Key, second.Key) })
 		task := &shardImport{
-			maintainer: m, shard: shards[position], ifAbsent: request.IfAbsent, swapLimit: maxSwapEntries, result: &result, done: done,
+			maintainer: m, shard: shards[position], id: request.ID, ifAbsent: request.IfAbsent, swapLimit: maxSwapEntries, result: &result, done: done,
 			entries: slices.CompactFunc(entries, func(first, second importEntry) bool { return first.Key == second.Key }),
 		}
 		task.authorize = func(done func(wire.Version, error)) { authorize(task.rejectionCount > 0, done) }
-		task.importNextPage()
+		task.cancelAttempts(request.CancelIDs)
 	}, func(err error) { done(result, err) })
+}
+
+// cancelAttempts stops earlier attempts before this one starts. One that resumed later would take a fresh
+// view, and overwrite writes that were acknowledged after the import.
+func (t *shardImport) cancelAttempts(ids []wire.WriteID) {
+	m := t.maintainer
+	rpc.RunParallel(len(ids), importParallelism, func(position int, done func(error)) {
+		command := wire.Command{Cancel: &wire.Cancel{ID: ids[position]}}
+		m.groups.Propose(t.shard, wire.ClassMaintenance, command, m.newOperation(t.shard).Deadline, func(result wire.Result, err error) {
+			if err == nil && result.Status != wire.StatusCancelled && result.Status != wire.StatusIDExpired {
+				err = api.ErrUnavailable
+			}
+			done(err)
+		})
+	}, func(err error) {
+		if err != nil {
+			t.done(err)
+		} else {
+			t.importNextPage()
+		}
+	})
 }
 
 func (t *shardImport) importNextPage() {
@@ -80,7 +102,7 @@ func (t *shardImport) importNextPage() {
 				t.done(err)
 				return
 			}
-			r.swap.CatalogVersion, r.parallelism = catalogVersion, importParallelism
+			r.swap.CatalogVersion, r.swap.ImportID, r.parallelism = catalogVersion, t.id, importParallelism
 			t.commitEntries(r, entries)
 		})
 	})

@@ -168,10 +168,15 @@ func (r *rewrite) commitPages(done func(error)) {
 			return
 		}
 		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Swap: &r.swap}, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
-			if err == nil && result.Status != wire.StatusApplied {
+			switch {
+			case err != nil:
+			case result.Status == wire.StatusCancelled:
+				err = api.ErrWriteCancelled
+			case result.Status == wire.StatusIDExpired:
+				err = api.ErrWriteIDExpired
+			case result.Status != wire.StatusApplied:
 				err = errSwapRejected
-			}
-			if err == nil {
+			default:
 				for _, reference := range r.superseded {
 					m.objects.DeleteLater(shard, reference)
 				}

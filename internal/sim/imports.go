@@ -19,7 +19,7 @@ func (c *Cluster) Import(via wire.NodeID, keys []history.KeyIndex, size int) (ap
 // It records one conditional put for each key. The result names no keys, so these are saved only if all
 // keys were stored, and unknown otherwise.
 func (c *Cluster) StartImport(via wire.NodeID, keys []history.KeyIndex, size int, done func(api.ImportResult, error)) {
-	request := api.ImportRequest{IfAbsent: true, TokenHash: c.Genesis.Tokens[0].Hash}
+	request := api.ImportRequest{ID: c.drawWriteID(), IfAbsent: true, TokenHash: c.Genesis.Tokens[0].Hash}
 	firstIndex := len(c.log.operations)
 	for _, key := range keys {
 		c.log.addKey(key)

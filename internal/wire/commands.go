@@ -48,8 +48,9 @@ type Swap struct {
 	// Version is the version counter that the merge saw.
 	Version Version
 	// ImportedKeys lists the keys that NewPages add at Version + 1. If any was written after Version, the
-	// swap is rejected. CatalogVersion authorizes them.
+	// swap is rejected. CatalogVersion authorizes them, and a Cancel of ImportID with an empty key stops them.
 	ImportedKeys   []KeyHash
+	ImportID       WriteID
 	CatalogVersion Version
 }
 

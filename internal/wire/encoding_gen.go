@@ -4399,8 +4399,8 @@ func (z *StatusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -4418,6 +4418,7 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.ImportedKeys {
 		o = msgp.AppendUint64(o, uint64(z.ImportedKeys[za0004]))
 	}
+	o = msgp.AppendBytes(o, (z.ImportID)[:])
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	return
 }
@@ -4430,8 +4431,8 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -4501,6 +4502,11 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ImportedKeys[za0004] = KeyHash(zb0006)
 		}
 	}
+	bts, err = msgp.ReadExactBytes(bts, (z.ImportID)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "ImportID")
+		return
+	}
 	{
 		var zb0007 uint64
 		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4520,7 +4526,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 
