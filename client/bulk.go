@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,15 +16,19 @@ const (
 	// defaultBulkTimeout bounds one bulk request with its retries, unless the context has a deadline.
 	defaultBulkTimeout = 2 * time.Minute
 	// bulkAttemptTimeout is longer than a responsive node needs for any bulk request.
-	bulkAttemptTimeout = 20 * time.Second
-	minBulkRetryDelay  = 20 * time.Millisecond
-	maxBulkRetryDelay  = 2 * time.Second
+	bulkAttemptTimeout     = 20 * time.Second
+	bulkHedgeDelay         = time.Second
+	maxPendingBulkAttempts = 4
+	minBulkRetryDelay      = 20 * time.Millisecond
+	maxBulkRetryDelay      = 2 * time.Second
 )
 
-// Sharding says how a cluster partitions its keys. It never changes.
+// Sharding says how a cluster partitions its keys, which never changes.
 type Sharding struct {
 	ClusterID  string
 	ShardCount int
+	// TokenPrefix is the key prefix to which the client's token is limited.
+	TokenPrefix string
 }
 
 // GetShard returns the shard of key, from 1 to ShardCount.
@@ -35,71 +39,88 @@ func (sharding Sharding) GetShard(key string) int {
 // GetSharding needs a token with the role write, admin or backup.
 func (client *Client) GetSharding(ctx context.Context) (Sharding, error) {
 	var document protocol.ShardsResponse
-	_, err := client.read(ctx, &request{method: http.MethodGet, target: protocol.ShardsPath, needsToken: true}, func(reply *reply) bool {
-		return reply.status == http.StatusOK && json.Unmarshal(reply.body, &document) == nil && document.ShardCount > 0
+	err := client.sendQuery(ctx, http.MethodGet, protocol.ShardsPath, nil, func(body []byte) bool {
+		return json.Unmarshal(body, &document) == nil && document.ShardCount > 0
 	})
-	return Sharding(document), err
+	return Sharding{ClusterID: document.ClusterID, ShardCount: document.ShardCount, TokenPrefix: string(document.TokenPrefix)}, err
 }
 
-// sendBulk sends request to one node after another, until decode accepts the body of a 200 response. It
-// does not hedge, because a duplicate costs the cluster as much as thousands of reads.
-func (client *Client) sendBulk(ctx context.Context, request *request, decode func(body []byte) bool) error {
+// bulkRequest costs as much as hundreds of reads, so it does not follow their hedging schedule.
+type bulkRequest struct {
+	// buildAttempt returns the request of the next attempt. previous is nil for the first. Without
+	// hedging, previous is complete.
+	buildAttempt func(previous *reply) (*request, error)
+	// hedgeDelay, unless zero, starts another attempt when the last one has not replied for that long.
+	hedgeDelay time.Duration
+	// decode reports whether it accepts the body of a 200 response.
+	decode func(body []byte) bool
+}
+
+// sendQuery sends an idempotent request that has no body.
+func (client *Client) sendQuery(ctx context.Context, method, path string, query url.Values, decode func(body []byte) bool) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultBulkTimeout)
 		defer cancel()
 	}
-	request.needsToken = true
-	var failure *reply
-	for delay := minBulkRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxBulkRetryDelay) {
-		if client.lifetime.Err() != nil {
-			return ErrClosed
-		}
-		reply := client.sendBulkAttempt(ctx, request, failure)
-		switch {
-		case reply == nil:
-			continue
-		case reply.status == http.StatusOK && decode(reply.body):
-			return nil
-		case reply.isRejection():
-			return reply.problem
-		}
-		failure = reply
+	return client.sendBulk(ctx, bulkRequest{hedgeDelay: bulkHedgeDelay, decode: decode, buildAttempt: func(*reply) (*request, error) {
+		return &request{method: method, target: path + "?" + query.Encode(), needsToken: true}, nil
+	}})
+}
+
+// sendBulk tries one node after another, until one gives a final answer or ctx ends.
+func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
+	call := &call{client: client, ctx: ctx, timer: time.NewTimer(0), replies: make(chan *reply, maxPendingBulkAttempts)}
+	defer call.stop()
+	for retryDelay := minBulkRetryDelay; ctx.Err() == nil && client.lifetime.Err() == nil; {
 		select {
-		case <-time.After(addJitter(delay)):
+		case <-call.timer.C:
+			if err := call.startBulkAttempt(bulk); err != nil {
+				return err
+			}
+			if bulk.hedgeDelay > 0 && call.pendingCount < maxPendingBulkAttempts {
+				call.timer.Reset(bulk.hedgeDelay * time.Duration(call.pendingCount))
+			}
+		case reply := <-call.replies:
+			call.acceptReply(reply)
+			if reply.status == http.StatusOK && bulk.decode(reply.body) {
+				return nil
+			}
+			if reply.isRejection() {
+				return reply.problem
+			}
+			call.lastFailure = reply
+			call.timer.Reset(addJitter(retryDelay))
+			retryDelay = min(2*retryDelay, maxBulkRetryDelay)
 		case <-ctx.Done():
 		}
 	}
-	err := fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-	if failure != nil {
-		err = fmt.Errorf("%w; last failure, from %s: %w", err, failure.endpoint.url, failure.getError())
-	}
-	return err
+	return call.getTimeoutError()
 }
 
-// sendBulkAttempt avoids the endpoint of previous, which may be nil. It returns nil if ctx ends first.
-func (client *Client) sendBulkAttempt(ctx context.Context, request *request, previous *reply) *reply {
-	endpoints, now := *client.endpoints.Load(), time.Now()
-	selected := pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
-		return previous == nil || candidate != previous.endpoint || len(endpoints) == 1
-	})
-	client.attemptCount.Add(1)
-	if previous != nil {
-		client.retryCount.Add(1)
+// startBulkAttempt uses another endpoint than the previous attempt did, if there is one.
+func (call *call) startBulkAttempt(bulk bulkRequest) error {
+	var previous *reply
+	if len(call.attempts) > 0 {
+		previous = call.attempts[len(call.attempts)-1]
 	}
-	attempt, finished := &reply{request: request, endpoint: selected, startedAt: now}, make(chan struct{})
+	request, err := bulk.buildAttempt(previous)
+	if err != nil {
+		return err
+	}
+	endpoints, now := *call.client.endpoints.Load(), time.Now()
+	attempt := &reply{request: request, startedAt: now, endpoint: pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+		return previous == nil || len(endpoints) == 1 || candidate != previous.endpoint
+	})}
+	call.attempts = append(call.attempts, attempt)
+	call.pendingCount++
 	go func() {
-		defer close(finished)
-		selected.send(attempt, bulkAttemptTimeout)
+		attempt.endpoint.send(attempt, bulkAttemptTimeout)
 		// A node that refuses bulk requests for load still admits reads and writes.
 		if attempt.retryAfter == 0 {
 			attempt.updateHealth(time.Now(), bulkAttemptTimeout)
 		}
+		call.replies <- attempt
 	}()
-	select {
-	case <-finished:
-		return attempt
-	case <-ctx.Done():
-		return nil
-	}
+	return nil
 }

@@ -1,10 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
@@ -17,6 +22,8 @@ type Entry = entrycodec.Entry
 type ImportOptions struct {
 	// IfAbsent skips the keys that exist.
 	IfAbsent bool
+	// RequestTimeout bounds each request with its retries. The default is 2 minutes.
+	RequestTimeout time.Duration
 }
 
 // ImportResult describes the leading entries that Import has completed.
@@ -29,7 +36,8 @@ type ImportResult struct {
 }
 
 // Import stores entries in order, in requests of about 1 MiB, and retries on other nodes. It is not atomic:
-// after an error, the first ProcessedCount entries are saved, and any of the others may be.
+// after an error, the first ProcessedCount entries are saved, and any of the others may be. After a
+// success, no attempt of the call can take effect any more.
 //
 // Every index page that a request touches is rewritten. For speed, pass consecutive keys of one shard (see
 // Sharding.GetShard) in ascending order, and run one call at a time for each shard, for many shards at once.
@@ -40,34 +48,68 @@ func (client *Client) Import(ctx context.Context, entries []Entry, options Impor
 			return total, fmt.Errorf("entry at index %d: %w", index, err)
 		}
 	}
-	target := protocol.ImportPath
-	if options.IfAbsent {
-		target += "?if_absent=true"
-	}
-	for len(entries) > 0 {
-		body, count := encodeImportBody(entries)
-		var result protocol.ImportResponse
-		request := &request{method: http.MethodPost, target: target, body: body, contentType: protocol.EntriesContentType}
-		err := client.sendBulk(ctx, request, func(body []byte) bool {
-			return json.Unmarshal(body, &result) == nil && result.ProcessedCount > 0 && result.ProcessedCount <= count
-		})
-		if err != nil {
-			return total, err
+	for total.ProcessedCount < len(entries) {
+		remaining := entries[total.ProcessedCount:]
+		batch := &importBatch{entries: remaining[:countFittingEntries(remaining)], options: options, total: &total}
+		for len(batch.entries) > 0 {
+			if err := batch.sendRemainder(ctx, client); err != nil {
+				return total, err
+			}
 		}
-		total.ProcessedCount += result.ProcessedCount
-		total.StoredCount += result.StoredCount
-		total.SkippedCount += result.SkippedCount
-		entries = entries[result.ProcessedCount:]
 	}
 	return total, nil
 }
 
-// encodeImportBody encodes as many leading entries as fit into one request.
-func encodeImportBody(entries []Entry) (body []byte, count int) {
+// countFittingEntries returns how many leading entries fit into one request.
+func countFittingEntries(entries []Entry) int {
 	size := 0
-	for count < min(len(entries), protocol.MaxImportEntries) && size+entries[count].GetSize() <= protocol.MaxImportBodySize {
-		size += entries[count].GetSize()
-		count++
+	for index, entry := range entries {
+		if size += entry.GetSize(); index == protocol.MaxImportEntries || size > protocol.MaxImportBodySize {
+			return index
+		}
 	}
-	return entrycodec.Append(make([]byte, 0, size), entries[:count]...), count
+	return len(entries)
+}
+
+// importBatch is the entries of one request that are not complete yet.
+type importBatch struct {
+	entries []Entry
+	options ImportOptions
+	total   *ImportResult
+	// cancelIDs lists the attempts with an unknown outcome. If one resumed after the batch was complete, it
+	// would overwrite newer writes, so every later attempt cancels them.
+	cancelIDs []string
+}
+
+func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(batch.options.RequestTimeout, defaultBulkTimeout))
+	defer cancel()
+	body := entrycodec.Append(nil, batch.entries...)
+	var attemptID string
+	var result protocol.ImportResponse
+	err := client.sendBulk(ctx, bulkRequest{
+		buildAttempt: func(previous *reply) (*request, error) {
+			if previous != nil && !previous.isUnsent && (previous.problem == nil || previous.retryAfter == 0) {
+				if batch.cancelIDs = append(batch.cancelIDs, attemptID); len(batch.cancelIDs) > protocol.MaxCancelIDs {
+					return nil, fmt.Errorf("%w in %d attempts; last failure: %w", ErrUnavailable, len(batch.cancelIDs), previous.getError())
+				}
+			}
+			attemptID = protocol.NewWriteID().String()
+			query := url.Values{"id": {attemptID}, "cancel": {strings.Join(batch.cancelIDs, ",")}, "if_absent": {strconv.FormatBool(batch.options.IfAbsent)}}
+			return &request{
+				method: http.MethodPost, target: protocol.ImportPath + "?" + query.Encode(),
+				body: body, contentType: protocol.EntriesContentType, needsToken: true,
+			}, nil
+		},
+		decode: func(body []byte) bool {
+			return json.Unmarshal(body, &result) == nil && result.ProcessedCount > 0 && result.ProcessedCount <= len(batch.entries)
+		},
+	})
+	if err == nil {
+		batch.entries = batch.entries[result.ProcessedCount:]
+		batch.total.ProcessedCount += result.ProcessedCount
+		batch.total.StoredCount += result.StoredCount
+		batch.total.SkippedCount += result.SkippedCount
+	}
+	return err
 }

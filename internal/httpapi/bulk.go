@@ -2,10 +2,10 @@ package httpapi
 
 import (
 	"encoding/hex"
+	"maps"
 	"net/http"
-	"net/url"
 	"slices"
-	"strconv"
+	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 	"github.com/jorvik-press/shiftkv/internal/wire"
@@ -16,66 +16,58 @@ const listRoles = wire.RoleWrite | wire.RoleAdmin | wire.RoleBackup
 
 // bulkRoute is a route of the public listener that needs a token, and takes only known query parameters.
 type bulkRoute struct {
-	method string
 	// operation labels the metrics.
 	operation string
 	// roles are the roles of which a token needs one.
 	roles      wire.Roles
 	parameters []string
-	serve      func(*publicHandler, *request, wire.Token, queryParameters) response
+	serve      func(*publicHandler, *request, wire.Token, *queryParameters) response
 }
 
-var bulkRoutes = map[string]bulkRoute{
-	protocol.ShardsPath: {http.MethodGet, "other", listRoles, nil, (*publicHandler).serveShards},
-	protocol.ImportPath: {http.MethodPost, "import", wire.RoleWrite, []string{"if_absent"}, (*publicHandler).serveImport},
+// bulkRoutes is indexed by path, then by method.
+var bulkRoutes = map[string]map[string]bulkRoute{
+	protocol.ShardsPath: {http.MethodGet: {"other", listRoles, nil, (*publicHandler).serveShards}},
+	protocol.KeysPath:   {http.MethodGet: {"list", listRoles, []string{"prefix", "after", "limit"}, (*publicHandler).serveKeys}},
+	protocol.ScanPath:   {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values"}, (*publicHandler).serveScan}},
+	protocol.ImportPath: {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "id", "cancel"}, (*publicHandler).serveImport}},
+	protocol.GenerationPath: {
+		http.MethodGet:  {"other", wire.RoleAdmin | wire.RoleBackup, []string{"shard"}, (*publicHandler).serveGeneration},
+		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "generation", "time"}, (*publicHandler).serveStartGeneration},
+	},
 }
 
-func (handler *publicHandler) serveBulkRoute(route bulkRoute, request *request, query []byte) response {
-	if request.method != route.method {
-		return newMethodNotAllowedResponse(route.method + ", OPTIONS")
+// serveBulkRoute also returns the name of the operation, for metrics.
+func (handler *publicHandler) serveBulkRoute(routes map[string]bulkRoute, request *request, queryText []byte) (string, response) {
+	route, exists := routes[request.method]
+	if !exists {
+		return "other", newMethodNotAllowedResponse(strings.Join(slices.Sorted(maps.Keys(routes)), ", ") + ", OPTIONS")
 	}
 	token, problem := handler.authorizer.authorizeRequest(request, route.roles)
 	if problem != nil {
-		return newProblemResponse(problem)
+		return route.operation, newProblemResponse(problem)
 	}
-	parameters, problem := parseQueryParameters(string(query), route.parameters)
-	if problem != nil {
-		return newProblemResponse(problem)
+	query := parseQueryParameters(string(queryText), route.parameters)
+	if query.problem != nil {
+		return route.operation, newProblemResponse(query.problem)
 	}
-	return route.serve(handler, request, token, parameters)
+	return route.operation, route.serve(handler, request, token, query)
 }
 
 // serveShards handles GET /v1/shards.
-func (handler *publicHandler) serveShards(*request, wire.Token, queryParameters) response {
+func (handler *publicHandler) serveShards(_ *request, token wire.Token, _ *queryParameters) response {
 	status, err := handler.node.getCachedStatus()
 	if err != nil {
 		return newProblemResponse(getProblem(err))
 	}
-	return newJSONResponse(protocol.ShardsResponse{ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount})
+	return newJSONResponse(protocol.ShardsResponse{
+		ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount, TokenPrefix: []byte(token.Prefix),
+	})
 }
 
-// queryParameters has at most one value for each name. An empty value is the same as none.
-type queryParameters struct{ url.Values }
-
-// parseQueryParameters rejects a name that is not in names: ignoring a misspelled if_absent would overwrite keys.
-func parseQueryParameters(query string, names []string) (queryParameters, *protocol.Problem) {
-	values, err := url.ParseQuery(query)
+func (handler *publicHandler) getShardParameter(query *queryParameters) wire.ShardID {
+	status, err := handler.node.getCachedStatus()
 	if err != nil {
-		return queryParameters{}, protocol.ErrMalformedRequest.WithDetail("the query is not valid form encoding")
+		query.recordProblem(getProblem(err))
 	}
-	for name := range values {
-		if !slices.Contains(names, name) || len(values[name]) > 1 {
-			return queryParameters{}, protocol.ErrMalformedRequest.WithDetail("the parameter %.64q is unknown or repeated; the parameters are %q", name, names)
-		}
-	}
-	return queryParameters{values}, nil
-}
-
-func (query queryParameters) getBoolean(name string) (bool, *protocol.Problem) {
-	text := query.Get(name)
-	value, err := strconv.ParseBool(text)
-	if err != nil && query.Has(name) {
-		return false, protocol.ErrMalformedRequest.WithDetail("%s must be true or false", name)
-	}
-	return value, nil
+	return wire.ShardID(query.getPositiveInteger("shard", int64(status.ShardCount)))
 }

@@ -23,11 +23,17 @@ const (
 )
 
 // serveImport handles POST /v1/import.
-func (handler *publicHandler) serveImport(request *request, token wire.Token, query queryParameters) response {
-	ifAbsent, problem := query.getBoolean("if_absent")
+func (handler *publicHandler) serveImport(request *request, token wire.Token, query *queryParameters) response {
+	template := api.ImportRequest{
+		ID: wire.WriteID(protocol.NewWriteID()), CancelIDs: query.getWriteIDs("cancel", protocol.MaxCancelIDs),
+		IfAbsent: query.getBoolean("if_absent"), TokenHash: token.Hash,
+	}
+	if ids := query.getWriteIDs("id", 1); len(ids) == 1 {
+		template.ID = ids[0]
+	}
 	switch {
-	case problem != nil:
-		return newProblemResponse(problem)
+	case query.problem != nil:
+		return newProblemResponse(query.problem)
 	case request.contentLength > protocol.MaxImportBodySize:
 		return newProblemResponse(newBodyTooLargeProblem(protocol.MaxImportBodySize))
 	case request.isBodyWithheld:
@@ -40,7 +46,7 @@ func (handler *publicHandler) serveImport(request *request, token wire.Token, qu
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
-	result, problem := handler.importEntries(entries, ifAbsent, token)
+	result, problem := handler.importEntries(entries, template, token)
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
@@ -65,8 +71,8 @@ func readImportEntries(request *request, token wire.Token) ([]entrycodec.Entry, 
 	return entries, nil
 }
 
-// importEntries stores a prefix of entries that is not empty, unless entries is.
-func (handler *publicHandler) importEntries(entries []entrycodec.Entry, ifAbsent bool, token wire.Token) (protocol.ImportResponse, *protocol.Problem) {
+// importEntries stores a prefix of entries that is not empty, unless entries is. It sets step.Entries.
+func (handler *publicHandler) importEntries(entries []entrycodec.Entry, step api.ImportRequest, token wire.Token) (protocol.ImportResponse, *protocol.Problem) {
 	var total protocol.ImportResponse
 	deadline := time.Now().Add(importDuration)
 	for stepSize := firstImportStepSize; len(entries) > 0; {
@@ -83,7 +89,7 @@ func (handler *publicHandler) importEntries(entries []entrycodec.Entry, ifAbsent
 			}
 			return total, newRateLimitProblem(token)
 		}
-		step := api.ImportRequest{Entries: make([]api.ImportEntry, stepSize), IfAbsent: ifAbsent, TokenHash: token.Hash}
+		step.Entries = make([]api.ImportEntry, stepSize)
 		for index, entry := range entries[:stepSize] {
 			// A cached value would otherwise keep the whole body in memory.
 			step.Entries[index] = api.ImportEntry{Key: entry.Key, Value: bytes.Clone(entry.Value)}
@@ -93,7 +99,7 @@ func (handler *publicHandler) importEntries(entries []entrycodec.Entry, ifAbsent
 			operations.Import(step, done)
 		})
 		if err != nil {
-			return total, getProblem(err)
+			return total, getImportProblem(err)
 		}
 		total.ProcessedCount += stepSize
 		total.StoredCount += result.StoredCount
@@ -102,4 +108,12 @@ func (handler *publicHandler) importEntries(entries []entrycodec.Entry, ifAbsent
 		stepSize = max(1, int(time.Duration(stepSize)*importStepDuration/max(time.Since(startedAt), time.Millisecond)))
 	}
 	return total, nil
+}
+
+// getImportProblem never reports a step that has started as refused for load: it may still commit a page.
+func getImportProblem(err error) *protocol.Problem {
+	if problem := getProblem(err); problem.Status < http.StatusInternalServerError {
+		return problem
+	}
+	return protocol.ErrOutcomeUnknown
 }

@@ -42,6 +42,8 @@ var (
 	}
 	// importAdmission counts import requests, by token. Each holds its body, and the copies that it sends.
 	importAdmission = admission.Config{Capacity: 2, Reserve: 1, ReserveThreshold: 1, MaxWait: 3 * time.Second}
+	// scanAdmission counts list and scan requests until their responses are sent, by token.
+	scanAdmission = admission.Config{Capacity: 2, Reserve: 1, ReserveThreshold: 1, MaxWait: 3 * time.Second}
 	// responseAdmission counts the bytes of large responses until they are sent, by client address.
 	responseAdmission = admission.Config{Capacity: 8 << 20, Reserve: 4 * wire.MaxValueSize, ReserveThreshold: 1, MaxWait: time.Second}
 )

@@ -117,7 +117,7 @@ func parseResolveBody(body []byte) (string, wire.WriteID, *protocol.Problem) {
 		return "", wire.WriteID{}, protocol.ErrMalformedRequest.WithDetail(
 			`the body must be a JSON object in UTF-8, with the string "write_id" and either "key" or "key_base64"`)
 	}
-	key := document.Text + string(document.Base64)
+	key := document.GetKey()
 	if problem := checkKeySize(key); problem != nil {
 		return "", wire.WriteID{}, problem
 	}

@@ -18,6 +18,7 @@ type publicHandler struct {
 	authorizer       authorizer
 	reads, responses *admission.Limiter[clientAddress]
 	writes, imports  *admission.Limiter[wire.Digest]
+	scans            *admission.Limiter[wire.Digest]
 	tokenRates       *tokenRates
 }
 
@@ -30,6 +31,7 @@ func newPublicHandler(node *nodeAccess, metrics *requestMetrics) *publicHandler 
 		responses:  admission.NewLimiter[clientAddress](responseAdmission),
 		writes:     admission.NewLimiter[wire.Digest](writeAdmission),
 		imports:    admission.NewLimiter[wire.Digest](importAdmission),
+		scans:      admission.NewLimiter[wire.Digest](scanAdmission),
 		tokenRates: newTokenRates(),
 	}
 }
@@ -65,8 +67,8 @@ func (handler *publicHandler) routeRequest(request *request) (string, response) 
 			return "other", newMethodNotAllowedResponse("GET, HEAD, PUT, DELETE, OPTIONS")
 		}
 	}
-	if route, exists := bulkRoutes[string(path)]; exists {
-		return route.operation, handler.serveBulkRoute(route, request, query)
+	if routes, exists := bulkRoutes[string(path)]; exists {
+		return handler.serveBulkRoute(routes, request, query)
 	}
 	var serve routeFunc
 	switch string(path) {

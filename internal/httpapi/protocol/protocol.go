@@ -1,5 +1,5 @@
 // Package protocol defines the paths, headers and documents of the public HTTP API. The server and the
-// clients share it, so it imports no other package of this module.
+// clients share it, so it imports none of the server's packages.
 package protocol
 
 import (

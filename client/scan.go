@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+)
+
+// ListRequest asks for the keys that start with Prefix and are greater than After.
+type ListRequest struct {
+	Prefix, After string
+	// Limit is the greatest number of keys in the page. The default and the maximum are 1,000.
+	Limit int
+}
+
+// ListPage may be shorter than the limit, or empty, before the end.
+type ListPage struct {
+	Keys []KeyMetadata
+	// NextAfter is ListRequest.After of the next page. It is empty on the last page.
+	NextAfter string
+}
+
+// KeyMetadata describes a key that exists.
+type KeyMetadata struct {
+	Key string
+	Metadata
+}
+
+// List returns one page of the keys within the token's prefix, in ascending byte order. A page asks every
+// shard, so Scan is cheaper for all keys.
+func (client *Client) List(ctx context.Context, list ListRequest) (ListPage, error) {
+	query := url.Values{"prefix": {list.Prefix}, "after": {list.After}}
+	if list.Limit != 0 {
+		query.Set("limit", strconv.Itoa(list.Limit))
+	}
+	var page ListPage
+	err := client.sendQuery(ctx, http.MethodGet, protocol.KeysPath, query, func(body []byte) bool {
+		var document protocol.KeysResponse
+		if json.Unmarshal(body, &document) != nil || document.Keys == nil {
+			return false
+		}
+		for _, key := range document.Keys {
+			page.Keys = append(page.Keys, KeyMetadata{Key: key.GetKey(), Metadata: Metadata{Version: key.Version, Size: key.Size}})
+		}
+		if document.NextAfter != nil {
+			page.NextAfter = document.NextAfter.GetKey()
+		}
+		return true
+	})
+	return page, err
+}
+
+// ScanRequest asks for the keys of Shard that start with Prefix and are not less than Start.
+type ScanRequest struct {
+	// Shard is from 1 to Sharding.ShardCount.
+	Shard         int
+	Prefix, Start string
+	IncludeValues bool
+}
+
+// ScanPage may be empty before the end. Its NextStart is ScanRequest.Start of the next page, or empty on the last.
+type ScanPage = protocol.ScanResponse
+
+// Scan returns one page of a shard's keys within the token's prefix, in ascending byte order. Each value is
+// at least as new as the start of the call.
+func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, error) {
+	query := url.Values{
+		"shard": {strconv.Itoa(scan.Shard)}, "prefix": {scan.Prefix}, "start": {scan.Start}, "values": {strconv.FormatBool(scan.IncludeValues)},
+	}
+	var page ScanPage
+	err := client.sendQuery(ctx, http.MethodGet, protocol.ScanPath, query, func(body []byte) bool {
+		decoded, err := protocol.DecodeScanResponse(body)
+		if err == nil {
+			page = decoded
+		}
+		return err == nil
+	})
+	return page, err
+}

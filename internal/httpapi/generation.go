@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"math"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// maxRestoreClockSkew bounds the difference between the clocks of a restoring client and of this node.
+const maxRestoreClockSkew = 5 * time.Minute
+
+// serveGeneration handles GET /v1/shards/generation.
+func (handler *publicHandler) serveGeneration(_ *request, _ wire.Token, query *queryParameters) response {
+	shard := handler.getShardParameter(query)
+	if query.problem != nil {
+		return newProblemResponse(query.problem)
+	}
+	status, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.ShardStatus, error)) {
+		operations.GetShardStatus(shard, done)
+	})
+	if err != nil {
+		return newProblemResponse(getProblem(err))
+	}
+	return newJSONResponse(protocol.GenerationResponse{Generation: new(uint64(status.Version) >> protocol.GenerationShift)})
+}
+
+// serveStartGeneration handles POST /v1/shards/generation. It needs the write role too, so that a restore
+// that could not import fails before it has changed anything.
+func (handler *publicHandler) serveStartGeneration(_ *request, token wire.Token, query *queryParameters) response {
+	if token.Prefix != "" || token.Roles&wire.RoleWrite == 0 {
+		return newProblemResponse(protocol.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix"))
+	}
+	shard, now := handler.getShardParameter(query), time.Now()
+	generation := uint64(query.getPositiveInteger("generation", protocol.MaxGeneration))
+	if err := protocol.ValidateGeneration(generation, now); err != nil {
+		query.recordMalformed("%v", err)
+	}
+	clientTime := wire.Timestamp(query.getPositiveInteger("time", math.MaxInt64))
+	if now.Sub(clientTime.ToTime()).Abs() > maxRestoreClockSkew {
+		query.recordMalformed("time is %d, more than %v from the node's %d; correct the clock", clientTime, maxRestoreClockSkew, now.UnixMilli())
+	}
+	if query.problem != nil {
+		return newProblemResponse(query.problem)
+	}
+	// A floor in the future would refuse every write until then, so it takes the earlier of two clocks.
+	floors := api.Floors{Version: wire.Version(generation << protocol.GenerationShift), WriteIDTime: min(clientTime, wire.NewTimestamp(now))}
+	_, err := callWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
+		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
+	})
+	if err != nil {
+		return newProblemResponse(getProblem(err))
+	}
+	return newJSONResponse(protocol.GenerationResponse{Generation: &generation})
+}
