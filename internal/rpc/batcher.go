@@ -34,9 +34,6 @@ func (b *Batcher[Waiter]) FinishBatch() {
 	b.scheduleBatch()
 }
 
-// IsIdle reports that no batch is running or queued.
-func (b *Batcher[Waiter]) IsIdle() bool { return b.runningCount == 0 && len(b.waiters) == 0 }
-
 func (b *Batcher[Waiter]) scheduleBatch() {
 	if b.isScheduled || len(b.waiters) == 0 || b.runningCount >= b.MaxRunning {
 		return

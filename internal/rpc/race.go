@@ -72,10 +72,18 @@ func (r *Race) startHedge() {
 
 // Call sends body to a node. onReply runs at most once, and not after the race has finished.
 func (r *Race) Call(to wire.NodeID, body wire.Value, onReply func(wire.Value)) {
+	r.startCall(&call{to: to, latency: r.Latency, onReply: onReply}, body)
+}
+
+// Poll is Call for a request that the node may hold. It gives no latency sample and raises no suspicion.
+func (r *Race) Poll(to wire.NodeID, body wire.Value, onReply func(wire.Value)) {
+	r.startCall(&call{to: to, onReply: onReply}, body)
+}
+
+func (r *Race) startCall(request *call, body wire.Value) {
 	if r.isFinished {
 		return
 	}
-	request := &call{to: to, latency: r.Latency, onReply: onReply}
 	r.calls = append(r.calls, request)
 	r.endpoint.startCall(request, r.Class, body)
 }

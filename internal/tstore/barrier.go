@@ -4,112 +4,43 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/index"
+	"go.etcd.io/raft/v3"
+
 	"github.com/jorvik-press/shiftkv/internal/rpc"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 const (
-	// barrierIntervalPerPeer paces barriers: a busy member waits this long for each peer after the first
-	// that it must ask, which is 34 ms in a group of 37. See journal/pacing.md.
-	barrierIntervalPerPeer = 2 * time.Millisecond
-	minBarrierInterval     = 200 * time.Microsecond
-	maxRunningBarriers     = 6
-	barrierTimeout         = time.Second
+	barrierTimeout = 1500 * time.Millisecond
 	// maxListedKeys bounds the key list of a barrier reply. A longer list makes every key wait.
 	maxListedKeys = 128
-	// maxReadersPerPeer and maxReaders bound the reads that wait in one group. The first limit applies
-	// only to other nodes, and only once half of the second is in use.
-	maxReadersPerPeer = 64
-	maxReaders        = 8192
+	// wakeRound is the round from which a barrier suspects the leader, and not just a lost datagram.
+	wakeRound = 3
 )
 
-// Reader is a read that waits for a barrier.
-type Reader struct {
-	From wire.NodeID
-	// Key is the key to read, unless NeedsAllKeys is set.
-	Key          wire.KeyHash
-	NeedsAllKeys bool
-	// Done receives a refusal, or a state that is at least as new, for that key, as every write that was
-	// acknowledged or read before the reader arrived. The state is valid only during the call.
-	Done func(*index.State, *wire.Refusal)
-}
-
-type readState struct {
-	batcher      rpc.Batcher[Reader]
-	readerCount  int
-	readerCounts map[wire.NodeID]int
-	// blocked holds the readers that have passed a barrier, and wait for an entry to be applied.
-	blocked []blockedReader
-	catchUp *rpc.Race
-	// isMemberSilent marks the members whose last answer to a barrier was that they are silent.
-	isMemberSilent []bool
-	followers      []follower
-}
-
-// barrier is one round of questions to a majority. Any committed entry is in the synced log, or below
-// the floor, of at least one member of any majority.
+// barrier asks the members for the ends of their logs, for a batch of readers.
+//
+// An entry that committed before the barrier started is in the synced log, or below the floor, of at least
+// one member of any majority. So a reader may go on once the state covers the replies of some majority. The
+// state covers a reply that does not list the reader's key, or whose last entry, or an entry of a later
+// term, has been applied. Any majority will do: if the first one leaves readers blocked, the barrier asks
+// the other members too. A write that is on a minority then blocks nobody, and one that is on a majority is
+// committed, so a read rarely waits for an election.
 type barrier struct {
-	group      *group
-	race       rpc.Race
-	readers    []Reader
-	request    *wire.BarrierRequest
-	hasReplied []bool
+	group   *group
+	race    rpc.Race
+	readers []Reader
+	request *wire.BarrierRequest
+	// replies holds each member's first reply, with its keys sorted.
+	replies    []*wire.BarrierReply
 	replyCount int
-	// newest, keys and affectsAllKeys are the union of the replies.
-	newest         wire.Position
-	keys           []wire.KeyHash
-	affectsAllKeys bool
-	acknowledged   []wire.Position
-}
-
-func (g *group) initializeReads() {
-	g.reads = readState{
-		batcher: rpc.Batcher[Reader]{
-			Clock: g.endpoint.Clock, Interval: max(minBarrierInterval, time.Duration(g.majority-2)*barrierIntervalPerPeer),
-			MaxRunning: maxRunningBarriers, RunBatch: g.startBarrier,
-		},
-		readerCounts: map[wire.NodeID]int{}, isMemberSilent: make([]bool, len(g.nodes)),
-	}
-}
-
-// PassBarrier runs a barrier for reader in the group at address. The barrier starts after this call.
-func (s *Store) PassBarrier(address wire.GroupAddress, reader Reader) {
-	g, refusal := s.findActiveGroup(address)
-	if refusal != nil {
-		reader.Done(nil, refusal)
-		return
-	}
-	reads := &g.reads
-	isOverShare := reads.readerCount >= maxReaders/2 && reader.From != s.endpoint.Self && reads.readerCounts[reader.From] >= maxReadersPerPeer
-	if isOverShare || reads.readerCount >= maxReaders {
-		reader.Done(nil, &wire.Refusal{Reason: wire.RefusalOverloaded})
-		return
-	}
-	reads.readerCount++
-	reads.readerCounts[reader.From]++
-	reads.batcher.Add(reader)
-}
-
-// completeReader passes the state to reader, or refusal if that is not nil.
-func (g *group) completeReader(reader Reader, refusal *wire.Refusal) {
-	g.reads.readerCount--
-	if g.reads.readerCounts[reader.From]--; g.reads.readerCounts[reader.From] == 0 {
-		delete(g.reads.readerCounts, reader.From)
-	}
-	if refusal == nil {
-		_, refusal = g.store.findActiveGroup(g.address)
-	}
-	if refusal != nil {
-		reader.Done(nil, refusal)
-	} else {
-		reader.Done(g.state, nil)
-	}
+	// acknowledged holds each member's newest acknowledged entry.
+	acknowledged []wire.Position
 }
 
 func (g *group) startBarrier(readers []Reader) {
 	b := &barrier{
-		group: g, readers: readers, hasReplied: make([]bool, len(g.nodes)),
+		group: g, readers: readers, replies: make([]*wire.BarrierReply, len(g.nodes)), acknowledged: make([]wire.Position, len(g.nodes)),
 		request: &wire.BarrierRequest{Group: g.address, AppliedIndex: max(g.getApplied().Index, wire.InitialPosition.Index)},
 	}
 	b.race = rpc.Race{
@@ -120,45 +51,67 @@ func (g *group) startBarrier(readers []Reader) {
 	g.endpoint.StartRace(&b.race)
 }
 
-func (b *barrier) fail() {
+func (b *barrier) hasMajority() bool { return b.replyCount >= b.group.majority }
+
+func (b *barrier) finish() {
 	b.race.Finish()
-	_, refusal := b.group.store.findActiveGroup(b.group.address)
+	b.readers = nil
+	b.group.reads.blocked = slices.DeleteFunc(b.group.reads.blocked, func(other *barrier) bool { return other == b })
+}
+
+func (b *barrier) fail() {
+	g, readers := b.group, b.readers
+	b.finish()
+	_, refusal := g.store.findActiveGroup(g.address)
 	if refusal == nil {
 		refusal = &wire.Refusal{Reason: wire.RefusalUnavailable}
 	}
-	for _, reader := range b.readers {
-		b.group.completeReader(reader, refusal)
+	for _, reader := range readers {
+		g.completeReader(reader, refusal)
 	}
-	b.group.reads.batcher.FinishBatch()
+	if !b.hasMajority() {
+		g.reads.batcher.FinishBatch()
+	}
 }
 
-// runRound first asks just enough members, those after this one, so that the load is even. Later rounds
-// ask all that have not replied.
 func (b *barrier) runRound(round int) {
 	g := b.group
 	if g.isRetired || g.isSilent {
 		b.fail()
 		return
 	}
-	askCount := len(g.nodes)
 	if round == 0 {
 		b.addReply(g.selfIndex, g.describeLog(b.request.AppliedIndex))
-		askCount = g.majority - 1 + len(g.nodes)/16
-	} else if round > 2 {
+		b.askMembers(g.majority-1+len(g.nodes)/16, false)
+		return
+	}
+	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
+	isOldestBlocked := len(g.reads.blocked) > 0 && g.reads.blocked[0] == b
+	b.askMembers(len(g.nodes), isOldestBlocked && round > 1)
+	if isOldestBlocked {
+		b.acknowledged[g.selfIndex] = g.log.acknowledged
+		b.fetchEntries(g.endpoint.Random.IntN(len(g.nodes)))
+	}
+	if round >= wakeRound {
 		g.wakeGroup()
 	}
+}
+
+// askMembers asks count members, from the one after this one so that the load is even, responsive ones first.
+func (b *barrier) askMembers(count int, includesAnswered bool) {
+	g := b.group
 	var reserves []int
-	for offset := 1; offset < len(g.nodes) && askCount > 0; offset++ {
+	for offset := 1; offset < len(g.nodes) && count > 0; offset++ {
 		switch member := (g.selfIndex + offset) % len(g.nodes); {
-		case b.hasReplied[member]:
+		case b.replies[member] != nil && !includesAnswered:
 		case g.reads.isMemberSilent[member] || g.endpoint.IsSuspected(g.nodes[member]):
 			reserves = append(reserves, member)
 		default:
 			b.askMember(member)
-			askCount--
+			count--
 		}
 	}
-	for _, member := range reserves[:min(askCount, len(reserves))] {
+	for _, member := range reserves[:min(count, len(reserves))] {
 		b.askMember(member)
 	}
 }
@@ -167,47 +120,108 @@ func (b *barrier) askMember(member int) {
 	g := b.group
 	b.race.Call(g.nodes[member], b.request, func(body wire.Value) {
 		reply, isReply := body.(*wire.BarrierReply)
-		g.reads.isMemberSilent[member] = !isReply
-		if isReply && !b.hasReplied[member] {
+		if g.reads.isMemberSilent[member] = !isReply; isReply {
 			b.addReply(member, reply)
 		}
 	})
 }
 
 func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
-	b.hasReplied[member] = true
-	b.newest = b.newest.GetNewer(reply.Last)
-	b.affectsAllKeys = b.affectsAllKeys || reply.AffectsAllKeys
-	b.keys = append(b.keys, reply.Keys...)
-	if reply.IsLastAcknowledged {
-		b.acknowledged = append(b.acknowledged, reply.Last)
+	g := b.group
+	b.acknowledged[member] = b.acknowledged[member].GetNewer(reply.Acknowledged)
+	isFirstMajority := false
+	if b.replies[member] == nil {
+		slices.Sort(reply.Keys)
+		b.replies[member] = reply
+		b.replyCount++
+		isFirstMajority = b.replyCount == g.majority
 	}
-	b.group.applyThrough(reply.Applied)
-	if b.replyCount++; b.replyCount == b.group.majority {
-		b.complete()
+	if isFirstMajority {
+		g.reads.blocked = append(g.reads.blocked, b)
+		g.reads.batcher.FinishBatch()
+	}
+	g.applyThrough(reply.Applied)
+	if !b.hasMajority() {
+		return
+	}
+	g.applyThrough(b.inferCommit())
+	b.releaseReaders()
+	if isFirstMajority && g.raft.leaderID != raft.None {
+		b.fetchEntries(int(g.raft.leaderID - 1))
 	}
 }
 
-func (b *barrier) complete() {
+// inferCommit returns the newest entry that a majority has acknowledged in that entry's own term, or zero.
+// That is Raft's commit rule, so it holds whether or not the leader has heard the acknowledgements.
+func (b *barrier) inferCommit() wire.Position {
+	var newest wire.Position
+	for _, position := range b.acknowledged {
+		newest = newest.GetNewer(position)
+	}
+	if newest.Index <= b.group.getApplied().Index {
+		return wire.Position{}
+	}
+	var indexes []uint64
+	for _, position := range b.acknowledged {
+		if position.Term == newest.Term {
+			indexes = append(indexes, position.Index)
+		}
+	}
+	if len(indexes) < b.group.majority {
+		return wire.Position{}
+	}
+	slices.Sort(indexes)
+	return wire.Position{Term: newest.Term, Index: indexes[len(indexes)-b.group.majority]}
+}
+
+func (b *barrier) releaseReaders() {
 	g := b.group
-	b.race.Finish()
-	// A majority that holds an entry in that entry's own term has committed it, whether or not the leader
-	// knows. So a read need not wait for a blocked leader to announce its last commit.
-	if len(b.acknowledged) == g.majority {
-		oldest := slices.MinFunc(b.acknowledged, func(first, second wire.Position) int { return int(first.Index - second.Index) })
-		if !slices.ContainsFunc(b.acknowledged, func(position wire.Position) bool { return position.Term != oldest.Term }) {
-			g.applyThrough(oldest)
+	if g.state == nil && !g.isRetired || !b.race.IsRunning() {
+		return
+	}
+	var uncovered []*wire.BarrierReply
+	for _, reply := range b.replies {
+		if reply != nil && g.getApplied().IsBefore(reply.Last) {
+			uncovered = append(uncovered, reply)
 		}
 	}
-	slices.Sort(b.keys)
-	for _, reader := range b.readers {
-		required := wire.InitialPosition
-		if _, isListed := slices.BinarySearch(b.keys, reader.Key); isListed || b.affectsAllKeys || reader.NeedsAllKeys {
-			required = required.GetNewer(b.newest)
+	readers := b.readers
+	b.readers = nil
+	for _, reader := range readers {
+		coveredCount := b.replyCount
+		for _, reply := range uncovered {
+			if _, isListed := slices.BinarySearch(reply.Keys, reader.Key); isListed || reply.AffectsAllKeys || reader.NeedsAllKeys {
+				coveredCount--
+			}
 		}
-		g.waitForPosition(reader, required)
+		if coveredCount >= g.majority || g.isRetired {
+			g.completeReader(reader, nil)
+		} else {
+			b.readers = append(b.readers, reader)
+		}
 	}
-	g.reads.batcher.FinishBatch()
+	if len(b.readers) == 0 {
+		b.finish()
+	}
+}
+
+// fetchEntries asks a member for the next committed entries, for as long as readers are blocked.
+func (b *barrier) fetchEntries(member int) {
+	g := b.group
+	if member == g.selfIndex || g.state == nil || !b.race.IsRunning() {
+		return
+	}
+	appliedIndex := g.state.Applied.Index
+	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, AppliedIndex: appliedIndex}, func(body wire.Value) {
+		switch reply := body.(type) {
+		case *wire.FollowReply:
+			if g.applyFollowReply(reply); g.state.Applied.Index > appliedIndex {
+				b.fetchEntries(member)
+			}
+		case *wire.Refusal:
+			g.store.directory.Learn(reply.Descriptor, g.nodes[member])
+		}
+	})
 }
 
 func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.BarrierRequest) {
@@ -221,12 +235,11 @@ func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.Bar
 // describeLog returns this member's reply to an asker that has applied the entries up to appliedIndex.
 func (g *group) describeLog(appliedIndex uint64) *wire.BarrierReply {
 	last := g.log.last
-	reply := &wire.BarrierReply{Last: last, Applied: g.getApplied()}
+	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.getApplied()}
 	if last.IsBefore(g.recovery.floor) {
 		reply.Last, reply.AffectsAllKeys = g.recovery.floor, true
 		return reply
 	}
-	reply.IsLastAcknowledged = last.Term == g.raft.term
 	if last.Index <= appliedIndex {
 		return reply
 	}

@@ -16,6 +16,8 @@ const (
 	minStallTimeout = 250 * time.Millisecond
 	// maxStallFactor caps the growth of that timeout over terms that commit nothing.
 	maxStallFactor = 8
+	// syncPollInterval is how often a member whose campaign is due checks whether its state is synced.
+	syncPollInterval = 4 * time.Millisecond
 	// minWakeInterval is the least time between two wake notices of one member.
 	minWakeInterval = 300 * time.Millisecond
 )
@@ -76,15 +78,16 @@ func (g *group) holdCampaign() {
 }
 
 func (g *group) startCampaign() {
-	if g.log.last.IsBefore(g.getVotingFloor()) && g.log.isSyncing() {
-		g.election.holdUntil = g.endpoint.Clock.Now() + time.Millisecond
+	// While this member's own disk is behind, a stall is no evidence against the leader.
+	if g.log.isSyncing() {
+		g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval
 		return
 	}
 	g.holdCampaign()
 	if g.state == nil {
 		g.startInstall(g.endpoint.Self)
 		if g.isInstalling() && g.selfIndex == 0 {
-			g.election.holdUntil = g.endpoint.Clock.Now() + 5*time.Millisecond
+			g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval
 		}
 	} else if !g.log.last.IsBefore(g.getVotingFloor()) {
 		g.runRaft(func(node *raft.RawNode) { _ = node.Campaign() })
@@ -102,7 +105,7 @@ func (g *group) postponeCampaign(isVote bool) {
 
 // forgetExpiredLeader ends the lease under which CheckQuorum makes a follower ignore vote requests.
 func (g *group) forgetExpiredLeader() {
-	if g.raft.role == raft.StateFollower && g.raft.leaderID != raft.None && g.endpoint.Clock.Now() >= g.getLeaderExpiry() {
+	if g.raft.role == raft.StateFollower && g.raft.leaderID != raft.None && g.endpoint.Clock.Now() >= g.getLeaderExpiry() && !g.log.isSyncing() {
 		g.runRaft(func(node *raft.RawNode) { _ = node.ForgetLeader() })
 	}
 }

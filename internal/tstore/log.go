@@ -39,6 +39,8 @@ type raftLog struct {
 
 	storage *raft.MemoryStorage
 	last    wire.Position
+	// acknowledged is the last entry that this process synced while it was in that entry's own term.
+	acknowledged wire.Position
 	// base is the state at the storage's snapshot. It is nil while the log is empty.
 	base *index.State
 
@@ -152,13 +154,15 @@ func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()
 		mutations = append(mutations, env.Mutation{Key: l.getKey(descriptorSuffix), Value: wire.EncodeDiskRecord(l.descriptor)})
 	}
 	l.pendingCallbacks = append(l.pendingCallbacks, []func(){onDurable})
-	startedAt := l.endpoint.Clock.Now()
+	startedAt, term := l.endpoint.Clock.Now(), l.hardState.Term
 	l.endpoint.Disk.Write(mutations, func() {
 		l.syncLatency.Observe(l.endpoint.Clock.Now() - startedAt)
 		if base != nil {
 			l.resetStorage(base)
 		}
-		l.appendStorage(entries)
+		if l.appendStorage(entries); len(entries) > 0 && l.last.Term == term {
+			l.acknowledged = l.last
+		}
 		callbacks := l.pendingCallbacks[0]
 		l.pendingCallbacks = l.pendingCallbacks[1:]
 		for _, callback := range callbacks {

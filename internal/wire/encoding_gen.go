@@ -45,7 +45,10 @@ func (z *BarrierReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Last.Term)
 	o = msgp.AppendUint64(o, z.Last.Index)
-	o = msgp.AppendBool(o, z.IsLastAcknowledged)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Acknowledged.Term)
+	o = msgp.AppendUint64(o, z.Acknowledged.Index)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Applied.Term)
@@ -90,19 +93,34 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Last", "Index")
 		return
 	}
-	z.IsLastAcknowledged, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsLastAcknowledged")
-		return
-	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Applied")
+		err = msgp.WrapError(err, "Acknowledged")
 		return
 	}
 	if zb0003 != 2 {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Acknowledged.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Acknowledged", "Term")
+		return
+	}
+	z.Acknowledged.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Acknowledged", "Index")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	if zb0004 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
 		return
 	}
 	z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -115,26 +133,26 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied", "Index")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
 		return
 	}
-	if cap(z.Keys) >= int(zb0004) {
-		z.Keys = (z.Keys)[:zb0004]
+	if cap(z.Keys) >= int(zb0005) {
+		z.Keys = (z.Keys)[:zb0005]
 	} else {
-		z.Keys = make([]KeyHash, zb0004)
+		z.Keys = make([]KeyHash, zb0005)
 	}
 	for za0001 := range z.Keys {
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys", za0001)
 				return
 			}
-			z.Keys[za0001] = KeyHash(zb0005)
+			z.Keys[za0001] = KeyHash(zb0006)
 		}
 	}
 	z.AffectsAllKeys, bts, err = msgp.ReadBoolBytes(bts)
@@ -148,7 +166,7 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BarrierReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

@@ -68,10 +68,9 @@ type BarrierRequest struct {
 type BarrierReply struct {
 	// Last is the newer of the last synced entry and the recovery floor.
 	Last Position
-	// IsLastAcknowledged reports that Last is in the responder's log and of its current term, which is
-	// what an acknowledgement to that term's leader states.
-	IsLastAcknowledged bool
-	Applied            Position
+	// Acknowledged is the last entry that this process synced while it was in that entry's own term.
+	Acknowledged Position
+	Applied      Position
 	// Keys lists the keys of the entries after AppliedIndex, unless AffectsAllKeys is set.
 	Keys           []KeyHash
 	AffectsAllKeys bool
