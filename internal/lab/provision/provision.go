@@ -1,15 +1,13 @@
 // Package provision creates the files of a machine's nodes.
 //
-// Keys and the token derive from the run ID, so that all machines write the same cluster file without
-// exchanging anything. They protect nothing from someone who knows the command line.
+// Keys, the token and the certificate authority derive from the run ID, so that all machines write the same
+// cluster file without exchanging anything. They protect nothing from someone who knows the command line.
 package provision
 
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/hex"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -112,24 +110,26 @@ func (c Cluster) buildGenesis() wire.Genesis {
 	return genesis
 }
 
-func (c Cluster) createNode(node topology.Node) error {
+func (c Cluster) createNode(node topology.Node) (err error) {
 	keyPath, privateKey := c.getNodePath(node.ID, config.DefaultKeyFile), c.derivePrivateKey(node.ID)
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	if err != nil {
-		return err
-	}
 	if err := os.Mkdir(filepath.Dir(keyPath), 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
+	if err := writePrivateKey(keyPath, privateKey); err != nil {
 		return err
 	}
 	if err := storage.Initialize(c.GetDataDirectory(node.ID), config.GetPublicKey(privateKey)); err != nil {
 		return err
 	}
+	var publicTLS config.TLSFiles
+	if node.UsesTLS {
+		if publicTLS, err = c.createCertificate(node); err != nil {
+			return err
+		}
+	}
 	return config.WriteNode(c.GetConfigPath(node.ID), config.Node{
 		ClusterFile: c.getClusterFilePath(), PublicListen: node.Public.String(), AdminListen: node.Admin.String(),
-		AllowPlaintextTokens: c.Topology.IsMultiMachine(),
+		PublicTLS: publicTLS, AllowPlaintextTokens: c.Topology.IsMultiMachine() && !node.UsesTLS,
 	})
 }
 

@@ -64,7 +64,7 @@ func (p *adminPool) getShards(ctx context.Context) ([]adminapi.ShardStatus, erro
 }
 
 func (r *runner) waitUntilReady(ctx context.Context) error {
-	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: localRequestTimeout}
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: r.clientTLS}, Timeout: localRequestTimeout}
 	for _, node := range r.localNodes {
 		err := timing.RetryUntilSuccess(ctx, pollInterval, func() error {
 			response, err := httpClient.Get(node.GetPublicURL() + "/readyz")

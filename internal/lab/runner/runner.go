@@ -3,6 +3,7 @@ package runner
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +44,8 @@ type runner struct {
 	logger  *log.Logger
 	cluster provision.Cluster
 	record  *recording.Writer
+	// clientTLS trusts the certificates of the public listeners.
+	clientTLS *tls.Config
 	// restartCount is not zero if this process rejoins a run after a power loss.
 	restartCount int
 	firewall     *firewall.Firewall
@@ -63,6 +66,9 @@ type runner struct {
 // current network namespace. It returns an error if the run could not reach its end; a run that reached it
 // may still fail its gates.
 func Run(ctx context.Context, options Options) (err error) {
+	if options.Scenario.Cluster.UsesTLS {
+		options.Topology = options.Topology.EnableTLS()
+	}
 	r := &runner{
 		Options: options, logger: log.New(options.Progress, "", log.Ltime), phaseEnd: options.StartTime,
 		localNodes: options.Topology.GetLocalNodes(), processes: map[wire.NodeID]*supervisor.Process{},
@@ -76,7 +82,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, setUp := range []func(context.Context) error{
-		r.openRecord, r.createCluster, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes,
+		r.openRecord, r.createCluster, r.configureClientTLS, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes,
 	} {
 		if err := setUp(ctx); err != nil {
 			return err
@@ -132,6 +138,13 @@ func (r *runner) createCluster(context.Context) error {
 	return r.saveRecord()
 }
 
+func (r *runner) configureClientTLS(context.Context) (err error) {
+	if r.clientTLS, err = r.cluster.GetClientTLSConfig(); err == nil {
+		r.clientTLS.SessionTicketsDisabled = !r.Scenario.Workload.ResumesTLSSessions
+	}
+	return err
+}
+
 func (r *runner) openFirewall(context.Context) (err error) {
 	if len(r.Scenario.Attacks) == 0 {
 		return nil
@@ -162,7 +175,7 @@ func (r *runner) createGenerator(context.Context) error {
 	}
 	r.addCleanup(recorder.Close)
 	r.generator, err = workload.NewGenerator(workload.Config{
-		Scenario: r.Scenario, Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(),
+		Scenario: r.Scenario, Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), TLSConfig: r.clientTLS,
 		ClientAddresses: r.Topology.GetClientAddresses(), AttackerAddresses: r.Topology.GetAttackerAddresses(),
 		Index: r.Topology.LoadIndex, Count: r.Topology.LoadMachineCount, RestartCount: r.restartCount,
 		Recorder: recorder, WrittenKeys: writtenKeys,

@@ -39,7 +39,9 @@ func (r *runner) obtainSnapshot(ctx context.Context) error {
 	if !r.Topology.IsMultiMachine() || (err != nil && r.Topology.MachineIndex == 0) {
 		return err
 	}
-	store, err := client.New(client.Config{Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), AllowPlaintextTokens: true})
+	store, err := client.New(client.Config{
+		Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), AllowPlaintextTokens: true, TLSConfig: r.clientTLS,
+	})
 	if err != nil {
 		return err
 	}

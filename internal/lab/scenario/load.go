@@ -69,7 +69,7 @@ func getDefaults() Scenario {
 		Keys: Keys{MeanValueSize: 1024, SnapshotCount: 100_000, SweepCount: 1_000_000},
 		Workload: Workload{
 			ZipfExponent: 0.99, AbsentReadShare: 0.02, DeleteShare: 0.05, ConditionalShare: 0.1,
-			WriteTimeout: 10 * time.Second,
+			WriteTimeout: 10 * time.Second, ResumesTLSSessions: true,
 		},
 	}
 }

@@ -32,6 +32,8 @@ type Cluster struct {
 	GOMAXPROCS     int  `yaml:"gomaxprocs"`
 	// ProfiledNodeCount is the number of nodes, from ID 0, that write a CPU profile of the attack phase.
 	ProfiledNodeCount int `yaml:"profiled_nodes"`
+	// UsesTLS serves the public listeners over TLS.
+	UsesTLS bool `yaml:"tls"`
 }
 
 // Schedule gives the length of the phases. On one machine Startup, Preload, Snapshot and Rotation are
@@ -94,6 +96,8 @@ type Workload struct {
 	// NewConnectionShare of the reads use a long-lived client that opens a connection for each attempt.
 	ColdClientShare    float64 `yaml:"cold_client_share"`
 	NewConnectionShare float64 `yaml:"new_connection_share"`
+	// ResumesTLSSessions is false if every connection makes a full handshake.
+	ResumesTLSSessions bool `yaml:"tls_resumption"`
 	// WriteTimeout is how long a client retries and resolves a write before it reports unknown.
 	WriteTimeout time.Duration `yaml:"write_timeout"`
 	// SyncHistory makes the record of each write durable before the write is sent and after its answer.

@@ -46,10 +46,17 @@ type Node struct {
 	// UnixGroupID identifies the outbound TCP connections of a node that shares its IP address with other
 	// nodes. It is zero for a node that has its own address.
 	UnixGroupID uint32
+	// UsesTLS applies to the public listener.
+	UsesTLS bool
 }
 
 // GetPublicURL returns the base URL of the node's listener for clients.
-func (n Node) GetPublicURL() string { return "http://" + n.Public.String() }
+func (n Node) GetPublicURL() string {
+	if n.UsesTLS {
+		return "https://" + n.Public.String()
+	}
+	return "http://" + n.Public.String()
+}
 
 // GetAdminURL returns the base URL of the node's administration listener.
 func (n Node) GetAdminURL() string { return "http://" + n.Admin.String() }
@@ -128,6 +135,15 @@ func ResolveHosts(ctx context.Context, hosts []string) ([]netip.Addr, error) {
 		addresses[index] = results[0].Unmap()
 	}
 	return addresses, nil
+}
+
+// EnableTLS returns a copy in which every public listener uses TLS.
+func (t Topology) EnableTLS() Topology {
+	t.Nodes = slices.Clone(t.Nodes)
+	for index := range t.Nodes {
+		t.Nodes[index].UsesTLS = true
+	}
+	return t
 }
 
 // IsMultiMachine reports whether the run has a machine list and a fixed schedule.

@@ -3,6 +3,7 @@ package workload
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ type Config struct {
 	Scenario  scenario.Scenario
 	Endpoints []string
 	Token     string
+	// TLSConfig applies to https endpoints.
+	TLSConfig *tls.Config
 	// Each connection comes from a random one of these addresses, or from the default if there are none.
 	ClientAddresses, AttackerAddresses []netip.Addr
 	// This generator is number Index of Count. RestartCount counts its earlier processes in this run.
