@@ -1,0 +1,110 @@
+import { Call } from "./call.js";
+import { encodeKey, formatETag, formatKeyTarget, parseJSONObject } from "./encoding.js";
+import { awaitRead } from "./read.js";
+import type { Reply } from "./reply.js";
+import { READ_SCHEDULE, TrafficClass } from "./schedule.js";
+import { Transport, type Request } from "./transport.js";
+import type {
+  CallOptions,
+  ClientConfig,
+  Counters,
+  Item,
+  Key,
+  Metadata,
+  Resolution,
+  SavedWrite,
+  Value,
+  WriteOptions,
+} from "./types.js";
+import { Writer } from "./write.js";
+
+/** Spreads requests over all nodes, and hedges around silent ones. Share one client: it learns which those are. */
+export class Client {
+  private readonly transport: Transport;
+  private readonly writer: Writer;
+  private readonly reads = new TrafficClass(READ_SCHEDULE);
+
+  /** Opens no connection. Throws a `TypeError` if `config` is invalid. */
+  constructor(config: ClientConfig) {
+    this.transport = new Transport(config);
+    this.writer = new Writer(this.transport);
+  }
+
+  /** Returns the current value of `key`, or undefined if the cluster has proved it absent. */
+  async get(key: Key, options: CallOptions = {}): Promise<Item | undefined> {
+    return awaitRead(this.startRead("GET", formatKeyTarget(encodeKey(key)), options), decodeItem);
+  }
+
+  /** Like `get`, but transfers no value if `knownVersion` is current. In a browser it costs a CORS preflight. */
+  async getIfChanged(
+    key: Key,
+    knownVersion: bigint,
+    options: CallOptions = {},
+  ): Promise<Item | "not-modified" | undefined> {
+    const headers = { "If-None-Match": formatETag(knownVersion) };
+    return awaitRead(this.startRead("GET", formatKeyTarget(encodeKey(key)), options, headers), (reply) =>
+      reply.status === 304 && reply.version === BigInt(knownVersion) ? ("not-modified" as const) : decodeItem(reply),
+    );
+  }
+
+  /** Like `get`, but does not transfer the value. */
+  async head(key: Key, options: CallOptions = {}): Promise<Metadata | undefined> {
+    const call = this.startRead("HEAD", formatKeyTarget(encodeKey(key)), options);
+    return awaitRead(call, ({ status, version, contentLength: size }) =>
+      status === 200 && version !== undefined && size !== undefined ? { version, size } : undefined,
+    );
+  }
+
+  /** Stores `value` under `key`. Unless the write is saved, it rejects with a `WriteError` that has the outcome. */
+  put(key: Key, value: Value, options: WriteOptions = {}): Promise<SavedWrite> {
+    return this.writer.writeKey(key, { method: "PUT", value }, options);
+  }
+
+  /** Removes `key`, and succeeds also if it is absent. Its results are those of `put`. */
+  delete(key: Key, options: WriteOptions = {}): Promise<SavedWrite> {
+    return this.writer.writeKey(key, { method: "DELETE" }, options);
+  }
+
+  /**
+   * Returns the final outcome of an earlier write of `key`, which it cancels if it has not taken effect. It rejects
+   * with a `WriteError` if the outcome remains unknown.
+   */
+  resolve(key: Key, writeId: string, options: CallOptions = {}): Promise<Resolution> {
+    return this.writer.resolveWrite(key, writeId, options);
+  }
+
+  /** Replaces the endpoints with the list that a node reports. After an error they are unchanged. */
+  async refreshEndpoints(options: CallOptions = {}): Promise<void> {
+    const urls = await awaitRead(this.startRead("GET", "/v1/endpoints", options), ({ status, body }) => {
+      const { endpoints } = parseJSONObject(body);
+      return status === 200 && Array.isArray(endpoints) ? endpoints.map(String) : undefined;
+    });
+    this.transport.setEndpoints(urls ?? []);
+  }
+
+  getEndpoints(): string[] {
+    return this.transport.endpoints.map((endpoint) => endpoint.url);
+  }
+
+  getCounters(): Counters {
+    return { reads: this.reads.callCount, writes: this.writer.trafficClass.callCount, ...this.transport.counters };
+  }
+
+  /** Aborts all calls and attempts. Later calls fail with the code `closed`. */
+  close(): void {
+    this.transport.close();
+  }
+
+  private startRead(
+    method: "GET" | "HEAD",
+    target: string,
+    options: CallOptions,
+    headers: Request["headers"] = {},
+  ): Call {
+    return new Call(this.transport, this.reads, { kind: "read", method, target, headers }, options);
+  }
+}
+
+function decodeItem({ status, body, version }: Reply): Item | undefined {
+  return status === 200 && version !== undefined ? { value: body, version } : undefined;
+}

@@ -1,0 +1,74 @@
+import { parseETag, parseJSONObject } from "./encoding.js";
+import { ShiftKVError } from "./errors.js";
+
+const PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:";
+/** Limits how long one response can exclude an endpoint. */
+const MAX_RETRY_AFTER_MS = 10_000;
+
+/** The result of one attempt. */
+export interface Reply {
+  /** 0 if no complete response arrived. */
+  status: number;
+  body: Uint8Array;
+  version?: bigint | undefined;
+  contentLength?: number | undefined;
+  retryAfterMs: number;
+  /** Whether the response is an error of a shiftkv node, as opposed to one of a proxy. */
+  isProblem: boolean;
+  /** Whether the connection was refused. Only Node.js reveals that. */
+  isConnectionRefused?: boolean;
+  /** Set for a network error and for a status of 400 or more. */
+  error?: ShiftKVError | undefined;
+}
+
+export async function decodeResponse(response: Response): Promise<Reply> {
+  const { status, headers } = response;
+  const body = new Uint8Array(await response.arrayBuffer());
+  if (status < 400) {
+    const contentLength = parseInteger(headers.get("Content-Length"));
+    return { status, body, version: parseETag(headers.get("ETag")), contentLength, retryAfterMs: 0, isProblem: false };
+  }
+  const retryAfterMs = Math.min((parseInteger(headers.get("Retry-After")) ?? 0) * 1000, MAX_RETRY_AFTER_MS);
+  const problemType = headers.get("Shiftkv-Problem");
+  if (!problemType?.startsWith(PROBLEM_TYPE_PREFIX)) {
+    return { status, body, retryAfterMs, isProblem: false, error: createUnexpectedResponseError(status) };
+  }
+  const code = problemType.slice(PROBLEM_TYPE_PREFIX.length);
+  const { title = code, detail } = parseJSONObject(body);
+  const message = `HTTP ${status}: ${JSON.stringify(detail ? `${title}: ${detail}` : title)}`;
+  return { status, body, retryAfterMs, isProblem: true, error: new ShiftKVError(code, message) };
+}
+
+export function decodeNetworkError(cause: unknown): Reply {
+  const systemError = (cause as { cause?: { code?: unknown } } | undefined)?.cause;
+  return {
+    status: 0,
+    body: new Uint8Array(),
+    retryAfterMs: 0,
+    isProblem: false,
+    isConnectionRefused: systemError?.code === "ECONNREFUSED",
+    error: new ShiftKVError("network-error", String(systemError ?? cause), { cause }),
+  };
+}
+
+/** Describes a reply that is not a success. */
+export function getReplyError(reply: Reply): ShiftKVError {
+  return reply.error ?? createUnexpectedResponseError(reply.status);
+}
+
+/** Reports whether every other node would respond with the same client error. */
+export function isRejection({ isProblem, status, error }: Reply): boolean {
+  return isProblem && status < 500 && status !== 408 && status !== 429 && error?.code !== "unknown-path";
+}
+
+export function isShardFull(reply: Reply): boolean {
+  return reply.error?.code === "shard-full";
+}
+
+function createUnexpectedResponseError(status: number): ShiftKVError {
+  return new ShiftKVError("unexpected-response", `unexpected response with HTTP status ${status}`);
+}
+
+function parseInteger(text: string | null): number | undefined {
+  return text !== null && /^\d+$/.test(text) ? Number(text) : undefined;
+}

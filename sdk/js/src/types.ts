@@ -1,0 +1,71 @@
+/** A key of 1 to 1,024 bytes. A string is encoded as UTF-8. */
+export type Key = string | Uint8Array;
+
+/** A value of at most 1 MiB. A string is encoded as UTF-8. */
+export type Value = string | Uint8Array;
+
+export interface ClientConfig {
+  /** The public URLs of the nodes. List all of them, or call `refreshEndpoints`. */
+  endpoints: readonly string[];
+  /** The secret that authorizes writes. Reads never send it. */
+  token?: string | undefined;
+  /** Permits `token` with http endpoints that are not on loopback. */
+  allowPlaintextTokens?: boolean | undefined;
+  /** Replaces the global `fetch`. */
+  fetch?: ((url: string, init: RequestInit) => Promise<Response>) | undefined;
+  /**
+   * Declares that `fetch` and every proxy transmit a request at most once, so that a write whose attempts were all
+   * refused, for example with 401, is `failed` instead of `unknown`. It is off by default because browsers resend
+   * after a lost response. Set it with the built-in `fetch` of Node.js. See journal/javascript-client.md.
+   */
+  fetchSendsOnce?: boolean | undefined;
+}
+
+export interface CallOptions {
+  /** The time limit, including all attempts. The default is 5,000 for a read and 15,000 for a write. */
+  timeoutMs?: number | undefined;
+  /** Ends the call early. A write that was already sent then has the outcome `unknown`. */
+  signal?: AbortSignal | undefined;
+}
+
+export interface WriteOptions extends CallOptions {
+  /** Writes only if the key exists and has this version. */
+  ifVersion?: bigint | undefined;
+  /** Writes only if the key does not exist. */
+  ifAbsent?: boolean | undefined;
+  /** A UUIDv7, to repeat a write whose outcome is unknown, or to persist the ID before the write starts. */
+  writeId?: string | undefined;
+}
+
+export interface Item {
+  value: Uint8Array;
+  version: bigint;
+}
+
+export interface Metadata {
+  version: bigint;
+  /** The length of the value in bytes. */
+  size: number;
+}
+
+/** A write that is durable and visible. */
+export interface SavedWrite {
+  outcome: "saved";
+  version: bigint;
+  writeId: string;
+}
+
+/** The final outcome of a write. After `failed`, no attempt with `writeId` can take effect. */
+export type Resolution = SavedWrite | { outcome: "failed"; writeId: string };
+
+/** Event counts since the client was created. */
+export interface Counters {
+  reads: number;
+  writes: number;
+  /** Calls of `fetch`, including hedges and retries. */
+  attempts: number;
+  /** Attempts that started while another attempt of the same call was in progress. */
+  hedges: number;
+  /** Attempts that started after every earlier attempt of the same call had failed. */
+  retries: number;
+}

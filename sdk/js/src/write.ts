@@ -1,0 +1,191 @@
+import type { Attempt, CompletedAttempt } from "./attempt.js";
+import { Call } from "./call.js";
+import { encodeKey, encodeValue, formatETag, formatKeyTarget, parseJSONObject, parseVersion } from "./encoding.js";
+import { ShiftKVError, WriteError } from "./errors.js";
+import { getReplyError, isRejection } from "./reply.js";
+import { TrafficClass, WRITE_SCHEDULE } from "./schedule.js";
+import type { Request, Transport } from "./transport.js";
+import type { CallOptions, Key, Resolution, SavedWrite, Value, WriteOptions } from "./types.js";
+import { checkWriteId, createWriteId } from "./write-id.js";
+
+// The last fifth of a write's timeout, but at most 2 s, is spent on resolving it.
+const RESOLVE_TIMEOUT_SHARE = 0.2;
+const MAX_RESOLVE_DURATION_MS = 2000;
+
+/** A `failed` result has no `error` if it is the answer to a resolve request. */
+type Result =
+  | { outcome: "saved"; version: bigint }
+  | { outcome: "failed"; error: ShiftKVError | undefined }
+  | { outcome: "unknown"; error: ShiftKVError };
+
+export type Mutation = { method: "PUT"; value: Value } | { method: "DELETE" };
+
+/** Sends writes, and determines their outcomes. */
+export class Writer {
+  readonly trafficClass = new TrafficClass(WRITE_SCHEDULE);
+
+  constructor(private readonly transport: Transport) {}
+
+  async writeKey(key: Key, mutation: Mutation, options: WriteOptions): Promise<SavedWrite> {
+    const isIdReused = options.writeId !== undefined;
+    const writeId = options.writeId ?? createWriteId();
+    const [request, resolveRequest] = this.buildRequests(isIdReused ? "unknown" : "failed", writeId, () => {
+      const keyBytes = encodeKey(key);
+      return [buildWriteRequest(keyBytes, mutation, writeId, options), buildResolveRequest(keyBytes, writeId)] as const;
+    });
+    const call = new Call(this.transport, this.trafficClass, request, options);
+    const mayTakeEffect = () =>
+      isIdReused || call.attempts.some((attempt) => attempt.request === request && !this.isRefused(attempt));
+    try {
+      const resultOrCause = await awaitWrite(call);
+      const result =
+        resultOrCause instanceof ShiftKVError
+          ? await settleWrite(call, resolveRequest, resultOrCause, mayTakeEffect)
+          : resultOrCause;
+      if (result.outcome === "saved") {
+        return { ...result, writeId };
+      }
+      const cause = result.error ?? new ShiftKVError("write-cancelled", "the write ID was resolved as failed");
+      throw new WriteError(result.outcome, writeId, cause);
+    } finally {
+      call.stop();
+    }
+  }
+
+  async resolveWrite(key: Key, writeId: string, options: CallOptions): Promise<Resolution> {
+    const request = this.buildRequests("unknown", writeId, () => buildResolveRequest(encodeKey(key), writeId));
+    const call = new Call(this.transport, this.trafficClass, request, options);
+    const result = await awaitResolution(call, request).finally(() => call.stop());
+    if (result.outcome === "unknown") {
+      throw new WriteError("unknown", writeId, result.error);
+    }
+    return result.outcome === "saved" ? { ...result, writeId } : { outcome: "failed", writeId };
+  }
+
+  /** Reports a request that no node would accept as a `WriteError` with `outcome`. */
+  private buildRequests<Requests>(outcome: "failed" | "unknown", writeId: string, build: () => Requests): Requests {
+    try {
+      checkWriteId(writeId);
+      if (!this.transport.hasToken) {
+        throw new ShiftKVError("unauthenticated", "the client was created without a token");
+      }
+      return build();
+    } catch (error) {
+      throw error instanceof ShiftKVError ? new WriteError(outcome, writeId, error) : error;
+    }
+  }
+
+  /**
+   * Reports whether `attempt` provably did not reach the shard. If `fetch` may resend, a refusal describes only the
+   * last transmission, and an earlier one may have been applied.
+   */
+  private isRefused({ reply }: Attempt): boolean {
+    if (!reply || !this.transport.sendsOnce) {
+      return false;
+    }
+    const isNotAttempted = reply.isProblem && parseJSONObject(reply.body).outcome === "not_attempted";
+    return reply.isConnectionRefused || isNotAttempted;
+  }
+}
+
+/** Returns an error instead of a result if a node rejects the request, or if it is time to resolve. */
+async function awaitWrite(call: Call): Promise<Result | ShiftKVError> {
+  const timeout = call.deadline - performance.now();
+  const resolveAt = call.deadline - Math.min(timeout * RESOLVE_TIMEOUT_SHARE, MAX_RESOLVE_DURATION_MS);
+  for (let attempt; (attempt = await call.awaitReply(resolveAt));) {
+    const result = decodeResult(attempt);
+    if (result) {
+      call.recordAnswer(attempt);
+      return result;
+    }
+    if (isRejection(attempt.reply)) {
+      return getReplyError(attempt.reply);
+    }
+    call.recordFailure(attempt);
+  }
+  return call.getTimeoutError();
+}
+
+/** Determines the outcome of a write that `cause` ended without an answer from the shard. */
+async function settleWrite(
+  call: Call,
+  resolveRequest: Request,
+  cause: ShiftKVError,
+  mayTakeEffect: () => boolean,
+): Promise<Result> {
+  if (mayTakeEffect()) {
+    call.replaceRequest(resolveRequest);
+    const result = await awaitResolution(call, resolveRequest);
+    if (result.outcome !== "unknown") {
+      return result.outcome === "saved" ? result : { outcome: "failed", error: result.error ?? cause };
+    }
+  }
+  return { outcome: mayTakeEffect() ? "unknown" : "failed", error: cause };
+}
+
+/** Waits for a final outcome, from `resolveRequest` or from a write attempt that is still in progress. */
+async function awaitResolution(call: Call, resolveRequest: Request): Promise<Result> {
+  let rejection: ShiftKVError | undefined;
+  while (!rejection || call.pendingAttempts.size > 0) {
+    const attempt = await call.awaitReply();
+    if (!attempt) {
+      return { outcome: "unknown", error: rejection ?? call.getTimeoutError() };
+    }
+    const result = decodeResult(attempt);
+    if (result) {
+      call.recordAnswer(attempt);
+      return result;
+    }
+    if (attempt.request === resolveRequest && isRejection(attempt.reply)) {
+      rejection = getReplyError(attempt.reply);
+      call.replaceRequest(undefined);
+    } else {
+      call.recordFailure(attempt);
+    }
+  }
+  return { outcome: "unknown", error: rejection };
+}
+
+/** Returns a result if the reply ends the write: saved, failed at the shard, or expired. */
+function decodeResult({ reply }: CompletedAttempt): Result | undefined {
+  if (reply.status !== 200 && !reply.isProblem) {
+    return undefined;
+  }
+  const fields = parseJSONObject(reply.body);
+  const version = parseVersion(fields.version);
+  if (fields.outcome === "saved" && version !== undefined) {
+    return { outcome: "saved", version };
+  }
+  // Resolving a reused ID would report the outcome of the other request.
+  if (fields.outcome === "failed" || reply.error?.code === "write-id-reused") {
+    return { outcome: "failed", error: reply.error };
+  }
+  if (fields.outcome === "expired") {
+    const error = new ShiftKVError("write-id-expired", "the write ID is older than the results that the shard keeps");
+    return { outcome: "unknown", error };
+  }
+  return undefined;
+}
+
+function buildWriteRequest(key: Uint8Array, mutation: Mutation, writeId: string, options: WriteOptions): Request {
+  const headers: Record<string, string> = { "Idempotency-Key": writeId };
+  if (options.ifVersion !== undefined) {
+    headers["If-Match"] = formatETag(options.ifVersion);
+  }
+  if (options.ifAbsent) {
+    headers["If-None-Match"] = "*";
+  }
+  const body = mutation.method === "PUT" ? encodeValue(mutation.value) : undefined;
+  return { kind: "write", method: mutation.method, target: formatKeyTarget(key), headers, body };
+}
+
+function buildResolveRequest(key: Uint8Array, writeId: string): Request {
+  const body = encodeValue(JSON.stringify({ key_base64: btoa(String.fromCharCode(...key)), write_id: writeId }));
+  return {
+    kind: "write",
+    method: "POST",
+    target: "/v1/resolve",
+    headers: { "Content-Type": "application/json" },
+    body,
+  };
+}

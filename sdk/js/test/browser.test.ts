@@ -1,0 +1,114 @@
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { chromium, type Browser, type Page } from "playwright-core";
+import { contractChecks } from "./support/contract.js";
+import { startDevCluster, type DevCluster } from "./support/dev-cluster.js";
+import { startHTTPServer, startResettingNode } from "./support/http-server.js";
+import { packageDirectory, runProgram } from "./support/programs.js";
+
+// The page defines these globals.
+declare const shiftkv: typeof import("@jorvik-press/shiftkv");
+declare const contract: typeof import("./support/contract.js");
+
+const PAGE = `<!doctype html>
+<script type="importmap">{"imports": {"@jorvik-press/shiftkv": "/dist/index.js"}}</script>
+<script type="module">
+  import * as shiftkv from "@jorvik-press/shiftkv";
+  import * as contract from "/build/test/support/contract.js";
+  Object.assign(globalThis, { shiftkv, contract });
+</script>`;
+
+function startPageServer() {
+  return startHTTPServer(({ url = "/" }, response) => {
+    if (!/^[\w/-]+\.js$/.test(url)) {
+      response.writeHead(200, { "Content-Type": "text/html" }).end(PAGE);
+      return;
+    }
+    readFile(join(packageDirectory, url)).then(
+      (content) => response.writeHead(200, { "Content-Type": "text/javascript" }).end(content),
+      () => response.writeHead(404).end(),
+    );
+  });
+}
+
+describe("Chromium", () => {
+  let pageServer: Awaited<ReturnType<typeof startPageServer>> | undefined;
+  let browser: Browser | undefined;
+  let page: Page;
+  before(async () => {
+    pageServer = await startPageServer();
+    browser = await chromium.launch({
+      executablePath: await runProgram("which", ["chromium"]),
+      args: ["--disable-quic"],
+    });
+    page = await browser.newPage();
+    await page.goto(pageServer.url);
+  });
+  after(async () => {
+    await browser?.close();
+    pageServer?.stop();
+  });
+
+  test("a refusal of the browser's own resend is unknown, not failed", async (t) => {
+    const node = await startResettingNode();
+    t.after(node.stop);
+    const rejection = await page.evaluate(async (url) => {
+      const client = new shiftkv.Client({ endpoints: [url], token: "secret" });
+      await client.put("key", "1");
+      return contract.describeRejection(client.put("key", "2"));
+    }, node.url);
+    assert.equal(rejection, "unknown unauthenticated");
+    assert.deepEqual(node.writeIds.slice(2), [node.writeIds[1]]);
+  });
+
+  test("reads need no preflight, and bypass the HTTP cache", async (t) => {
+    const methods: unknown[] = [];
+    const node = await startHTTPServer((request, response) => {
+      const headers = { "Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "ETag" };
+      response
+        .writeHead(200, { ...headers, "Cache-Control": "max-age=3600", ETag: `"${methods.push(request.method)}"` })
+        .end("v");
+    });
+    t.after(node.stop);
+    const isNewer = await page.evaluate(async (url) => {
+      const client = new shiftkv.Client({ endpoints: [url], token: "secret" });
+      return (await client.get("key"))!.version < (await client.get("key"))!.version;
+    }, node.url);
+    assert.ok(isNewer, "the second read came from the cache");
+    assert.deepEqual(new Set(methods), new Set(["GET"]));
+  });
+
+  describe("with 2 of 20 nodes silent", () => {
+    let cluster: DevCluster;
+    const signalSilentNodes = (signal: string) =>
+      cluster.nodes.slice(0, 2).forEach(({ pid }) => process.kill(pid, signal));
+    const getConfig = () => ({ endpoints: cluster.endpoints, token: cluster.token });
+    before(async () => {
+      cluster = await startDevCluster(20);
+      signalSilentNodes("SIGSTOP");
+    });
+    after(async () => {
+      signalSilentNodes("SIGCONT");
+      await cluster.stop();
+    });
+
+    test("every write is saved, and every read by a new client returns it", async (t) => {
+      const { latencies, hedgeCount } = await page.evaluate(
+        (config) => contract.runWriteReadWorkload(config, 100),
+        getConfig(),
+      );
+      assert.equal(latencies.length, 200);
+      assert.ok(hedgeCount > 0, "no read reached a silent node");
+      const [median, maximum] = [latencies[100]!, latencies[199]!].map(Math.round);
+      t.diagnostic(`200 reads: median ${median} ms, maximum ${maximum} ms, ${hedgeCount} hedges`);
+    });
+
+    for (const name of Object.keys(contractChecks)) {
+      test(name, () =>
+        page.evaluate(({ name, config }) => contract.runContractCheck(name, config), { name, config: getConfig() }),
+      );
+    }
+  });
+});

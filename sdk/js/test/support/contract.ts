@@ -1,0 +1,137 @@
+// The checks that run unchanged in Node.js and in a browser, so this module imports nothing from Node.js.
+import { Client, createWriteId, MAX_VALUE_SIZE, WriteError, type ClientConfig } from "@jorvik-press/shiftkv";
+import {
+  formatManifestKey,
+  publishManifest,
+  readVerifiedManifest,
+  registerNewsroom,
+} from "../../examples/signed-manifest.js";
+
+function assertEqual(actual: unknown, expected: unknown): void {
+  const [actualText, expectedText] = [actual, expected].map((value) =>
+    JSON.stringify(value, (_, field) =>
+      typeof field === "bigint" ? `${field}n` : field instanceof Uint8Array ? field.join() : field,
+    ),
+  );
+  if (actualText !== expectedText) {
+    throw new Error(`got ${actualText?.slice(0, 200)}, expected ${expectedText?.slice(0, 200)}`);
+  }
+}
+
+/** Returns the outcome and code of a `WriteError`, or the message of another error. */
+export function describeRejection(promise: Promise<unknown>): Promise<string> {
+  return promise.then(
+    () => "no error",
+    (error) => (error instanceof WriteError ? `${error.outcome} ${error.code}` : error.message),
+  );
+}
+
+const encodeText = (text: string) => new TextEncoder().encode(text);
+
+export const contractChecks: Record<string, (client: Client) => Promise<void>> = {
+  async "keys that a URL parser would alter stay distinct"(client) {
+    const keys = [
+      ".",
+      "..",
+      "a/../b",
+      "b",
+      "%2e%2e",
+      "https://a.example//b?c=d&e#f",
+      "a+b",
+      "a b",
+      "a%20b",
+      "'",
+      " ",
+      "\0",
+      "новини/📰",
+      "é".repeat(512),
+      Uint8Array.of(0xff),
+      Uint8Array.of(0xfe),
+    ];
+    const writes = await Promise.all(keys.map((key, index) => client.put(key, `value ${index}`)));
+    for (const [index, key] of keys.entries()) {
+      const { version, writeId } = writes[index]!;
+      assertEqual(await client.get(key), { value: encodeText(`value ${index}`), version });
+      assertEqual(await client.resolve(key, writeId), writes[index]);
+    }
+  },
+
+  async "values of 0 bytes to 1 MiB are read back and deleted"(client) {
+    for (const size of [0, 1000, MAX_VALUE_SIZE]) {
+      const value = Uint8Array.from({ length: size }, (_, index) => index % 251);
+      const { version } = await client.put("sized", value);
+      assertEqual(await client.get("sized"), { value, version });
+      assertEqual(await client.head("sized"), { version, size });
+    }
+    await client.delete("sized");
+    assertEqual(await client.get("sized"), undefined);
+    assertEqual(await client.head("sized"), undefined);
+  },
+
+  async "preconditions hold for reads and writes"(client) {
+    const first = await client.put("conditional", "1", { ifAbsent: true });
+    assertEqual(await client.getIfChanged("conditional", first.version), "not-modified");
+    const { version } = await client.put("conditional", "2", { ifVersion: first.version });
+    for (const options of [{ ifAbsent: true }, { ifVersion: first.version }]) {
+      assertEqual(await describeRejection(client.put("conditional", "3", options)), "failed precondition-failed");
+    }
+    assertEqual(await client.getIfChanged("conditional", first.version), { value: encodeText("2"), version });
+  },
+
+  async "a write ID takes effect at most once, and never after it is resolved as failed"(client) {
+    const saved = await client.put("repeated", "1");
+    assertEqual(await client.put("repeated", "1", { writeId: saved.writeId }), saved);
+    assertEqual(
+      await describeRejection(client.put("repeated", "2", { writeId: saved.writeId })),
+      "failed write-id-reused",
+    );
+    const writeId = createWriteId();
+    assertEqual(await client.resolve("repeated", writeId), { outcome: "failed", writeId });
+    assertEqual(await describeRejection(client.put("repeated", "3", { writeId })), "failed write-cancelled");
+    assertEqual(await client.get("repeated"), { value: encodeText("1"), version: saved.version });
+  },
+
+  async "the example verifies a manifest, and rejects a modified, moved or foreign one"(client) {
+    const manifest = { title: "Résultats", url: "https://news.example/a" };
+    const privateKey = await registerNewsroom(client, "first");
+    await publishManifest(client, privateKey, "first", "original", manifest);
+    assertEqual(await readVerifiedManifest(client, "first", "original"), manifest);
+
+    const stored = new TextDecoder().decode((await client.get(formatManifestKey("first", "original")))!.value);
+    await client.put(formatManifestKey("first", "original"), stored.replace("news.example", "other.example"));
+    await client.put(formatManifestKey("first", "moved"), stored);
+    await publishManifest(client, await registerNewsroom(client, "second"), "first", "foreign", manifest);
+    for (const article of ["original", "moved", "foreign"]) {
+      assertEqual(
+        await describeRejection(readVerifiedManifest(client, "first", article)),
+        `the signature of ${formatManifestKey("first", article)} does not match the key record of first`,
+      );
+    }
+  },
+};
+
+export async function runContractCheck(name: string, config: ClientConfig): Promise<void> {
+  const client = new Client(config);
+  await contractChecks[name]!(client).finally(() => client.close());
+}
+
+/** Makes `writeCount` writes to ten keys, and reads each with two new clients, which do not know the silent nodes yet. */
+export async function runWriteReadWorkload(config: ClientConfig, writeCount: number) {
+  const writer = new Client(config);
+  const latencies: number[] = [];
+  let hedgeCount = 0;
+  for (let writeIndex = 0; writeIndex < writeCount; writeIndex++) {
+    const [key, value] = [`workload/${writeIndex % 10}`, encodeText(crypto.randomUUID())];
+    const { version } = await writer.put(key, value);
+    const readers = [new Client({ endpoints: config.endpoints }), new Client({ endpoints: config.endpoints })];
+    await Promise.all(
+      readers.map(async (reader) => {
+        const startedAt = performance.now();
+        assertEqual(await reader.get(key), { value, version });
+        latencies.push(performance.now() - startedAt);
+        hedgeCount += reader.getCounters().hedges;
+      }),
+    );
+  }
+  return { latencies: latencies.sort((left, right) => left - right), hedgeCount };
+}

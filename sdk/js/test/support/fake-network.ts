@@ -1,0 +1,75 @@
+import type { TestContext } from "node:test";
+import { Client, type ClientConfig } from "@jorvik-press/shiftkv";
+
+export interface SentRequest {
+  time: number;
+  url: URL;
+  method: string;
+  headers: Headers;
+  init: RequestInit;
+}
+
+/** A handler that returns undefined is silent until the request is aborted. */
+type Handler = (request: SentRequest, requestIndex: number) => Response | undefined | Promise<Response | undefined>;
+
+/** Runs a client against `handleRequest` in virtual time. */
+export function createFakeNetwork(t: TestContext, handleRequest: Handler, config: Partial<ClientConfig> = {}) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const originalNow = performance.now;
+  performance.now = () => Date.now();
+  t.after(() => (performance.now = originalNow));
+  const requests: SentRequest[] = [];
+  const client = new Client({
+    endpoints: listEndpoints(20),
+    token: "secret",
+    fetch: (url, init) =>
+      new Promise((resolve, reject) => {
+        const request = {
+          time: Date.now(),
+          url: new URL(url),
+          method: init.method!,
+          headers: new Headers(init.headers),
+          init,
+        };
+        init.signal!.addEventListener("abort", () => reject(init.signal!.reason));
+        Promise.resolve(handleRequest(request, requests.push(request) - 1)).then(
+          (response) => response && resolve(response),
+          reject,
+        );
+      }),
+    ...config,
+  });
+
+  /** Advances virtual time in steps of 1 ms until `promise` settles. */
+  async function runUntilSettled<Result>(promise: Promise<Result>): Promise<Result> {
+    let isSettled = false;
+    const markSettled = () => (isSettled = true);
+    promise.then(markSettled, markSettled);
+    for (;;) {
+      await new Promise(setImmediate);
+      if (isSettled) {
+        return promise;
+      }
+      t.mock.timers.tick(1);
+    }
+  }
+  return { client, requests, runUntilSettled };
+}
+
+export const listEndpoints = (count: number) =>
+  Array.from({ length: count }, (_, index) => `https://node-${index}.test`);
+
+export const sleepFor = (duration: number) => new Promise((resolve) => setTimeout(resolve, duration));
+
+export const createValueResponse = (value: string, version = "7") =>
+  new Response(value, { headers: { ETag: `"${version}"` } });
+
+export const createOutcomeResponse = (outcome: string, version?: string) => Response.json({ outcome, version });
+
+export function createProblemResponse(status: number, name: string, outcome?: string, headers = {}): Response {
+  const type = `urn:shiftkv:problem:${name}`;
+  return Response.json(
+    { type, title: name, status, outcome },
+    { status, headers: { "Shiftkv-Problem": type, ...headers } },
+  );
+}
