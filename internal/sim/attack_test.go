@@ -1,0 +1,193 @@
+package sim_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// The leader receives nothing, or a tenth of its messages, but its heartbeats still go out.
+func TestFloodedLeaderIsReplacedWithinOneSecond(t *testing.T) {
+	for name, lossRate := range map[string]float64{"all inbound messages lost": 1, "90% lost": 0.9} {
+		t.Run(name, func(t *testing.T) {
+			config := newConfig()
+			config.NodeCount, config.Tuning.GroupSize = 24, 17
+			f := startFixture(t, config)
+			flooded, via := f.getLeader(), f.getNonMembers()[0]
+			f.saveVia(via, f.NewPut(0, inlineSize))
+			dropMessages(f, func(sent message, _ wire.Value) bool { return sent.to == flooded && f.Random.Float64() < lossRate })
+			heartbeats := recordMessages(f, func(sent message, body *wire.RaftMessage) bool {
+				return sent.from == flooded && sent.Class == wire.ClassBackground && !sent.IsReply && body.Group.Shard == dataShard
+			})
+			f.RunFor(2 * time.Second)
+			f.require(f.getLeader() == flooded && len(heartbeats.messages) > 0, "the leader did not keep its term with heartbeats")
+			startedAt := f.Now()
+			f.saveVia(via, f.NewPut(0, inlineSize))
+			f.require(f.getLeader() != flooded && f.Now()-startedAt < time.Second, "the write took %v, and the leader is %d", f.Now()-startedAt, f.getLeader())
+		})
+	}
+}
+
+// readLoad is the outcome of runReads.
+type readLoad struct {
+	readCount, errorCount int
+	maxLatency            time.Duration
+}
+
+// runReads sends rate reads a second to the given nodes in turn, and waits for the last one.
+func (f *fixture) runReads(nodes []wire.NodeID, rate int, duration time.Duration, drawKey func() history.KeyIndex) (load readLoad) {
+	f.t.Helper()
+	interval := time.Second / time.Duration(rate)
+	totalCount := int(duration / interval)
+	for index := range totalCount {
+		f.Schedule(time.Duration(index)*interval, func() {
+			startedAt := f.Now()
+			f.StartGet(nodes[index%len(nodes)], drawKey(), api.ReadRequest{}, func(_ api.ReadResult, err error) {
+				if load.readCount++; err != nil {
+					load.errorCount++
+				}
+				load.maxLatency = max(load.maxLatency, f.Now()-startedAt)
+			})
+		})
+	}
+	f.waitUntil("the last read", func() bool { return load.readCount == totalCount })
+	return load
+}
+
+// foundationdb#1045: a third of all reads go to one key, present or absent, while the holders of its old
+// page and value are blocked. Tuning is the default, so the members must detect the hot shard themselves.
+func TestHotKeyIsRelayedWithinLoadRatio(t *testing.T) {
+	for name, hotKey := range map[string]history.KeyIndex{"present": 0, "absent": 5000} {
+		t.Run(name, func(t *testing.T) {
+			config := newConfig()
+			config.NodeCount, config.ShardCount, config.CacheSize = 64, 8, 1<<20
+			config.Tuning.GroupSize = 13
+			f := startFixture(t, config)
+			hotKey, oldKey := f.FindKey(dataShard, hotKey), f.FindKey(dataShard, 0)
+			f.save(f.NewPut(oldKey, objectSize))
+			f.flush()
+			known := f.getEntry(oldKey)
+			f.requireRewriteResult(f.startRewrite(f.getLeader(), relocateAll), true)
+			blocked := slices.Concat(known.ValueHolders[1:], known.PageHolders[1:])
+			f.Isolate(blocked...)
+			nodes := excludeNodes(f.ListNodes(), blocked...)
+			countRequests := func() (counts []int) {
+				for _, node := range nodes {
+					counts = append(counts, int(f.GetNode(node).GetNodeStatus().Counters.PeerRequests))
+				}
+				return counts
+			}
+			before := countRequests()
+			load := f.runReads(nodes, 37*len(nodes), 5*time.Second, func() history.KeyIndex {
+				if f.Random.IntN(3) == 0 {
+					return hotKey
+				}
+				return history.KeyIndex(10_000 + f.Random.IntN(50_000))
+			})
+			counts, totalCount := countRequests(), 0
+			for index := range counts {
+				counts[index] += load.readCount/len(nodes) - before[index]
+				totalCount += counts[index]
+			}
+			loadRatio := float64(slices.Max(counts)*len(nodes)) / float64(totalCount)
+			t.Logf("load = %+v, load ratio = %.2f, counters = %+v", load, loadRatio, f.GetCounters())
+			f.require(load.errorCount == 0 && load.maxLatency < 2*time.Second && loadRatio <= 4, "a limit was exceeded")
+			f.require(f.GetCounters().RelayedReads > uint64(load.readCount/6), "fewer than half of the hot key's reads were relayed")
+		})
+	}
+}
+
+// startRelayedRead sends a read of key to relay, as a coordinator in its region would.
+func (f *fixture) startRelayedRead(relay wire.NodeID, key history.KeyIndex) *rule {
+	return f.startRequest(relay, &wire.ReadRequest{Group: wire.GroupAddress{Shard: dataShard}, Key: sim.GetKeyName(key), IsForRelay: true, Weight: 1})
+}
+
+func (f *fixture) requireRelayedVersion(replies *rule, expected *sim.Write) {
+	f.t.Helper()
+	reply, _ := f.waitForReply(replies).(*wire.ReadReply)
+	f.require(reply != nil && reply.Version == expected.Result.Version, "the relay returned %+v, expected version %d", reply, expected.Result.Version)
+}
+
+// A relay has sent one request for two merged reads, and its reply is delayed past a write. A read that
+// arrives after the write must not receive that reply, from a forwarding relay or from a replica.
+func TestRelayedReadNeverJoinsSentRequest(t *testing.T) {
+	for name, hotShardRate := range map[string]float64{"forwarding relay": 0, "read replica": 0.01} {
+		t.Run(name, func(t *testing.T) {
+			config := newConfig()
+			config.Tuning.HotShardRate = hotShardRate
+			f := startFixture(t, config)
+			old, relay := f.putKeys(1, inlineSize)[0], f.getNonMembers()[0]
+			f.requireRelayedVersion(f.startRelayedRead(relay, 0), old)
+			f.RunFor(5 * time.Millisecond)
+			replies := dropMessages(f, func(sent message, _ wire.Value) bool {
+				return sent.to == relay && sent.IsReply && sent.Class == wire.ClassRead
+			})
+			oldReads := []*rule{f.startRelayedRead(relay, 0), f.startRelayedRead(relay, 0)}
+			oldReply := f.waitForMessage("the member's reply", replies)
+			current := f.save(f.NewPut(0, inlineSize))
+			newRead := f.startRelayedRead(relay, 0)
+			f.RunFor(time.Millisecond)
+
+			f.removeRules(replies)
+			f.deliver(oldReply)
+			f.requireRelayedVersion(oldReads[0], old)
+			f.requireRelayedVersion(oldReads[1], old)
+			f.requireRelayedVersion(newRead, current)
+			_, isReplicaReply := oldReply.Body.(*wire.FollowReply)
+			f.require(isReplicaReply == (hotShardRate != 0), "the member's reply is a %T", oldReply.Body)
+		})
+	}
+}
+
+// Reads of many distinct keys go to one shard, during writes and rotations. With the default thresholds,
+// the relays must become replicas, and the history must stay linearizable.
+func TestHotShardGetsReadReplicas(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.Settings.EpochDuration = 24, 3*time.Second
+	f := startFixture(t, config)
+	f.SetLayoutFrozen(false)
+	const duration, keyCount = 6 * time.Second, 200
+	for delay := time.Duration(0); delay < duration; delay += 20 * time.Millisecond {
+		f.Schedule(delay, func() { f.startAttempt(0, f.NewPut(history.KeyIndex(f.Random.IntN(keyCount)), inlineSize)) })
+	}
+	epoch := f.getEpoch()
+	load := f.runReads(f.ListNodes(), 2000, duration, func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(keyCount)) })
+	t.Logf("load = %+v, counters = %+v", load, f.GetCounters())
+	f.require(load.errorCount == 0 && f.getEpoch() > epoch, "a read failed, or the shard did not rotate")
+	f.require(f.GetCounters().ReplicaReads > uint64(load.readCount/2), "replicas answered at most half of the reads")
+}
+
+// consul#12593, between nodes: a shard loses its majority while clients retry at once and without limit.
+// Its members must refuse the reads beyond their bound, and serve again as soon as the majority is back.
+func TestRetryStormIsShedAndEndsUnaided(t *testing.T) {
+	const clientCount = 3000
+	f := startFixture(t, newConfig())
+	nodes, members := f.getNonMembers(), f.getMembers()
+	f.Isolate(members[1:]...)
+	refusals := recordMessages(f, func(_ message, refusal *wire.Refusal) bool { return refusal.Reason == wire.RefusalOverloaded })
+	servedCount := 0
+	var readUntilServed func(via wire.NodeID)
+	readUntilServed = func(via wire.NodeID) {
+		f.StartGet(via, 0, api.ReadRequest{}, func(_ api.ReadResult, err error) {
+			if errors.Is(err, api.ErrUnavailable) {
+				readUntilServed(via)
+			} else {
+				servedCount++
+			}
+		})
+	}
+	for client := range clientCount {
+		readUntilServed(nodes[client%len(nodes)])
+	}
+	f.RunFor(2 * time.Second)
+	f.require(servedCount == 0 && len(refusals.messages) > 0, "%d reads were served and %d refused", servedCount, len(refusals.messages))
+	f.Heal()
+	f.RunFor(2 * time.Second)
+	f.require(servedCount == clientCount, "%d of %d clients were served 2 s after the partition", servedCount, clientCount)
+}

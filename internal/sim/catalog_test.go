@@ -1,0 +1,106 @@
+package sim_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// runCall runs one operation on node via, without recording it in the history.
+func runCall[Result any](f *fixture, via wire.NodeID, start func(api.Operations, func(Result, error))) (Result, error) {
+	f.t.Helper()
+	var call future[Result]
+	sim.StartCall(f.Cluster, via, start, call.complete)
+	return call.wait(f)
+}
+
+func (f *fixture) updateCatalog(update api.CatalogUpdate) wire.Version {
+	f.t.Helper()
+	version, err := runCall(f, f.getLeader(), func(operations api.Operations, done func(wire.Version, error)) {
+		operations.UpdateCatalog(update, done)
+	})
+	f.require(err == nil, "UpdateCatalog: %v", err)
+	return version
+}
+
+// A node receives no catalog after a revocation, so it still admits the token. The shard must refuse its
+// writes and imports, also after a rotation.
+func TestRevokedTokenIsRefusedOnNodeWithStaleCatalog(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 12
+	f := startFixture(t, config)
+	token := wire.Token{Hash: wire.Digest{1}, Roles: wire.RoleWrite}
+	f.updateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{token}})
+	newPut := func() *sim.Write {
+		write := f.NewPut(0, inlineSize)
+		write.Request.TokenHash = token.Hash
+		return write
+	}
+	stale := excludeNodes(f.getNonMembers(), f.GetNode(0).GetNodeStatus().Directory[wire.SystemShard].Members...)[0]
+	f.GetMachine(stale).Disk.IsOverloaded = true
+	saved := f.saveVia(stale, newPut())
+	views := dropMessages(f, func(sent message, view *wire.View) bool { return sent.to == stale && view.Shard == wire.SystemShard })
+	version := f.updateCatalog(api.CatalogUpdate{DeleteTokens: []wire.Digest{token.Hash}})
+	_, err := runCall(f, f.getLeader(), func(operations api.Operations, done func(struct{}, error)) {
+		operations.RaiseFloors(dataShard, api.Floors{CatalogVersion: version}, func(err error) { done(struct{}{}, err) })
+	})
+	f.require(err == nil, "RaiseFloors: %v", err)
+	f.rotate(1)
+
+	rejections := recordMessages(f, func(_ message, result *wire.Result) bool { return result.Status == wire.StatusCatalogOutdated })
+	result, _ := f.Attempt(stale, newPut())
+	f.require(result.Outcome == api.OutcomeUnknown && len(rejections.messages) > 0, "the write returned %+v after %d rejections", result, len(rejections.messages))
+	rejections.messages = nil
+	imported, err := runCall(f, stale, func(operations api.Operations, done func(api.ImportResult, error)) {
+		operations.Import(api.ImportRequest{Entries: []api.ImportEntry{{Key: sim.GetKeyName(0)}}, TokenHash: token.Hash}, done)
+	})
+	f.require(err != nil && len(rejections.messages) > 0, "the import returned %+v after %d rejections", imported, len(rejections.messages))
+	f.require(f.GetNode(stale).GetNodeStatus().CatalogVersion < version, "the catalog of node %d is not stale", stale)
+
+	f.removeRules(views)
+	_, err = f.Attempt(stale, newPut())
+	f.require(errors.Is(err, api.ErrUnauthenticated), "the write on a refreshed catalog returned %v, expected ErrUnauthenticated", err)
+	f.requireValue(stale, 0, saved)
+}
+
+// Five nodes join, and the five original ones are drained and removed. Groups and objects must all move.
+func TestRosterIsReplacedWithoutLosingData(t *testing.T) {
+	f := newFixture(t, newConfig())
+	original, added, roster := f.ListNodes()[:5], f.ListNodes()[5:], f.Genesis.Nodes
+	for _, node := range f.ListNodes() {
+		f.GetMachine(node).CrashKeepingWrites(0)
+	}
+	f.Genesis.Nodes = roster[:5]
+	f.Restart(original...)
+	f.RunFor(5 * time.Second)
+	writes := f.putKeys(8, objectSize)
+
+	f.Genesis.LaterNodes, f.Genesis.LaterVersion = roster, f.updateCatalog(api.CatalogUpdate{PutNodes: roster[5:]})
+	f.Restart(added...)
+	draining := slices.Clone(roster[:5])
+	for index := range draining {
+		draining[index].IsDraining = true
+	}
+	f.updateCatalog(api.CatalogUpdate{PutNodes: draining})
+	f.RunFor(10 * time.Second)
+	settings := f.Config.Settings
+	settings.IsRelocationPaused, settings.RelocateBefore = false, wire.NewTimestamp(f.GetWallTime())
+	f.updateCatalog(api.CatalogUpdate{Settings: &settings})
+	f.RunFor(10 * time.Second)
+	f.freezeLayout()
+	f.require(f.getStatus().PendingRelocationCount == 0 && len(excludeNodes(f.getMembers(), added...)) == 0, "status = %+v, expected only added nodes", f.getStatus())
+
+	f.updateCatalog(api.CatalogUpdate{DeleteNodes: original})
+	f.Crash(original...)
+	f.Restart(added...)
+	f.rotate(1)
+	f.requireValues(writes)
+	f.putKeys(1, objectSize)
+	catalog, err := runCall(f, added[0], func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+	f.require(err == nil && len(catalog.Nodes) == 5 && catalog.Nodes[0].ID == added[0] && catalog.NextNodeID == 10, "GetCatalog returned %+v and %v", catalog, err)
+}
