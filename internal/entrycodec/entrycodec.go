@@ -3,9 +3,11 @@
 package entrycodec
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 )
 
 // Limits on an entry, in bytes.
@@ -49,6 +51,22 @@ func CutField(data []byte) (field, rest []byte, err error) {
 	}
 	end := headerSize + int(length)
 	return data[headerSize:end:end], data[end:], nil
+}
+
+// ReadField reads one field of at most maxSize bytes. It returns io.EOF only if input has no byte left.
+func ReadField(input *bufio.Reader, maxSize int) ([]byte, error) {
+	length, err := binary.ReadUvarint(input)
+	if err != nil {
+		return nil, err
+	}
+	if length > uint64(maxSize) {
+		return nil, fmt.Errorf("a length is %d, and must be at most %d", length, maxSize)
+	}
+	field := make([]byte, length)
+	if _, err = io.ReadFull(input, field); errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return field, err
 }
 
 // Append appends the encoding of entries to buffer.

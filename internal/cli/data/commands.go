@@ -1,4 +1,4 @@
-// Package data implements the commands get, put, delete, resolve and status.
+// Package data implements the commands that read and write keys, and backup, plan and status.
 package data
 
 import (
@@ -25,7 +25,10 @@ const (
 
 // NewCommands returns the commands of this package. Their errors may implement interface{ ExitCode() int }.
 func NewCommands() []*cobra.Command {
-	return []*cobra.Command{newGetCommand(), newPutCommand(), newDeleteCommand(), newResolveCommand(), newStatusCommand()}
+	return []*cobra.Command{
+		newGetCommand(), newPutCommand(), newDeleteCommand(), newResolveCommand(), newStatusCommand(),
+		newListCommand(), newImportCommand(), newExportCommand(), newBackupCommand(),
+	}
 }
 
 type exitError struct {

@@ -66,12 +66,17 @@ func newItemDocument(key string, item client.Item) itemDocument {
 // printValue quotes a value that a terminal would interpret. A pipe or a file gets the exact bytes.
 func printValue(output io.Writer, value []byte) error {
 	var err error
-	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) && !isPlainText(value) {
+	if isTerminal(output) && !isPlainText(value) {
 		_, err = fmt.Fprintf(output, "%q\n", value)
 	} else {
 		_, err = output.Write(value)
 	}
 	return err
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 func isPlainText(value []byte) bool {

@@ -1,0 +1,95 @@
+package bulk
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const checkpointInterval = time.Second
+
+// Checkpoint records how many of each shard's sorted keys are saved. It may lag, which only repeats work.
+type Checkpoint struct {
+	path string
+
+	mutex   sync.Mutex
+	state   checkpointState
+	savedAt time.Time
+}
+
+type checkpointState struct {
+	// Job identifies the input, the cluster and the options.
+	Job string `json:"shiftkv_job"`
+	// KeyCounts is indexed by shard.
+	KeyCounts map[int]int64 `json:"key_counts"`
+}
+
+// OpenCheckpoint resumes the file at path, or creates it. With an empty path, nothing is saved.
+func OpenCheckpoint(path, job string) (*Checkpoint, error) {
+	checkpoint := &Checkpoint{path: path, state: checkpointState{Job: job, KeyCounts: map[int]int64{}}}
+	if path == "" {
+		return checkpoint, nil
+	}
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return checkpoint, checkpoint.saveState()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the checkpoint: %w", err)
+	}
+	var saved checkpointState
+	if json.Unmarshal(content, &saved) != nil || saved.Job == "" || saved.KeyCounts == nil {
+		return nil, fmt.Errorf("%q exists, and is not a checkpoint file", path)
+	}
+	if saved.Job != job {
+		return nil, fmt.Errorf("the checkpoint %q is for %q, and this is %q; remove it to start again", path, saved.Job, job)
+	}
+	checkpoint.state = saved
+	return checkpoint, nil
+}
+
+func (checkpoint *Checkpoint) getKeyCount(shard int) int64 {
+	checkpoint.mutex.Lock()
+	defer checkpoint.mutex.Unlock()
+	return checkpoint.state.KeyCounts[shard]
+}
+
+func (checkpoint *Checkpoint) addKeyCount(shard, count int) error {
+	checkpoint.mutex.Lock()
+	defer checkpoint.mutex.Unlock()
+	checkpoint.state.KeyCounts[shard] += int64(count)
+	if time.Since(checkpoint.savedAt) < checkpointInterval {
+		return nil
+	}
+	return checkpoint.saveState()
+}
+
+func (checkpoint *Checkpoint) saveState() error {
+	if checkpoint.path == "" {
+		return nil
+	}
+	content, err := json.Marshal(checkpoint.state)
+	if err == nil {
+		err = renameio.WriteFile(checkpoint.path, append(content, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(checkpoint.path)))
+	}
+	if err != nil {
+		return fmt.Errorf("save the checkpoint: %w", err)
+	}
+	checkpoint.savedAt = time.Now()
+	return nil
+}
+
+// finish removes the file after a success, so that the same command imports everything again.
+func (checkpoint *Checkpoint) finish(importError error) error {
+	if importError != nil || checkpoint.path == "" {
+		return errors.Join(importError, checkpoint.saveState())
+	}
+	return os.Remove(checkpoint.path)
+}

@@ -1,0 +1,137 @@
+package data
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/backup"
+	"github.com/jorvik-press/shiftkv/internal/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "backup", Short: "Create, verify or restore a backup of all keys", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand())
+	return command
+}
+
+func newBackupCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create FILE",
+		Short: "Write every key and value of a running cluster to a file",
+		Long: `Write every key and value of a running cluster to a file. The token needs the role backup or admin.
+
+The backup has every write that was acknowledged before it started, or a newer one of the same key. It is
+not a snapshot across keys. FILE appears only when it is complete, and may replace an earlier backup.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addBulkFlags(command)
+	flags.addParallelFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if arguments[0] == "-" {
+			return errors.New("a backup cannot go to standard output, because it is written atomically; name a file")
+		}
+		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+			progress := startProgress(command, "saving", -1)
+			summary, err := backup.Create(ctx, cluster, arguments[0], progress.addCount)
+			progress.stopDrawing()
+			if err != nil {
+				return fmt.Errorf("create backup: %w", err)
+			}
+			return printResult(command, flags.isJSON, summary, "Saved %s.\n", describeBackup(summary))
+		})
+	}
+	return command
+}
+
+func describeBackup(summary backup.Summary) string {
+	return fmt.Sprintf("%d keys (%s) of cluster %q, read from %s to %s", summary.KeyCount, humanize.Bytes(uint64(summary.ByteCount)),
+		summary.ClusterID, summary.StartedAt.Format(time.RFC3339), summary.FinishedAt.Format(time.RFC3339))
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:          "verify FILE",
+		Short:        "Check that a backup is complete and intact",
+		Long:         "Check that a backup is complete and intact. This needs no cluster, and ignores the connection flags.",
+		Args:         cobra.ExactArgs(1),
+		SilenceUsage: true,
+	}
+	connection.AddFlags(command, defaultTimeout)
+	isJSON := command.Flags().Bool("json", false, "print the result as JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		summary, err := readBackup(command.Context(), command, arguments[0], func(client.Entry) error { return nil })
+		if err != nil {
+			return err
+		}
+		return printResult(command, *isJSON, summary, "The backup is intact: %s.\n", describeBackup(summary))
+	}
+	return command
+}
+
+func readBackup(ctx context.Context, command *cobra.Command, path string, visit func(client.Entry) error) (summary backup.Summary, err error) {
+	err = readInput(ctx, command, path, func(input io.Reader) (err error) {
+		if summary, err = backup.Read(input, visit); err != nil {
+			return fmt.Errorf("read %q: %w", path, err)
+		}
+		return nil
+	})
+	return summary, err
+}
+
+func newBackupRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Store the keys of a backup in a cluster of any size",
+		Long: `Store the keys of a backup in a cluster of any size. The token needs the roles admin and write.
+
+The whole file is verified before anything changes. Every key of the backup is overwritten, under a version
+greater than any before. Keys that the backup lacks are counted and kept, unless --delete-extra-keys is set.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addImportFlags(command)
+	deleteExtraKeys := command.Flags().Bool("delete-extra-keys", false, "delete the cluster's keys that the backup lacks")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+			totals, err := restoreBackup(ctx, command, flags, cluster, arguments[0], *deleteExtraKeys)
+			if err != nil {
+				return err
+			}
+			details := describeUnstoredEntries(totals.ImportTotals)
+			if *deleteExtraKeys {
+				details += fmt.Sprintf("Deleted %d of %d keys that the backup lacks.\n", totals.DeletedCount, totals.ExtraKeyCount)
+			} else if totals.ExtraKeyCount > 0 {
+				details += fmt.Sprintf("Kept %d keys that the backup lacks. --delete-extra-keys deletes them.\n", totals.ExtraKeyCount)
+			}
+			return printResult(command, flags.isJSON, totals, "Restored %d keys in generation %d.\n%s", totals.StoredCount, totals.Generation, details)
+		})
+	}
+	return command
+}
+
+func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, deleteExtraKeys bool) (totals backup.RestoreTotals, err error) {
+	sorter, err := flags.newSorter(cluster)
+	if err != nil {
+		return totals, err
+	}
+	defer sorter.Close()
+	summary, err := readBackup(ctx, command, path, func(entry client.Entry) error { return sorter.Add(cluster.Sharding.GetShard(entry.Key), entry) })
+	if err != nil {
+		return totals, fmt.Errorf("nothing was restored: %w", err)
+	}
+	err = flags.runImport(command, cluster, sorter, "restore", func(options bulk.ImportOptions) (err error) {
+		totals, err = backup.Restore(ctx, cluster, summary, sorter, backup.RestoreOptions{ImportOptions: options, DeleteExtraKeys: deleteExtraKeys})
+		return err
+	})
+	return totals, err
+}

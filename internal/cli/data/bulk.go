@@ -1,0 +1,168 @@
+package data
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+)
+
+const (
+	defaultRequestTimeout = 2 * time.Minute
+	// The default parallelism is what the nodes admit, up to maxDefaultParallelism.
+	requestsPerEndpoint   = 2
+	maxDefaultParallelism = 256
+)
+
+// bulkFlags are the flags of the commands that cover many keys.
+type bulkFlags struct {
+	commonFlags
+	part               string
+	parallelism        int
+	discoversEndpoints bool
+}
+
+func addBulkFlags(command *cobra.Command) *bulkFlags {
+	command.SilenceUsage = true
+	flags := &bulkFlags{commonFlags: commonFlags{connection: connection.AddFlags(command, defaultRequestTimeout)}}
+	command.Flags().Lookup("timeout").Usage = "time limit of each request, including retries [$SHIFTKV_TIMEOUT]"
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print the result as JSON")
+	return flags
+}
+
+func (flags *bulkFlags) addParallelFlags(command *cobra.Command) {
+	command.Flags().IntVar(&flags.parallelism, "parallel", 0, "`NUMBER` of shards in progress (default two for each endpoint, at most 256)")
+	command.Flags().BoolVar(&flags.discoversEndpoints, "discover-endpoints", false, "use the public URL of every node, not only --endpoints")
+}
+
+func (flags *bulkFlags) addPartFlag(command *cobra.Command) {
+	command.Flags().StringVar(&flags.part, "part", "", "cover only part `I/N` of the shards, with I from 1 to N, to share the work among N machines")
+}
+
+// runWithCluster calls run with a context that ends at SIGINT or SIGTERM. A second signal ends the process.
+func (flags *bulkFlags) runWithCluster(command *cobra.Command, run func(context.Context, bulk.Cluster) error) error {
+	settings, err := flags.connection.Load()
+	if err != nil {
+		return err
+	}
+	cluster := bulk.Cluster{RequestTimeout: settings.Timeout}
+	if cluster.Part, err = bulk.ParsePart(flags.part); err != nil {
+		return err
+	}
+	if flags.parallelism < 0 {
+		return fmt.Errorf("--parallel is %d, and must be positive", flags.parallelism)
+	}
+	if cluster.Client, err = settings.NewWriteClient(); err != nil {
+		return err
+	}
+	defer cluster.Client.Close()
+	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := flags.connectCluster(ctx, &cluster); err != nil {
+		return fmt.Errorf("connect to the cluster: %w", err)
+	}
+	if err = run(ctx, cluster); err != nil && ctx.Err() != nil {
+		return errors.New("interrupted before the end")
+	}
+	return err
+}
+
+// connectCluster has a short timeout, so that a wrong URL is reported soon.
+func (flags *bulkFlags) connectCluster(ctx context.Context, cluster *bulk.Cluster) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, min(cluster.RequestTimeout, defaultTimeout))
+	defer cancel()
+	if flags.discoversEndpoints {
+		if err := cluster.Client.RefreshEndpoints(ctx); err != nil {
+			return err
+		}
+	}
+	cluster.Sharding, err = cluster.Client.GetSharding(ctx)
+	parallelism := cmp.Or(flags.parallelism, min(requestsPerEndpoint*len(cluster.Client.GetEndpoints()), maxDefaultParallelism))
+	cluster.Parallelism = min(parallelism, cluster.Sharding.ShardCount)
+	return err
+}
+
+// progressBar is drawn on standard error, and only if that is a terminal.
+type progressBar struct{ bar *progressbar.ProgressBar }
+
+// startProgress counts keys. A total of -1 is unknown.
+func startProgress(command *cobra.Command, description string, total int64, options ...progressbar.Option) progressBar {
+	if total == 0 || !isTerminal(command.ErrOrStderr()) {
+		return progressBar{}
+	}
+	return progressBar{progressbar.NewOptions64(total, append([]progressbar.Option{
+		progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetDescription(description),
+		progressbar.OptionThrottle(100 * time.Millisecond), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish(),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"),
+	}, options...)...)}
+}
+
+// A progress bar that cannot be drawn must not stop the work, so these methods drop its errors.
+
+func (progress progressBar) addCount(count int) {
+	if progress.bar != nil {
+		_ = progress.bar.Add(count)
+	}
+}
+
+func (progress progressBar) stopDrawing() {
+	if progress.bar != nil {
+		_ = progress.bar.Finish()
+	}
+}
+
+// inputFile is a file or standard input that reports its progress, and fails once ctx has ended.
+type inputFile struct {
+	ctx      context.Context
+	reader   io.Reader
+	progress progressBar
+}
+
+func (input inputFile) Read(buffer []byte) (int, error) {
+	if err := input.ctx.Err(); err != nil {
+		return 0, err
+	}
+	count, err := input.reader.Read(buffer)
+	input.progress.addCount(count)
+	return count, err
+}
+
+// readInput passes the file at path to read. The path "-" is standard input.
+func readInput(ctx context.Context, command *cobra.Command, path string, read func(io.Reader) error) error {
+	input, size := inputFile{ctx: ctx, reader: command.InOrStdin()}, int64(-1)
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }() // It was only read.
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			size = info.Size()
+		}
+		input.reader = file
+	}
+	input.progress = startProgress(command, "reading", size, progressbar.OptionShowBytes(true))
+	defer input.progress.stopDrawing()
+	return read(input)
+}
+
+// printResult prints document with --json, and otherwise the formatted text.
+func printResult(command *cobra.Command, isJSON bool, document any, format string, arguments ...any) error {
+	if isJSON {
+		return printJSON(command.OutOrStdout(), document)
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), format, arguments...)
+	return err
+}

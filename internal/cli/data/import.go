@@ -1,0 +1,128 @@
+package data
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/bulk"
+	"github.com/jorvik-press/shiftkv/internal/jsonlines"
+	"github.com/jorvik-press/shiftkv/internal/shardsort"
+)
+
+type importCommand struct {
+	*cobra.Command
+	flags        *importFlags
+	ifAbsent     bool
+	rejectedPath string
+}
+
+type importDocument struct {
+	bulk.ImportTotals
+	RejectedCount  int64   `json:"rejected_count"`
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+}
+
+func newImportCommand() *cobra.Command {
+	command := &importCommand{Command: &cobra.Command{
+		Use:   "import FILE",
+		Short: "Store the keys and values of a JSON Lines file",
+		Long: `Store the keys and values of a JSON Lines file, or of standard input if FILE is "-".
+
+Each line is {"key": "...", "value": "..."}, with key_base64 or value_base64 for bytes that are not UTF-8.
+If a key repeats, its last line counts. The whole file is checked first: after a malformed line nothing is
+stored, unless --rejected is set. Either way the exit code is 1.`,
+		Args: cobra.ExactArgs(1),
+	}}
+	command.flags = addImportFlags(command.Command)
+	command.flags.addPartFlag(command.Command)
+	command.Flags().BoolVar(&command.ifAbsent, "if-absent", false, "skip the keys that exist")
+	command.Flags().StringVar(&command.rejectedPath, "rejected", "", "write malformed lines to `FILE`, and import the others")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		return command.flags.runWithCluster(command.Command, func(ctx context.Context, cluster bulk.Cluster) error {
+			return command.importFile(ctx, cluster, arguments[0])
+		})
+	}
+	return command.Command
+}
+
+func (command *importCommand) importFile(ctx context.Context, cluster bulk.Cluster, path string) error {
+	startedAt := time.Now()
+	sorter, err := command.flags.newSorter(cluster)
+	if err != nil {
+		return err
+	}
+	defer sorter.Close()
+	rejected, err := newRejectedLines(command.rejectedPath, path)
+	if err != nil {
+		return err
+	}
+	defer rejected.discardFile()
+	err = readInput(ctx, command.Command, path, func(input io.Reader) error { return sortLines(input, cluster, sorter, rejected) })
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	if err := rejected.saveFile(); err != nil {
+		return err
+	}
+	document, action := importDocument{RejectedCount: rejected.count}, "import"
+	if command.ifAbsent {
+		action += " --if-absent"
+	}
+	err = command.flags.runImport(command.Command, cluster, sorter, action, func(options bulk.ImportOptions) (err error) {
+		options.IfAbsent = command.ifAbsent
+		document.ImportTotals, err = cluster.Import(ctx, sorter, options)
+		return err
+	})
+	if err == nil {
+		document.ElapsedSeconds = time.Since(startedAt).Seconds()
+		err = printResult(command.Command, command.flags.isJSON, document, "Stored %d keys in %.1f s.\n%s",
+			document.StoredCount, document.ElapsedSeconds, describeUnstoredEntries(document.ImportTotals))
+	}
+	return errors.Join(err, rejected.getError())
+}
+
+// sortLines checks every line, and adds those of the cluster's part to sorter.
+func sortLines(input io.Reader, cluster bulk.Cluster, sorter *shardsort.Sorter, rejected *rejectedLines) error {
+	// The reader's decoder asks for 4 KiB at a time.
+	reader := jsonlines.NewReader(bufio.NewReaderSize(input, 1<<20))
+	for {
+		if err := reader.Advance(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		entry, err := reader.ParseLine()
+		if prefix := cluster.Sharding.TokenPrefix; err == nil && !strings.HasPrefix(entry.Key, prefix) {
+			err = fmt.Errorf("the key %q is outside the token's prefix %q", entry.Key, prefix)
+		}
+		if err != nil {
+			err = rejected.addLine(reader, err)
+		} else if shard := cluster.Sharding.GetShard(entry.Key); cluster.Part.ContainsShard(shard) {
+			err = sorter.Add(shard, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func describeUnstoredEntries(totals bulk.ImportTotals) string {
+	var text strings.Builder
+	if totals.SkippedCount > 0 {
+		fmt.Fprintf(&text, "Skipped %d keys that exist.\n", totals.SkippedCount)
+	}
+	if totals.RepeatedCount > 0 {
+		fmt.Fprintf(&text, "Skipped %d lines whose key has a later line.\n", totals.RepeatedCount)
+	}
+	if totals.ResumedCount > 0 {
+		fmt.Fprintf(&text, "Skipped %d keys that the checkpoint lists as complete.\n", totals.ResumedCount)
+	}
+	return text.String()
+}

@@ -1,0 +1,70 @@
+package data
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/bulk"
+	"github.com/jorvik-press/shiftkv/internal/shardsort"
+)
+
+// The bounds on --sort-memory.
+const (
+	minSortMemory = 1 << 20
+	maxSortMemory = 16 << 30
+)
+
+// importFlags are the flags that import and "backup restore" share.
+type importFlags struct {
+	*bulkFlags
+	checkpointPath, temporaryDirectory, sortMemory string
+	keysPerSecond                                  int
+}
+
+func addImportFlags(command *cobra.Command) *importFlags {
+	flags := &importFlags{bulkFlags: addBulkFlags(command)}
+	flags.addParallelFlags(command)
+	command.Flags().StringVar(&flags.checkpointPath, "checkpoint", "", "record the progress in `FILE`, and resume from it if it exists")
+	command.Flags().StringVar(&flags.temporaryDirectory, "temp-dir", os.TempDir(), "`DIRECTORY` with room for a sorted copy of the keys and values")
+	command.Flags().StringVar(&flags.sortMemory, "sort-memory", "256MiB", "`SIZE` of the sort buffer")
+	command.Flags().IntVar(&flags.keysPerSecond, "rate", 0, "send at most this `NUMBER` of keys per second (default unlimited)")
+	return flags
+}
+
+// newSorter also validates the flags, before any input is read.
+func (flags *importFlags) newSorter(cluster bulk.Cluster) (*shardsort.Sorter, error) {
+	if flags.keysPerSecond < 0 {
+		return nil, fmt.Errorf("--rate is %d, and must be positive", flags.keysPerSecond)
+	}
+	size, err := humanize.ParseBytes(flags.sortMemory)
+	if err != nil || size < minSortMemory || size > maxSortMemory {
+		return nil, fmt.Errorf("--sort-memory is %q, and must be a size from 1MiB to 16GiB", flags.sortMemory)
+	}
+	return shardsort.New(shardsort.Config{ShardCount: cluster.Sharding.ShardCount, MemorySize: int(size), TemporaryDirectory: flags.temporaryDirectory})
+}
+
+// runImport finishes sorter, opens the checkpoint and calls run. action names what a checkpoint is valid for.
+func (flags *importFlags) runImport(command *cobra.Command, cluster bulk.Cluster, sorter *shardsort.Sorter, action string, run func(bulk.ImportOptions) error) error {
+	if err := sorter.Finish(); err != nil {
+		return err
+	}
+	job := fmt.Sprintf("%s of input %016x, part %s, into cluster %s", action, sorter.GetDigest(), cluster.Part, cluster.Sharding.ClusterID)
+	checkpoint, err := bulk.OpenCheckpoint(flags.checkpointPath, job)
+	if err != nil {
+		return err
+	}
+	progress := startProgress(command, "importing", sorter.GetEntryCount())
+	err = run(bulk.ImportOptions{KeysPerSecond: flags.keysPerSecond, Checkpoint: checkpoint, ReportProgress: progress.addCount})
+	progress.stopDrawing()
+	switch {
+	case err == nil:
+	case flags.checkpointPath == "":
+		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again; with --checkpoint it can resume.")
+	default:
+		fmt.Fprintf(command.ErrOrStderr(), "Some keys may have been stored. The same command resumes from %q.\n", flags.checkpointPath)
+	}
+	return err
+}
