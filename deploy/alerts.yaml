@@ -1,0 +1,121 @@
+# Prometheus alert rules for one cluster, scraped as the job shiftkv. alerts_test.yaml tests them.
+groups:
+  - name: shiftkv
+    rules:
+      - alert: ShiftkvNoNodeScraped
+        expr: absent(up{job="shiftkv"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers scrapes, so the other alerts cannot fire.
+          runbook: docs/runbook.md#power-loss
+
+      - alert: ShiftkvManyNodesDown
+        expr: avg by (job) (up{job="shiftkv"}) <= 0.95
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: At least 5% of the nodes do not answer scrapes.
+          runbook: docs/runbook.md#attack
+
+      - alert: ShiftkvZoneDown
+        expr: avg by (job, zone) (up{job="shiftkv", zone!=""}) < 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Most nodes of one zone do not answer scrapes.
+          runbook: docs/runbook.md#lost-zone
+
+      - alert: ShiftkvNodeDown
+        expr: up{job="shiftkv"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has not answered scrapes for 10 minutes.
+          runbook: docs/runbook.md#node-that-does-not-start
+
+      - alert: ShiftkvNodeNotReady
+        expr: shiftkv_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node runs, but is not ready.
+          runbook: docs/runbook.md#node-that-does-not-start
+
+      - alert: ShiftkvNodeRestarting
+        expr: changes(process_start_time_seconds{job="shiftkv"}[15m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: The node has restarted at least 3 times in 15 minutes.
+          runbook: docs/runbook.md#node-that-does-not-start
+
+      - alert: ShiftkvReadsFailing
+        expr: |
+          sum by (job) (rate(shiftkv_http_request_duration_seconds_count{operation="read", code=~"5.."}[2m]))
+          / sum by (job) (rate(shiftkv_http_request_duration_seconds_count{operation="read"}[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of read attempts end with a server error.
+          runbook: docs/runbook.md#attack
+
+      - alert: ShiftkvReadsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(shiftkv_http_request_duration_seconds_bucket{operation="read"}[2m]))) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The 99th percentile of read latency exceeds 500 ms.
+          runbook: docs/runbook.md#attack
+
+      - alert: ShiftkvWritesFailing
+        expr: |
+          sum by (job) (rate(shiftkv_http_request_duration_seconds_count{operation="write", code=~"5.."}[2m]))
+          / sum by (job) (rate(shiftkv_http_request_duration_seconds_count{operation="write"}[2m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of write attempts end with a server error.
+          runbook: docs/runbook.md#attack
+
+      - alert: ShiftkvLoadImbalance
+        expr: |
+          max by (job) (rate(shiftkv_http_requests_total[2m]) + rate(shiftkv_peer_requests_total[2m]))
+          > 4 * avg by (job) (rate(shiftkv_http_requests_total[2m]) + rate(shiftkv_peer_requests_total[2m]))
+          > 100
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node handles over 100 requests a second, and over 4 times the mean.
+          runbook: docs/runbook.md#attack
+
+      - alert: ShiftkvConnectionsDropped
+        expr: rate(shiftkv_http_dropped_connections_total[2m]) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node evicts or refuses over 10 connections a second.
+          runbook: docs/runbook.md#attack
+
+      # Assumes an epoch of at most a few minutes.
+      - alert: ShiftkvRotationStalled
+        expr: sum by (job) (rate(shiftkv_rotations_total[10m])) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: No group has rotated for 20 minutes.
+          runbook: docs/runbook.md#exposure
+
+      - alert: ShiftkvStorageOverloaded
+        expr: shiftkv_storage_overloaded == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk is nearly full or too slow, so the node declines new copies.
+          runbook: docs/runbook.md#lost-disk
+
+      - alert: ShiftkvDiskDamaged
+        expr: increase(shiftkv_storage_failed_reads_total[1h]) > 0 or increase(shiftkv_damaged_copies_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node has found damaged data within the last hour.
+          runbook: docs/runbook.md#lost-disk

@@ -1,0 +1,240 @@
+# Run with "promtool test rules alerts_test.yaml". Each rule is silent on the first samples, and then fires.
+rule_files:
+  - alerts.yaml
+
+tests:
+  - interval: 1m
+    input_series:
+      - series: up{job="shiftkv", instance="a"}
+        values: 1x10 0x20
+    alert_rule_test:
+      - {alertname: ShiftkvNoNodeScraped, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvNoNodeScraped
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No node answers scrapes, so the other alerts cannot fire.
+              runbook: docs/runbook.md#power-loss
+
+  - interval: 1m
+    input_series:
+      - series: up{job="shiftkv", instance="a"}
+        values: 1x10 0x20
+      - series: up{job="shiftkv", instance="b"}
+        values: 1x30
+    alert_rule_test:
+      - {alertname: ShiftkvManyNodesDown, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvManyNodesDown
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: At least 5% of the nodes do not answer scrapes.
+              runbook: docs/runbook.md#attack
+
+  - interval: 1m
+    input_series:
+      - series: up{job="shiftkv", instance="a", zone="x"}
+        values: 1x10 0x20
+      - series: up{job="shiftkv", instance="b", zone="y"}
+        values: 1x30
+      - series: up{job="shiftkv", instance="c"}
+        values: 0x30
+    alert_rule_test:
+      - {alertname: ShiftkvZoneDown, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvZoneDown
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, zone: x, severity: critical}
+            exp_annotations:
+              summary: Most nodes of one zone do not answer scrapes.
+              runbook: docs/runbook.md#lost-zone
+
+  - interval: 1m
+    input_series:
+      - series: up{job="shiftkv", instance="a"}
+        values: 1x10 0x20
+      - series: up{job="shiftkv", instance="b"}
+        values: 1x30
+    alert_rule_test:
+      - {alertname: ShiftkvNodeDown, eval_time: 19m, exp_alerts: []}
+      - alertname: ShiftkvNodeDown
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node has not answered scrapes for 10 minutes.
+              runbook: docs/runbook.md#node-that-does-not-start
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_ready{job="shiftkv", instance="a"}
+        values: 0x2 1x7 0x20
+    alert_rule_test:
+      - {alertname: ShiftkvNodeNotReady, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvNodeNotReady
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node runs, but is not ready.
+              runbook: docs/runbook.md#node-that-does-not-start
+
+  - interval: 1m
+    input_series:
+      - series: process_start_time_seconds{job="shiftkv", instance="a"}
+        values: 1x5 2x5 3+1x10
+    alert_rule_test:
+      - {alertname: ShiftkvNodeRestarting, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvNodeRestarting
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node has restarted at least 3 times in 15 minutes.
+              runbook: docs/runbook.md#node-that-does-not-start
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="a", operation="read", code="200"}
+        values: 0+1000x60
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="a", operation="read", code="503"}
+        values: 0+1x10 100+100x20
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="a", operation="read", code="404"}
+        values: 0+500x60
+    alert_rule_test:
+      - {alertname: ShiftkvReadsFailing, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvReadsFailing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: Over 1% of read attempts end with a server error.
+              runbook: docs/runbook.md#attack
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="a", operation="read", le="0.5"}
+        values: 0+100x10 1050+50x20
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="a", operation="read", le="1"}
+        values: 0+100x31
+      - series: shiftkv_http_request_duration_seconds_bucket{job="shiftkv", instance="a", operation="read", le="+Inf"}
+        values: 0+100x31
+    alert_rule_test:
+      - {alertname: ShiftkvReadsSlow, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvReadsSlow
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: warning}
+            exp_annotations:
+              summary: The 99th percentile of read latency exceeds 500 ms.
+              runbook: docs/runbook.md#attack
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="a", operation="write", code="200"}
+        values: 0+1000x60
+      - series: shiftkv_http_request_duration_seconds_count{job="shiftkv", instance="a", operation="write", code="504"}
+        values: 0+10x10 300+200x20
+    alert_rule_test:
+      - {alertname: ShiftkvWritesFailing, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvWritesFailing
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: warning}
+            exp_annotations:
+              summary: Over 5% of write attempts end with a server error.
+              runbook: docs/runbook.md#attack
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="a"}
+        values: 0+6000x10 120000+60000x20
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="b"}
+        values: 0+60x31
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="c"}
+        values: 0+60x31
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="d"}
+        values: 0+60x31
+      - series: shiftkv_http_requests_total{job="shiftkv", instance="e"}
+        values: 0+60x31
+      - series: shiftkv_peer_requests_total{job="shiftkv", instance="a"}
+        values: 0+3000x31
+      - series: shiftkv_peer_requests_total{job="shiftkv", instance="b"}
+        values: 0+3000x31
+      - series: shiftkv_peer_requests_total{job="shiftkv", instance="c"}
+        values: 0+3000x31
+      - series: shiftkv_peer_requests_total{job="shiftkv", instance="d"}
+        values: 0+3000x31
+      - series: shiftkv_peer_requests_total{job="shiftkv", instance="e"}
+        values: 0+3000x31
+    alert_rule_test:
+      - {alertname: ShiftkvLoadImbalance, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvLoadImbalance
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: warning}
+            exp_annotations:
+              summary: A node handles over 100 requests a second, and over 4 times the mean.
+              runbook: docs/runbook.md#attack
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_http_dropped_connections_total{job="shiftkv", instance="a"}
+        values: 0+60x10 6000+6000x20
+    alert_rule_test:
+      - {alertname: ShiftkvConnectionsDropped, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvConnectionsDropped
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node evicts or refuses over 10 connections a second.
+              runbook: docs/runbook.md#attack
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_rotations_total{job="shiftkv", instance="a"}
+        values: 0+1x10 10x30
+      - series: shiftkv_rotations_total{job="shiftkv", instance="b"}
+        values: 0x40
+    alert_rule_test:
+      - {alertname: ShiftkvRotationStalled, eval_time: 20m, exp_alerts: []}
+      - alertname: ShiftkvRotationStalled
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: No group has rotated for 20 minutes.
+              runbook: docs/runbook.md#exposure
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_storage_overloaded{job="shiftkv", instance="a"}
+        values: 1x2 0x7 1x20
+    alert_rule_test:
+      - {alertname: ShiftkvStorageOverloaded, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvStorageOverloaded
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The disk is nearly full or too slow, so the node declines new copies.
+              runbook: docs/runbook.md#lost-disk
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_storage_failed_reads_total{job="shiftkv", instance="a"}
+        values: 0x30
+      - series: shiftkv_damaged_copies_total{job="shiftkv", instance="a"}
+        values: 0x10 1x20
+    alert_rule_test:
+      - {alertname: ShiftkvDiskDamaged, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvDiskDamaged
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node has found damaged data within the last hour.
+              runbook: docs/runbook.md#lost-disk
