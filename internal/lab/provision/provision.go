@@ -63,7 +63,8 @@ func (c Cluster) deriveBytes(purpose string) []byte {
 	return digest[:]
 }
 
-func (c Cluster) derivePrivateKey(id wire.NodeID) ed25519.PrivateKey {
+// DerivePrivateKey returns the key of any node of the run.
+func (c Cluster) DerivePrivateKey(id wire.NodeID) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(c.deriveBytes(fmt.Sprintf("node-%d", id)))
 }
 
@@ -78,7 +79,7 @@ func (c Cluster) Create() error {
 	if err := c.checkFreeSpace(); err != nil {
 		return err
 	}
-	if err := config.WriteGenesis(c.getClusterFilePath(), c.buildGenesis()); err != nil {
+	if err := config.WriteGenesis(c.getClusterFilePath(), c.BuildGenesis()); err != nil {
 		return err
 	}
 	for _, node := range c.Topology.GetLocalNodes() {
@@ -92,7 +93,8 @@ func (c Cluster) Create() error {
 	return nil
 }
 
-func (c Cluster) buildGenesis() wire.Genesis {
+// BuildGenesis returns the content of the cluster file.
+func (c Cluster) BuildGenesis() wire.Genesis {
 	createdAt := wire.NewTimestamp(c.CreatedAt)
 	genesis := wire.Genesis{
 		ClusterID:  wire.ClusterID(c.deriveBytes("cluster")),
@@ -104,14 +106,14 @@ func (c Cluster) buildGenesis() wire.Genesis {
 	for _, node := range c.Topology.Nodes {
 		genesis.Nodes = append(genesis.Nodes, wire.Node{
 			ID: node.ID, Address: node.Peer.String(), PublicURL: node.GetPublicURL(), Host: node.Peer.Addr().String(),
-			PublicKeys: []wire.PublicKey{config.GetPublicKey(c.derivePrivateKey(node.ID))},
+			PublicKeys: []wire.PublicKey{config.GetPublicKey(c.DerivePrivateKey(node.ID))},
 		})
 	}
 	return genesis
 }
 
 func (c Cluster) createNode(node topology.Node) (err error) {
-	keyPath, privateKey := c.getNodePath(node.ID, config.DefaultKeyFile), c.derivePrivateKey(node.ID)
+	keyPath, privateKey := c.getNodePath(node.ID, config.DefaultKeyFile), c.DerivePrivateKey(node.ID)
 	if err := os.Mkdir(filepath.Dir(keyPath), 0o700); err != nil {
 		return err
 	}

@@ -44,6 +44,12 @@ func (r *runner) runAttackPhase(ctx context.Context, events []faultplan.Event, a
 	var timelines sync.WaitGroup
 	timelines.Go(func() { r.runNetworkEvents(ctx, networkEvents, attackStart) })
 	timelines.Go(func() { r.runProcessEvents(ctx, processEvents, attackStart) })
+	if r.hasIntruder() {
+		timelines.Go(func() { r.runIntruder(ctx, attackStart) })
+	}
+	if r.Scenario.Probing != nil {
+		timelines.Go(func() { r.runProbing(ctx, attackStart) })
+	}
 	timelines.Wait()
 	timing.SleepUntil(ctx, attackStart.Add(r.Scenario.Duration))
 	r.signalNodes(r.Scenario.Cluster.ProfiledNodeCount, labnode.SignalToggleProfile)

@@ -86,7 +86,7 @@ func (r *runner) applyNetworkState(activeEvents []faultplan.Event) {
 			blocks = append(blocks, firewall.Block{Node: r.Topology.Nodes[id], Mode: event.Mode, DropPercent: event.DropPercents[index]})
 		}
 	}
-	if r.firewall != nil {
+	if len(r.Scenario.Attacks) > 0 {
 		r.reportProblem(r.firewall.SetBlocks(blocks))
 	}
 	if r.generator != nil {

@@ -94,7 +94,13 @@ func (r *runner) runPhases(ctx context.Context) error {
 		return err
 	}
 	// The history is complete without the final read, so its failure must not prevent the report.
-	r.reportProblem(r.runPhase(ctx, "final_read", schedule.FinalRead, r.readFinalState))
+	r.reportProblem(r.runPhase(ctx, "final_read", schedule.FinalRead, func(ctx context.Context) error {
+		err := r.readFinalState(ctx)
+		if r.hasIntruder() {
+			err = errors.Join(err, r.checkIntruder(ctx))
+		}
+		return err
+	}))
 	return ctx.Err()
 }
 

@@ -66,6 +66,9 @@ type runner struct {
 // current network namespace. It returns an error if the run could not reach its end; a run that reached it
 // may still fail its gates.
 func Run(ctx context.Context, options Options) (err error) {
+	if options.Scenario.Probing != nil && options.Topology.IsMultiMachine() {
+		return errors.New("a scenario with probing needs a single machine, because its blocked sets are not known in advance")
+	}
 	if options.Scenario.Cluster.UsesTLS {
 		options.Topology = options.Topology.EnableTLS()
 	}
@@ -146,7 +149,7 @@ func (r *runner) configureClientTLS(context.Context) (err error) {
 }
 
 func (r *runner) openFirewall(context.Context) (err error) {
-	if len(r.Scenario.Attacks) == 0 {
+	if len(r.Scenario.Attacks) == 0 && r.Scenario.Probing == nil {
 		return nil
 	}
 	if r.firewall, err = firewall.Open(); err == nil {

@@ -39,9 +39,7 @@ func (r *runner) obtainSnapshot(ctx context.Context) error {
 	if !r.Topology.IsMultiMachine() || (err != nil && r.Topology.MachineIndex == 0) {
 		return err
 	}
-	store, err := client.New(client.Config{
-		Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), AllowPlaintextTokens: true, TLSConfig: r.clientTLS,
-	})
+	store, err := r.createStoreClient()
 	if err != nil {
 		return err
 	}
@@ -58,6 +56,13 @@ func (r *runner) obtainSnapshot(ctx context.Context) error {
 			return fmt.Errorf("read the snapshot of machine 0: %w", err)
 		}
 		return recording.WriteFileAtomically(r.Output.GetSnapshotPath(), item.Value)
+	})
+}
+
+// createStoreClient returns a client for the harness's own keys, which are not in the history.
+func (r *runner) createStoreClient() (*client.Client, error) {
+	return client.New(client.Config{
+		Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), AllowPlaintextTokens: true, TLSConfig: r.clientTLS,
 	})
 }
 

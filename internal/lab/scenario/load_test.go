@@ -21,6 +21,7 @@ func TestParseNamesTheLineOfEachMistake(t *testing.T) {
 		minimalScenario + "workload:\n  delete_share: .nan\n":                       "line 6: workload.delete_share is NaN",
 		minimalScenario + "attacks:\n  - share: 0.1\n  - share: 0.1\n    mode: x\n": `line 8: attacks.1.mode is "x"`,
 		minimalScenario + "attacks:\n  - share: 0.01\n":                             "line 6: attacks.0.share is 0.01",
+		minimalScenario + "probing:\n  share: 1\n":                                  "line 6: probing.share is 1",
 		minimalScenario + "faults:\n\n  - kind: pause\n":                            "line 7: faults.0.downtime is 0s",
 		minimalScenario + "gates:\n  promises:\n    - A1\n    - A8\n":               "line 8: gates.promises.1 is A8",
 	} {

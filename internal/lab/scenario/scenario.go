@@ -21,6 +21,9 @@ type Scenario struct {
 	Attacks  []Attack      `yaml:"attacks"`
 	Faults   []Fault       `yaml:"faults"`
 	Gates    Gates         `yaml:"gates"`
+	// HasStolenSecrets impersonates every node from outside the roster during the attack phase.
+	HasStolenSecrets bool     `yaml:"stolen_secrets"`
+	Probing          *Probing `yaml:"probing"`
 }
 
 // Cluster configures the node processes.
@@ -183,6 +186,22 @@ type Attack struct {
 
 // GetNodeCount returns the number of attacked nodes in a cluster of clusterSize nodes.
 func (a Attack) GetNodeCount(clusterSize int) int { return scaleShare(a.Share, clusterSize) }
+
+// Probing is an attacker that blocks candidate sets and times its own reads, to find the group of one key.
+type Probing struct {
+	// Share of the nodes is the most that are blocked at once, rounded down.
+	Share float64 `yaml:"share"`
+	// TrialTime is how long each candidate set is blocked.
+	TrialTime time.Duration `yaml:"trial_time"`
+	// After each SearchTime of trials, the attacker blocks its best set for BestSetTime.
+	SearchTime  time.Duration `yaml:"search_time"`
+	BestSetTime time.Duration `yaml:"best_set_time"`
+	// ObservationWindow is how long the attacker uses an observation. It cannot see a rotation.
+	ObservationWindow time.Duration `yaml:"observation_window"`
+}
+
+// GetNodeCount returns the number of blocked nodes in a cluster of clusterSize nodes.
+func (p Probing) GetNodeCount(clusterSize int) int { return scaleShare(p.Share, clusterSize) }
 
 // FaultKind names a fault of processes, disks or replies.
 type FaultKind string

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/probing"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -46,6 +47,12 @@ func validate(s *Scenario, root *yaml.Node) error {
 	for index, fault := range s.Faults {
 		v.enterItem("faults", index).validateFault(fault)
 	}
+	if s.Probing != nil {
+		v.enter("probing").validateProbing(*s.Probing, s.NodeCount)
+		v.require(len(s.Attacks) == 0, "attacks", "not empty", "no attack in a scenario with probing")
+	}
+	v.require(!s.HasStolenSecrets || s.NodeCount >= 3, "stolen_secrets", true,
+		"false with fewer than 3 nodes, because the positive control kills one")
 	for index, promise := range s.Gates.Promises {
 		v.require(promisePattern.MatchString(promise), "gates.promises."+strconv.Itoa(index), promise, "S1 to S5 or A1 to A7")
 	}
@@ -137,6 +144,16 @@ func (v validator) validateAttack(attack Attack, nodeCount int) {
 	v.requireRate("flood_reads_per_node", attack.FloodReadsPerNode)
 	v.require(attack.Mode.IsFlood() || attack.FloodReadsPerNode == 0, "flood_reads_per_node",
 		attack.FloodReadsPerNode, "no value unless mode is a flood")
+}
+
+func (v validator) validateProbing(settings Probing, nodeCount int) {
+	blockedCount := settings.GetNodeCount(nodeCount)
+	v.require(0 < blockedCount && blockedCount < nodeCount, "share", settings.Share,
+		fmt.Sprintf("a share that selects at least one of %d nodes, but not all", nodeCount))
+	v.requireDuration("trial_time", settings.TrialTime, probing.SlotDuration)
+	v.requireDuration("search_time", settings.SearchTime, probing.SlotDuration)
+	v.requireDuration("best_set_time", settings.BestSetTime, probing.SlotDuration)
+	v.requireDuration("observation_window", settings.ObservationWindow, probing.SlotDuration)
 }
 
 func (v validator) validateFault(fault Fault) {

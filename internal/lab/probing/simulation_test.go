@@ -1,0 +1,174 @@
+package probing
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/placement"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+var (
+	strategyFlag  = flag.String("strategy", "", "run TestMeasureCoverage with this strategy: bayesian, turns or within-slot")
+	nodeCountFlag = flag.Int("nodes", 256, "node count")
+	seedCountFlag = flag.Int("seeds", 5, "number of runs")
+	trialTimeFlag = flag.Duration("trial-time", SlotDuration, "how long each set is blocked; a multiple or a divisor of 100ms")
+	durationFlag  = flag.Duration("duration", 240*time.Second, "virtual time of each run")
+	readRateFlag  = flag.Float64("background-reads", 0, "other clients' reads of the shard, per second")
+)
+
+// strategy is an attacker. Slots are numbered from the start of the attack.
+type strategy interface {
+	startTrial(slot int) (blocked []wire.NodeID, observeLatency func(time.Duration))
+	chooseBestSet() []wire.NodeID
+}
+
+type bayesianStrategy struct{ *Estimator }
+
+func (b bayesianStrategy) startTrial(int) ([]wire.NodeID, func(time.Duration)) {
+	blocked := b.ChooseTrialSet()
+	return blocked, func(latency time.Duration) { b.ObserveLatency(blocked, latency) }
+}
+
+func (b bayesianStrategy) chooseBestSet() []wire.NodeID { return b.ChooseBestSet() }
+
+// simulation is a cluster whose only data shard stays on one group.
+type simulation struct {
+	*sim.Cluster
+	config    Config
+	random    *rand.Rand
+	members   []wire.NodeID
+	isBlocked []bool
+	startedAt time.Duration
+}
+
+func newConfig(nodeCount int) Config {
+	return Config{
+		NodeCount: nodeCount, GroupSize: placement.GetGroupSize(nodeCount, placement.GetShardCount(nodeCount)),
+		Budget: nodeCount / 10, MaxObservationCount: math.MaxInt,
+	}
+}
+
+func startSimulation(t *testing.T, config Config, seed uint64) *simulation {
+	t.Helper()
+	s := &simulation{config: config, random: rand.New(rand.NewPCG(seed, 0)), isBlocked: make([]bool, config.NodeCount)}
+	s.Cluster = sim.NewCluster(sim.Config{
+		Seed: seed, NodeCount: config.NodeCount, ShardCount: 1, Tuning: core.Tuning{GroupSize: config.GroupSize},
+		Settings: wire.Settings{EpochDuration: time.Hour, RelocationPeriod: 24 * time.Hour},
+	})
+	s.RunFor(15 * time.Second)
+	s.SetLayoutFrozen(true)
+	s.RunFor(5 * time.Second)
+	status, err := s.GetShardStatus(0, 1)
+	if err != nil || len(status.Members) != config.GroupSize {
+		t.Fatalf("the group is %v, expected %d members: %v", status.Members, config.GroupSize, err)
+	}
+	s.Network.Filter = func(message simenv.Message) simenv.Verdict {
+		if s.isBlocked[message.From] || s.isBlocked[message.To] {
+			return simenv.Drop
+		}
+		return simenv.Deliver
+	}
+	s.RunFor(SlotDuration - s.Now()%SlotDuration)
+	s.members, s.startedAt = status.Members, s.Now()
+	return s
+}
+
+// startRead reads an absent key, whose lookup needs no holder.
+func (s *simulation) startRead(via wire.NodeID, done func()) {
+	sim.StartCall(s.Cluster, via, func(operations api.Operations, done func(api.ReadResult, error)) {
+		operations.Read(api.ReadRequest{Key: "absent"}, done)
+	}, func(api.ReadResult, error) { done() })
+}
+
+func (s *simulation) scheduleBackgroundReads(rate float64) {
+	s.Schedule(time.Duration(s.random.ExpFloat64()/rate*float64(time.Second)), func() {
+		s.startRead(DrawCoordinator(s.config.NodeCount, nil, s.random), func() {})
+		s.scheduleBackgroundReads(rate)
+	})
+}
+
+// runTrial blocks one set for trialTime, and makes one observation in each slot.
+func (s *simulation) runTrial(attacker strategy, trialTime time.Duration) {
+	blocked, observeLatency := attacker.startTrial(int((s.Now() - s.startedAt) / SlotDuration))
+	clear(s.isBlocked)
+	for _, id := range blocked {
+		s.isBlocked[id] = true
+	}
+	interval := ReadInterval
+	if trialTime < SlotDuration {
+		interval = trialTime / (2 * ReadCount)
+	}
+	for range max(1, trialTime/SlotDuration) {
+		minLatency, remainingCount := time.Hour, ReadCount
+		for index := range ReadCount {
+			s.Schedule(time.Duration(index)*interval, func() {
+				sentAt := s.Now()
+				s.startRead(DrawCoordinator(s.config.NodeCount, blocked, s.random), func() {
+					minLatency = min(minLatency, s.Now()-sentAt)
+					if remainingCount--; remainingCount == 0 {
+						observeLatency(minLatency)
+					}
+				})
+			})
+		}
+		s.RunFor(min(trialTime, SlotDuration))
+	}
+}
+
+// measureCoverage attacks until elapsed since the start, and returns the members in the best set.
+func (s *simulation) measureCoverage(attacker strategy, trialTime, elapsed time.Duration) int {
+	for s.Now()-s.startedAt < elapsed && s.GetFailure() == nil {
+		s.runTrial(attacker, trialTime)
+	}
+	return CountBlockedMembers(attacker.chooseBestSet(), s.members)
+}
+
+// TestMeasureCoverage prints the figures of journal/probing.md.
+func TestMeasureCoverage(t *testing.T) {
+	if *strategyFlag == "" {
+		t.Skip("needs -strategy")
+	}
+	config := newConfig(*nodeCountFlag)
+	for seed := range uint64(*seedCountFlag) {
+		s := startSimulation(t, config, seed+1)
+		attacker := map[string]strategy{
+			"bayesian":    bayesianStrategy{NewEstimator(config, s.random)},
+			"turns":       &memberSearch{config: config, random: s.random, slotPeriod: config.GroupSize},
+			"within-slot": &memberSearch{config: config, random: s.random, slotPeriod: math.MaxInt},
+		}[*strategyFlag]
+		if attacker == nil {
+			t.Fatalf("-strategy is %q, expected bayesian, turns or within-slot", *strategyFlag)
+		}
+		if *readRateFlag > 0 {
+			s.scheduleBackgroundReads(*readRateFlag)
+		}
+		var counts []int
+		for elapsed := 15 * time.Second; elapsed <= *durationFlag; elapsed *= 2 {
+			counts = append(counts, s.measureCoverage(attacker, *trialTimeFlag, elapsed))
+		}
+		clear(s.isBlocked)
+		if status, err := s.GetShardStatus(0, 1); err != nil || CountBlockedMembers(status.Members, s.members) != config.GroupSize {
+			t.Fatalf("the group is %v, expected %v: %v, %v", status.Members, s.members, err, s.GetFailure())
+		}
+		t.Logf("seed %d: %v members after 15 s and each doubling; the majority is %d", seed+1, counts, placement.GetMajority(config.GroupSize))
+	}
+}
+
+// With members that serve slots in turn, this attacker covers 13 to 16 members in 30 s. Chance covers 2.6.
+func TestSearchForMembersInTurnStaysNearChance(t *testing.T) {
+	const maxCount = 9
+	config := newConfig(256)
+	s := startSimulation(t, config, 1)
+	attacker := &memberSearch{config: config, random: s.random, slotPeriod: config.GroupSize}
+	if count := s.measureCoverage(attacker, SlotDuration, 30*time.Second); count > maxCount || s.GetFailure() != nil {
+		t.Errorf("the best set has %d members, expected at most %d: %v", count, maxCount, s.GetFailure())
+	}
+}

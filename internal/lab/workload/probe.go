@@ -1,0 +1,52 @@
+package workload
+
+import (
+	"context"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// probedKeyIndex is a key that is read often enough to be in every member's cache, but too rarely to make its
+// shard hot.
+const probedKeyIndex = 10
+
+// ProbeReader sends the attacker's timed reads of one key. It is safe for concurrent use.
+type ProbeReader struct {
+	generator *Generator
+	// clients is indexed by node ID. Each has one endpoint, so the attacker chooses the coordinator.
+	clients []*client.Client
+	// Key is the name of the key that is read.
+	Key      string
+	keyIndex history.KeyIndex
+}
+
+// NewProbeReader returns a reader that the caller must close.
+func (g *Generator) NewProbeReader() *ProbeReader {
+	keyIndex := history.KeyIndex(min(probedKeyIndex, g.keys.PreloadedCount-1))
+	reader := &ProbeReader{generator: g, Key: g.keys.GetName(keyIndex), keyIndex: keyIndex}
+	for _, endpoint := range g.config.Endpoints {
+		reader.clients = append(reader.clients, g.clients.mustCreateClient(clientOptions{endpoints: []string{endpoint}, isAttacker: true}))
+	}
+	return reader
+}
+
+// MeasureLatency reads the key through coordinator, and records the read. A failed read takes timeout.
+func (p *ProbeReader) MeasureLatency(ctx context.Context, coordinator wire.NodeID, timeout time.Duration) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	start := time.Now()
+	if p.generator.readKey(ctx, p.clients[coordinator], p.keyIndex, history.PhaseFlood, start) != nil {
+		return timeout
+	}
+	return time.Since(start)
+}
+
+// Close closes all connections.
+func (p *ProbeReader) Close() {
+	for _, member := range p.clients {
+		member.Close()
+	}
+}
