@@ -39,7 +39,7 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	case command.Cancel != nil:
 		effect.Result = s.applyCancel(command.Cancel)
 	case command.Swap != nil:
-		effect.Result.Status = s.applySwap(command.Swap)
+		effect.Result.Status = s.applySwapOnce(command.Swap)
 	case command.Floors != nil:
 		s.applyFloors(command.Floors)
 	case command.Catalog != nil:
@@ -159,11 +159,26 @@ func (s *State) applyFloors(floors *wire.Floors) {
 	}
 }
 
-// applySwap replaces pages. A seed never returns to the table, so equal seeds mean an equal key range.
-func (s *State) applySwap(swap *wire.Swap) wire.Status {
+// applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
+// so a duplicate of a swap that was applied must never look rejected, nor the reverse.
+func (s *State) applySwapOnce(swap *wire.Swap) wire.Status {
 	if len(swap.NewPages) == 0 || len(swap.OldSeeds) == 0 {
 		return wire.StatusMalformed
 	}
+	if len(swap.ImportedKeys) == 0 {
+		return s.applySwap(swap)
+	}
+	swapID := scopeWriteID(swap.ImportID, string(swap.NewPages[0].Object.Seed[:]))
+	for _, id := range []wire.WriteID{swapID, scopeWriteID(swap.ImportID, "")} {
+		if recorded, isSettled := s.findResult(id); isSettled {
+			return recorded.Status
+		}
+	}
+	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap)}).Status
+}
+
+// applySwap replaces pages. A seed never returns to the table, so equal seeds mean an equal key range.
+func (s *State) applySwap(swap *wire.Swap) wire.Status {
 	start := swap.NewPages[0].Start
 	oldPages, end := s.GetPageRun(start, len(swap.OldSeeds))
 	if len(oldPages) == 0 || oldPages[0].Start != start {
@@ -181,9 +196,6 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 	isImport := len(swap.ImportedKeys) > 0
 	if isImport && swap.CatalogVersion < s.Floors.CatalogVersion {
 		return wire.StatusCatalogOutdated
-	}
-	if recorded, isSettled := s.findResult(scopeWriteID(swap.ImportID, "")); isImport && isSettled {
-		return recorded.Status
 	}
 	var merged []*wire.Record
 	hasConflict := false
