@@ -20,6 +20,9 @@ type CatalogUpdate struct {
 	DeleteNodes     []wire.NodeID
 	PutTokens       []wire.Token
 	DeleteTokens    []wire.Digest
+	// StartRefills and FinishRefills change NodeStatus.RefillingNodes.
+	StartRefills  []wire.NodeID
+	FinishRefills []wire.NodeID
 	// Settings, unless nil, replaces the settings.
 	Settings *wire.Settings
 }
@@ -35,11 +38,13 @@ type NodeStatus struct {
 	ID         wire.NodeID
 	ClusterID  wire.ClusterID
 	ShardCount int
-	// IsReady reports that the node has read from the shards since it started.
+	// IsReady reports that the node has read from the shards since it started, and reaches its peers.
 	IsReady        bool
 	CatalogVersion wire.Version
 	// Nodes is the roster, sorted by ID.
 	Nodes []wire.Node
+	// RefillingNodes have a new disk, and do not have all of their copies back yet.
+	RefillingNodes []wire.NodeID
 	// Directory is this node's cache of the groups, indexed by shard. Index 0 is the system shard.
 	Directory  []GroupSummary
 	GroupCount int

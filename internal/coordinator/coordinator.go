@@ -43,6 +43,7 @@ type Coordinator struct {
 	config    Config
 
 	shards     []shardState
+	readCount  int
 	clientRate rpc.Rate
 	refresher  refresher
 }

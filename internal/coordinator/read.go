@@ -16,16 +16,27 @@ const (
 	// coordinator fetches a larger one itself, so that it crosses the network once.
 	maxAttachedValueSize = 16 << 10
 	// resolveTimeout bounds a member's search for a page and a value.
-	resolveTimeout = time.Second
+	resolveTimeout = 900 * time.Millisecond
 	// maxReadRestarts bounds how often a read starts again because its value was collected meanwhile.
 	maxReadRestarts = 3
+	// maxImpairedReads bounds the reads in progress on a node that loses requests to many peers. A flooded
+	// node thus sends its clients elsewhere at once, and does not pass the flood on, multiplied by hedges.
+	maxImpairedReads = 6
 )
 
 // Read implements api.Operations.
 func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
+	if c.readCount >= maxImpairedReads && c.endpoint.IsImpaired() {
+		done(api.ReadResult{}, api.ErrOverloaded)
+		return
+	}
+	c.readCount++
 	c.clientRate.Add(c.endpoint.Clock.Now(), 1)
 	operation := pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout)}
-	c.readValue(operation, request, maxReadRestarts, done)
+	c.readValue(operation, request, maxReadRestarts, func(result api.ReadResult, err error) {
+		c.readCount--
+		done(result, err)
+	})
 }
 
 func (c *Coordinator) readValue(operation pstore.Operation, request api.ReadRequest, restartCount int, done func(api.ReadResult, error)) {
@@ -104,7 +115,7 @@ func (c *Coordinator) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		}
 		c.resolveKey(state, request, caller.Class, func(reply *wire.ReadReply) {
 			if reply == nil {
-				caller.Refuse(wire.RefusalUnavailable)
+				caller.Refuse(wire.RefusalMissingCopy)
 				return
 			}
 			reply.IsHot = isHot

@@ -101,8 +101,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	shards.StartGossip()
-	n.startReadinessCheck()
-	return n, nil
+	return n, n.startRefill(&config.Genesis, n.startReadinessCheck)
 }
 
 // HandleMessage handles a message from an authenticated peer. The node may retain payload.
@@ -144,9 +143,10 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 func (n *Node) GetNodeStatus() api.NodeStatus {
 	catalog := n.directory.Catalog
 	status := api.NodeStatus{
-		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady,
+		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && !n.endpoint.IsImpaired(),
 		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
-		Counters: n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),
+		RefillingNodes: catalog.GetRefillingNodes(),
+		Counters:       n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),
 	}
 	for index := range status.Directory {
 		descriptor := n.directory.GetDescriptor(wire.ShardID(index))

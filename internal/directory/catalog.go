@@ -18,6 +18,7 @@ import (
 // The keys of the system shard, and the prefix of their copies on disk.
 const (
 	nodeKeyPrefix     = "node/"
+	refillKeyPrefix   = "refill/"
 	tokenKeyPrefix    = "token/"
 	settingsKey       = "settings"
 	catalogDiskPrefix = "c"
@@ -67,8 +68,8 @@ func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
 	return nil
 }
 
-func getNodeKey(id wire.NodeID) string {
-	return string(binary.BigEndian.AppendUint16([]byte(nodeKeyPrefix), uint16(id)))
+func getNodeKey(prefix string, id wire.NodeID) string {
+	return string(binary.BigEndian.AppendUint16([]byte(prefix), uint16(id)))
 }
 
 func getTokenKey(hash wire.Digest) string { return tokenKeyPrefix + string(hash[:]) }
@@ -83,10 +84,16 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 		records = append(records, record)
 	}
 	for _, node := range update.PutNodes {
-		addRecord(getNodeKey(node.ID), &node)
+		addRecord(getNodeKey(nodeKeyPrefix, node.ID), &node)
 	}
 	for _, id := range update.DeleteNodes {
-		addRecord(getNodeKey(id), nil)
+		addRecord(getNodeKey(nodeKeyPrefix, id), nil)
+	}
+	for _, id := range update.StartRefills {
+		addRecord(getNodeKey(refillKeyPrefix, id), &id)
+	}
+	for _, id := range update.FinishRefills {
+		addRecord(getNodeKey(refillKeyPrefix, id), nil)
 	}
 	for _, token := range update.PutTokens {
 		addRecord(getTokenKey(token.Hash), &token)
@@ -212,6 +219,16 @@ func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Toke
 		return wire.Token{}, api.ErrForbidden
 	}
 	return token, nil
+}
+
+// GetRefillingNodes returns the nodes of the roster that are restoring their copies on a new disk.
+func (c *Catalog) GetRefillingNodes() (ids []wire.NodeID) {
+	c.visitRecords(refillKeyPrefix, func(record wire.Record) {
+		if id := wire.NodeID(0); decodeRecord(record, &id) && c.Roster.FindNode(id) != nil {
+			ids = append(ids, id)
+		}
+	})
+	return ids
 }
 
 // GetSnapshot decodes the whole catalog.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/env"
 	"github.com/jorvik-press/shiftkv/internal/index"
 	"github.com/jorvik-press/shiftkv/internal/rpc"
 	"github.com/jorvik-press/shiftkv/internal/wire"
@@ -92,6 +93,24 @@ func (s *Store) Get(operation Operation, reference *wire.Reference, done func([]
 		completeFetch(copied.Data, nil)
 		return true
 	}, func() { completeFetch(nil, api.ErrUnavailable) })
+}
+
+// RestoreCopy makes sure that this node, which reference lists as a holder, has an intact, synced copy.
+func (s *Store) RestoreCopy(operation Operation, reference *wire.Reference, done func(isRestored bool)) {
+	key := getDiskKey(getObjectID(operation.Shard, reference))
+	s.endpoint.Disk.Read(key, func(data []byte, err error) {
+		if err == nil && hasDigest(data, reference.Digest) {
+			done(true)
+			return
+		}
+		s.Get(operation, reference, func(data []byte, err error) {
+			if err != nil || s.endpoint.Disk.IsOverloaded() {
+				done(false)
+			} else {
+				s.endpoint.Disk.Write([]env.Mutation{{Key: key, Value: data}}, func() { done(true) })
+			}
+		})
+	})
 }
 
 // FindRecord returns the record of key in page. Its version is zero if the page has none.

@@ -37,7 +37,9 @@ func (d *detector) recordReply(peer wire.NodeID) {
 		delete(d.suspects, peer)
 		return
 	}
-	state.until = 0
+	if state.lossScore < 2*repliesPerLoss {
+		state.until = 0
+	}
 	d.suspects[peer] = state
 }
 
@@ -68,6 +70,7 @@ func (e *Endpoint) expireCalls(now time.Duration) {
 			continue
 		}
 		d.recordLoss(request.to, request.sentAt)
+		e.health.recordOutcome(now, request.to, true)
 		if request.onReply == nil {
 			delete(e.calls, request.id)
 		}

@@ -19,7 +19,7 @@ const (
 type Race struct {
 	Class wire.Class
 	// Latency receives the samples, and gives the first hedge delay. If it is nil, Delay does, and a
-	// missing reply raises no suspicion.
+	// missing reply raises no suspicion, and the node's hedge budget does not apply.
 	Latency  *Latency
 	Delay    time.Duration
 	Deadline time.Duration
@@ -28,12 +28,13 @@ type Race struct {
 	// OnTimeout, unless nil, runs at the deadline, after the race has finished.
 	OnTimeout func()
 
-	endpoint   *Endpoint
-	timer      env.Timer
-	calls      []*call
-	roundCount int
-	retryCount int
-	isFinished bool
+	endpoint       *Endpoint
+	timer          env.Timer
+	calls          []*call
+	roundStartedAt time.Duration
+	roundCount     int
+	retryCount     int
+	isFinished     bool
 }
 
 // StartRace runs the first round of race.
@@ -57,11 +58,18 @@ func (r *Race) startRound() {
 	}
 	r.timer = clock.RunAfter(min(r.Delay, remaining), r.startHedge)
 	r.roundCount++
+	r.roundStartedAt = clock.Now()
 	r.RunRound(r.roundCount - 1)
 }
 
 func (r *Race) startHedge() {
-	if r.Latency != nil {
+	if clock := r.endpoint.Clock; r.Latency != nil {
+		now := clock.Now()
+		wait := min(r.roundStartedAt+unbudgetedHedgeDelay, r.Deadline) - now
+		if wait > 0 && !r.endpoint.hedgeBudget.allowsHedge(now, r.roundCount == 1) {
+			r.timer = clock.RunAfter(min(wait, 2*r.Delay), r.startHedge)
+			return
+		}
 		r.endpoint.Counters.Hedges++
 	}
 	if r.roundCount-r.retryCount > 1 {
@@ -83,6 +91,9 @@ func (r *Race) Poll(to wire.NodeID, body wire.Value, onReply func(wire.Value)) {
 func (r *Race) startCall(request *call, body wire.Value) {
 	if r.isFinished {
 		return
+	}
+	if request.latency != nil {
+		r.endpoint.hedgeBudget.recordCall(r.roundCount > 1)
 	}
 	r.calls = append(r.calls, request)
 	r.endpoint.startCall(request, r.Class, body)

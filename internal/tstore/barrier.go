@@ -34,6 +34,7 @@ type barrier struct {
 	// replies holds each member's first reply, with its keys sorted.
 	replies    []*wire.BarrierReply
 	replyCount int
+	isAsked    []bool
 	// acknowledged holds each member's newest acknowledged entry.
 	acknowledged []wire.Position
 }
@@ -41,6 +42,7 @@ type barrier struct {
 func (g *group) startBarrier(readers []Reader) {
 	b := &barrier{
 		group: g, readers: readers, replies: make([]*wire.BarrierReply, len(g.nodes)), acknowledged: make([]wire.Position, len(g.nodes)),
+		isAsked: make([]bool, len(g.nodes)),
 		request: &wire.BarrierRequest{Group: g.address, AppliedIndex: max(g.getApplied().Index, wire.InitialPosition.Index)},
 	}
 	b.race = rpc.Race{
@@ -87,24 +89,29 @@ func (b *barrier) runRound(round int) {
 	}
 	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
 	isOldestBlocked := len(g.reads.blocked) > 0 && g.reads.blocked[0] == b
-	b.askMembers(len(g.nodes), isOldestBlocked && round > 1)
+	if missingCount := g.majority - b.replyCount; round == 1 && missingCount > 0 {
+		b.askMembers(2*missingCount+1, false)
+	} else {
+		b.askMembers(len(g.nodes), isOldestBlocked && round > 1)
+	}
 	if isOldestBlocked {
 		b.acknowledged[g.selfIndex] = g.log.acknowledged
 		b.fetchEntries(g.endpoint.Random.IntN(len(g.nodes)))
 	}
-	if round >= wakeRound {
+	if round >= wakeRound && !g.endpoint.IsImpaired() {
 		g.wakeGroup()
 	}
 }
 
-// askMembers asks count members, from the one after this one so that the load is even, responsive ones first.
+// askMembers asks count members, in ring order from this one so that the load is even. Those that are
+// suspected, silent or have left this barrier unanswered come last.
 func (b *barrier) askMembers(count int, includesAnswered bool) {
 	g := b.group
 	var reserves []int
 	for offset := 1; offset < len(g.nodes) && count > 0; offset++ {
 		switch member := (g.selfIndex + offset) % len(g.nodes); {
 		case b.replies[member] != nil && !includesAnswered:
-		case g.reads.isMemberSilent[member] || g.endpoint.IsSuspected(g.nodes[member]):
+		case b.isAsked[member] || g.reads.isMemberSilent[member] || g.endpoint.IsSuspected(g.nodes[member]):
 			reserves = append(reserves, member)
 		default:
 			b.askMember(member)
@@ -118,6 +125,7 @@ func (b *barrier) askMembers(count int, includesAnswered bool) {
 
 func (b *barrier) askMember(member int) {
 	g := b.group
+	b.isAsked[member] = true
 	b.race.Call(g.nodes[member], b.request, func(body wire.Value) {
 		reply, isReply := body.(*wire.BarrierReply)
 		if g.reads.isMemberSilent[member] = !isReply; isReply {

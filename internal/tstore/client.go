@@ -1,9 +1,11 @@
 package tstore
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
 	"github.com/jorvik-press/shiftkv/internal/directory"
@@ -19,6 +21,8 @@ const (
 	maxLocalGroupSize = 7
 	// relayRoundCount is the number of relays that a read tries before it goes to a member.
 	relayRoundCount = 2
+	// minBreakerTimeout is the shortest unanswered read that opens a shard's breaker.
+	minBreakerTimeout = time.Second
 	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
 	slowCallDelay = 150 * time.Millisecond
 )
@@ -30,8 +34,17 @@ type Client struct {
 	directory *directory.Directory
 	// leaders holds the last leader that was heard of for each shard.
 	leaders         map[wire.ShardID]leaderHint
+	breakers        []breaker
 	readLatency     rpc.Latency
 	proposalLatency rpc.Latency
+}
+
+// breaker lets only one read at a time wait for a shard that left the last one unanswered. The others fail
+// at once, so a lost shard does not tie up connections and the hedge budget of the healthy ones.
+type breaker struct {
+	answeredAt time.Duration
+	isOpen     bool
+	probe      *rpc.Race
 }
 
 type leaderHint struct {
@@ -43,6 +56,7 @@ type leaderHint struct {
 func NewClient(store *Store) *Client {
 	return &Client{
 		store: store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
+		breakers:        make([]breaker, store.directory.GetShardCount()+1),
 		readLatency:     rpc.Latency{Minimum: 50 * time.Millisecond, Maximum: 300 * time.Millisecond},
 		proposalLatency: rpc.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond},
 	}
@@ -78,7 +92,19 @@ func (c *Client) CallMember(request MemberCall) {
 		RunRound: call.runRound, OnTimeout: func() { request.Done(nil) },
 	}
 	if request.Class == wire.ClassRead {
+		b, startedAt := &c.breakers[request.Shard], c.endpoint.Clock.Now()
+		if b.isOpen && b.probe.IsRunning() {
+			request.Done(nil)
+			return
+		}
+		if b.isOpen {
+			b.probe = &call.race
+		}
 		call.race.Latency = &c.readLatency
+		call.race.OnTimeout = func() {
+			b.isOpen = b.answeredAt < startedAt && request.Deadline-startedAt >= minBreakerTimeout
+			request.Done(nil)
+		}
 	}
 	c.endpoint.StartRace(&call.race)
 }
@@ -96,9 +122,10 @@ func (c *Client) orderRelays(region []wire.NodeID, shard wire.ShardID) []wire.No
 // took turns, an attacker who blocks candidates and times its reads could search for each one separately
 // (journal/probing.md).
 func (c *Client) orderMembers(members []wire.NodeID, group wire.GroupID) []wire.NodeID {
-	var source rand.PCG
-	source.Seed(uint64(group), c.getSlot())
-	return c.endpoint.OrderCandidates(members, int(source.Uint64()%uint64(len(members))))
+	var input [16]byte
+	binary.BigEndian.PutUint64(input[:], uint64(group))
+	binary.BigEndian.PutUint64(input[8:], c.getSlot())
+	return c.endpoint.OrderCandidates(members, int(xxhash.Sum64(input[:])%uint64(len(members))))
 }
 
 func (call *memberCall) runRound(round int) {
@@ -142,6 +169,9 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, i
 	}
 	call.race.Call(node, request, func(reply wire.Value) {
 		refusal, isRefusal := reply.(*wire.Refusal)
+		if !isRefusal || refusal.Reason == wire.RefusalMissingCopy {
+			call.client.breakers[call.Shard] = breaker{answeredAt: call.client.endpoint.Clock.Now()}
+		}
 		if !isRefusal {
 			call.race.Finish()
 			call.Done(reply)
@@ -163,7 +193,7 @@ func (c *Client) GetView(shard wire.ShardID, key string, afterVersion wire.Versi
 			return &wire.ViewRequest{Group: group, Key: key, AfterVersion: afterVersion}
 		},
 		Done: func(reply wire.Value) {
-			if view, isView := reply.(*wire.View); isView && len(view.Pages) > 0 {
+			if view, isView := reply.(*wire.View); isView && view.Shard == shard && len(view.Pages) > 0 {
 				done(view, nil)
 			} else {
 				done(nil, api.ErrUnavailable)

@@ -17,7 +17,8 @@ const (
 	// maxStallFactor caps the growth of that timeout over terms that commit nothing.
 	maxStallFactor = 8
 	// syncPollInterval is how often a member whose campaign is due checks whether its state is synced.
-	syncPollInterval = 4 * time.Millisecond
+	syncPollInterval      = 4 * time.Millisecond
+	impairedCampaignDelay = 2 * time.Second
 	// minWakeInterval is the least time between two wake notices of one member.
 	minWakeInterval = 300 * time.Millisecond
 )
@@ -65,6 +66,10 @@ func (g *group) getLeaderExpiry() time.Duration {
 func (g *group) getCampaignTime() time.Duration {
 	rank := (g.selfIndex - g.election.leaderIndex - 1 + len(g.nodes)) % len(g.nodes)
 	turn := g.getLeaderExpiry() + time.Duration(rank+1)*g.endpoint.RoundTrip.GetTimeout()
+	// A flooded member would be a poor leader, so all others come first.
+	if g.endpoint.IsImpaired() {
+		turn += impairedCampaignDelay
+	}
 	if g.raft.term == 0 && g.selfIndex == 0 {
 		turn = g.openedAt
 	}

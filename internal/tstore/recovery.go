@@ -18,8 +18,9 @@ const (
 	recoveryTimeout = 3 * idleHeartbeatInterval / 2
 	repeatTimeout   = 4 * time.Second
 	// genesisTimeout replaces recoveryTimeout in a new cluster, whose first groups have no leader to await.
-	genesisTimeout = 100 * time.Millisecond
-	roundInterval  = 100 * time.Millisecond
+	genesisTimeout      = 100 * time.Millisecond
+	roundInterval       = 100 * time.Millisecond
+	stragglerRoundCount = 4
 )
 
 // recoveryState lets a restarted member vote again, although its disk may be old or empty. The rules are
@@ -104,14 +105,24 @@ func (g *group) syncRaft(callback func()) {
 func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(highestTerm uint64, newest wire.Position)) {
 	replies := make([]*wire.RecoveryReply, len(g.nodes))
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: g.endpoint.Clock.Now() + 2*repeatTimeout}
-	addReply := func(member int, reply *wire.RecoveryReply) {
-		replies[member] = reply
-		if highestTerm, newest, hasQuorum := g.summarizeRecoveryReplies(replies); hasQuorum {
+	// With k = 0 a quorum does not cover an old disk, but the replies of all members do, so they get time.
+	needsAllReplies := placement.GetRollbackLimit(len(g.nodes)) == 0
+	finishIfQuorum := func() {
+		highestTerm, newest, hasQuorum := g.summarizeRecoveryReplies(replies)
+		if hasQuorum && (!needsAllReplies || !slices.Contains(replies, nil)) {
 			race.Finish()
 			done(highestTerm, newest)
 		}
 	}
-	race.RunRound = func(int) {
+	addReply := func(member int, reply *wire.RecoveryReply) {
+		replies[member] = reply
+		finishIfQuorum()
+	}
+	race.RunRound = func(round int) {
+		if round == stragglerRoundCount {
+			needsAllReplies = false
+			finishIfQuorum()
+		}
 		for member, node := range g.nodes {
 			if replies[member] != nil {
 				continue

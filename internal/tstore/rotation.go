@@ -113,7 +113,7 @@ func (g *group) probeCandidates(done func([]wire.Member)) {
 // handleProbe accepts a seat. The incarnation in the reply works as a single-use ticket: a later process
 // is silent in that group, and this one never opens a group again after it has learned of a later epoch.
 func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
-	if s.endpoint.Disk.IsOverloaded() {
+	if s.endpoint.Disk.IsOverloaded() || s.endpoint.IsImpaired() {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}

@@ -15,7 +15,7 @@ const (
 	RefusalNotLeader
 	RefusalOverloaded
 	RefusalUnavailable
-	// RefusalMissingCopy means that the holder has no intact copy.
+	// RefusalMissingCopy means that a holder has no intact copy, or that a member reached none.
 	RefusalMissingCopy
 )
 

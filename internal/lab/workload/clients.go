@@ -73,7 +73,7 @@ func (p *clientPool) createClient(options clientOptions) (*client.Client, error)
 				source := sourceAddresses[rand.IntN(len(sourceAddresses))]
 				dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
 			}
-			connection, err := dialer.DialContext(ctx, network, address)
+			connection, err := dialWithinFileLimit(ctx, &dialer, network, address)
 			if err == nil && options.replyLossShare > 0 {
 				connection = lossyConnection{connection, options.replyLossShare}
 			}
