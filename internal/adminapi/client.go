@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -65,15 +66,45 @@ func (client *Client) ScanLayout(ctx context.Context, shard wire.ShardID, start 
 	return getDocument[Layout](ctx, client, LayoutPath+"?"+query.Encode())
 }
 
+// ListTokens returns the tokens within the prefix of the client's token.
+func (client *Client) ListTokens(ctx context.Context) (TokenList, error) {
+	return getDocument[TokenList](ctx, client, TokensPath)
+}
+
+// GetRoster returns the current roster.
+func (client *Client) GetRoster(ctx context.Context) (Roster, error) {
+	return getDocument[Roster](ctx, client, RosterPath)
+}
+
+// GetSettings returns the current settings.
+func (client *Client) GetSettings(ctx context.Context) (Settings, error) {
+	return getDocument[Settings](ctx, client, SettingsPath)
+}
+
+// ExportClusterFile returns a cluster file with the current roster.
+func (client *Client) ExportClusterFile(ctx context.Context) (ClusterFile, error) {
+	return getDocument[ClusterFile](ctx, client, ClusterFilePath)
+}
+
+// ReadAuditLog returns the page of the node's audit log at offset.
+func (client *Client) ReadAuditLog(ctx context.Context, offset int64) (AuditPage, error) {
+	return getDocument[AuditPage](ctx, client, AuditPath+"?offset="+strconv.FormatInt(offset, 10))
+}
+
 func getDocument[Document any](ctx context.Context, client *Client, target string) (Document, error) {
+	return exchangeDocuments[Document](ctx, client, http.MethodGet, target, nil)
+}
+
+// exchangeDocuments sends input as JSON, unless it is nil.
+func exchangeDocuments[Document any](ctx context.Context, client *Client, method, target string, input any) (Document, error) {
 	var document Document
-	if err := client.send(ctx, http.MethodGet, target, &document); err != nil {
+	if err := client.send(ctx, method, target, input, &document); err != nil {
 		return document, fmt.Errorf("administration API at %q: %w", client.adminURL, err)
 	}
 	return document, nil
 }
 
-func (client *Client) send(ctx context.Context, method, target string, document any) error {
+func (client *Client) send(ctx context.Context, method, target string, input, document any) error {
 	base, err := protocol.ParseBaseURL(client.adminURL)
 	if err == nil && !client.allowPlaintextTokens {
 		err = protocol.CheckTokenTransport(base)
@@ -81,7 +112,13 @@ func (client *Client) send(ctx context.Context, method, target string, document 
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, base.String()+target, nil)
+	var content []byte
+	if input != nil {
+		if content, err = json.Marshal(input); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, base.String()+target, bytes.NewReader(content))
 	if err != nil {
 		return err
 	}

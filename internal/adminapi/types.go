@@ -3,6 +3,7 @@
 package adminapi
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
@@ -11,10 +12,15 @@ import (
 
 // The paths of the administration listener.
 const (
-	MetricsPath = "/metrics"
-	StatusPath  = "/v1/status"
-	NodePath    = "/v1/node"
-	LayoutPath  = "/v1/layout"
+	MetricsPath     = "/metrics"
+	StatusPath      = "/v1/status"
+	NodePath        = "/v1/node"
+	LayoutPath      = "/v1/layout"
+	TokensPath      = "/v1/tokens"
+	RosterPath      = "/v1/nodes"
+	SettingsPath    = "/v1/settings"
+	ClusterFilePath = "/v1/cluster-file"
+	AuditPath       = "/v1/audit"
 )
 
 // MaxLayoutLimit is the greatest number of entries in one Layout, whatever limit is requested.
@@ -55,11 +61,23 @@ type ShardStatus struct {
 	Version                wire.Version  `json:"version,string"`
 }
 
+// IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.
+func (shard ShardStatus) IsPlacedSince(cutoff time.Time) bool {
+	return shard.IsAvailable && !shard.OldestPlacementAt.Before(cutoff)
+}
+
+// HasAnyMember reports whether one of ids is in the shard's group.
+func (shard ShardStatus) HasAnyMember(ids []wire.NodeID) bool {
+	return slices.ContainsFunc(shard.Members, func(member wire.NodeID) bool { return slices.Contains(ids, member) })
+}
+
 // NodeStatus is the body of GET /v1/node.
 type NodeStatus struct {
-	ID             wire.NodeID  `json:"id"`
-	ClusterID      string       `json:"cluster_id"`
-	ShardCount     int          `json:"shard_count"`
+	ID         wire.NodeID `json:"id"`
+	ClusterID  string      `json:"cluster_id"`
+	ShardCount int         `json:"shard_count"`
+	// FormatVersion must be equal on all nodes of a cluster.
+	FormatVersion  int          `json:"format_version"`
 	IsReady        bool         `json:"is_ready"`
 	CatalogVersion wire.Version `json:"catalog_version,string"`
 	Nodes          []Node       `json:"nodes"`
@@ -79,7 +97,24 @@ type Node struct {
 	Host       string      `json:"host"`
 	Zone       string      `json:"zone"`
 	IsDraining bool        `json:"is_draining"`
+	// PublicKeys has one key in hexadecimal, or two during a replacement.
+	PublicKeys   []string `json:"public_keys"`
+	PendingSteps []string `json:"pending_steps,omitempty"`
 }
+
+// The names of wire.NodeSteps.
+const (
+	StepJoin       = "join"
+	StepPublishKey = "publish_key"
+	StepSaveKeys   = "save_keys"
+	StepSwitchKey  = "switch_key"
+)
+
+// IsJoining reports whether the node has been added, and has not been ready yet.
+func (node Node) IsJoining() bool { return slices.Contains(node.PendingSteps, StepJoin) }
+
+// HasOldKey reports whether peers still accept a key that the node was asked to replace.
+func (node Node) HasOldKey() bool { return slices.Contains(node.PendingSteps, StepSwitchKey) }
 
 // GroupSummary is one entry of a node's directory.
 type GroupSummary struct {

@@ -141,6 +141,7 @@ func TestLoadNodeAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, Node{
 		KeyFile: directory + "/node.key", ClusterFile: directory + "/cluster.yaml", DataDirectory: "/srv/data",
+		AuditFile: directory + "/audit.log", ShutdownDelay: DefaultShutdownDelay,
 		PublicListen: ":7000", AdminListen: "127.0.0.1:7002", CacheSize: 16 << 20,
 		PublicTLS: TLSFiles{directory + "/tls/a.crt", directory + "/tls/a.key"},
 	}, node)
@@ -169,7 +170,7 @@ func TestNodeRoundTrips(t *testing.T) {
 	expected := Node{
 		KeyFile: "/a/key", ClusterFile: "/a/cluster", DataDirectory: "/a/data: 1", PeerListen: "[::]:1", PublicListen: ":2",
 		AdminListen: "[::1]:3", CacheSize: 3<<20 + 1, AdminTLS: TLSFiles{"/a/crt", "/a/pem"}, LogLevel: slog.LevelWarn,
-		AllowPlaintextTokens: true, MaxConnections: 5,
+		AllowPlaintextTokens: true, MaxConnections: 5, AuditFile: "/a/audit", ShutdownDelay: 5 * DefaultShutdownDelay,
 	}
 	path := filepath.Join(t.TempDir(), "config.yaml")
 	requireNoError(t, WriteNode(path, expected))

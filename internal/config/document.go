@@ -34,6 +34,11 @@ func loadDocument(path string) (*document, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseDocument(path, content)
+}
+
+// parseDocument uses path only in errors.
+func parseDocument(path string, content []byte) (*document, error) {
 	var roots []yaml.Node
 	if err := yaml.Load(content, &roots, yaml.WithAllDocuments()); err != nil {
 		return nil, describeSyntaxError(path, content, err)

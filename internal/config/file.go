@@ -21,6 +21,11 @@ func CreateFile(path string, content []byte, mode fs.FileMode) error {
 	if err := errors.Join(writeErr, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
+	return SyncParentDirectory(path)
+}
+
+// SyncParentDirectory makes the directory entry of path durable.
+func SyncParentDirectory(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

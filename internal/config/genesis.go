@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
+	"os"
 	"strconv"
 	"time"
 
@@ -24,27 +24,27 @@ const (
 
 const clusterFileVersion = 1
 
-const clusterFileHeader = `# The cluster file of shiftkv. Every node needs an identical copy. Do not edit it.
-# It holds no secret. A node's ID is its index in the list of nodes, from 0.
+const clusterFileHeader = `# The cluster file of shiftkv. Every node needs a copy, and keeps it current. Do not edit it.
+# It holds no secret. The nodes are those that founded the cluster, with their indexes as IDs.
 `
-
-type roleName struct {
-	role wire.Roles
-	name string
-}
-
-var roleNames = []roleName{
-	{wire.RoleWrite, "write"}, {wire.RoleAdmin, "admin"}, {wire.RoleMetrics, "metrics"}, {wire.RoleBackup, "backup"},
-}
 
 // LoadGenesis reads a cluster file.
 func LoadGenesis(path string) (wire.Genesis, error) {
-	file, err := loadDocument(path)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return wire.Genesis{}, err
+	}
+	return ParseGenesis(path, content)
+}
+
+// ParseGenesis decodes the content of a cluster file. It uses path only in errors.
+func ParseGenesis(path string, content []byte) (wire.Genesis, error) {
+	file, err := parseDocument(path, content)
 	if err != nil {
 		return wire.Genesis{}, err
 	}
 	fields := file.readMapping(file.root, "format_version", "cluster_id", "created_at", "shard_count", "epoch",
-		"relocation_period", "tokens", "nodes")
+		"relocation_period", "tokens", "nodes", "later_roster")
 	if version := fields.fields["format_version"]; version != nil && version.Value != strconv.Itoa(clusterFileVersion) {
 		// The other errors would only be differences between the formats.
 		return wire.Genesis{}, fmt.Errorf("%s:%d: format_version is %q, but this program reads only version %d: upgrade shiftkv",
@@ -53,7 +53,7 @@ func LoadGenesis(path string) (wire.Genesis, error) {
 	fields.requireField("format_version")
 	genesis := wire.Genesis{
 		ClusterID:  readRequired(fields, "cluster_id", parseClusterID),
-		CreatedAt:  readRequired(fields, "created_at", parseTimestamp),
+		CreatedAt:  readRequired(fields, "created_at", ParseTimestamp),
 		ShardCount: readRequired(fields, "shard_count", newIntegerParser(1, MaxShardCount)),
 		Tokens:     readTokens(file, fields.readRequiredList("tokens")),
 		Settings: wire.Settings{
@@ -64,6 +64,7 @@ func LoadGenesis(path string) (wire.Genesis, error) {
 	for index, entry := range readRosterEntries(file, fields.readRequiredList("nodes")) {
 		genesis.Nodes = append(genesis.Nodes, entry.ToNode(wire.NodeID(index)))
 	}
+	genesis.LaterNodes, genesis.LaterVersion = readLaterRoster(file, fields.fields["later_roster"])
 	return genesis, file.getError()
 }
 
@@ -73,25 +74,17 @@ func readTokens(file *document, items []*yaml.Node) []wire.Token {
 	for index, item := range items {
 		fields := file.readMapping(item, "sha256", "roles", "holder", "created_at")
 		token := wire.Token{
-			Hash:      readRequired(fields, "sha256", parseDigest),
+			Hash:      readRequired(fields, "sha256", ParseDigest),
 			Holder:    readRequired(fields, "holder", parseText),
-			CreatedAt: readRequired(fields, "created_at", parseTimestamp),
+			CreatedAt: readRequired(fields, "created_at", ParseTimestamp),
 		}
 		for _, role := range fields.readRequiredList("roles") {
-			token.Roles |= readScalar(file, role, "role", parseRole)
+			token.Roles |= readScalar(file, role, "role", ParseRole)
 		}
 		hashes.checkField(fields, "sha256", token.Hash)
 		tokens[index] = token
 	}
 	return tokens
-}
-
-func parseRole(text string) (wire.Roles, error) {
-	index := slices.IndexFunc(roleNames, func(entry roleName) bool { return entry.name == text })
-	if index < 0 {
-		return 0, errors.New("expected write, admin, metrics or backup")
-	}
-	return roleNames[index].role, nil
 }
 
 type encodedToken struct {
@@ -110,14 +103,24 @@ type encodedGenesis struct {
 	RelocationPeriod string               `yaml:"relocation_period"`
 	Tokens           []encodedToken       `yaml:"tokens"`
 	Nodes            []encodedRosterEntry `yaml:"nodes"`
+	LaterRoster      *encodedLaterRoster  `yaml:"later_roster,omitempty"`
 }
 
-// WriteGenesis creates a cluster file. It fails if path exists, or if genesis has something that only a
-// running cluster can have: a gap in the node IDs, a second key, a restricted token or a maintenance request.
+// WriteGenesis creates a cluster file. It fails if path exists.
 func WriteGenesis(path string, genesis wire.Genesis) error {
+	content, err := FormatGenesis(genesis)
+	if err != nil {
+		return err
+	}
+	return CreateFile(path, content, 0o644)
+}
+
+// FormatGenesis returns the content of a cluster file. It fails if the initial state has something that only
+// a running cluster can have: a gap in the node IDs, a second key, a restricted token or a maintenance request.
+func FormatGenesis(genesis wire.Genesis) ([]byte, error) {
 	settings := genesis.Settings
 	if settings != (wire.Settings{EpochDuration: settings.EpochDuration, RelocationPeriod: settings.RelocationPeriod}) {
-		return errors.New("a cluster file has no settings other than the epoch and the relocation period")
+		return nil, errors.New("a cluster file has no settings other than the epoch and the relocation period")
 	}
 	encoded := encodedGenesis{
 		FormatVersion:    clusterFileVersion,
@@ -126,35 +129,27 @@ func WriteGenesis(path string, genesis wire.Genesis) error {
 		ShardCount:       genesis.ShardCount,
 		Epoch:            settings.EpochDuration.String(),
 		RelocationPeriod: settings.RelocationPeriod.String(),
+		LaterRoster:      encodeLaterRoster(genesis),
 	}
 	for _, token := range genesis.Tokens {
 		if token != (wire.Token{Hash: token.Hash, Roles: token.Roles, Holder: token.Holder, CreatedAt: token.CreatedAt}) {
-			return fmt.Errorf("the token of %q has a prefix, an issuer, an expiry or a rate limit, which a cluster file cannot store", token.Holder)
+			return nil, fmt.Errorf("the token of %q has a prefix, an issuer, an expiry or a rate limit, which a cluster file cannot store", token.Holder)
 		}
 		encoded.Tokens = append(encoded.Tokens, encodeToken(token))
 	}
 	for index, node := range genesis.Nodes {
 		if int(node.ID) != index || len(node.PublicKeys) != 1 || node.IsDraining {
-			return fmt.Errorf("the node at index %d must have that ID and one public key, and must not be draining", index)
+			return nil, fmt.Errorf("the node at index %d must have that ID and one public key, and must not be draining", index)
 		}
 		entry := RosterEntry{node.Address, node.PublicURL, node.PublicKeys[0], node.Host, node.Zone}
 		encoded.Nodes = append(encoded.Nodes, encodeRosterEntry(entry))
 	}
 	content, err := encodeYAML(encoded)
-	if err != nil {
-		return err
-	}
-	return CreateFile(path, append([]byte(clusterFileHeader), content...), 0o644)
+	return append([]byte(clusterFileHeader), content...), err
 }
 
 func encodeToken(token wire.Token) encodedToken {
-	encoded := encodedToken{
-		Hash: hex.EncodeToString(token.Hash[:]), Holder: token.Holder, CreatedAt: formatTimestamp(token.CreatedAt),
+	return encodedToken{
+		Hash: hex.EncodeToString(token.Hash[:]), Roles: FormatRoles(token.Roles), Holder: token.Holder, CreatedAt: formatTimestamp(token.CreatedAt),
 	}
-	for _, entry := range roleNames {
-		if token.Roles&entry.role != 0 {
-			encoded.Roles = append(encoded.Roles, entry.name)
-		}
-	}
-	return encoded
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -15,6 +16,8 @@ const (
 	DefaultKeyFile       = "node.key"
 	DefaultClusterFile   = "cluster.yaml"
 	DefaultDataDirectory = "data"
+	DefaultAuditFile     = "audit.log"
+	DefaultShutdownDelay = time.Second
 	DefaultPublicListen  = ":7000"
 	DefaultAdminListen   = "127.0.0.1:7002"
 	DefaultCacheSize     = 16 << 20
@@ -26,6 +29,7 @@ type Node struct {
 	KeyFile       string
 	ClusterFile   string
 	DataDirectory string
+	AuditFile     string
 	// PeerListen is empty if the node listens for peers on its roster address.
 	PeerListen   string
 	PublicListen string
@@ -38,7 +42,9 @@ type Node struct {
 	AllowPlaintextTokens bool
 	// MaxConnections limits the connections of the public listener. Zero selects the listener's default.
 	MaxConnections int
-	LogLevel       slog.Level
+	// ShutdownDelay is the time for which a stopping node fails /readyz but still serves.
+	ShutdownDelay time.Duration
+	LogLevel      slog.Level
 }
 
 // TLSFiles names a PEM certificate chain and its private key. The zero value selects plain HTTP.
@@ -62,12 +68,14 @@ func LoadNode(path string) (Node, error) {
 		_, err := parseText(text)
 		return ResolvePath(directory, text), err
 	}
-	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "peer_listen",
+	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "audit_file", "shutdown_delay", "peer_listen",
 		"public_listen", "admin_listen", "cache_size", "public_tls", "admin_tls", "allow_plaintext_tokens", "max_connections", "log_level")
 	node := Node{
 		KeyFile:              readOptional(fields, "key_file", parsePath, ResolvePath(directory, DefaultKeyFile)),
 		ClusterFile:          readOptional(fields, "cluster_file", parsePath, ResolvePath(directory, DefaultClusterFile)),
 		DataDirectory:        readOptional(fields, "data_directory", parsePath, ResolvePath(directory, DefaultDataDirectory)),
+		AuditFile:            readOptional(fields, "audit_file", parsePath, ResolvePath(directory, DefaultAuditFile)),
+		ShutdownDelay:        readOptional(fields, "shutdown_delay", newDurationParser(time.Millisecond), DefaultShutdownDelay),
 		PeerListen:           readOptional(fields, "peer_listen", ParseListenAddress, ""),
 		PublicListen:         readOptional(fields, "public_listen", ParseListenAddress, DefaultPublicListen),
 		AdminListen:          readOptional(fields, "admin_listen", ParseListenAddress, DefaultAdminListen),
@@ -118,20 +126,22 @@ func checkListenersDiffer(fields mapping, node Node) {
 // WriteNode creates a configuration file with the fields of node that are not zero. It fails if path exists.
 func WriteNode(path string, node Node) error {
 	content, err := encodeYAML(struct {
-		KeyFile              string   `yaml:"key_file,omitempty"`
-		ClusterFile          string   `yaml:"cluster_file,omitempty"`
-		DataDirectory        string   `yaml:"data_directory,omitempty"`
-		PeerListen           string   `yaml:"peer_listen,omitempty"`
-		PublicListen         string   `yaml:"public_listen,omitempty"`
-		AdminListen          string   `yaml:"admin_listen,omitempty"`
-		CacheSize            string   `yaml:"cache_size,omitempty"`
-		PublicTLS            TLSFiles `yaml:"public_tls,omitempty"`
-		AdminTLS             TLSFiles `yaml:"admin_tls,omitempty"`
-		AllowPlaintextTokens bool     `yaml:"allow_plaintext_tokens,omitempty"`
-		MaxConnections       int      `yaml:"max_connections,omitempty"`
-		LogLevel             string   `yaml:"log_level"`
+		KeyFile              string        `yaml:"key_file,omitempty"`
+		ClusterFile          string        `yaml:"cluster_file,omitempty"`
+		DataDirectory        string        `yaml:"data_directory,omitempty"`
+		AuditFile            string        `yaml:"audit_file,omitempty"`
+		ShutdownDelay        time.Duration `yaml:"shutdown_delay,omitempty"`
+		PeerListen           string        `yaml:"peer_listen,omitempty"`
+		PublicListen         string        `yaml:"public_listen,omitempty"`
+		AdminListen          string        `yaml:"admin_listen,omitempty"`
+		CacheSize            string        `yaml:"cache_size,omitempty"`
+		PublicTLS            TLSFiles      `yaml:"public_tls,omitempty"`
+		AdminTLS             TLSFiles      `yaml:"admin_tls,omitempty"`
+		AllowPlaintextTokens bool          `yaml:"allow_plaintext_tokens,omitempty"`
+		MaxConnections       int           `yaml:"max_connections,omitempty"`
+		LogLevel             string        `yaml:"log_level"`
 	}{
-		node.KeyFile, node.ClusterFile, node.DataDirectory, node.PeerListen, node.PublicListen, node.AdminListen,
+		node.KeyFile, node.ClusterFile, node.DataDirectory, node.AuditFile, node.ShutdownDelay, node.PeerListen, node.PublicListen, node.AdminListen,
 		formatCacheSize(node.CacheSize), node.PublicTLS, node.AdminTLS, node.AllowPlaintextTokens, node.MaxConnections,
 		strings.ToLower(node.LogLevel.String()),
 	})

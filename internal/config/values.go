@@ -82,7 +82,8 @@ func ParsePublicKey(text string) (wire.PublicKey, error) {
 // FormatPublicKey is the inverse of ParsePublicKey.
 func FormatPublicKey(key wire.PublicKey) string { return hex.EncodeToString(key[:]) }
 
-func parseDigest(text string) (wire.Digest, error) {
+// ParseDigest decodes a SHA-256 hash from hexadecimal.
+func ParseDigest(text string) (wire.Digest, error) {
 	var digest wire.Digest
 	err := decodeHex(digest[:], text)
 	return digest, err
@@ -135,7 +136,8 @@ func parseLogLevel(text string) (slog.Level, error) {
 	return level, nil
 }
 
-func parseTimestamp(text string) (wire.Timestamp, error) {
+// ParseTimestamp decodes an RFC 3339 time.
+func ParseTimestamp(text string) (wire.Timestamp, error) {
 	instant, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		return 0, errors.New("expected an RFC 3339 time, such as 2026-01-31T12:00:00Z")

@@ -2,12 +2,14 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,7 +22,8 @@ import (
 )
 
 const (
-	tokenFileName = "token"
+	tokenFileName       = "token"
+	nodeDirectoryPrefix = "node-"
 	// initializeConcurrency overlaps the fsyncs of many nodes.
 	initializeConcurrency = 16
 )
@@ -52,7 +55,7 @@ type Layout struct {
 	Genesis     wire.Genesis
 	// Token is the secret of a token with every role.
 	Token string
-	// Nodes is indexed by node ID.
+	// Nodes is sorted by ID, and has the nodes of the newest roster whose directories are in Directory.
 	Nodes []NodeLayout
 }
 
@@ -134,21 +137,42 @@ func Load(directory string) (*Layout, error) {
 		return nil, err
 	}
 	layout.Token = strings.TrimSpace(string(token))
-	for index, entry := range layout.Genesis.Nodes {
-		nodeLayout, err := loadNodeLayout(getNodeDirectory(directory, index), entry)
-		if err != nil {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), nodeDirectoryPrefix) {
+			continue
+		}
+		if nodeLayout, err := loadNodeLayout(filepath.Join(directory, entry.Name()), layout.Genesis); err == nil {
+			layout.Nodes = append(layout.Nodes, nodeLayout)
+		} else if !errors.Is(err, errNotInRoster) {
 			return nil, err
 		}
-		layout.Nodes = append(layout.Nodes, nodeLayout)
 	}
+	if len(layout.Nodes) == 0 {
+		return nil, fmt.Errorf("%s has no directory of a node that is in its cluster file", directory)
+	}
+	slices.SortFunc(layout.Nodes, func(first, second NodeLayout) int { return cmp.Compare(first.ID, second.ID) })
 	return layout, nil
 }
 
-func loadNodeLayout(directory string, entry wire.Node) (NodeLayout, error) {
+var errNotInRoster = errors.New("the node was removed, or has not been added")
+
+func loadNodeLayout(directory string, genesis wire.Genesis) (NodeLayout, error) {
 	configFile := filepath.Join(directory, node.ConfigFileName)
 	configuration, err := config.LoadNode(configFile)
 	if err != nil {
 		return NodeLayout{}, err
+	}
+	privateKey, err := config.LoadKeyFile(configuration.KeyFile)
+	if err != nil {
+		return NodeLayout{}, err
+	}
+	entry, exists := node.FindRosterEntry(genesis, privateKey)
+	if !exists {
+		return NodeLayout{}, errNotInRoster
 	}
 	return NodeLayout{
 		NodeOptions: NodeOptions{
@@ -165,5 +189,5 @@ func loadNodeLayout(directory string, entry wire.Node) (NodeLayout, error) {
 }
 
 func getNodeDirectory(clusterDirectory string, index int) string {
-	return filepath.Join(clusterDirectory, "node-"+strconv.Itoa(index))
+	return filepath.Join(clusterDirectory, nodeDirectoryPrefix+strconv.Itoa(index))
 }

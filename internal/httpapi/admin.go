@@ -2,16 +2,21 @@ package httpapi
 
 import (
 	"bytes"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/audit"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/operations"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -24,6 +29,11 @@ type adminHandler struct {
 	metrics    *requestMetrics
 	authorizer authorizer
 	routes     map[string]adminRoute
+	service    *operations.Service
+	logger     *slog.Logger
+	auditLog   *audit.Log
+	// layoutReaders holds the time of each token's last audit entry for a read of the layout.
+	layoutReaders *lru.Cache[wire.Digest, time.Time]
 }
 
 type adminRoute struct {
@@ -33,14 +43,19 @@ type adminRoute struct {
 	serve func(request *request, token wire.Token) response
 }
 
-func newAdminHandler(node *nodeAccess, registry *prometheus.Registry, metrics *requestMetrics) *adminHandler {
-	handler := &adminHandler{node: node, registry: registry, metrics: metrics, authorizer: newAuthorizer(node)}
+func newAdminHandler(node *nodeAccess, config Config, metrics *requestMetrics) *adminHandler {
+	handler := &adminHandler{
+		node: node, registry: config.Registry, metrics: metrics, authorizer: newAuthorizer(node), logger: config.Logger,
+		service: &operations.Service{Backend: config.Backend, Genesis: config.Genesis}, auditLog: config.AuditLog,
+	}
+	handler.layoutReaders, _ = lru.New[wire.Digest, time.Time](maxLayoutReaders) // It fails only for a size that is not positive.
 	handler.routes = map[string]adminRoute{
 		adminapi.MetricsPath: {http.MethodGet, wire.RoleMetrics | wire.RoleAdmin, handler.serveMetrics},
-		adminapi.StatusPath:  {http.MethodGet, wire.RoleAdmin, handler.serveClusterStatus},
+		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.serveAuditLog},
 		adminapi.NodePath:    {http.MethodGet, wire.RoleAdmin, handler.serveNodeStatus},
 		adminapi.LayoutPath:  {http.MethodGet, wire.RoleAdmin, handler.serveLayout},
 	}
+	handler.addOperationRoutes()
 	return handler
 }
 
@@ -84,21 +99,20 @@ func (handler *adminHandler) serveLayout(request *request, token wire.Token) res
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
+	if problem := handler.auditLayoutRead(request, token); problem != nil {
+		return newProblemResponse(problem)
+	}
 	scan.Prefix = token.Prefix
-	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.ScanResult, error)) {
-		operations.Scan(scan, done)
-	})
-	if err != nil {
-		return newProblemResponse(getProblem(err))
-	}
-	layout := adminapi.Layout{Entries: make([]adminapi.LayoutEntry, len(result.Entries)), NextStart: []byte(result.NextStart)}
-	for index, entry := range result.Entries {
-		layout.Entries[index] = adminapi.LayoutEntry{
-			Key: []byte(entry.Key), Version: entry.Version, Size: entry.Size,
-			ValueHolders: entry.ValueHolders, PageHolders: entry.PageHolders, PlacedAt: convertTimestamp(entry.PlacedAt),
-		}
-	}
-	return newJSONResponse(layout)
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	return newResultResponse(handler.service.ScanLayout(ctx, scan))
+}
+
+func (handler *adminHandler) serveNodeStatus(*request, wire.Token) response {
+	status, err := handler.node.getStatus()
+	document := operations.DescribeNodeStatus(status)
+	document.ClientRequestCount = handler.metrics.requestCount.Load()
+	return newResultResponse(document, err)
 }
 
 func parseLayoutQuery(query string, shardCount int) (api.ScanRequest, *protocol.Problem) {

@@ -14,11 +14,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/audit"
+	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // Config configures a Server.
 type Config struct {
 	Backend api.Backend
+	// Genesis is the node's cluster file.
+	Genesis wire.Genesis
+	// AuditLog records administrative actions. If it is nil, only Logger does.
+	AuditLog *audit.Log
 	// PublicListen and AdminListen are TCP addresses in the form HOST:PORT.
 	PublicListen, AdminListen string
 	PublicTLS, AdminTLS       TLSFiles
@@ -81,7 +87,7 @@ func (server *Server) bindListeners(lifetime context.Context, config Config) err
 	server.admin, err = bindListener(lifetime, listenerConfig{
 		address: config.AdminListen, tlsFiles: config.AdminTLS, logger: config.Logger, useNetHTTP: true,
 		maxConnections: maxAdminConnections,
-		handler:        newAdminHandler(node, config.Registry, server.metrics),
+		handler:        newAdminHandler(node, config, server.metrics),
 	})
 	if err != nil {
 		return fmt.Errorf("administration listener: %w", err)

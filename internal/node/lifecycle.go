@@ -3,8 +3,12 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/operations"
 	"github.com/jorvik-press/shiftkv/internal/storage"
 )
 
@@ -20,6 +24,20 @@ func tuneGarbageCollector() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}
+}
+
+// servedOperations adds the lifecycle of the process to the readiness of the protocol code.
+type servedOperations struct {
+	*core.Node
+	isStopping atomic.Bool
+}
+
+// GetNodeStatus implements api.Operations.
+func (s *servedOperations) GetNodeStatus() api.NodeStatus {
+	status := s.Node.GetNodeStatus()
+	_, isInRoster := operations.FindNode(status.Nodes, status.ID)
+	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load()
+	return status
 }
 
 // ConfigurationError is an error in a node's configuration, key file or cluster file.

@@ -4,15 +4,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/jorvik-press/shiftkv/internal/operations"
 	"github.com/jorvik-press/shiftkv/internal/storage"
 	"github.com/jorvik-press/shiftkv/internal/transport"
 )
 
-func newRegistry(peers *transport.Transport, store *storage.Store) *prometheus.Registry {
+func newRegistry(peers *transport.Transport, store *storage.Store, service *operations.Service) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collectors.NewGoCollector(),
+		&clusterCollector{service: service},
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addTransport(peers.GetCounters()) }),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addStorage(store.GetStatistics()) }),
 	)
@@ -32,6 +34,14 @@ func (sink metricSink) addCounter(name, help string, value uint64) {
 
 func (sink metricSink) addGauge(name, help string, value float64) {
 	sink.addMetric(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (sink metricSink) addFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	sink.addGauge(name, help, value)
 }
 
 func (sink metricSink) addTransport(counters transport.Counters) {
@@ -58,9 +68,5 @@ func (sink metricSink) addStorage(statistics storage.Statistics) {
 	sink.addCounter("storage_failed_reads_total", "Point reads of a damaged or unreadable value.", statistics.FailedReadCount)
 	sink.addGauge("storage_queued_write_bytes", "Size of the writes that wait for the disk.", float64(statistics.QueuedWriteBytes))
 	sink.addGauge("storage_disk_bytes", "Size of the database's files.", float64(statistics.DiskBytes))
-	overloaded := 0.0
-	if statistics.IsOverloaded {
-		overloaded = 1
-	}
-	sink.addGauge("storage_overloaded", "1 if free space is low or the write queue is full.", overloaded)
+	sink.addFlag("storage_overloaded", "1 if free space is low or the write queue is full.", statistics.IsOverloaded)
 }

@@ -3,22 +3,23 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/audit"
 	"github.com/jorvik-press/shiftkv/internal/config"
 	"github.com/jorvik-press/shiftkv/internal/core"
 	"github.com/jorvik-press/shiftkv/internal/env"
 	"github.com/jorvik-press/shiftkv/internal/eventloop"
 	"github.com/jorvik-press/shiftkv/internal/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/operations"
 	"github.com/jorvik-press/shiftkv/internal/storage"
 	"github.com/jorvik-press/shiftkv/internal/transport"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // Node is a running node. Its methods are goroutine-safe.
@@ -29,17 +30,15 @@ type Node struct {
 	transport *transport.Transport
 	network   batchedNetwork
 	core      *core.Node
+	served    servedOperations
 	server    *httpapi.Server
+
+	shutdownDelay time.Duration
+	// stopAgent returns once the rosterAgent has ended.
+	stopAgent func()
 }
 
 var _ api.Backend = (*Node)(nil)
-
-// identity is what a node reads from its key file and its cluster file.
-type identity struct {
-	privateKey ed25519.PrivateKey
-	genesis    wire.Genesis
-	self       wire.Node
-}
 
 // Start opens the data directory and the listeners. The caller must then call Wait. An error that a restart
 // cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
@@ -50,7 +49,7 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
 	}
-	n := &Node{logger: logger.With("node", loaded.self.ID)}
+	n := &Node{logger: logger.With("node", loaded.self.ID), shutdownDelay: configuration.ShutdownDelay}
 	n.loop = eventloop.New(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch})
 	if err := n.startComponents(configuration, loaded); err != nil {
 		if closeErr := n.closeComponents(); closeErr != nil && !errors.Is(err, closeErr) {
@@ -61,24 +60,6 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	n.logger.Info("node started", "peer_address", loaded.self.Address, "public_listen", configuration.PublicListen,
 		"admin_listen", configuration.AdminListen, "data_directory", configuration.DataDirectory)
 	return n, nil
-}
-
-func loadIdentity(configuration config.Node) (identity, error) {
-	privateKey, err := config.LoadKeyFile(configuration.KeyFile)
-	if err != nil {
-		return identity{}, fmt.Errorf("key_file: %w", err)
-	}
-	genesis, err := config.LoadGenesis(configuration.ClusterFile)
-	if err != nil {
-		return identity{}, fmt.Errorf("cluster_file: %w", err)
-	}
-	publicKey := config.GetPublicKey(privateKey)
-	index := slices.IndexFunc(genesis.Nodes, func(entry wire.Node) bool { return slices.Contains(entry.PublicKeys, publicKey) })
-	if index < 0 {
-		return identity{}, fmt.Errorf("no node in %s has the public key %s of %s",
-			configuration.ClusterFile, config.FormatPublicKey(publicKey), configuration.KeyFile)
-	}
-	return identity{privateKey, genesis, genesis.Nodes[index]}, nil
 }
 
 func (n *Node) startComponents(configuration config.Node, loaded identity) (err error) {
@@ -108,7 +89,10 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		return err
 	}
 	n.transport.Start(n.deliverMessages)
+	service := &operations.Service{Backend: n, Genesis: loaded.genesis}
 	n.server, err = httpapi.Start(httpapi.Config{
+		Genesis:              loaded.genesis,
+		AuditLog:             audit.NewLog(configuration.AuditFile),
 		Backend:              n,
 		PublicListen:         configuration.PublicListen,
 		AdminListen:          configuration.AdminListen,
@@ -116,10 +100,27 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		AdminTLS:             httpapi.TLSFiles(configuration.AdminTLS),
 		AllowPlaintextTokens: configuration.AllowPlaintextTokens,
 		MaxConnections:       configuration.MaxConnections,
-		Registry:             newRegistry(n.transport, n.store),
+		Registry:             newRegistry(n.transport, n.store, service),
 		Logger:               n.logger,
 	})
+	if err == nil {
+		n.startAgent(&rosterAgent{
+			service: service, configuration: configuration, logger: n.logger, privateKey: loaded.privateKey, setPrivateKey: n.transport.SetPrivateKey,
+		})
+	}
 	return err
+}
+
+func (n *Node) startAgent(agent *rosterAgent) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { agent.run(ctx) })
+	n.stopAgent = func() {
+		cancel()
+		if n.store.GetFailure() == nil { // After a failure, the agent may be blocked on the event loop.
+			running.Wait()
+		}
+	}
 }
 
 func (n *Node) startCore(configuration config.Node, loaded identity) error {
@@ -129,6 +130,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 	go n.loop.Run(func() {
 		var err error
 		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: configuration.CacheSize})
+		n.served.Node = n.core
 		results <- err
 	})
 	select {
@@ -159,7 +161,7 @@ func (n *Node) deliverMessages(batch []transport.Message) {
 
 // Submit implements api.Backend. Code on the event loop must not call it. A node that has stopped discards task.
 func (n *Node) Submit(task func(api.Operations)) {
-	n.loop.Run(func() { task(n.core) })
+	n.loop.Run(func() { task(&n.served) })
 }
 
 // SetLayoutFrozen stops or resumes rotation and relocation on this node. A frozen layout removes the
@@ -171,16 +173,20 @@ func (n *Node) SetLayoutFrozen(isFrozen bool) {
 // GetTransportCounters returns the totals of the peer transport.
 func (n *Node) GetTransportCounters() transport.Counters { return n.transport.GetCounters() }
 
-// Wait blocks until ctx ends or the store fails, and then stops the node. When ctx ends, the requests in
-// progress get DrainTimeout to finish, and the result is nil. Wait must be called exactly once.
+// Wait blocks until ctx ends or the store fails, and then stops the node. When ctx ends, the node fails /readyz
+// but serves for its shutdown delay, the requests in progress then get DrainTimeout, and the result is nil.
+// Wait must be called exactly once.
 func (n *Node) Wait(ctx context.Context) error {
 	drainTimeout := DrainTimeout
 	select {
 	case <-ctx.Done():
 		n.logger.Info("node is stopping")
+		n.served.isStopping.Store(true)
+		time.Sleep(n.shutdownDelay)
 	case <-n.store.Failed():
 		drainTimeout = 0
 	}
+	n.stopAgent()
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	if err := n.server.Shutdown(drainContext); err != nil && drainTimeout > 0 {

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -18,7 +19,8 @@ func newNodeInitCommand() *cobra.Command {
 		Long: `Create a node's key, configuration and data directory, and print its roster entry.
 
 Run it on the node's own machine: the private key never leaves it. Append the entries of all
-nodes to one roster file, and pass that to "shiftkv cluster init". No file is overwritten.`,
+nodes to one roster file, and pass that to "shiftkv cluster init" or "shiftkv node add". No file
+is overwritten.`,
 		Example: "  shiftkv node init --dir /var/lib/shiftkv --address 192.0.2.1:7001 --zone oslo >> roster.yaml",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runNodeInit(command, options) },
@@ -27,6 +29,7 @@ nodes to one roster file, and pass that to "shiftkv cluster init". No file is ov
 	flags.StringVar(&options.Address, "address", "", "IP address and port at which peers reach this node, over UDP and TCP")
 	flags.StringVar(&options.Directory, "dir", ".", "directory for the key and the configuration")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory (default DIR/"+config.DefaultDataDirectory+")")
+	flags.StringVar(&options.ClusterFile, "cluster-file", "", "cluster file, which the nodes of one machine may share (default DIR/"+config.DefaultClusterFile+")")
 	flags.StringVar(&options.PublicURL, "public-url", "", "URL at which clients reach this node (default: HTTP on --public-listen)")
 	flags.StringVar(&options.Host, "host", "", "name of the physical machine (default: the IP address of --address)")
 	flags.StringVar(&options.Zone, "zone", "", "name of the failure domain, such as a data centre")
@@ -39,8 +42,11 @@ nodes to one roster file, and pass that to "shiftkv cluster init". No file is ov
 
 func runNodeInit(command *cobra.Command, options node.InitializeOptions) (err error) {
 	// A path in a flag is relative to the working directory, and one in the configuration to its own directory.
-	if options.DataDirectory != "" {
-		if options.DataDirectory, err = filepath.Abs(options.DataDirectory); err != nil {
+	for _, path := range []*string{&options.DataDirectory, &options.ClusterFile} {
+		if *path == "" {
+			continue
+		}
+		if *path, err = filepath.Abs(*path); err != nil {
 			return err
 		}
 	}
@@ -56,7 +62,7 @@ func runNodeInit(command *cobra.Command, options node.InitializeOptions) (err er
 		return err
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "The roster entry is also in %s. Once the cluster file is at %s, run:\n  shiftkv serve --config %s\n",
-		filepath.Join(options.Directory, node.RosterEntryFileName), filepath.Join(options.Directory, config.DefaultClusterFile),
+		filepath.Join(options.Directory, node.RosterEntryFileName), cmp.Or(options.ClusterFile, filepath.Join(options.Directory, config.DefaultClusterFile)),
 		filepath.Join(options.Directory, node.ConfigFileName))
 	return nil
 }

@@ -1,0 +1,67 @@
+package adminapi
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// The String methods in this file are the text of the audit log.
+
+// maxSummaryCount limits the tokens or nodes that one summary names.
+const maxSummaryCount = 20
+
+func summarizeItems[Item any](noun string, items []Item, format func(Item) string) string {
+	var parts []string
+	for _, item := range items[:min(len(items), maxSummaryCount)] {
+		parts = append(parts, format(item))
+	}
+	if len(items) > maxSummaryCount {
+		parts = append(parts, "...")
+	}
+	return fmt.Sprintf("%s=%d [%s]", noun, len(items), strings.Join(parts, "; "))
+}
+
+func (request CreateTokensRequest) String() string {
+	return fmt.Sprintf("dry_run=%t ", request.IsDryRun) + summarizeItems("tokens", request.Tokens, func(token TokenSpecification) string {
+		return fmt.Sprintf("holder=%.200s roles=%.40s prefix=%.200s", token.Holder, strings.Join(token.Roles, ","), token.Prefix)
+	})
+}
+
+func (list TokenList) String() string {
+	return summarizeItems("tokens", list.Tokens, func(token Token) string { return token.ID })
+}
+
+// String leaves out IDs, which may hold a secret that was pasted by mistake. The result names the tokens.
+func (request RevokeTokensRequest) String() string {
+	return fmt.Sprintf("dry_run=%t ids=%d holders=%v expired=%t replace_own=%t new_holder=%s force=%t", request.IsDryRun,
+		len(request.IDs), request.Holders, request.Expired, request.ReplacementSHA256 != "", request.ReplacementHolder, request.IsForced)
+}
+
+func (revocation Revocation) String() string {
+	return fmt.Sprintf("%s pending_shards=%d", TokenList{revocation.Tokens}, revocation.PendingShardCount)
+}
+
+func (request AddNodesRequest) String() string {
+	return fmt.Sprintf("%s replaces=%v", summarizeItems("nodes", request.Nodes, func(node Node) string { return node.Address }), request.Replaces)
+}
+
+func (selection NodeSelection) String() string { return fmt.Sprintf("nodes=%v", selection.IDs) }
+
+func (request MaintenanceRequest) String() string {
+	text := fmt.Sprintf("rotate=%t relocate=%t prefix=%s", request.Rotate, request.Relocate, request.Prefix)
+	if request.Pause != nil {
+		text += fmt.Sprintf(" pause=%t", *request.Pause)
+	}
+	return text
+}
+
+func (settings Settings) String() string {
+	return fmt.Sprintf("rotate_before=%s relocate_before=%s paused=%t",
+		settings.RotateBefore.Format(time.RFC3339), settings.RelocateBefore.Format(time.RFC3339), settings.IsRelocationPaused)
+}
+
+// String leaves out the placement.
+func (explanation Explanation) String() string {
+	return fmt.Sprintf("found=%t", explanation.Entry != nil)
+}

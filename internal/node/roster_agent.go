@@ -1,0 +1,143 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/operations"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const (
+	rosterPollInterval = 500 * time.Millisecond
+	// contentionDelay, times the number of nodes that have the same step due, bounds the random delay before a
+	// step. Updates of the catalog are conditional on its version, so simultaneous ones conflict.
+	contentionDelay = 30 * time.Millisecond
+	// saveIntervalPerNode, times the size of the roster, is the least time between two routine rewrites of
+	// the cluster file.
+	saveIntervalPerNode = 5 * time.Millisecond
+	errorLogInterval    = time.Minute
+)
+
+// rosterAgent keeps the cluster file current, and performs the node's wire.NodeSteps. All its state is in the
+// catalog and in files, so a process that restarts continues where the last one ended.
+type rosterAgent struct {
+	service       *operations.Service
+	configuration config.Node
+	logger        *slog.Logger
+	privateKey    ed25519.PrivateKey
+	setPrivateKey func(ed25519.PrivateKey)
+
+	// savedNodes is the roster in the cluster file, as of savedVersion.
+	savedNodes   []wire.Node
+	savedVersion wire.Version
+	savedAt      time.Time
+	barrier      stepBarrier
+}
+
+// run returns when ctx ends.
+func (a *rosterAgent) run(ctx context.Context) {
+	a.savedNodes, a.savedVersion = config.GetLatestRoster(a.service.Genesis), max(1, a.service.Genesis.LaterVersion)
+	var loggedAt time.Time
+	for sleepUntilDone(ctx, rosterPollInterval) {
+		err := a.pollRoster(ctx)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, api.ErrPreconditionFailed) && time.Since(loggedAt) >= errorLogInterval {
+			loggedAt = time.Now()
+			a.logger.Warn("cannot follow a change of the roster, and will retry", "error", err)
+		}
+	}
+}
+
+// sleepUntilDone reports whether delay has passed before ctx ended.
+func sleepUntilDone(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}
+
+func (a *rosterAgent) pollRoster(ctx context.Context) error {
+	status, err := a.service.GetNodeStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var saveErr error
+	if time.Since(a.savedAt) >= saveIntervalPerNode*time.Duration(len(status.Nodes)) {
+		saveErr = a.saveRoster(status.Nodes, status.CatalogVersion)
+	}
+	self, _ := operations.FindNode(status.Nodes, status.ID)
+	step := getNextStep(self)
+	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
+		return saveErr
+	}
+	if !sleepUntilDone(ctx, rand.N(contentionDelay*time.Duration(countNodesAtStep(status.Nodes, step)))) {
+		return nil
+	}
+	return errors.Join(saveErr, a.performStep(ctx, status.ID))
+}
+
+// performStep acts only on a linearizable catalog, and commits only if that catalog is still current.
+func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
+	catalog, err := a.service.GetCatalog(ctx, true)
+	if err != nil {
+		return err
+	}
+	self, _ := operations.FindNode(catalog.Nodes, id)
+	step := getNextStep(self)
+	// A process whose key is not in its entry has been replaced, and must not take the entry back.
+	if !a.barrier.isOpen(step, catalog.Nodes, time.Now()) || !slices.Contains(self.PublicKeys, config.GetPublicKey(a.privateKey)) {
+		return nil
+	}
+	var update api.CatalogUpdate
+	if step == wire.StepJoin {
+		update = operations.PlanJoin(catalog, self)
+	} else {
+		if self, err = a.performKeyStep(catalog, self); err != nil {
+			return err
+		}
+		update.PutNodes = []wire.Node{self}
+	}
+	if _, err := a.service.CommitUpdate(ctx, catalog.Version, update); err != nil {
+		return err
+	}
+	switch {
+	case step == wire.StepJoin:
+		a.logger.Info("node joined the cluster")
+	case self.PendingSteps == 0:
+		a.logger.Info("node replaced its key", "public_key", config.FormatPublicKey(self.PublicKeys[0]))
+	}
+	// Without this, the next poll could see the step as pending until gossip delivers the update.
+	_, err = a.service.GetCatalog(ctx, true)
+	return err
+}
+
+// saveRoster makes the cluster file hold nodes, or a newer roster.
+func (a *rosterAgent) saveRoster(nodes []wire.Node, version wire.Version) error {
+	if version <= a.savedVersion {
+		return nil
+	}
+	genesis := a.service.Genesis
+	genesis.LaterNodes, genesis.LaterVersion = slices.Clone(nodes), version
+	for index := range genesis.LaterNodes {
+		genesis.LaterNodes[index].PendingSteps = 0
+	}
+	if !reflect.DeepEqual(genesis.LaterNodes, a.savedNodes) {
+		a.savedAt = time.Now()
+		if err := config.UpdateClusterFile(a.configuration.ClusterFile, genesis); err != nil {
+			return fmt.Errorf("update cluster_file: %w", err)
+		}
+	}
+	a.savedNodes, a.savedVersion = genesis.LaterNodes, version
+	return nil
+}

@@ -1,0 +1,248 @@
+package operations
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/placement"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// minNodeCount is the smallest cluster that survives the loss of a node.
+const minNodeCount = 3
+
+// stepNames is indexed by the bit of wire.NodeSteps.
+var stepNames = []string{adminapi.StepJoin, adminapi.StepPublishKey, adminapi.StepSaveKeys, adminapi.StepSwitchKey}
+
+// DescribeNodes converts a roster to its documents.
+func DescribeNodes(nodes []wire.Node) []adminapi.Node {
+	documents := make([]adminapi.Node, len(nodes))
+	for index, node := range nodes {
+		documents[index] = adminapi.Node{
+			ID: node.ID, Address: node.Address, PublicURL: node.PublicURL, PublicKeys: config.FormatPublicKeys(node.PublicKeys),
+			Host: node.Host, Zone: node.Zone, IsDraining: node.IsDraining,
+		}
+		for bit, name := range stepNames {
+			if node.PendingSteps&(1<<bit) != 0 {
+				documents[index].PendingSteps = append(documents[index].PendingSteps, name)
+			}
+		}
+	}
+	return documents
+}
+
+// FindNode returns the node with the given ID in a roster that is sorted by ID.
+func FindNode(nodes []wire.Node, id wire.NodeID) (node wire.Node, exists bool) {
+	index, exists := slices.BinarySearchFunc(nodes, id, func(node wire.Node, id wire.NodeID) int { return cmp.Compare(node.ID, id) })
+	if exists {
+		node = nodes[index]
+	}
+	return node, exists
+}
+
+// ListNodes returns the current roster.
+func (s *Service) ListNodes(ctx context.Context, _ wire.Token) (adminapi.Roster, error) {
+	catalog, err := s.GetCatalog(ctx, true)
+	return adminapi.Roster{Nodes: DescribeNodes(catalog.Nodes)}, err
+}
+
+// ExportClusterFile returns a cluster file with this node's roster. The roster is current if the system shard
+// answers. Otherwise the file is needed all the more, to bring back members that have outdated keys.
+func (s *Service) ExportClusterFile(ctx context.Context, _ wire.Token) (adminapi.ClusterFile, error) {
+	catalog, err := s.GetCatalog(ctx, true)
+	if err != nil && !errors.Is(err, api.ErrUnavailable) {
+		return adminapi.ClusterFile{}, err
+	}
+	genesis := s.Genesis
+	if catalog.Version > genesis.LaterVersion {
+		genesis.LaterNodes, genesis.LaterVersion = catalog.Nodes, catalog.Version
+	}
+	content, err := config.FormatGenesis(genesis)
+	return adminapi.ClusterFile{Content: string(content)}, err
+}
+
+func parseNode(document adminapi.Node) (wire.Node, error) {
+	if len(document.PublicKeys) != 1 {
+		return wire.Node{}, errors.New("expected exactly one public key")
+	}
+	address, addressErr := config.ParsePeerAddress(document.Address)
+	publicURL, urlErr := config.ParsePublicURL(document.PublicURL)
+	publicKey, keyErr := config.ParsePublicKey(document.PublicKeys[0])
+	entry := config.RosterEntry{
+		Address: address, PublicURL: publicURL, PublicKey: publicKey, Zone: strings.TrimSpace(document.Zone),
+		Host: cmp.Or(strings.TrimSpace(document.Host), config.GetDefaultHost(address)),
+	}
+	return entry.ToNode(0), errors.Join(addressErr, urlErr, keyErr)
+}
+
+// AddNodes implements adminapi.AddNodes. It returns the IDs in the order of the request.
+func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request adminapi.AddNodesRequest) (added adminapi.NodeSelection, err error) {
+	nodes := make([]wire.Node, len(request.Nodes))
+	for index, document := range request.Nodes {
+		if nodes[index], err = parseNode(document); err != nil {
+			return added, protocol.ErrMalformedRequest.WithDetail("the node at index %d is invalid: %v", index, err)
+		}
+	}
+	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+		added.IDs, update.PutNodes, err = planAddition(catalog, nodes, request.Replaces)
+		return update, err
+	})
+	return added, err
+}
+
+// planAddition adds nodes as draining, so that they count in no quorum until they run and clear that flag.
+func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID) (ids []wire.NodeID, changed []wire.Node, err error) {
+	roster, nextID := slices.Clone(catalog.Nodes), catalog.NextNodeID
+	for _, node := range nodes {
+		node.ID, node.IsDraining, node.PendingSteps = nextID, true, wire.StepJoin
+		index := slices.IndexFunc(roster, func(other wire.Node) bool { return other.Address == node.Address })
+		switch {
+		case index >= 0 && slices.Contains(roster[index].PublicKeys, node.PublicKeys[0]):
+			ids = append(ids, roster[index].ID)
+			continue
+		case index >= 0 && slices.Contains(replaces, roster[index].ID):
+			node.ID, node.IsDraining = roster[index].ID, roster[index].IsDraining
+			roster = slices.Delete(roster, index, index+1)
+		case nextID >= config.MaxNodeCount:
+			return nil, nil, adminapi.ErrRefused.WithDetail("the cluster has used all %d node IDs", config.MaxNodeCount)
+		default:
+			nextID++
+		}
+		for _, other := range roster {
+			if other.Address == node.Address || other.PublicURL == node.PublicURL || slices.Contains(other.PublicKeys, node.PublicKeys[0]) {
+				return nil, nil, adminapi.ErrRefused.WithDetail("the node at %s has the address, the public URL or the key of node %d", node.Address, other.ID)
+			}
+		}
+		ids, changed, roster = append(ids, node.ID), append(changed, node), append(roster, node)
+	}
+	return ids, changed, nil
+}
+
+func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
+	for _, node := range nodes {
+		if !node.IsDraining && !slices.Contains(excluded, node.ID) {
+			count++
+		}
+	}
+	return count
+}
+
+// PlanJoin completes wire.StepJoin for node. While each further node raises the group size or the copy count,
+// it also moves what is stored, so that old data gets the new sizes without waiting for the periodic scan.
+func PlanJoin(catalog api.Catalog, node wire.Node) (update api.CatalogUpdate) {
+	if countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID}) <= placement.MaxCopyCount {
+		update.Settings = requestRelayout(catalog.Settings)
+	}
+	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
+	update.PutNodes = []wire.Node{node}
+	return update
+}
+
+// planNodeChange applies change to a copy of each selected node.
+func planNodeChange(catalog api.Catalog, selection adminapi.NodeSelection, change func(*wire.Node)) (update api.CatalogUpdate, err error) {
+	if len(selection.IDs) == 0 {
+		return update, protocol.ErrMalformedRequest.WithDetail("expected at least one node ID")
+	}
+	for _, id := range selection.IDs {
+		node, exists := FindNode(catalog.Nodes, id)
+		if !exists {
+			return update, adminapi.ErrRefused.WithDetail("the roster has no node %d", id)
+		}
+		change(&node)
+		update.PutNodes = append(update.PutNodes, node)
+	}
+	return update, nil
+}
+
+// ReplaceNodeKeys implements adminapi.ReplaceNodeKeys. Each node performs the steps by itself.
+func (s *Service) ReplaceNodeKeys(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		return planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.KeyReplacementSteps })
+	})
+	return selection, err
+}
+
+// UndrainNodes implements adminapi.UndrainNodes. Each node joins again once it runs.
+func (s *Service) UndrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		return planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.StepJoin })
+	})
+	return selection, err
+}
+
+// DrainNodes implements adminapi.DrainNodes. Repeating it does not restart the relocation.
+func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.Settings, error) {
+	var settings wire.Settings
+	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		update, err := planDrain(catalog, selection)
+		if err == nil {
+			settings = *update.Settings
+		}
+		return update, err
+	})
+	if err == nil && s.raiseCatalogFloors(ctx, version) > 0 {
+		// Until then, a coordinator with an old roster could place a new value on the draining nodes.
+		err = fmt.Errorf("a shard has not confirmed the new roster: %w", api.ErrUnavailable)
+	}
+	return describeSettings(settings), err
+}
+
+func planDrain(catalog api.Catalog, selection adminapi.NodeSelection) (api.CatalogUpdate, error) {
+	update, err := planNodeChange(catalog, selection, func(node *wire.Node) {
+		node.IsDraining, node.PendingSteps = true, node.PendingSteps&^wire.StepJoin
+	})
+	activeCount, remainingCount := countActiveNodes(catalog.Nodes, nil), countActiveNodes(catalog.Nodes, selection.IDs)
+	switch {
+	case err != nil:
+		return update, err
+	case remainingCount == activeCount:
+		update.Settings = new(catalog.Settings)
+		update.Settings.RelocatePrefix = ""
+	case remainingCount < minNodeCount:
+		return update, adminapi.ErrRefused.WithDetail("%d nodes would remain, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
+	case catalog.Settings.IsRelocationPaused:
+		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
+	default:
+		update.Settings = requestRelayout(catalog.Settings)
+	}
+	return update, nil
+}
+
+// RemoveNodes implements adminapi.RemoveNodes. It refuses a node that has not drained.
+func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		status, err := s.GetClusterStatus(ctx, actor)
+		if err != nil {
+			return api.CatalogUpdate{}, err
+		}
+		return planRemoval(catalog, status, selection)
+	})
+	return selection, err
+}
+
+func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection adminapi.NodeSelection) (update api.CatalogUpdate, err error) {
+	for _, id := range selection.IDs {
+		node, exists := FindNode(catalog.Nodes, id)
+		if exists && !node.IsDraining {
+			return update, adminapi.ErrRefused.WithDetail("node %d is not draining", id)
+		}
+		if exists {
+			update.DeleteNodes = append(update.DeleteNodes, id)
+		}
+	}
+	for _, shard := range status.Shards {
+		// RelocateBefore never decreases, so it is at or after the start of every drain.
+		if len(update.DeleteNodes) > 0 && (!shard.IsPlacedSince(catalog.Settings.RelocateBefore.ToTime()) || shard.HasAnyMember(update.DeleteNodes)) {
+			return update, adminapi.ErrRefused.WithDetail("shard %d has not confirmed that it has left the draining nodes", shard.Shard)
+		}
+	}
+	return update, nil
+}
