@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/admin"
 	"github.com/jorvik-press/shiftkv/internal/cli/data"
 	"github.com/jorvik-press/shiftkv/internal/cli/setup"
 )
@@ -47,6 +48,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(setup.NewCommands()...)
 	root.AddCommand(data.NewCommands()...)
+	admin.AddCommands(root)
 	return root
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,12 +19,13 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 )
 
 const (
 	// tokenVariable has no flag, because other users can read a process's arguments.
 	tokenVariable = "SHIFTKV_TOKEN"
-	// A node that is blocked costs adminProbeTimeout, and at most maxAdminProbes nodes are tried.
+	// A node that is blocked costs adminProbeTimeout. After maxAdminProbes nodes, any answer ends the search.
 	adminProbeTimeout = time.Second
 	maxAdminProbes    = 16
 )
@@ -166,9 +168,17 @@ func (settings Settings) newClient(token string) (*client.Client, error) {
 	})
 }
 
-// ConnectAdmin returns a client for one of AdminURLs. Given several, it probes them in random order for a
-// node that is ready, and settles for one that answers.
-func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, error) {
+// WithToken returns settings that use token.
+func (settings Settings) WithToken(token string) Settings {
+	settings.getToken = func() (string, error) { return token, nil }
+	return settings
+}
+
+// GetTLSConfig returns the configuration that trusts --ca-file, or nil for the system's authorities.
+func (settings Settings) GetTLSConfig() *tls.Config { return settings.tlsConfig }
+
+// NewAdminClients returns a client for each of AdminURLs.
+func (settings Settings) NewAdminClients() ([]*adminapi.Client, error) {
 	if len(settings.AdminURLs) == 0 {
 		return nil, errors.New("no administration URL: set --cluster or --admin-url")
 	}
@@ -180,31 +190,48 @@ func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, er
 	if settings.allowPlaintextTokens {
 		options = append(options, adminapi.WithPlaintextTokens())
 	}
-	if len(settings.AdminURLs) == 1 {
-		return adminapi.NewClient(settings.AdminURLs[0], token, options...), nil
+	clients := make([]*adminapi.Client, len(settings.AdminURLs))
+	for index, adminURL := range settings.AdminURLs {
+		clients[index] = adminapi.NewClient(adminURL, token, options...)
+	}
+	return clients, nil
+}
+
+// ConnectAdmin returns a client for one of AdminURLs. Given several, it probes them in random order for a
+// node that is ready and not draining, and settles for one that answers.
+func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, error) {
+	clients, err := settings.NewAdminClients()
+	if err != nil {
+		return nil, err
+	}
+	if len(clients) == 1 {
+		return clients[0], nil
 	}
 	var answering *adminapi.Client
-	order := rand.Perm(len(settings.AdminURLs))
-	for _, index := range order[:min(len(order), maxAdminProbes)] {
-		candidate := adminapi.NewClient(settings.AdminURLs[index], token, options...)
-		var isReady bool
-		if isReady, err = probeNode(ctx, candidate); err == nil {
-			answering = candidate
+	var lastErr error
+	for probeCount, index := range rand.Perm(len(clients)) {
+		isServing, err := probeNode(ctx, clients[index])
+		if err == nil {
+			answering = clients[index]
+		} else if _, isRefusal := errors.AsType[*protocol.Problem](lastErr); !isRefusal {
+			// The refusal of one node says more than the silence of another.
+			lastErr = err
 		}
-		if isReady || ctx.Err() != nil {
+		if isServing || ctx.Err() != nil || probeCount >= maxAdminProbes && (answering != nil || errors.Is(lastErr, protocol.ErrUnauthenticated)) {
 			break
 		}
 	}
 	if answering == nil {
-		return nil, err
+		return nil, lastErr
 	}
 	return answering, nil
 }
 
-func probeNode(ctx context.Context, candidate *adminapi.Client) (isReady bool, err error) {
+func probeNode(ctx context.Context, candidate *adminapi.Client) (isServing bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, adminProbeTimeout)
 	defer cancel()
 	defer candidate.Close()
 	status, err := candidate.GetNodeStatus(ctx)
-	return status.IsReady, err
+	isDraining := slices.ContainsFunc(status.Nodes, func(node adminapi.Node) bool { return node.ID == status.ID && node.IsDraining })
+	return status.IsReady && !isDraining, err
 }

@@ -13,14 +13,15 @@ import (
 // NewCommands returns the top-level commands of this package.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newParentCommand("node", "Set up a node", newNodeInitCommand()),
-		newParentCommand("cluster", "Set up a cluster", newClusterInitCommand()),
+		NewParentCommand("node", "Set up, add, remove and check nodes", newNodeInitCommand()),
+		NewParentCommand("cluster", "Create and export the cluster file", newClusterInitCommand()),
 		newServeCommand(),
 		newDevCommand(),
 	}
 }
 
-func newParentCommand(name, description string, children ...*cobra.Command) *cobra.Command {
+// NewParentCommand returns a command that only groups children.
+func NewParentCommand(name, description string, children ...*cobra.Command) *cobra.Command {
 	// Without RunE, cobra skips Args, and exits with 0 after an unknown subcommand.
 	parent := &cobra.Command{
 		Use: name, Short: description, Args: cobra.NoArgs,
