@@ -225,9 +225,13 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 	return wire.StatusApplied
 }
 
+func isSuccessor(descriptor *wire.Descriptor, shard wire.ShardID, epoch wire.Epoch) bool {
+	return descriptor.Group.Shard == shard && descriptor.Group.Epoch > epoch && descriptor.HasDistinctMembers()
+}
+
 // applySeal ends the group. The proposed watermark is an upper bound, which the live objects lower.
 func (s *State) applySeal(proposed *wire.Descriptor) wire.Status {
-	if proposed.Group.Shard != s.Shard || proposed.Group.Epoch <= s.Epoch || !proposed.HasDistinctMembers() {
+	if !isSuccessor(proposed, s.Shard, s.Epoch) {
 		return wire.StatusMalformed
 	}
 	successor := *proposed

@@ -44,6 +44,9 @@ func LoadState(snapshot *wire.State) (*State, error) {
 	if len(snapshot.Pages) == 0 || snapshot.Pages[0].Start != "" {
 		return nil, errors.New("the page table of the snapshot does not start at the empty key")
 	}
+	if snapshot.Successor != nil && !isSuccessor(snapshot.Successor, snapshot.Shard, snapshot.Epoch) {
+		return nil, errors.New("the successor in the snapshot is not a later group of its shard")
+	}
 	return newState(snapshot), nil
 }
 
