@@ -18,10 +18,11 @@ const (
 	budgetPerRootPage = 24 << 10
 	minRecentBudget   = 64 << 10
 	maxRecentBudget   = index.MaxRecentSize / 4
-	// maxJobsPerShard bounds the rewrites that one leader has started. Relocations use at most half.
-	maxJobsPerShard = 8
-	flushTimeout    = 2 * stepTimeout
-	relocateTimeout = 10 * stepTimeout
+	// maxFlushJobs and maxRelocationJobs bound the rewrites that one leader has started.
+	maxFlushJobs      = 8
+	maxRelocationJobs = 4
+	flushTimeout      = 2 * stepTimeout
+	relocateTimeout   = 10 * stepTimeout
 	// failureBackoff keeps a page whose rewrite failed from being chosen again.
 	failureBackoff = 2 * time.Second
 	// planInterval is the least time between two passes over a shard's state.
@@ -38,7 +39,8 @@ type schedule struct {
 	epoch wire.Epoch
 	// busyUntil holds, by seed, the pages that are being rewritten or whose rewrite failed lately.
 	busyUntil       map[wire.Seed]time.Duration
-	jobCount        int
+	flushCount      int
+	relocationCount int
 	flushQueue      []index.Range
 	nextFlushPlanAt time.Duration
 	// scanCredit and priorityCredit count the relocations that the rate limits allow now.
@@ -104,7 +106,7 @@ func (s *schedule) getIdleRanges(state *index.State, now time.Duration) []index.
 // scheduleFlushes flushes the fullest pages while recent is over its budget.
 func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 	now, budget := m.endpoint.Clock.Now(), m.getRecentBudget(state)
-	if len(s.flushQueue) == 0 && s.jobCount < maxJobsPerShard && state.GetRecentSize() > budget && now >= s.nextFlushPlanAt {
+	if len(s.flushQueue) == 0 && s.flushCount < maxFlushJobs && state.GetRecentSize() > budget && now >= s.nextFlushPlanAt {
 		s.nextFlushPlanAt = now + planInterval
 		ranges := s.getIdleRanges(state, now)
 		slices.SortStableFunc(ranges, func(first, second index.Range) int { return second.RecentSize - first.RecentSize })
@@ -117,12 +119,31 @@ func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 			s.flushQueue, excess = append(s.flushQueue, ranges[0]), excess-ranges[0].RecentSize
 		}
 	}
-	for len(s.flushQueue) > 0 && s.jobCount < maxJobsPerShard {
-		page := s.flushQueue[0].Page
-		if s.flushQueue = s.flushQueue[1:]; state.FindPage(page.Start) == page {
-			m.startJob(s, state, page, 0)
+	for len(s.flushQueue) > 0 && s.flushCount < maxFlushJobs {
+		summary := s.flushQueue[0]
+		if s.flushQueue = s.flushQueue[1:]; state.FindPage(summary.Page.Start) != summary.Page {
+			continue
+		}
+		// A page that is always being flushed is never idle for the relocation scan.
+		if m.isOverdue(summary) && s.relocationCount < maxRelocationJobs {
+			m.startJob(s, state, summary.Page, index.NeverPlaced)
+		} else {
+			m.startJob(s, state, summary.Page, 0)
 		}
 	}
+}
+
+// getAge returns the age of a range's oldest placement. A time in the future comes from a wrong clock,
+// and must not postpone relocation.
+func (m *Maintainer) getAge(summary index.Range) time.Duration {
+	return time.Duration(m.endpoint.GetTimestamp()-summary.OldestPlacedAt).Abs() * time.Millisecond
+}
+
+// isOverdue reports whether a range is about to outlast the relocation period.
+func (m *Maintainer) isOverdue(summary index.Range) bool {
+	settings := m.directory.Catalog.Settings
+	isRelocating := !settings.IsRelocationPaused && !m.store.IsLayoutFrozen && summary.OldestPlacedAt != index.NeverPlaced
+	return isRelocating && m.getAge(summary) >= settings.RelocationPeriod-settings.RelocationPeriod/8
 }
 
 // scheduleRelocations starts, in this order: what the settings ask for now, the oldest pages at the
@@ -135,22 +156,28 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 	s.scanCredit = min(s.scanCredit+rate*elapsed, max(2, rate))
 	s.priorityCredit = min(s.priorityCredit+max(rate*priorityShare, 1/settings.EpochDuration.Seconds())*elapsed, 2)
 	s.creditedAt, s.nextScanAt = now, now+min(time.Second, max(planInterval, time.Duration(float64(time.Second)/rate)))
+	ranges := s.getIdleRanges(state, now)
+	for _, summary := range ranges {
+		// No flush or relocation selects an empty page, so it is merged into the next one here.
+		if summary.Page.RecordCount == 0 && summary.End != "" && s.flushCount < maxFlushJobs/2 {
+			m.startJob(s, state, summary.Page, 0)
+		}
+	}
 	if settings.IsRelocationPaused {
 		return
 	}
-	ranges := slices.DeleteFunc(s.getIdleRanges(state, now), func(summary index.Range) bool { return summary.OldestPlacedAt == index.NeverPlaced })
+	ranges = slices.DeleteFunc(ranges, func(summary index.Range) bool { return summary.OldestPlacedAt == index.NeverPlaced })
 	slices.SortStableFunc(ranges, func(first, second index.Range) int { return cmp.Compare(first.OldestPlacedAt, second.OldestPlacedAt) })
 	var mostRead *wire.Page
 	for position, summary := range ranges {
-		// A placement time in the future comes from a wrong clock, and says nothing about the age.
-		age := time.Duration(wallTime-summary.OldestPlacedAt).Abs() * time.Millisecond
+		age := m.getAge(summary)
 		switch readCount := s.readCounts[summary.Page.Object.Seed]; {
-		case s.jobCount >= maxJobsPerShard/2:
+		case s.relocationCount >= maxRelocationJobs:
 			return
 		case summary.NeedsUrgentRelocation(settings) && settings.RelocateBefore < wallTime:
 			s.nextScanAt = now + planInterval
 			m.startJob(s, state, summary.Page, settings.RelocateBefore)
-		case age >= period/minAgeDivisor && (s.scanCredit >= 1 || position == 0 && age >= period-period/8):
+		case age >= period/minAgeDivisor && (s.scanCredit >= 1 || position == 0 && m.isOverdue(summary)):
 			s.scanCredit = max(0, s.scanCredit-1)
 			m.startJob(s, state, summary.Page, index.NeverPlaced)
 		case age > settings.EpochDuration && readCount > 0 && (mostRead == nil || readCount > s.readCounts[mostRead.Object.Seed]):
@@ -163,16 +190,17 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 	}
 }
 
-// getJobView returns the view of page, together with the following pages while they all fit half a page.
+// getJobView returns the view of page, together with the following pages while they all fit half a page, or
+// all before are empty.
 func (m *Maintainer) getJobView(s *schedule, state *index.State, page *wire.Page) *wire.View {
 	const maxMergedPages = 16
 	pageCount, size := 0, 0
 	pages, _ := state.GetPageRun(page.Start, maxMergedPages)
 	for _, next := range pages {
-		if size += int(next.Object.Size); pageCount > 0 && (size > m.config.PageSize/2 || s.busyUntil[next.Object.Seed] != 0) {
+		if size > 0 && size+int(next.Object.Size) > m.config.PageSize/2 || s.busyUntil[next.Object.Seed] != 0 {
 			break
 		}
-		pageCount++
+		pageCount, size = pageCount+1, size+int(next.Object.Size)
 	}
 	return state.GetView(page.Start, pageCount, 0)
 }
@@ -189,14 +217,14 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 			s.busyUntil[page.Object.Seed] = m.endpoint.Clock.Now() + duration
 		}
 	}
-	timeout := flushTimeout
+	timeout, jobCount := flushTimeout, &s.flushCount
 	if relocateBefore != 0 {
-		timeout = relocateTimeout
+		timeout, jobCount = relocateTimeout, &s.relocationCount
 	}
 	markBusy(timeout)
-	s.jobCount++
+	*jobCount++
 	finishJob := func(isRewritten bool) {
-		s.jobCount--
+		*jobCount--
 		markBusy(failureBackoff)
 		if !isRewritten {
 			s.nextScanAt = max(s.nextScanAt, m.endpoint.Clock.Now()+failureBackoff/4)
