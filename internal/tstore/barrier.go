@@ -14,6 +14,10 @@ const (
 	barrierTimeout = 1500 * time.Millisecond
 	// maxListedKeys bounds the key list of a barrier reply. A longer list makes every key wait.
 	maxListedKeys = 128
+	// A barrier first asks the group size divided by spareDivisor members more than it needs, or by
+	// hedgedSpareDivisor once one has had to hedge. See journal/probing.md.
+	spareDivisor       = 8
+	hedgedSpareDivisor = 3
 	// wakeRound is the round from which a barrier suspects the leader, and not just a lost datagram.
 	wakeRound = 3
 )
@@ -84,12 +88,15 @@ func (b *barrier) runRound(round int) {
 	}
 	if round == 0 {
 		b.addReply(g.selfIndex, g.describeLog(b.request.AppliedIndex))
-		b.askMembers(g.majority-1+len(g.nodes)/16, false)
+		b.askMembers(g.majority-1+g.reads.spareCount, false)
 		return
 	}
 	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
 	isOldestBlocked := len(g.reads.blocked) > 0 && g.reads.blocked[0] == b
 	if missingCount := g.majority - b.replyCount; round == 1 && missingCount > 0 {
+		// A hedge delays its readers, which tells an attacker that the blocked set holds several members.
+		// So each member hedges about once in a group, and from then on asks nearly everyone at first.
+		g.reads.spareCount = len(g.nodes) / hedgedSpareDivisor
 		b.askMembers(2*missingCount+1, false)
 	} else {
 		b.askMembers(len(g.nodes), isOldestBlocked && round > 1)

@@ -37,7 +37,8 @@ type readState struct {
 	readerCount  int
 	readerCounts map[wire.NodeID]int
 	// blocked holds the barriers that have a majority, and readers that wait for an entry, oldest first.
-	blocked []*barrier
+	blocked    []*barrier
+	spareCount int
 	// isMemberSilent marks the members whose last answer to a barrier was that they are silent.
 	isMemberSilent []bool
 	followers      []follower
@@ -49,7 +50,7 @@ func (g *group) initializeReads() {
 			Clock: g.endpoint.Clock, Interval: max(minBarrierInterval, time.Duration(g.majority-2)*barrierIntervalPerPeer),
 			MaxRunning: maxRunningBarriers, RunBatch: g.startBarrier,
 		},
-		readerCounts: map[wire.NodeID]int{}, isMemberSilent: make([]bool, len(g.nodes)),
+		spareCount: len(g.nodes) / spareDivisor, readerCounts: map[wire.NodeID]int{}, isMemberSilent: make([]bool, len(g.nodes)),
 	}
 }
 
