@@ -87,7 +87,7 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 		TraceHash:      cluster.GetTraceHash(),
 	}
 	if err := cluster.Check(); err != nil {
-		return report, fmt.Errorf("seed %d: %w\nnodes %d, shards %d, tuning %+v\nreplay: go test ./internal/sim -run TestSeeds -seed %d -trace",
+		return report, fmt.Errorf("seed %d: %w\nnodes %d, shards %d, tuning %+v\nreplay: go test ./internal/sim -run TestSeeds -seed %d -trace-run",
 			seed, err, config.NodeCount, config.ShardCount, config.Tuning, seed)
 	}
 	return report, nil

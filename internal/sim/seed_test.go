@@ -22,7 +22,7 @@ var (
 	singleSeed    = flag.Uint64("seed", 0, "run only this seed")
 	seedCount     = flag.Uint64("seeds", quickSeedCount, "the number of consecutive seeds to run")
 	firstSeed     = flag.Uint64("first-seed", 1, "the first seed to run")
-	isTracing     = flag.Bool("trace", false, "with -seed, print the logs, faults and client operations")
+	isTracing     = flag.Bool("trace-run", false, "with -seed, print the logs, faults and client operations")
 	traceMessages = flag.Bool("trace-messages", false, "like -trace, and also print every message")
 )
 
@@ -34,7 +34,7 @@ func TestSeeds(t *testing.T) {
 	options := Options{TraceMessages: *traceMessages}
 	if *isTracing || *traceMessages {
 		if count != 1 {
-			t.Fatal("-trace and -trace-messages require -seed")
+			t.Fatal("-trace-run and -trace-messages require -seed")
 		}
 		options.Trace = os.Stdout
 	}
