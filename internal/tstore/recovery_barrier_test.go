@@ -12,10 +12,7 @@ import (
 
 // Member 2 is the only one in both the write's majority and the barrier's, and it has lost the write.
 func TestBarrierReplyReportsFloor(t *testing.T) {
-	s := startScriptedGroup(t, 5, 5)
-	s.requireElection(1, nodeList{1, 2, 3})
-	s.requireCommittedWrite(nodeList{1, 2, 3})
-	s.rollBackDisk(2)
+	s := startWithForgottenCommit(t)
 	s.requireRecovery(nodeList{2, 3, 4, 5})
 	s.runRead(nodeList{4, 2, 5})
 	s.requireProgress()
@@ -43,24 +40,25 @@ func TestBarrierInfersCommitWithoutLeader(t *testing.T) {
 	s.requireProgress()
 }
 
-// startWithDivergentLeaders returns a group of 5 with two different entries at index 3: a write of term 1
-// that only member 1 has, and the first entry of term 2 that only its leader 5 has. The write is so large
-// that an append carries no entry after it.
-func startWithDivergentLeaders(t *testing.T) *scriptedGroup {
+// startWithDivergentLeaders returns a group of 5 with two different entries at index 3: a write of leader 1
+// in term 1 that only holders have, and the first entry of term 2 that only its leader 5 has. The write is so
+// large that an append carries no entry after it.
+func startWithDivergentLeaders(t *testing.T, holders nodeList) *scriptedGroup {
 	s := startScriptedGroup(t, 5, 5)
 	s.requireElection(1, nodeList{1, 2, 3})
 	s.exchangeMessages(nodeList{1, 2, 3, 4, 5}, appendKinds...)
 	s.proposeWrite(1, make([]byte, maxAppendBytes))
+	s.exchangeMessages(holders, appendKinds...)
 	s.dropMessages()
 	s.requireElection(2, nodeList{5, 3, 4})
+	s.dropMessages()
 	return s
 }
 
 // This is figure 8 of the Raft paper. A majority holds the write of term 1, but received it in term 3, so
 // member 5 can still win an election and replace it.
 func TestBarrierInfersNoCommitFromEarlierTerm(t *testing.T) {
-	s := startWithDivergentLeaders(t)
-	s.dropMessages()
+	s := startWithDivergentLeaders(t, nodeList{1})
 	s.runOnMember(1, func(g *group) { g.raiseTerm(2) })
 	s.requireElection(3, nodeList{1, 2, 3})
 	// The members reject the leader's first append, and accept the second, which has only the write.
@@ -81,10 +79,22 @@ func TestBarrierInfersNoCommitFromEarlierTerm(t *testing.T) {
 	s.requireProgress()
 }
 
-// Each reply ends in its sender's current term, but the terms differ. Member 1 must not apply its write.
+// Members 1, 2 and 5 have each acknowledged index 3, but in different terms, so neither entry has committed.
 func TestBarrierInfersNoCommitFromMixedTerms(t *testing.T) {
-	s := startWithDivergentLeaders(t)
-	s.requireCommittedWrite(nodeList{5, 3, 4})
-	s.runRead(nodeList{1, 3, 4})
+	s := startWithDivergentLeaders(t, nodeList{1, 2})
+	s.runRead(nodeList{1, 2, 5})
+	s.runRead(nodeList{5, 1, 2})
+	for _, id := range (nodeList{1, 5}) {
+		if applied := s.getGroup(id).getApplied(); applied.Index != 2 {
+			t.Fatalf("member %d has applied %+v, expected index 2", id, applied)
+		}
+	}
+	s.requireProgress()
+}
+
+// Before its recovery, member 2 has no floor, and cannot tell that its log has lost the write.
+func TestSilentMemberAnswersNoBarrier(t *testing.T) {
+	s := startWithForgottenCommit(t)
+	s.runRead(nodeList{4, 2, 5})
 	s.requireProgress()
 }

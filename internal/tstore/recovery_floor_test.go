@@ -18,10 +18,24 @@ func startWithForgottenAcknowledgement(t *testing.T) *scriptedGroup {
 	return s
 }
 
+// startWithForgottenCommit returns a group of 5 in which members 1, 2 and 3 have committed a write, and
+// member 2 has then had its disk rolled back.
+func startWithForgottenCommit(t *testing.T) *scriptedGroup {
+	s := startScriptedGroup(t, 5, 5)
+	s.requireElection(1, nodeList{1, 2, 3})
+	s.requireCommittedWrite(nodeList{1, 2, 3})
+	s.rollBackDisk(2)
+	return s
+}
+
 // campaignWithoutWrite has member 4 campaign among members that lack the write, and then ends the script.
 func (s *scriptedGroup) campaignWithoutWrite() {
 	s.runElection(4, nodeList{4, 2, 5})
 	s.requireProgress()
+}
+
+func TestSilentMemberGrantsNoVote(t *testing.T) {
+	startWithForgottenCommit(t).campaignWithoutWrite()
 }
 
 // Member 3 must reject the old leader. Adding 1 to its own term would only bring it to that leader's term.

@@ -80,7 +80,7 @@ func startScriptedGroup(t *testing.T, size, installedCount int) *scriptedGroup {
 			CreatedAt: wire.NewTimestamp(world.GetWallTime()), ShardCount: 1,
 			Settings: wire.Settings{EpochDuration: time.Hour, RelocationPeriod: time.Hour},
 		},
-		descriptor: &wire.Descriptor{Group: wire.GroupAddress{Shard: scriptShard, Epoch: 2}, IsEstablished: true},
+		descriptor: &wire.Descriptor{Group: wire.GroupAddress{Shard: scriptShard, Epoch: 2}},
 	}
 	world.Network.Filter = s.holdMessage
 	for id := range wire.NodeID(size + 1) {
