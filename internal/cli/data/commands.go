@@ -27,7 +27,7 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newGetCommand(), newPutCommand(), newDeleteCommand(), newResolveCommand(), newStatusCommand(),
-		newListCommand(), newImportCommand(), newExportCommand(), newBackupCommand(),
+		newListCommand(), newImportCommand(), newExportCommand(), newBackupCommand(), newPlanCommand(),
 	}
 }
 

@@ -1,0 +1,71 @@
+package plan
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+	"time"
+)
+
+var fullScale = Input{
+	NodeCount: 4096, ZoneCount: 3, KeyCount: 200e6, KeySize: 64, ValueSize: 1000, ReadRate: 150_000, WriteRate: 5000,
+	EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour,
+}
+
+func TestFullScale(t *testing.T) {
+	result, err := Calculate(fullScale)
+	expected := Sizes{
+		NodeCount: 4096, ZoneCount: 3, DownCount: 492, ShardCount: 256, GroupSize: 37, Majority: 19, RollbackLimit: 6,
+		RecoveryQuorum: 25, HandoverQuorum: 31, ZoneSeatLimit: 17, CopyCount: 16, RequiredCopyCount: 16,
+	}
+	if err != nil || result.Sizes != expected || result.DefaultShards != nil {
+		t.Fatalf("expected %+v, got %+v and error %v", expected, result, err)
+	}
+	if disk := result.Resources.TotalDiskBytes; disk < 3.2e12 || disk > 4.2e12 {
+		t.Errorf("expected a little over 16 copies of 200 GB, got %g bytes", disk)
+	}
+}
+
+func TestGrownClusterIsComparedWithNewCluster(t *testing.T) {
+	input := fullScale
+	input.ShardCount = 4
+	result, err := Calculate(input)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := result.WriteText(&text); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"has 256 shards", "64 times the keys", "would get 1250 writes/s", "exceeds 16 MiB"} {
+		if !strings.Contains(text.String(), expected) {
+			t.Errorf("expected %q in:\n%s", expected, &text)
+		}
+	}
+}
+
+func TestEveryValidSizeHasFiniteFigures(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 300; nodeCount++ {
+		for _, zoneCount := range []int{1, min(3, nodeCount), nodeCount} {
+			input := fullScale
+			input.NodeCount, input.ZoneCount, input.KeyCount = nodeCount, zoneCount, int64(nodeCount-1)
+			result, err := Calculate(input)
+			if err != nil {
+				t.Fatal(err)
+			}
+			// JSON has no encoding for NaN or an infinity.
+			if _, err := json.Marshal(result); err != nil || zoneCount == 1 && result.Odds.ZoneLossStall < 0.999 {
+				t.Fatalf("%d nodes in %d zones: got %+v and error %v", nodeCount, zoneCount, result, err)
+			}
+		}
+	}
+}
+
+func TestInvalidInputIsNamed(t *testing.T) {
+	input := fullScale
+	input.NodeCount, input.ReadRate = 0, math.NaN()
+	if _, err := Calculate(input); err == nil || !strings.Contains(err.Error(), "node count is 0") || !strings.Contains(err.Error(), "read rate is NaN") {
+		t.Errorf("got error %v", err)
+	}
+}
