@@ -119,3 +119,37 @@ groups:
         annotations:
           summary: The node has found damaged data within the last hour.
           runbook: docs/runbook.md#lost-disk
+
+      - alert: ShiftkvShardsUnavailable
+        expr: max by (job) (shiftkv_unavailable_shards) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: At least one shard is unavailable.
+          runbook: docs/runbook.md#unavailable-shard
+
+      # 10 times the default epoch of 60 s. Scale it with the epoch of the cluster.
+      - alert: ShiftkvGroupNotRotating
+        expr: max by (job) (shiftkv_oldest_group_age_seconds) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A shard has kept its group for over 10 minutes.
+          runbook: docs/runbook.md#exposure
+
+      # 1.5 times the default relocation period of 24 h. Scale it with the period of the cluster.
+      - alert: ShiftkvExposureAgeHigh
+        expr: max by (job) (shiftkv_exposure_age_seconds) > 36 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Some placement is over 36 hours old.
+          runbook: docs/runbook.md#exposure
+
+      - alert: ShiftkvRelocationPaused
+        expr: max by (job) (shiftkv_relocation_paused) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Relocation has been paused for an hour.
+          runbook: docs/runbook.md#exposure

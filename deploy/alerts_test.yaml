@@ -238,3 +238,61 @@ tests:
             exp_annotations:
               summary: The node has found damaged data within the last hour.
               runbook: docs/runbook.md#lost-disk
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_unavailable_shards{job="shiftkv", instance="a"}
+        values: 0x10 1x20
+      - series: shiftkv_unavailable_shards{job="shiftkv", instance="b"}
+        values: 0x30
+    alert_rule_test:
+      - {alertname: ShiftkvShardsUnavailable, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvShardsUnavailable
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: At least one shard is unavailable.
+              runbook: docs/runbook.md#unavailable-shard
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_oldest_group_age_seconds{job="shiftkv", instance="a"}
+        values: 60+60x30
+    alert_rule_test:
+      - {alertname: ShiftkvGroupNotRotating, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvGroupNotRotating
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: warning}
+            exp_annotations:
+              summary: A shard has kept its group for over 10 minutes.
+              runbook: docs/runbook.md#exposure
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_exposure_age_seconds{job="shiftkv", instance="a"}
+        values: 86400x15 130000x20
+    alert_rule_test:
+      - {alertname: ShiftkvExposureAgeHigh, eval_time: 15m, exp_alerts: []}
+      - alertname: ShiftkvExposureAgeHigh
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: warning}
+            exp_annotations:
+              summary: Some placement is over 36 hours old.
+              runbook: docs/runbook.md#exposure
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_relocation_paused{job="shiftkv", instance="a"}
+        values: 1x70
+    alert_rule_test:
+      - {alertname: ShiftkvRelocationPaused, eval_time: 59m, exp_alerts: []}
+      - alertname: ShiftkvRelocationPaused
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: warning}
+            exp_annotations:
+              summary: Relocation has been paused for an hour.
+              runbook: docs/runbook.md#exposure
