@@ -2,6 +2,7 @@ package data
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -58,7 +59,7 @@ for another node count.`,
 			return printJSON(command.OutOrStdout(), result)
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s keys with values of %s bytes, %s reads/s and %s writes/s\n\n", humanize.Comma(input.KeyCount),
-			humanize.Comma(int64(size)), humanize.CommafWithDigits(input.ReadRate, 1), humanize.CommafWithDigits(input.WriteRate, 1))
+			humanize.Comma(int64(size)), humanize.Comma(int64(math.Round(input.ReadRate))), humanize.Comma(int64(math.Round(input.WriteRate))))
 		return result.WriteText(command.OutOrStdout())
 	}
 	return command

@@ -33,6 +33,10 @@ type Backend struct {
 	Status  api.NodeStatus
 	// Shards is indexed by shard. A nil element is an unavailable shard.
 	Shards []*api.ShardStatus
+	// Imports and RaisedFloors record requests. ImportError, unless nil, fails every import.
+	Imports      []api.ImportRequest
+	RaisedFloors []api.Floors
+	ImportError  error
 
 	mutex   sync.Mutex
 	tokens  map[wire.Digest]wire.Token
