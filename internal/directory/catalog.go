@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -23,6 +24,9 @@ const (
 	settingsKey       = "settings"
 	catalogDiskPrefix = "c"
 )
+
+// maxEpochDuration keeps multiples of the epoch duration within the range of time.Duration.
+const maxEpochDuration = 365 * 24 * time.Hour
 
 // Catalog is this node's copy of the system shard, as of Version. Tombstones are kept, so any node can
 // give any other the records after a version. Only the catalog changes its exported fields.
@@ -176,6 +180,7 @@ func decodeRecord(record wire.Record, value wire.Value) bool {
 func (c *Catalog) rebuildRoster() {
 	var settings wire.Settings
 	if record, _ := c.records.Get(settingsKey); decodeRecord(record, &settings) && settings.EpochDuration > 0 && settings.RelocationPeriod > 0 {
+		settings.EpochDuration = min(settings.EpochDuration, maxEpochDuration)
 		c.Settings = settings
 	}
 	roster := &Roster{Sizes: c.tuning}
@@ -184,7 +189,7 @@ func (c *Catalog) rebuildRoster() {
 		if id := record.Key[len(nodeKeyPrefix):]; len(id) == 2 {
 			roster.NextNodeID = wire.NodeID(binary.BigEndian.Uint16([]byte(id))) + 1
 		}
-		if node := (wire.Node{}); decodeRecord(record, &node) {
+		if node := (wire.Node{}); decodeRecord(record, &node) && record.Key == getNodeKey(nodeKeyPrefix, node.ID) {
 			roster.Nodes = append(roster.Nodes, node)
 		}
 	})
