@@ -142,7 +142,7 @@ func TestLoadNodeAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	requireEqual(t, Node{
 		KeyFile: directory + "/node.key", ClusterFile: directory + "/cluster.yaml", DataDirectory: "/srv/data",
 		AuditFile: directory + "/audit.log", ShutdownDelay: DefaultShutdownDelay,
-		PublicListen: ":7000", AdminListen: "127.0.0.1:7002", CacheSize: 16 << 20,
+		PublicListen: ":7000", AdminListen: "127.0.0.1:7002", CacheSize: 8 << 20,
 		PublicTLS: TLSFiles{directory + "/tls/a.crt", directory + "/tls/a.key"},
 	}, node)
 }

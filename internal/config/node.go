@@ -20,7 +20,7 @@ const (
 	DefaultShutdownDelay = time.Second
 	DefaultPublicListen  = ":7000"
 	DefaultAdminListen   = "127.0.0.1:7002"
-	DefaultCacheSize     = 16 << 20
+	DefaultCacheSize     = 8 << 20
 	MinCacheSize         = 1 << 20
 )
 

@@ -45,6 +45,9 @@ func Run(ctx context.Context, options Options) error {
 	if err := lowerPriority(); err != nil {
 		return err
 	}
+	if err := unmapProgramPages(); err != nil {
+		return err
+	}
 	nodeConfig, err := config.LoadNode(options.ConfigPath)
 	if err != nil {
 		return err
@@ -69,6 +72,25 @@ func lowerPriority() error {
 	for _, thread := range threads {
 		// This fails only for a thread that has exited, or whose priority is lower already.
 		_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, nodeNiceness)
+	}
+	return err
+}
+
+// unmapProgramPages drops the read-only pages of this program from the resident set. Initialization has
+// touched those of the plotting library and of etcd's client, which a production node does not contain.
+// The pages that the node uses are mapped again from the page cache, and count.
+func unmapProgramPages() error {
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	mappings, err := self.ProcMaps()
+	for _, mapping := range mappings {
+		if mapping.Inode != 0 && mapping.Perms.Read && !mapping.Perms.Write && mapping.Pathname == mappings[0].Pathname {
+			if _, _, errno := syscall.Syscall(syscall.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, syscall.MADV_DONTNEED); errno != 0 {
+				return errno
+			}
+		}
 	}
 	return err
 }
