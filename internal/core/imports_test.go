@@ -36,7 +36,7 @@ var protocolPackages = []string{"wire", "env", "index", "placement", "rpc", "dir
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
-	"coordinator": protocolPackages, "maintenance": protocolPackages, "index": protocolPackages,
+	"coordinator": protocolPackages, "maintenance": protocolPackages,
 	"core": {"node", "sim"},
 	"node": {"cli", "devcluster", "lab", "cmd"},
 	"cli":  {"cli", "cmd"},

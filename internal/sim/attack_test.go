@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -164,29 +163,32 @@ func TestHotShardGetsReadReplicas(t *testing.T) {
 }
 
 // consul#12593, between nodes: a shard loses its majority while clients retry at once and without limit.
-// Its members must refuse the reads beyond their bound, and serve again as soon as the majority is back.
+// The nodes must refuse those reads without queueing them, and serve again when the majority is back.
 func TestRetryStormIsShedAndEndsUnaided(t *testing.T) {
-	const clientCount = 3000
+	const clientCount, clientRoundTrip = 3000, 20 * time.Millisecond
 	f := startFixture(t, newConfig())
 	nodes, members := f.getNonMembers(), f.getMembers()
 	f.Isolate(members[1:]...)
-	refusals := recordMessages(f, func(_ message, refusal *wire.Refusal) bool { return refusal.Reason == wire.RefusalOverloaded })
-	servedCount := 0
+	servedCount, shedCount := 0, 0
 	var readUntilServed func(via wire.NodeID)
 	readUntilServed = func(via wire.NodeID) {
+		startedAt := f.Now()
 		f.StartGet(via, 0, api.ReadRequest{}, func(_ api.ReadResult, err error) {
-			if errors.Is(err, api.ErrUnavailable) {
-				readUntilServed(via)
-			} else {
+			if err == nil {
 				servedCount++
+				return
 			}
+			if f.Now()-startedAt < clientRoundTrip {
+				shedCount++
+			}
+			f.Schedule(clientRoundTrip, func() { readUntilServed(via) })
 		})
 	}
 	for client := range clientCount {
 		readUntilServed(nodes[client%len(nodes)])
 	}
 	f.RunFor(2 * time.Second)
-	f.require(servedCount == 0 && len(refusals.messages) > 0, "%d reads were served and %d refused", servedCount, len(refusals.messages))
+	f.require(servedCount == 0 && shedCount > clientCount, "%d reads were served and %d refused at once", servedCount, shedCount)
 	f.Heal()
 	f.RunFor(2 * time.Second)
 	f.require(servedCount == clientCount, "%d of %d clients were served 2 s after the partition", servedCount, clientCount)

@@ -57,7 +57,7 @@ func TestRevokedTokenIsRefusedOnNodeWithStaleCatalog(t *testing.T) {
 	f.require(result.Outcome == api.OutcomeUnknown && len(rejections.messages) > 0, "the write returned %+v after %d rejections", result, len(rejections.messages))
 	rejections.messages = nil
 	imported, err := runCall(f, stale, func(operations api.Operations, done func(api.ImportResult, error)) {
-		operations.Import(api.ImportRequest{Entries: []api.ImportEntry{{Key: sim.GetKeyName(0)}}, TokenHash: token.Hash}, done)
+		operations.Import(api.ImportRequest{ID: newPut().Request.ID, Entries: []api.ImportEntry{{Key: sim.GetKeyName(0)}}, TokenHash: token.Hash}, done)
 	})
 	f.require(err != nil && len(rejections.messages) > 0, "the import returned %+v after %d rejections", imported, len(rejections.messages))
 	f.require(f.GetNode(stale).GetNodeStatus().CatalogVersion < version, "the catalog of node %d is not stale", stale)

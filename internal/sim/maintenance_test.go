@@ -47,22 +47,31 @@ func TestReadReplacesDamagedAndLostCopies(t *testing.T) {
 	}
 }
 
-// One disk after another is emptied, a relocation period apart, and nobody reads. The periodic scan alone
-// must restore the copy count each time, or the last copy of some object would be lost.
-func TestRelocationReplacesCopiesThatNobodyReads(t *testing.T) {
-	config := newMaintenanceConfig()
-	config.Tuning.GroupSize = 5
-	f := startFixture(t, config)
-	f.SetLayoutFrozen(false)
-	writes, lostCount := f.putKeys(30, objectSize), 0
-	for _, node := range f.ListNodes() {
-		lostCount += len(f.SaveDiskImage(node).ListKeys(sim.ObjectKeyPrefix))
-		f.WipeDisk(node)
-		f.Restart(node)
-		f.RunFor(relocationPeriod)
+// One node after another loses all of its copies, a relocation period apart, and nobody reads. Damaged
+// copies must be replaced by the periodic scan, and those of an empty disk even while the scan is paused.
+func TestCopiesThatNobodyReadsAreReplaced(t *testing.T) {
+	for name, isWiped := range map[string]bool{"flipped bits": false, "empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			config := newMaintenanceConfig()
+			config.Tuning.GroupSize, config.Settings.IsRelocationPaused = 5, isWiped
+			f := startFixture(t, config)
+			f.SetLayoutFrozen(false)
+			writes, lostCount := f.putKeys(30, objectSize), 0
+			for _, node := range f.ListNodes() {
+				for _, key := range f.SaveDiskImage(node).ListKeys(sim.ObjectKeyPrefix) {
+					f.FlipBit(node, key)
+					lostCount++
+				}
+				if isWiped {
+					f.WipeDisk(node)
+					f.Restart(node)
+				}
+				f.RunFor(relocationPeriod)
+			}
+			f.require(lostCount > len(writes)*config.Tuning.CopyCount/2, "only %d copies were lost", lostCount)
+			f.requireValues(writes)
+		})
 	}
-	f.require(lostCount > len(writes)*config.Tuning.CopyCount/2, "only %d copies were lost", lostCount)
-	f.requireValues(writes)
 }
 
 // Exposure age grows while relocation is paused, and then falls below the period and stays there.

@@ -1,0 +1,51 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+func (f *fixture) measureDiskUse() (byteCount int) {
+	for _, node := range f.ListNodes() {
+		image := f.SaveDiskImage(node)
+		for _, key := range image.ListKeys("") {
+			value, _ := image.Get(key)
+			byteCount += len(key) + len(value)
+		}
+	}
+	return byteCount
+}
+
+// Clients overwrite and delete without end, and a tenth of the deletion notices are lost. The peak disk
+// use in the last third of the run must not exceed that in the middle third by more than noise.
+func TestDiskUseLevelsOff(t *testing.T) {
+	const liveKeyCount, stepCount = 40, 1200
+	for name, getKeys := range map[string]func(step history.KeyIndex) (put, deleted history.KeyIndex){
+		"fixed keys": func(step history.KeyIndex) (history.KeyIndex, history.KeyIndex) {
+			return step % liveKeyCount, step * 7 % (3 * liveKeyCount)
+		},
+		"moving key range": func(step history.KeyIndex) (history.KeyIndex, history.KeyIndex) { return step + liveKeyCount, step },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, newMaintenanceConfig())
+			f.SetLayoutFrozen(false)
+			lost := dropMessages(f, func(message, *wire.DeleteNotice) bool { return f.Random.IntN(10) == 0 })
+			var peakBytes, peakPages [3]int
+			for step := range history.KeyIndex(3 * stepCount) {
+				put, deleted := getKeys(step)
+				f.save(f.NewPut(put, objectSize))
+				f.save(f.NewDelete(deleted))
+				f.RunFor(50 * time.Millisecond)
+				if third := step / stepCount; step%40 == 0 {
+					peakBytes[third], peakPages[third] = max(peakBytes[third], f.measureDiskUse()), max(peakPages[third], f.getStatus().PageCount)
+				}
+			}
+			t.Logf("peak bytes = %v, peak pages = %v, lost notices = %d", peakBytes, peakPages, len(lost.messages))
+			f.require(len(lost.messages) > 0 && f.GetCounters().Flushes > 0, "no notice was lost, or no page was flushed")
+			f.require(peakBytes[2] <= peakBytes[1]*5/4 && peakPages[2] <= peakPages[1]*5/4, "disk use or the page table grows")
+		})
+	}
+}
