@@ -207,7 +207,7 @@ func planDrain(catalog api.Catalog, selection adminapi.NodeSelection) (api.Catal
 		update.Settings = new(catalog.Settings)
 		update.Settings.RelocatePrefix = ""
 	case remainingCount < minNodeCount:
-		return update, adminapi.ErrRefused.WithDetail("%d nodes would remain, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
+		return update, adminapi.ErrRefused.WithDetail("the node count would be %d, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
 	case catalog.Settings.IsRelocationPaused:
 		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
 	default:

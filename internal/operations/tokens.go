@@ -12,6 +12,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/api"
 	"github.com/jorvik-press/shiftkv/internal/config"
@@ -39,8 +41,11 @@ func getIssuers(token wire.Token) []string {
 	return strings.Split(token.Issuer, issuerSeparator)
 }
 
-// IsSamePerson compares names without case, so that a difference in spelling does not spare a token.
-func IsSamePerson(first, second string) bool { return strings.EqualFold(first, second) }
+// IsSamePerson compares names without case and in Unicode form NFKC, so that two spellings that look alike
+// do not spare a token.
+func IsSamePerson(first, second string) bool {
+	return strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+}
 
 func containsPerson(names []string, name string) bool {
 	return slices.ContainsFunc(names, func(other string) bool { return IsSamePerson(name, other) })

@@ -22,8 +22,9 @@ const (
 	attemptTimeout = 25 * time.Second
 	retryDelay     = 500 * time.Millisecond
 	// The interval between two polls grows to a tenth of the time waited, within these bounds.
-	minPollInterval = 250 * time.Millisecond
-	maxPollInterval = 10 * time.Second
+	minPollInterval   = 250 * time.Millisecond
+	maxPollInterval   = 10 * time.Second
+	minReportInterval = 2 * time.Second
 )
 
 // session is one run of a command.
@@ -124,13 +125,14 @@ func sleep(ctx context.Context, delay time.Duration) error {
 // cluster does not end the wait.
 func (s *session) waitUntil(ctx context.Context, check func() (isMet bool, progress string, err error)) error {
 	startedAt, lastProgress := time.Now(), "nothing is known yet"
+	var printedAt time.Time
 	for {
 		isMet, progress, err := check()
 		if err != nil && !isTransient(err) {
 			return err
 		}
-		if err == nil && progress != lastProgress {
-			lastProgress = progress
+		if err == nil && progress != lastProgress && (isMet || time.Since(printedAt) >= minReportInterval) {
+			lastProgress, printedAt = progress, time.Now()
 			s.reportf("[%s] %s", time.Since(startedAt).Round(time.Second), progress)
 		}
 		if err == nil && isMet {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,7 +42,7 @@ func printTokens(output io.Writer, tokens []adminapi.Token) error {
 	fmt.Fprintln(table, "ID\tHOLDER\tROLES\tPREFIX\tEXPIRES\tRATE LIMIT\tISSUERS")
 	for _, token := range tokens {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", formatText(token.ID), formatText(token.Holder), formatText(strings.Join(token.Roles, ",")),
-			formatText(token.Prefix), formatTime(token.ExpiresAt), formatLimit(token.RateLimit), formatText(strings.Join(token.Issuers, " > ")))
+			formatText(token.Prefix), formatTime(token.ExpiresAt), formatLimit(token.RateLimit), formatText(cmp.Or(strings.Join(token.Issuers, " > "), "-")))
 	}
 	return table.Flush()
 }

@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+var writeDefaults = adminapi.TokenSpecification{Roles: []string{"write"}, RateLimit: 7}
+
+func TestTokenFileIsTheSameInEveryTextForm(t *testing.T) {
+	expected := []adminapi.TokenSpecification{{Roles: []string{"write"}, Holder: "Å, B", Prefix: "a/", LifetimeMilliseconds: 86_400_000, RateLimit: 7}}
+	for _, content := range []string{
+		"holder,prefix,expires\n\"Å, B\",a/,1d",
+		"\ufeffHolder;Prefix;Expires;Rate Limit\r\n\r\n;;;\r\nÅ, B; a/ ;24h;\r\n",
+		"prefix\tholder\trole\texpires\t\na/\tÅ, B\tWrite\t1d\t\n",
+	} {
+		if actual, err := parseTokenFile("file", []byte(content), writeDefaults); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q: got %+v and error %v", content, actual, err)
+		}
+	}
+}
+
+func TestTokenFileErrorsNameTheirLine(t *testing.T) {
+	for content, message := range map[string]string{
+		"holder,prefx\na,b":                   `file:1: unknown or repeated column "prefx"`,
+		"holder,prefix\n\na,\n":               "file:3: the prefix is empty",
+		"holder,prefix\na,b,c\n":              "file:2: field 3",
+		"holder,prefix\n\xc5,b\n":             "save the file as UTF-8",
+		"holder,prefix\na,b\nholder,prefix\n": "file:3: the header is repeated",
+		"holder,prefix,expires\na,b,90\n":     "file:2: invalid expiry",
+		"holder,prefix,roles\na,b,read\n":     "file:2: invalid role",
+		"holder,prefix\n":                     "no tokens",
+	} {
+		if _, err := parseTokenFile("file", []byte(content), writeDefaults); err == nil || !strings.Contains(err.Error(), message) {
+			t.Errorf("%q: got %v, expected %q", content, err, message)
+		}
+	}
+}
+
+func FuzzParseTokenFile(f *testing.F) {
+	f.Add([]byte("holder,prefix,roles,expires,rate_limit\na,b/,\"write,admin\",65535d,10\n"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		tokens, _ := parseTokenFile("file", content, writeDefaults)
+		for _, token := range tokens {
+			if token.Holder == "" || token.Prefix == "" && slices.Contains(token.Roles, "write") || token.LifetimeMilliseconds < 0 {
+				t.Fatalf("accepted %+v", token)
+			}
+		}
+	})
+}
+
+func FuzzParseNodeIDs(f *testing.F) {
+	f.Add("7,3-5,4")
+	f.Add("65534-65535")
+	f.Fuzz(func(t *testing.T, text string) {
+		if ids, err := parseNodeIDs([]string{text}); err == nil {
+			if again, err := parseNodeIDs([]string{formatNodeIDs(ids)}); err != nil || !slices.Equal(ids, again) {
+				t.Fatalf("%v became %v, with error %v", ids, again, err)
+			}
+		}
+	})
+}
+
+func TestObjectDependsOnHalfOfItsHolders(t *testing.T) {
+	draining := []wire.NodeID{2, 3}
+	if dependsOnNodes(nil, draining) || dependsOnNodes([]wire.NodeID{3, 0, 1}, draining) || !dependsOnNodes([]wire.NodeID{3, 0}, draining) {
+		t.Fatal("unexpected threshold")
+	}
+}

@@ -1,0 +1,131 @@
+package operations
+
+import (
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/auth"
+	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const testTime = wire.Timestamp(1000)
+
+var rootToken = wire.Token{Hash: auth.HashSecret("root"), Roles: wire.AllRoles, Holder: "root"}
+
+func formatHash(secret string) string {
+	hash := auth.HashSecret(secret)
+	return hex.EncodeToString(hash[:])
+}
+
+func issueToken(t *testing.T, issuer wire.Token, holder string, roles wire.Roles) wire.Token {
+	t.Helper()
+	token, err := buildToken(adminapi.TokenSpecification{SHA256: formatHash(holder), Roles: config.FormatRoles(roles), Holder: holder}, issuer, testTime)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return token
+}
+
+func requireRefusal(t *testing.T, err error, detail string) {
+	t.Helper()
+	if !errors.Is(err, adminapi.ErrRefused) || !strings.Contains(err.Error(), detail) {
+		t.Fatalf("got %v, expected a refusal that contains %q", err, detail)
+	}
+}
+
+func TestTokenCannotExceedItsIssuer(t *testing.T) {
+	issuer := wire.Token{Roles: wire.RoleAdmin | wire.RoleWrite, Prefix: "a/", ExpiresAt: testTime + 100, RateLimit: 5}
+	allowed := adminapi.TokenSpecification{SHA256: formatHash("x"), Roles: []string{"write"}, Prefix: "a/b", LifetimeMilliseconds: 100, RateLimit: 5}
+	if _, err := buildToken(allowed, issuer, testTime); err != nil {
+		t.Fatal(err)
+	}
+	for name, widen := range map[string]func(*adminapi.TokenSpecification){
+		"role":        func(token *adminapi.TokenSpecification) { token.Roles = []string{"write", "backup"} },
+		"prefix":      func(token *adminapi.TokenSpecification) { token.Prefix = "a" },
+		"late expiry": func(token *adminapi.TokenSpecification) { token.LifetimeMilliseconds = 101 },
+		"no expiry":   func(token *adminapi.TokenSpecification) { token.LifetimeMilliseconds = 0 },
+		"higher rate": func(token *adminapi.TokenSpecification) { token.RateLimit = 6 },
+		"no rate":     func(token *adminapi.TokenSpecification) { token.RateLimit = 0 },
+	} {
+		specification := allowed
+		widen(&specification)
+		if _, err := buildToken(specification, issuer, testTime); !errors.Is(err, protocol.ErrForbidden) {
+			t.Errorf("%s: got %v, expected a refusal", name, err)
+		}
+	}
+}
+
+func TestCreationIsIdempotentAndOverwritesNothing(t *testing.T) {
+	token := issueToken(t, rootToken, "newsroom", wire.RoleWrite)
+	catalog := api.Catalog{Tokens: []wire.Token{rootToken, token}}
+	token.CreatedAt++
+	if update, err := planCreation(catalog, []wire.Token{token}); err != nil || len(update.PutTokens) > 0 {
+		t.Fatalf("a repeated creation planned %+v, with error %v", update, err)
+	}
+	token.Hash = rootToken.Hash
+	_, err := planCreation(catalog, []wire.Token{token})
+	requireRefusal(t, err, "a different token")
+}
+
+func TestRevocationReachesPastARevokedIntermediate(t *testing.T) {
+	contractor := issueToken(t, rootToken, "contractor", wire.AllRoles)
+	hidden := issueToken(t, issueToken(t, contractor, "intermediate", wire.AllRoles), "hidden", wire.RoleAdmin)
+	catalog := api.Catalog{Tokens: []wire.Token{rootToken, contractor, hidden, issueToken(t, rootToken, "other", wire.RoleWrite)}}
+	revoked, _, err := planRevocation(catalog, rootToken, adminapi.RevokeTokensRequest{Holders: []string{"Contractor"}}, testTime)
+	if err != nil || !slices.Equal(revoked, []wire.Token{contractor, hidden}) {
+		t.Fatalf("revoked %+v, with error %v", revoked, err)
+	}
+	_, _, err = planRevocation(catalog, rootToken, adminapi.RevokeTokensRequest{Holders: []string{"contractor", "misspelled"}}, testTime)
+	requireRefusal(t, err, "misspelled")
+}
+
+func TestNamesThatLookAlikeAreOnePerson(t *testing.T) {
+	if !IsSamePerson("\u00c5se Berg", "a\u030ase\u00a0berg") || IsSamePerson("\u00c5se", "Ase") {
+		t.Fatal("unexpected comparison")
+	}
+}
+
+func TestLastAdministratorIsProtected(t *testing.T) {
+	limited := issueToken(t, rootToken, "limited", wire.RoleAdmin)
+	request := adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(rootToken.Hash)}}
+	catalog := api.Catalog{Tokens: []wire.Token{rootToken, limited}}
+	_, _, err := planRevocation(catalog, limited, request, testTime)
+	requireRefusal(t, err, "the last token that has every role")
+	_, _, err = planRevocation(api.Catalog{Tokens: []wire.Token{limited}}, limited, adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(limited.Hash)}}, testTime)
+	requireRefusal(t, err, "the last token with the admin role")
+
+	request = adminapi.RevokeTokensRequest{Holders: []string{"root"}, ReplacementSHA256: formatHash("new")}
+	_, _, err = planRevocation(catalog, rootToken, request, testTime)
+	requireRefusal(t, err, "--new-holder")
+	request.ReplacementHolder = "successor"
+	_, update, err := planRevocation(catalog, rootToken, request, testTime)
+	if err != nil || len(update.DeleteTokens) != 2 || !isUnrestricted(update.PutTokens[0]) || isKnownTo(update.PutTokens[0], "root") {
+		t.Fatalf("planned %+v, with error %v", update, err)
+	}
+}
+
+func TestRemovalNeedsEveryShardToHaveLeft(t *testing.T) {
+	catalog := api.Catalog{Nodes: []wire.Node{{ID: 0}, {ID: 1, IsDraining: true}}, Settings: wire.Settings{RelocateBefore: testTime}}
+	plan := func(id wire.NodeID, shard adminapi.ShardStatus) error {
+		_, err := planRemoval(catalog, adminapi.ClusterStatus{Shards: []adminapi.ShardStatus{shard}}, adminapi.NodeSelection{IDs: []wire.NodeID{id}})
+		return err
+	}
+	drained := adminapi.ShardStatus{IsAvailable: true, Members: []wire.NodeID{0}, OldestPlacementAt: testTime.ToTime()}
+	if err := plan(1, drained); err != nil {
+		t.Fatal(err)
+	}
+	requireRefusal(t, plan(0, drained), "not draining")
+	unavailable, withMember, withOldCopy := drained, drained, drained
+	unavailable.IsAvailable, withMember.Members, withOldCopy.OldestPlacementAt = false, []wire.NodeID{0, 1}, testTime.ToTime().Add(-time.Millisecond)
+	for _, shard := range []adminapi.ShardStatus{unavailable, withMember, withOldCopy} {
+		requireRefusal(t, plan(1, shard), "has not confirmed")
+	}
+}
