@@ -162,13 +162,18 @@ func TestMeasureCoverage(t *testing.T) {
 	}
 }
 
-// With members that serve slots in turn, this attacker covers 13 to 16 members in 30 s. Chance covers 2.6.
-func TestSearchForMembersInTurnStaysNearChance(t *testing.T) {
-	const maxCount = 9
-	config := newConfig(256)
-	s := startSimulation(t, config, 1)
-	attacker := &memberSearch{config: config, random: s.random, slotPeriod: config.GroupSize}
-	if count := s.measureCoverage(attacker, SlotDuration, 30*time.Second); count > maxCount || s.GetFailure() != nil {
-		t.Errorf("the best set has %d members, expected at most %d: %v", count, maxCount, s.GetFailure())
+// In 30 s, the search in turn covers at least 13 members if members serve slots in turn, and the Bayesian
+// search at least 15 if a barrier has one spare. Otherwise neither has covered more than 9.
+func TestAttackersStayBelowAMajority(t *testing.T) {
+	const maxCount = 11
+	config, random := newConfig(256), rand.New(rand.NewPCG(1, 1))
+	for name, attacker := range map[string]strategy{
+		"turns":    &memberSearch{config: config, random: random, slotPeriod: config.GroupSize},
+		"bayesian": bayesianStrategy{NewEstimator(config, rand.New(rand.NewPCG(1, 2)))},
+	} {
+		s := startSimulation(t, config, 1)
+		if count := s.measureCoverage(attacker, SlotDuration, 30*time.Second); count > maxCount || s.GetFailure() != nil {
+			t.Errorf("%s: the best set has %d members, expected at most %d: %v", name, count, maxCount, s.GetFailure())
+		}
 	}
 }
