@@ -15,9 +15,9 @@ import (
 // DrainTimeout is how long a node that is stopping waits for the requests in progress.
 const DrainTimeout = 10 * time.Second
 
-// garbageCollectionPercent replaces Go's default of 100. Most of the live heap is caches, and doubling it takes
-// a node past 80 MiB. journal/event-loop-and-storage.md has the measurements.
-const garbageCollectionPercent = 50
+// garbageCollectionPercent replaces Go's default of 100. Most of the live heap is caches, and at 50 the
+// busiest of 256 nodes under attack reaches 84 MiB. journal/first-measurements.md has the figures.
+const garbageCollectionPercent = 20
 
 // tuneGarbageCollector affects the whole process. The GOGC environment variable takes precedence.
 func tuneGarbageCollector() {
