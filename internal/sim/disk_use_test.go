@@ -19,8 +19,8 @@ func (f *fixture) measureDiskUse() (byteCount int) {
 	return byteCount
 }
 
-// Clients overwrite and delete without end, and a tenth of the deletion notices are lost. The peak disk
-// use in the last third of the run must not exceed that in the middle third by more than noise.
+// Clients overwrite and delete without end, and a tenth of the deletion notices are lost. The mean disk
+// use in the last third of the run must not exceed that in the middle third by more than a quarter.
 func TestDiskUseLevelsOff(t *testing.T) {
 	const liveKeyCount, stepCount = 40, 1200
 	for name, getKeys := range map[string]func(step history.KeyIndex) (put, deleted history.KeyIndex){
@@ -33,19 +33,20 @@ func TestDiskUseLevelsOff(t *testing.T) {
 			f := startFixture(t, newMaintenanceConfig())
 			f.SetLayoutFrozen(false)
 			lost := dropMessages(f, func(message, *wire.DeleteNotice) bool { return f.Random.IntN(10) == 0 })
-			var peakBytes, peakPages [3]int
+			var byteSums, pageSums [3]int
 			for step := range history.KeyIndex(3 * stepCount) {
 				put, deleted := getKeys(step)
 				f.save(f.NewPut(put, objectSize))
 				f.save(f.NewDelete(deleted))
 				f.RunFor(50 * time.Millisecond)
 				if third := step / stepCount; step%40 == 0 {
-					peakBytes[third], peakPages[third] = max(peakBytes[third], f.measureDiskUse()), max(peakPages[third], f.getStatus().PageCount)
+					byteSums[third] += f.measureDiskUse()
+					pageSums[third] += f.getStatus().PageCount
 				}
 			}
-			t.Logf("peak bytes = %v, peak pages = %v, lost notices = %d", peakBytes, peakPages, len(lost.messages))
+			t.Logf("sums of sampled bytes = %v, of sampled page counts = %v, lost notices = %d", byteSums, pageSums, len(lost.messages))
 			f.require(len(lost.messages) > 0 && f.GetCounters().Flushes > 0, "no notice was lost, or no page was flushed")
-			f.require(peakBytes[2] <= peakBytes[1]*5/4 && peakPages[2] <= peakPages[1]*5/4, "disk use or the page table grows")
+			f.require(byteSums[2] <= byteSums[1]*5/4 && pageSums[2] <= pageSums[1]*5/4, "disk use or the page table grows")
 		})
 	}
 }

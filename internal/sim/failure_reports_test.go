@@ -27,13 +27,18 @@ func TestUnblockedMemberServesNoStaleRead(t *testing.T) {
 			f.requireValue(blocked, 0, old)
 			f.Isolate(blocked)
 			current := f.saveVia(via, f.NewPut(0, objectSize))
+			f.RunFor(200 * time.Millisecond)
 			barriers := recordMessages(f, func(sent message, _ *wire.BarrierRequest) bool { return sent.from == blocked })
 			replies := recordMessages(f, func(sent message, _ *wire.BarrierReply) bool { return sent.to == blocked })
+			replication := f.stopReplication(blocked)
 			f.Heal()
-			f.requireValue(blocked, 0, current)
+			read := f.startGet(blocked, 0)
 			appliedIndex := f.waitForMessage("a barrier", barriers).Body.(*wire.BarrierRequest).AppliedIndex
 			last := f.waitForMessage("a barrier reply", replies).Body.(*wire.BarrierReply).Last
 			f.require(appliedIndex < last.Index, "the member had applied index %d of %d before the read", appliedIndex, last.Index)
+			f.removeRules(replication)
+			result, err := read.wait(f)
+			f.require(err == nil && isResultOf(result, current), "the read returned version %d and error %v", result.Version, err)
 		})
 	}
 }

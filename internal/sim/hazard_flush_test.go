@@ -191,8 +191,10 @@ func TestReferenceBelowWatermarkIsRefused(t *testing.T) {
 			startProposal(f, via)
 			command := f.waitForCommand(proposals)
 			f.require(len(f.listCopies()) == 1, "the disks hold %d objects, expected 1", len(f.listCopies()))
+			// The proposer must time out first: as a later leader, it would deliver its proposal to itself.
+			f.RunFor(5 * time.Second)
 			f.rotate(12)
-			f.require(len(f.listCopies()) == 0, "the watermark did not collect the object")
+			f.waitUntil("the sweep below the watermark", func() bool { return len(f.listCopies()) == 0 })
 			status := f.propose(command)
 			f.require(status == wire.StatusBelowWatermark, "status = %d, expected StatusBelowWatermark", status)
 			f.requireValues(writes)

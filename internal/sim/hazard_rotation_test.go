@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -12,17 +13,17 @@ import (
 // Every message that installed and ran a group arrives again after the group has retired, while no node
 // can tell another of a later epoch. The group must not vote, append, answer a barrier or serve a read.
 func TestDelayedInstallDoesNotReviveRetiredGroup(t *testing.T) {
-	for name, injectFault := range map[string]func(f *fixture, members []wire.NodeID, oldImage sim.DiskImage){
-		"same processes": func(*fixture, []wire.NodeID, sim.DiskImage) {},
-		"power loss":     func(f *fixture, members []wire.NodeID, _ sim.DiskImage) { f.Restart(members...) },
-		"power loss and an empty disk": func(f *fixture, members []wire.NodeID, _ sim.DiskImage) {
-			f.WipeDisk(members[0])
-			f.Restart(members...)
-		},
-		"power loss and an old disk": func(f *fixture, members []wire.NodeID, oldImage sim.DiskImage) {
-			f.RestoreDiskImage(members[0], oldImage)
-			f.Restart(members...)
-		},
+	for name, test := range map[string]struct {
+		// keptWriteCount is the number of unsynced writes that each member keeps, if isRestarted is set.
+		keptWriteCount                        int
+		isRestarted, hasOldDisk, hasEmptyDisk bool
+	}{
+		"same processes":            {keptWriteCount: math.MaxInt},
+		"restart":                   {keptWriteCount: math.MaxInt, isRestarted: true},
+		"restart and an empty disk": {keptWriteCount: math.MaxInt, isRestarted: true, hasEmptyDisk: true},
+		"restart and an old disk":   {keptWriteCount: math.MaxInt, isRestarted: true, hasOldDisk: true},
+		// Members may forget the later epochs. They may then run Raft again, but only to commit the seal.
+		"power loss and an old disk": {isRestarted: true, hasOldDisk: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, newConfig())
@@ -43,7 +44,17 @@ func TestDelayedInstallDoesNotReviveRetiredGroup(t *testing.T) {
 			})
 			redirects := dropMessages(f, func(_ message, refusal *wire.Refusal) bool { return isLater(refusal.Descriptor) })
 			activity := recordMessages(f, func(_ message, sent *wire.RaftMessage) bool { return sent.Group == retired.Group })
-			injectFault(f, retired.GetNodes(), oldImage)
+			if test.hasOldDisk {
+				f.RestoreDiskImage(retired.Members[0].Node, oldImage)
+			} else if test.hasEmptyDisk {
+				f.WipeDisk(retired.Members[0].Node)
+			}
+			for _, member := range retired.GetNodes() {
+				if test.isRestarted {
+					f.GetMachine(member).CrashKeepingWrites(test.keptWriteCount)
+					f.Restart(member)
+				}
+			}
 			f.SetLayoutFrozen(true)
 			for _, member := range retired.GetNodes() {
 				f.require(slices.ContainsFunc(recorded.messages, func(sent message) bool {
@@ -52,17 +63,21 @@ func TestDelayedInstallDoesNotReviveRetiredGroup(t *testing.T) {
 						slices.ContainsFunc(update.Descriptors, func(descriptor *wire.Descriptor) bool { return descriptor.Group == retired.Group })
 				}), "the recording has no install of member %d", member)
 			}
-			for range 2 {
-				f.deliver(recorded.messages...)
-				f.RunFor(8 * time.Second)
-			}
 
-			for index, member := range retired.GetNodes() {
-				reply := f.sendRequest(member, &wire.ReadRequest{Group: retired.Group, Key: sim.GetKeyName(0)})
-				f.require(isRefusal(reply, wire.RefusalWrongGroup) || index == 0 && isRefusal(reply, wire.RefusalSilent),
-					"member %d of the retired group answered a read with %+v", member, reply)
+			for round := range 64 {
+				if round%32 == 0 {
+					f.deliver(recorded.messages...)
+				}
+				for index, member := range retired.GetNodes() {
+					reply := f.sendRequest(member, &wire.ReadRequest{Group: retired.Group, Key: sim.GetKeyName(0)})
+					_, isRefused := reply.(*wire.Refusal)
+					mayHaveForgotten := test.keptWriteCount == 0 || index == 0 && (test.hasOldDisk || test.hasEmptyDisk)
+					f.require(isRefusal(reply, wire.RefusalWrongGroup) || isRefused && mayHaveForgotten,
+						"member %d of the retired group answered a read with %+v", member, reply)
+				}
+				f.RunFor(250 * time.Millisecond)
 			}
-			f.require(len(activity.messages) == 0, "the retired group sent %d Raft messages", len(activity.messages))
+			f.require(len(activity.messages) == 0 || test.keptWriteCount == 0, "the retired group sent %d Raft messages", len(activity.messages))
 			f.removeRules(updates, redirects)
 			f.rotate(1)
 			f.requireValues(current)
