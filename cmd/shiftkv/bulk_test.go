@@ -232,3 +232,27 @@ func TestBackupRestoresIntoClusterOfAnotherSize(t *testing.T) {
 		t.Fatalf("expected a later generation than the backup's version %d, got version %d and error %v", second.Version, third.Version, err)
 	}
 }
+
+func TestBulkCommandsKeepToRolesAndPrefix(t *testing.T) {
+	cluster := startBulkCluster(t, 1)
+	createToken := func(name string, flags ...string) string {
+		return "--token-file=" + cluster.writeFile(name, cluster.requireRun(0, "", append([]string{"token", "create"}, flags...)...))
+	}
+	newsroom := createToken("newsroom", "--role", "write,backup", "--prefix", "news/")
+	archivist, administrator := createToken("archivist", "--role", "backup"), createToken("administrator", "--role", "admin")
+	input, file := cluster.writeFile("input", `{"key":"news/a","value":"1"}`+"\n"+`{"key":"other","value":"2"}`), cluster.getPath("backup")
+	cluster.requireRun(1, `line 2: the key "other" is outside`, "import", input, newsroom)
+	cluster.requireRun(1, "HTTP 403", "import", input, archivist)
+	cluster.requireRun(0, "Stored 2 keys", "import", input)
+	if output := cluster.requireRun(0, "", "list", newsroom) + cluster.requireRun(0, "", "export", newsroom); output != "news/a\n"+`{"key":"news/a","value":"1"}`+"\n" {
+		t.Fatalf("a token with a prefix got %q", output)
+	}
+	cluster.requireRun(1, "limited to the prefix", "backup", "create", file, newsroom)
+	cluster.requireRun(0, "Saved 2 keys", "backup", "create", file, archivist)
+	for _, token := range []string{archivist, administrator} {
+		cluster.requireRun(1, "needs the roles admin and write", "backup", "restore", file, token)
+	}
+	if generation, err := cluster.client.GetGeneration(t.Context(), 1); err != nil || generation != 0 {
+		t.Fatalf("after refused restores, got generation %d and error %v", generation, err)
+	}
+}

@@ -99,8 +99,12 @@ func getGeneration(ctx context.Context, cluster bulk.Cluster) (uint64, error) {
 			return err
 		})
 	})
+	return slices.Max(generations), explainForbidden(err)
+}
+
+func explainForbidden(err error) error {
 	if errors.Is(err, client.ErrForbidden) {
-		err = fmt.Errorf("the token needs the role backup to create a backup, and admin and write to restore one: %w", err)
+		return fmt.Errorf("a backup needs the role backup or admin, and a restore needs the roles admin and write: %w", err)
 	}
-	return slices.Max(generations), err
+	return err
 }

@@ -69,11 +69,11 @@ func (job *restorer) startGeneration(ctx context.Context, summary Summary) error
 	}
 	// The clock covers the generations that the source started after the backup.
 	job.generation = max(summary.Generation+1, current+1, protocol.GetClockGeneration(time.Now()))
-	return job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+	return explainForbidden(job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
 		return job.cluster.RunRequest(ctx, func(ctx context.Context) error {
 			return job.cluster.Client.StartGeneration(ctx, shard, job.generation)
 		})
-	})
+	}))
 }
 
 // findExtraKeys merges the cluster's keys of one shard with the backup's.

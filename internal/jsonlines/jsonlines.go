@@ -79,7 +79,7 @@ func describeError(err error) error {
 	semantic, isSemantic := errors.AsType[*json.SemanticError](err)
 	switch {
 	case !isSemantic:
-		return fmt.Errorf("expected one JSON object in UTF-8 on each line: %.200q", err)
+		return fmt.Errorf("expected one JSON object in UTF-8 on each line: %.200q", err.Error())
 	case semantic.JSONPointer == "":
 		return errors.New(`expected an object such as {"key": "...", "value": "..."}`)
 	case semantic.JSONKind == '"':

@@ -98,14 +98,18 @@ func (flags *bulkFlags) connectCluster(ctx context.Context, cluster *bulk.Cluste
 type progressBar struct{ bar *progressbar.ProgressBar }
 
 // startProgress counts keys. A total of -1 is unknown.
-func startProgress(command *cobra.Command, description string, total int64, options ...progressbar.Option) progressBar {
+func startProgress(command *cobra.Command, description string, total int64) progressBar {
+	return newProgressBar(command, description, total, progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"))
+}
+
+func newProgressBar(command *cobra.Command, description string, total int64, options ...progressbar.Option) progressBar {
 	if total == 0 || !isTerminal(command.ErrOrStderr()) {
 		return progressBar{}
 	}
 	return progressBar{progressbar.NewOptions64(total, append([]progressbar.Option{
 		progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetDescription(description),
 		progressbar.OptionThrottle(100 * time.Millisecond), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish(),
-		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("keys"),
+		progressbar.OptionShowCount(),
 	}, options...)...)}
 }
 
@@ -153,7 +157,7 @@ func readInput(ctx context.Context, command *cobra.Command, path string, read fu
 		}
 		input.reader = file
 	}
-	input.progress = startProgress(command, "reading", size, progressbar.OptionShowBytes(true))
+	input.progress = newProgressBar(command, "reading", size, progressbar.OptionShowBytes(true))
 	defer input.progress.stopDrawing()
 	return read(input)
 }
