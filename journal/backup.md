@@ -1,0 +1,39 @@
+# Backup and restore
+
+## A logical backup, not a snapshot
+
+| Option | Verdict |
+|---|---|
+| Copy shard states and objects | It contains placement, and fits only the same shard count. |
+| Pin each shard's page table during the backup | A snapshot of each shard, though still not across shards. It would stop garbage collection for hours. |
+| Scan each shard behind read barriers | Chosen. Each key is as a read would return it, and a node keeps nothing for the backup. |
+
+Neither of the first two was built. Restore is an import, so it has the same sort, retries and checkpoint.
+
+## Format
+
+Each frame is followed by the hash of all frames so far, and a summary frame ends the file. One mechanism thus finds damage,
+truncation, and missing or reordered frames. The test flips every bit of a small file and truncates it at every offset.
+
+Restore verifies and sorts in the same pass, and stores only from its own sorted copy. Verifying first and reading again
+would let the file change in between. The price is temporary disk of the backup's size.
+
+## Keys that the backup lacks
+
+Deleting them by default would turn a restore into the wrong cluster into the loss of everything. Refusing a cluster that has
+keys would refuse the usual case, the repair of bad writes, and every second run after a failure. So they are kept, and
+the result says how many. `--delete-extra-keys` deletes only versions from before the new generation, conditionally.
+
+## Floors
+
+The write ID floor never decreases, so a floor in the future would refuse every write until then. The node takes the earlier of
+its own clock and the client's, and refuses a difference over 5 minutes. A generation may lead the clock by a day: two
+restores in one minute need a lead, and without a limit one request could exhaust all 2^24 generations.
+
+A resumed restore starts another generation instead of saving the first one. That costs one log entry a shard.
+
+## Faults
+
+A backup of 25,906 keys ran beside 8 writers on 16 nodes, with one node dead, a second killed and a third paused midway.
+It took 8.8 s on a saturated machine. Its restore into 5 nodes was killed, and resumed while one node was killed. The result
+had all 25,000 imported keys, all 777 writes acknowledged before the backup, and no value that the source lacked.
