@@ -13,6 +13,9 @@ const (
 	maxPendingAttempts = 24
 	// maxAttemptDuration ends an attempt of a call with a distant deadline.
 	maxAttemptDuration = 10 * time.Second
+	// sparseAttemptCount is the number of attempts in a reference timeout once the cluster is overloaded or
+	// the shard is down. The whole schedule would multiply an overload by ten.
+	sparseAttemptCount = 4
 	// promptReplyFactor times the first hedge delay is the longest latency that ends a suspicion. For
 	// reads in a data center, that excludes a reply that needed TCP's retransmission timeout of 200 ms.
 	promptReplyFactor = 4
@@ -32,6 +35,8 @@ type call struct {
 	pendingCount int
 	answer       *reply
 	lastFailure  *reply
+	// unavailableCount counts the nodes that got no answer for the key. After two, others do no better.
+	unavailableCount int
 
 	// The remaining fields describe the current request, which is nil once no attempt may start.
 	request           *request
@@ -113,6 +118,9 @@ func (call *call) tryAttempt(now time.Time) {
 	}
 	if endpoint != nil && (isDue || call.class.spendRetryBudget()) {
 		latestDelay := call.class.schedule.getLatestDelay(len(call.attempts), call.timeout)
+		if isDue && call.class.isClusterOverloaded() {
+			latestDelay = max(latestDelay, min(call.timeout, call.class.schedule.referenceTimeout)/sparseAttemptCount)
+		}
 		if len(call.attempts) >= len(call.class.schedule.latestDelays)-1 || now.Sub(call.latestAt) > latestDelay {
 			call.latestAt = now
 		}
@@ -187,8 +195,14 @@ func (call *call) recordFailure(failure *reply) {
 	if call.lastFailure == nil || call.lastFailure.problem == nil || failure.problem != nil {
 		call.lastFailure = failure
 	}
+	if failure.isShardUnavailable() {
+		call.unavailableCount++
+	}
 	if failure.isShardFull() {
 		call.earlyAt = time.Now().Add(failure.retryAfter)
+	} else if failure.isShardUnavailable() && call.unavailableCount > 1 {
+		call.earlyAt = time.Now().Add(addJitter(min(call.timeout, call.class.schedule.referenceTimeout) / sparseAttemptCount))
+		call.latestAt = call.earlyAt
 	} else if len(call.attempts) < min(len(*call.client.endpoints.Load()), len(call.class.schedule.latestDelays)) {
 		call.earlyAt = time.Time{}
 	}

@@ -52,6 +52,11 @@ func (reply *reply) isRejection() bool {
 		reply.status != http.StatusTooManyRequests && !errors.Is(reply.problem, protocol.ErrUnknownPath)
 }
 
+// isShardUnavailable reports that a node that reaches its peers got no answer for the key.
+func (reply *reply) isShardUnavailable() bool {
+	return reply.problem != nil && reply.problem.Type == protocol.ErrUnavailable.Type
+}
+
 func (reply *reply) isShardFull() bool {
 	return reply.problem != nil && reply.problem.Type == protocol.ErrShardFull.Type
 }
@@ -73,7 +78,7 @@ func (reply *reply) updateHealth(now time.Time, promptLatency time.Duration) {
 	reply.latency = now.Sub(reply.startedAt)
 	reply.isComplete.Store(true)
 	switch {
-	case reply.isShardFull():
+	case reply.isShardFull(), reply.isShardUnavailable():
 		// This says nothing about the endpoint.
 	case reply.retryAfter > 0:
 		until := now.Add(reply.retryAfter)

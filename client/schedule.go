@@ -73,6 +73,13 @@ func (class *trafficClass) recordCall() {
 	}
 }
 
+// isClusterOverloaded reports that the budget is spent and that the nodes that do answer are slow. Silent
+// nodes alone leave the median latency low.
+func (class *trafficClass) isClusterOverloaded() bool {
+	return class.retryDebt.Load() >= maxRetryDebt-2*earlyAttemptCost &&
+		time.Duration(class.medianLatency.Load()) > class.schedule.latestDelays[0]/2
+}
+
 // spendRetryBudget reports whether the budget pays for one early attempt.
 func (class *trafficClass) spendRetryBudget() bool {
 	if class.retryDebt.Load() >= maxRetryDebt {

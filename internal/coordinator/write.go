@@ -43,6 +43,10 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		w.abort(api.ErrWriteIDInFuture)
 		return
 	}
+	if c.groups.IsShardDown(w.operation.Shard) {
+		w.abort(api.ErrUnavailable)
+		return
+	}
 	w.authorize()
 }
 
