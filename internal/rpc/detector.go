@@ -66,11 +66,15 @@ func (e *Endpoint) expireCalls(now time.Duration) {
 		request := d.watched[0]
 		d.watched[0], d.watched = nil, d.watched[1:]
 		request.isWatched = false
-		if request.isAnswered {
+		if e.health.recordOutcome(now, request.to, !request.isAnswered); request.isAnswered {
 			continue
 		}
 		d.recordLoss(request.to, request.sentAt)
-		e.health.recordOutcome(now, request.to, true)
+		// An impaired node's losses say nothing about its peers. Its suspicions would scatter its reads over
+		// members outside their time slots, at the cost of a barrier each.
+		if now < e.health.impairedUntil {
+			clear(d.suspects)
+		}
 		if request.onReply == nil {
 			delete(e.calls, request.id)
 		}

@@ -53,7 +53,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		// A random origin keeps a reply to an earlier incarnation from matching a request of this one.
 		nextRequestID: environment.Random.Uint64()>>1 + 1,
 		detector:      detector{suspects: map[wire.NodeID]suspicion{}},
-		health:        selfHealth{hasLoss: map[wire.NodeID]bool{}},
+		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
 	}
 }
 
@@ -158,9 +158,6 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 	delete(e.calls, request.id)
 	request.isAnswered = true
 	e.detector.recordReply(from)
-	if request.isWatched {
-		e.health.recordOutcome(e.Clock.Now(), from, false)
-	}
 	if _, isRefusal := envelope.Body.(*wire.Refusal); request.latency != nil && !isRefusal {
 		request.latency.Observe(e.Clock.Now() - request.sentAt)
 	}

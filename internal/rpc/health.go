@@ -15,12 +15,13 @@ const (
 	// unbudgetedHedgeDelay separates the rounds of a race that the budget does not pay for.
 	unbudgetedHedgeDelay = 400 * time.Millisecond
 
-	// A node is impaired if, of at least minPeerSample peers in one healthWindow, more than a third lost a
-	// request. An attack on other nodes loses an eighth, and a flood of this one 40% or more.
-	healthWindow  = 500 * time.Millisecond
+	// A node is impaired if, of at least minPeerSample peers in one healthWindow, more than maxLossShare
+	// lost a request. An attack on other nodes loses an eighth, and a flood of this one 40% or more.
+	healthWindow  = 300 * time.Millisecond
 	minPeerSample = 12
-	// impairedDuration is how long one such window counts.
-	impairedDuration = 2 * time.Second
+	maxLossShare  = 0.3
+	// impairedDuration is how long one such window counts, unless a better one follows.
+	impairedDuration = 4 * time.Second
 )
 
 // hedgeBudget keeps slow peers from turning into a storm of duplicates that makes them slower.
@@ -44,25 +45,27 @@ func (b *hedgeBudget) allowsHedge(now time.Duration, isFirstHedge bool) bool {
 	return b.spent < maxHedgeBudget/2 || isFirstHedge && b.spent < maxHedgeBudget
 }
 
-// selfHealth detects that the fault is this node's own network, and not its peers'.
+// selfHealth detects that the fault is this node's own network, and not its peers'. It takes one sample
+// from each peer, so that many requests to one blocked peer count once.
 type selfHealth struct {
-	windowStart time.Duration
-	// hasLoss holds the peers that answered or lost a request in this window.
-	hasLoss       map[wire.NodeID]bool
+	windowStart   time.Duration
+	isSampled     map[wire.NodeID]bool
 	lossCount     int
 	impairedUntil time.Duration
 }
 
+// recordOutcome must be called in the order in which the requests were sent, not in which they ended: a
+// reply comes sooner than a loss is detected.
 func (h *selfHealth) recordOutcome(now time.Duration, peer wire.NodeID, isLost bool) {
-	if now-h.windowStart >= healthWindow && len(h.hasLoss) >= minPeerSample {
-		if h.lossCount*3 > len(h.hasLoss) {
+	if now-h.windowStart >= healthWindow && len(h.isSampled) >= minPeerSample {
+		if h.impairedUntil = 0; float64(h.lossCount) > maxLossShare*float64(len(h.isSampled)) {
 			h.impairedUntil = now + impairedDuration
 		}
-		clear(h.hasLoss)
+		clear(h.isSampled)
 		h.windowStart, h.lossCount = now, 0
 	}
-	if hadLoss, isKnown := h.hasLoss[peer]; hadLoss != isLost || !isKnown {
-		if h.hasLoss[peer] = hadLoss || isLost; isLost {
+	if !h.isSampled[peer] {
+		if h.isSampled[peer] = true; isLost {
 			h.lossCount++
 		}
 	}

@@ -93,7 +93,7 @@ func (c *Client) CallMember(request MemberCall) {
 	}
 	if request.Class == wire.ClassRead {
 		b, startedAt := &c.breakers[request.Shard], c.endpoint.Clock.Now()
-		if b.isOpen && b.probe.IsRunning() {
+		if c.IsShardDown(request.Shard) {
 			request.Done(nil)
 			return
 		}
@@ -102,11 +102,16 @@ func (c *Client) CallMember(request MemberCall) {
 		}
 		call.race.Latency = &c.readLatency
 		call.race.OnTimeout = func() {
-			b.isOpen = b.answeredAt < startedAt && request.Deadline-startedAt >= minBreakerTimeout
+			b.isOpen = b.answeredAt < startedAt && request.Deadline-startedAt >= minBreakerTimeout && !c.endpoint.IsImpaired()
 			request.Done(nil)
 		}
 	}
 	c.endpoint.StartRace(&call.race)
+}
+
+// IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it.
+func (c *Client) IsShardDown(shard wire.ShardID) bool {
+	return c.breakers[shard].isOpen && c.breakers[shard].probe.IsRunning()
 }
 
 func (c *Client) getSlot() uint64 {
@@ -138,7 +143,8 @@ func (call *memberCall) runRound(round int) {
 	if round >= 3 {
 		c.directory.Refresh()
 	}
-	if members := c.directory.GetMembers(call.Shard); group != call.group || len(call.candidates) == 0 {
+	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
+	if members := c.directory.GetMembers(call.Shard); group != call.group || len(call.candidates) == 0 || round%2 == 1 && c.endpoint.IsImpaired() {
 		if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
 			call.candidates = c.endpoint.OrderCandidates(members, local)
 		} else {
@@ -148,7 +154,7 @@ func (call *memberCall) runRound(round int) {
 	}
 	// After two silent nodes, two attempts at once keep a third silent one from costing another delay.
 	attemptCount := 1
-	if round == 2 {
+	if round == 2 && !c.endpoint.IsImpaired() {
 		attemptCount = min(2, len(call.candidates))
 	}
 	targets := call.candidates[:attemptCount]

@@ -67,6 +67,10 @@ func (s *Store) PassBarrier(address wire.GroupAddress, reader Reader) {
 		reader.Done(nil, &wire.Refusal{Reason: wire.RefusalOverloaded})
 		return
 	}
+	// The barriers of an impaired member mostly time out, after asking every member several times.
+	if reads.batcher.MaxRunning = maxRunningBarriers; s.endpoint.IsImpaired() {
+		reads.batcher.MaxRunning = 1
+	}
 	reads.readerCount++
 	reads.readerCounts[reader.From]++
 	reads.batcher.Add(reader)

@@ -113,7 +113,7 @@ func (g *group) probeCandidates(done func([]wire.Member)) {
 // handleProbe accepts a seat. The incarnation in the reply works as a single-use ticket: a later process
 // is silent in that group, and this one never opens a group again after it has learned of a later epoch.
 func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
-	if s.endpoint.Disk.IsOverloaded() || s.endpoint.IsImpaired() {
+	if s.endpoint.Disk.IsOverloaded() {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}
@@ -121,7 +121,7 @@ func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
 	seatCount := (s.directory.GetShardCount() + 1) * roster.GroupSize
 	caller.Reply(&wire.ProbeReply{
 		Member: wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
-		IsBusy: (s.GetGroupCount()+1)*len(roster.Order) > 2*seatCount+len(roster.Order)/2,
+		IsBusy: (s.GetGroupCount()+1)*len(roster.Order) > 2*seatCount+len(roster.Order)/2 || s.endpoint.IsImpaired(),
 	})
 }
 

@@ -96,7 +96,7 @@ type ProbeRequest struct{}
 // ProbeReply accepts a probe.
 type ProbeReply struct {
 	Member Member
-	// IsBusy reports that the node is in twice the mean number of groups.
+	// IsBusy reports that the node is in twice the mean number of groups, or is impaired.
 	IsBusy bool
 }
 
