@@ -58,6 +58,9 @@ func (g *Generator) getPartitionSize(total int) int {
 
 // Preload writes this generator's part of the keys.
 func (g *Generator) Preload(ctx context.Context) error {
+	if g.keys.PreloadedCount > maxPutPreloadCount {
+		return g.importKeys(ctx)
+	}
 	err := g.runBatch(ctx, g.getPartitionSize(g.keys.PreloadedCount), func(index int, random *rand.Rand) error {
 		operation, size := g.newPut(history.KeyIndex(index*g.config.Count+g.config.Index), history.PhasePreload, random)
 		return g.writeKey(ctx, g.clients.pickClient(random), operation, size, time.Now())
