@@ -125,7 +125,7 @@ func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 			continue
 		}
 		// A page that is always being flushed is never idle for the relocation scan.
-		if m.isOverdue(summary) && s.relocationCount < maxRelocationJobs {
+		if s.relocationCount < maxRelocationJobs && m.takeScanTurn(s, summary, true) {
 			m.startJob(s, state, summary.Page, index.NeverPlaced)
 		} else {
 			m.startJob(s, state, summary.Page, 0)
@@ -139,11 +139,19 @@ func (m *Maintainer) getAge(summary index.Range) time.Duration {
 	return time.Duration(m.endpoint.GetTimestamp()-summary.OldestPlacedAt).Abs() * time.Millisecond
 }
 
-// isOverdue reports whether a range is about to outlast the relocation period.
-func (m *Maintainer) isOverdue(summary index.Range) bool {
-	settings := m.directory.Catalog.Settings
-	isRelocating := !settings.IsRelocationPaused && !m.store.IsLayoutFrozen && summary.OldestPlacedAt != index.NeverPlaced
-	return isRelocating && m.getAge(summary) >= settings.RelocationPeriod-settings.RelocationPeriod/8
+// takeScanTurn reports whether the periodic scan relocates a range now, and if so spends its credit. With
+// mayOverdraw, a range that is about to outlast the period needs no credit.
+func (m *Maintainer) takeScanTurn(s *schedule, summary index.Range, mayOverdraw bool) bool {
+	settings, age := m.directory.Catalog.Settings, m.getAge(summary)
+	period := settings.RelocationPeriod
+	if settings.IsRelocationPaused || m.store.IsLayoutFrozen || summary.OldestPlacedAt == index.NeverPlaced || age < period/minAgeDivisor {
+		return false
+	}
+	if s.scanCredit < 1 && (!mayOverdraw || age < period-period/8) {
+		return false
+	}
+	s.scanCredit = max(0, s.scanCredit-1)
+	return true
 }
 
 // scheduleRelocations starts, in this order: what the settings ask for now, the oldest pages at the
@@ -170,17 +178,15 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 	slices.SortStableFunc(ranges, func(first, second index.Range) int { return cmp.Compare(first.OldestPlacedAt, second.OldestPlacedAt) })
 	var mostRead *wire.Page
 	for position, summary := range ranges {
-		age := m.getAge(summary)
 		switch readCount := s.readCounts[summary.Page.Object.Seed]; {
 		case s.relocationCount >= maxRelocationJobs:
 			return
 		case summary.NeedsUrgentRelocation(settings) && settings.RelocateBefore < wallTime:
 			s.nextScanAt = now + planInterval
 			m.startJob(s, state, summary.Page, settings.RelocateBefore)
-		case age >= period/minAgeDivisor && (s.scanCredit >= 1 || position == 0 && m.isOverdue(summary)):
-			s.scanCredit = max(0, s.scanCredit-1)
+		case m.takeScanTurn(s, summary, position == 0):
 			m.startJob(s, state, summary.Page, index.NeverPlaced)
-		case age > settings.EpochDuration && readCount > 0 && (mostRead == nil || readCount > s.readCounts[mostRead.Object.Seed]):
+		case m.getAge(summary) > settings.EpochDuration && readCount > 0 && (mostRead == nil || readCount > s.readCounts[mostRead.Object.Seed]):
 			mostRead = summary.Page
 		}
 	}
