@@ -25,7 +25,7 @@ const (
 type Config struct {
 	// InlineValueSize is the largest value that is stored inside its record.
 	InlineValueSize int
-	// HotShardRate, unless zero, replaces the member's own estimate of the read rate at which a shard is
+	// HotShardRate, unless zero, replaces the read rate at which a shard is
 	// hot, and enables relays in a cluster of any size.
 	HotShardRate float64
 }
@@ -42,19 +42,16 @@ type Coordinator struct {
 	groups    *tstore.Client
 	config    Config
 
-	shards     []shardState
-	readCount  int
-	clientRate rpc.Rate
-	refresher  refresher
+	shards    []shardState
+	readCount int
+	refresher refresher
 }
 
 // shardState is what this node has observed of one shard's read traffic.
 type shardState struct {
-	// demand is the rate of client reads that reach this node as a member.
-	demand rpc.Rate
-	// hotUntil is the time until which this node reads the shard through relays.
-	hotUntil time.Duration
-	relay    *relay
+	demand demand
+	advice advice
+	relay  *relay
 }
 
 // New registers the handlers of the read path.

@@ -31,7 +31,6 @@ func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, er
 		return
 	}
 	c.readCount++
-	c.clientRate.Add(c.endpoint.Clock.Now(), 1)
 	operation := pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout)}
 	c.readValue(operation, request, maxReadRestarts, func(result api.ReadResult, err error) {
 		c.readCount--
@@ -74,8 +73,9 @@ func needsValue(request *wire.ReadRequest, version wire.Version) bool {
 
 // sendRead sends lookup to a member or a relay. done receives nil if none answered.
 func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadRequest, usesRelays bool, done func(*wire.ReadReply)) {
+	lookup.SlotWidth = c.getSlotWidth(operation.Shard)
 	c.groups.CallMember(tstore.MemberCall{
-		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, UsesRelays: usesRelays,
+		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, UsesRelays: usesRelays, SlotWidth: lookup.SlotWidth,
 		BuildRequest: func(group wire.GroupAddress, isForRelay bool) wire.Value {
 			request := lookup
 			request.Group, request.IsForRelay = group, isForRelay
@@ -83,8 +83,8 @@ func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadReque
 		},
 		Done: func(body wire.Value) {
 			reply, _ := body.(*wire.ReadReply)
-			if reply != nil && reply.IsHot {
-				c.markShardHot(operation.Shard)
+			if reply != nil {
+				c.followAdvice(operation.Shard, reply)
 			}
 			done(reply)
 		},
@@ -107,7 +107,7 @@ func (c *Coordinator) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		c.relayRead(caller, request)
 		return
 	}
-	isHot := c.CountDemand(shard, request.Weight)
+	isHot, slotWidth := c.CountDemand(shard, request.Weight), c.adviseSlotWidth(request)
 	c.store.PassBarrier(request.Group, tstore.Reader{From: caller.Node, Key: wire.HashKey(request.Key), Done: func(state *index.State, refusal *wire.Refusal) {
 		if refusal != nil {
 			caller.Reply(refusal)
@@ -118,7 +118,7 @@ func (c *Coordinator) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 				caller.Refuse(wire.RefusalMissingCopy)
 				return
 			}
-			reply.IsHot = isHot
+			reply.IsHot, reply.SlotWidth = isHot, slotWidth
 			caller.Reply(reply)
 		})
 	}})

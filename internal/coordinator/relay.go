@@ -10,11 +10,6 @@ import (
 )
 
 const (
-	// A shard is hot when a member receives hotFactor times as many of its reads as of reads from its own
-	// clients, counted as at least minClientRate a second.
-	hotFactor     = 1.5
-	minClientRate = 25
-	hotDuration   = 5 * time.Second
 	// relayInterval paces a relay's requests to the group.
 	relayInterval     = 15 * time.Millisecond
 	maxRunningBatches = 32
@@ -47,25 +42,6 @@ type relayedRead struct {
 type mergedRead struct {
 	request wire.ReadRequest
 	callers []rpc.Caller
-}
-
-// CountDemand counts weight client reads that reach this member, and reports whether the shard is hot.
-func (c *Coordinator) CountDemand(shard wire.ShardID, weight uint32) bool {
-	now, roster := c.endpoint.Clock.Now(), c.directory.Catalog.Roster
-	if c.config.HotShardRate != 0 {
-		return c.shards[shard].demand.Add(now, float64(weight)) > c.config.HotShardRate
-	}
-	// A group that is a third of the cluster spreads any load well enough.
-	return len(roster.Order) > 3*roster.GroupSize &&
-		c.shards[shard].demand.Add(now, float64(weight)) > hotFactor*max(minClientRate, c.clientRate.Add(now, 0))
-}
-
-func (c *Coordinator) isShardHot(shard wire.ShardID) bool {
-	return c.endpoint.Clock.Now() < c.shards[shard].hotUntil
-}
-
-func (c *Coordinator) markShardHot(shard wire.ShardID) {
-	c.shards[shard].hotUntil = c.getDeadline(hotDuration)
 }
 
 func (c *Coordinator) relayRead(caller rpc.Caller, request *wire.ReadRequest) {

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// slotDuration is how long all coordinators send a shard's reads to the same member, so that those
+	// SlotDuration is how long all coordinators send a shard's reads to the same member, so that those
 	// reads share barriers. Clock skew costs only batching.
-	slotDuration = 100 * time.Millisecond
+	SlotDuration = 100 * time.Millisecond
 	// maxLocalGroupSize is the largest group in which a member's own barrier is cheaper than a hop.
 	maxLocalGroupSize = 7
 	// relayRoundCount is the number of relays that a read tries before it goes to a member.
@@ -57,7 +57,7 @@ func NewClient(store *Store) *Client {
 	return &Client{
 		store: store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]breaker, store.directory.GetShardCount()+1),
-		readLatency:     rpc.Latency{Minimum: 50 * time.Millisecond, Maximum: 300 * time.Millisecond},
+		readLatency:     rpc.Latency{Minimum: 65 * time.Millisecond, Maximum: 300 * time.Millisecond},
 		proposalLatency: rpc.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond},
 	}
 }
@@ -69,6 +69,8 @@ type MemberCall struct {
 	Deadline time.Duration
 	// UsesRelays sends the first attempts to relays in this node's region of the roster.
 	UsesRelays bool
+	// SlotWidth, if above 1, is the number of consecutive members that share each time slot.
+	SlotWidth uint8
 	// BuildRequest returns the request for one attempt, or nil to give up.
 	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
 	// Done receives the first reply that is not a refusal, or nil.
@@ -115,7 +117,7 @@ func (c *Client) IsShardDown(shard wire.ShardID) bool {
 }
 
 func (c *Client) getSlot() uint64 {
-	return uint64(c.endpoint.GetTimestamp()) / uint64(slotDuration.Milliseconds())
+	return uint64(c.endpoint.GetTimestamp()) / uint64(SlotDuration.Milliseconds())
 }
 
 // orderRelays orders a region from the relay of this slot. Relays are public, so they simply take turns.
@@ -126,11 +128,15 @@ func (c *Client) orderRelays(region []wire.NodeID, shard wire.ShardID) []wire.No
 // orderMembers orders a group from the member of this slot, which the secret group ID selects. If members
 // took turns, an attacker who blocks candidates and times its reads could search for each one separately
 // (journal/probing.md).
-func (c *Client) orderMembers(members []wire.NodeID, group wire.GroupID) []wire.NodeID {
+func (c *Client) orderMembers(members []wire.NodeID, group wire.GroupID, slotWidth uint8) []wire.NodeID {
 	var input [16]byte
 	binary.BigEndian.PutUint64(input[:], uint64(group))
 	binary.BigEndian.PutUint64(input[8:], c.getSlot())
-	return c.endpoint.OrderCandidates(members, int(xxhash.Sum64(input[:])%uint64(len(members))))
+	first := xxhash.Sum64(input[:])
+	if slotWidth > 1 {
+		first += c.endpoint.Random.Uint64N(uint64(slotWidth))
+	}
+	return c.endpoint.OrderCandidates(members, int(first%uint64(len(members))))
 }
 
 func (call *memberCall) runRound(round int) {
@@ -148,7 +154,7 @@ func (call *memberCall) runRound(round int) {
 		if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
 			call.candidates = c.endpoint.OrderCandidates(members, local)
 		} else {
-			call.candidates = c.orderMembers(members, group.ID)
+			call.candidates = c.orderMembers(members, group.ID, call.SlotWidth)
 		}
 		call.group = group
 	}

@@ -11,8 +11,8 @@ import (
 
 const (
 	// barrierIntervalPerPeer paces barriers: a busy member waits this long for each peer after the first
-	// that it must ask, which is 34 ms in a group of 37. See journal/pacing.md.
-	barrierIntervalPerPeer = 2 * time.Millisecond
+	// that it asks, which is 32 ms in a group of 37. See journal/pacing.md.
+	barrierIntervalPerPeer = 1500 * time.Microsecond
 	minBarrierInterval     = 200 * time.Microsecond
 	maxRunningBarriers     = 6
 	// maxReadersPerPeer and maxReaders bound the reads that wait in one group. The first limit applies
@@ -47,11 +47,16 @@ type readState struct {
 func (g *group) initializeReads() {
 	g.reads = readState{
 		batcher: rpc.Batcher[Reader]{
-			Clock: g.endpoint.Clock, Interval: max(minBarrierInterval, time.Duration(g.majority-2)*barrierIntervalPerPeer),
-			MaxRunning: maxRunningBarriers, RunBatch: g.startBarrier,
+			Clock: g.endpoint.Clock, MaxRunning: maxRunningBarriers, RunBatch: g.startBarrier,
 		},
-		spareCount: len(g.nodes) / spareDivisor, readerCounts: map[wire.NodeID]int{}, isMemberSilent: make([]bool, len(g.nodes)),
+		readerCounts: map[wire.NodeID]int{}, isMemberSilent: make([]bool, len(g.nodes)),
 	}
+	g.setSpareCount(len(g.nodes) / spareDivisor)
+}
+
+func (g *group) setSpareCount(count int) {
+	g.reads.spareCount = count
+	g.reads.batcher.Interval = max(minBarrierInterval, time.Duration(g.majority-2+count)*barrierIntervalPerPeer)
 }
 
 // PassBarrier runs a barrier for reader in the group at address. The barrier starts after this call.

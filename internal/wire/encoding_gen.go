@@ -2973,8 +2973,8 @@ func (z *RaftMessage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint32(o, z.Size)
 	o = msgp.AppendBytes(o, z.Value)
@@ -2989,6 +2989,7 @@ func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.PageSeed)[:])
 	o = msgp.AppendBool(o, z.IsHot)
+	o = msgp.AppendUint8(o, z.SlotWidth)
 	return
 }
 
@@ -3000,8 +3001,8 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -3049,6 +3050,11 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsHot")
 		return
 	}
+	z.SlotWidth, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SlotWidth")
+		return
+	}
 	o = bts
 	return
 }
@@ -3061,15 +3067,15 @@ func (z *ReadReply) Msgsize() (s int) {
 	} else {
 		s += z.Reference.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -3080,6 +3086,7 @@ func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.KnownVersion))
 	o = msgp.AppendBool(o, z.IsForRelay)
 	o = msgp.AppendUint32(o, z.Weight)
+	o = msgp.AppendUint8(o, z.SlotWidth)
 	return
 }
 
@@ -3091,8 +3098,8 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -3129,13 +3136,18 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Weight")
 		return
 	}
+	z.SlotWidth, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SlotWidth")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size
 	return
 }
 

@@ -52,6 +52,8 @@ type ReadRequest struct {
 	IsForRelay   bool
 	// Weight is the number of client reads that wait for the reply.
 	Weight uint32
+	// SlotWidth is the number of members among which the sender chose.
+	SlotWidth uint8
 }
 
 // ReadReply is the current state of a key.
@@ -66,6 +68,8 @@ type ReadReply struct {
 	PageSeed Seed
 	// IsHot asks the coordinator to read this shard through relays.
 	IsHot bool
+	// SlotWidth asks the sender to spread each time slot over that many members. Zero leaves it unchanged.
+	SlotWidth uint8
 }
 
 // ViewRequest asks a member, behind a barrier, for the view of the page that covers Key.

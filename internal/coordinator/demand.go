@@ -1,0 +1,85 @@
+package coordinator
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/tstore"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+const (
+	// A shard is hot when one member stands for hotReadRate of its client reads a second, during a slot.
+	hotReadRate = 2000
+	// slotRequestRate is the rate of requests that one member should take during its slot. Above it a slot
+	// has several members, because one process would fall behind within the slot.
+	slotRequestRate = 1500
+	maxSlotWidth    = 16
+	// adviceDuration is how long a coordinator follows a member's advice on relays and on the slot width.
+	adviceDuration = 5 * time.Second
+)
+
+// demand measures the reads of one shard that reach this node as a member. Only members can: a coordinator
+// that went by its own traffic would let a flood of one node scatter barriers over every group.
+type demand struct {
+	windowStart time.Duration
+	readCount   float64
+	// shardRequestCount estimates the requests to all members that share this window's slot.
+	shardRequestCount float64
+	hotUntil          time.Duration
+}
+
+// advice is what the members of a shard have told this node as a coordinator.
+type advice struct {
+	hotUntil   time.Duration
+	slotWidth  uint8
+	widthUntil time.Duration
+}
+
+// CountDemand counts weight client reads that reach this member, and reports whether the shard is hot.
+func (c *Coordinator) CountDemand(shard wire.ShardID, weight uint32) bool {
+	now, d := c.endpoint.Clock.Now(), &c.shards[shard].demand
+	if now-d.windowStart >= tstore.SlotDuration {
+		*d = demand{windowStart: now, hotUntil: d.hotUntil}
+	}
+	// A group that is a third of the cluster spreads any load well enough.
+	if roster := c.directory.Catalog.Roster; len(roster.Order) <= 3*roster.GroupSize && c.config.HotShardRate == 0 {
+		return false
+	}
+	if d.readCount += float64(weight); d.readCount > cmp.Or(c.config.HotShardRate, hotReadRate)*tstore.SlotDuration.Seconds() {
+		d.hotUntil = now + adviceDuration
+	}
+	return now < d.hotUntil
+}
+
+// adviseSlotWidth counts a request after CountDemand. It returns zero while the window is too short to tell.
+func (c *Coordinator) adviseSlotWidth(request *wire.ReadRequest) uint8 {
+	d := &c.shards[request.Group.Shard].demand
+	d.shardRequestCount += float64(max(1, request.SlotWidth))
+	elapsed := c.endpoint.Clock.Now() - d.windowStart
+	if elapsed < tstore.SlotDuration/2 {
+		return 0
+	}
+	return uint8(min(1+d.shardRequestCount/elapsed.Seconds()/slotRequestRate, maxSlotWidth))
+}
+
+func (c *Coordinator) followAdvice(shard wire.ShardID, reply *wire.ReadReply) {
+	a := &c.shards[shard].advice
+	if reply.IsHot {
+		a.hotUntil = c.getDeadline(adviceDuration)
+	}
+	if reply.SlotWidth != 0 {
+		a.slotWidth, a.widthUntil = reply.SlotWidth, c.getDeadline(adviceDuration)
+	}
+}
+
+func (c *Coordinator) isShardHot(shard wire.ShardID) bool {
+	return c.endpoint.Clock.Now() < c.shards[shard].advice.hotUntil
+}
+
+func (c *Coordinator) getSlotWidth(shard wire.ShardID) uint8 {
+	if a := &c.shards[shard].advice; a.slotWidth > 1 && c.endpoint.Clock.Now() < a.widthUntil {
+		return a.slotWidth
+	}
+	return 1
+}
