@@ -68,9 +68,9 @@ func (connection *connection) finishRequest() {
 // Close first discards unread input: closing a socket that has some sends a reset, and a client that is
 // still sending its body would see that instead of the response (RFC 9112, section 9.6).
 func (connection *connection) Close() error {
-	if socket, isTCP := connection.Conn.(*net.TCPConn); isTCP && connection.hasUnreadInput.Swap(false) {
-		if socket.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
-			_, _ = io.CopyN(io.Discard, socket, maxLingerBytes)
+	if socket, isTCP := connection.Conn.(interface{ CloseWrite() error }); isTCP && connection.hasUnreadInput.Swap(false) {
+		if socket.CloseWrite() == nil && connection.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+			_, _ = io.CopyN(io.Discard, connection, maxLingerBytes)
 		}
 	}
 	connection.table.mutex.Lock()

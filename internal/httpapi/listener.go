@@ -72,7 +72,7 @@ func (listener *listener) acceptConnections() {
 			continue
 		}
 		isFailing = false
-		if connection := listener.connections.add(socket, time.Now()); connection != nil {
+		if connection := listener.connections.add(wrapSocket(socket), time.Now()); connection != nil {
 			go listener.serveConnection(connection)
 			continue
 		}
