@@ -28,6 +28,9 @@ const (
 	groupPrefixSize  = 11
 )
 
+// maxRetainedEntries bounds the compacted entries in memory, which every garbage collection has to scan.
+const maxRetainedEntries = 4096
+
 var errUnknownShard = errors.New("the disk has a group of a shard that the cluster file does not have")
 
 // raftLog is one group's Raft state on the disk. storage, last and base show only what is synced. The
@@ -183,8 +186,8 @@ func (l *raftLog) runAfterSync(callback func()) {
 }
 
 // compact replaces the log up to state, which must be at a synced and committed entry, if the log has
-// outgrown both minimumBytes and its snapshot. The entries since the previous snapshot stay in memory, so
-// that a member that lags slightly needs no snapshot.
+// outgrown both minimumBytes and its snapshot. Up to maxRetainedEntries since the previous snapshot stay
+// in memory, so that a member that lags slightly needs no snapshot.
 func (l *raftLog) compact(state *index.State, minimumBytes int) {
 	previousIndex := l.base.Applied.Index
 	if l.entryBytes < max(minimumBytes, l.snapshotBytes) || state.Applied.Index <= previousIndex {
@@ -194,7 +197,8 @@ func (l *raftLog) compact(state *index.State, minimumBytes int) {
 	l.endpoint.Disk.Write(l.getSnapshotMutations(l.base, state.Applied.Index), nil)
 	_, err := l.storage.CreateSnapshot(state.Applied.Index, nil, nil)
 	requireSuccess(err)
-	if err := l.storage.Compact(previousIndex); !errors.Is(err, raft.ErrCompacted) {
+	retainedCount := min(state.Applied.Index-previousIndex, maxRetainedEntries)
+	if err := l.storage.Compact(state.Applied.Index - retainedCount); !errors.Is(err, raft.ErrCompacted) {
 		requireSuccess(err)
 	}
 }
