@@ -1,8 +1,6 @@
 package node
 
 import (
-	"os"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -14,17 +12,6 @@ import (
 
 // DrainTimeout is how long a node that is stopping waits for the requests in progress.
 const DrainTimeout = 10 * time.Second
-
-// garbageCollectionPercent replaces Go's default of 100. Most of the live heap is caches, and at 50 the
-// busiest of 256 nodes under attack reaches 84 MiB. journal/first-measurements.md has the figures.
-const garbageCollectionPercent = 20
-
-// tuneGarbageCollector affects the whole process. The GOGC environment variable takes precedence.
-func tuneGarbageCollector() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
-	}
-}
 
 // servedOperations adds the lifecycle of the process to the readiness of the protocol code.
 type servedOperations struct {

@@ -32,6 +32,7 @@ type Node struct {
 	core      *core.Node
 	served    servedOperations
 	server    *httpapi.Server
+	gcTuner   *gcTuner
 
 	shutdownDelay time.Duration
 	// stopAgent returns once the rosterAgent has ended.
@@ -44,13 +45,13 @@ var _ api.Backend = (*Node)(nil)
 // cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
 // garbage collector's target for the whole process.
 func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
-	tuneGarbageCollector()
 	loaded, err := loadIdentity(configuration)
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
 	}
 	n := &Node{logger: logger.With("node", loaded.self.ID), shutdownDelay: configuration.ShutdownDelay}
 	n.loop = eventloop.New(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch})
+	n.gcTuner = newGCTuner(n.loop)
 	if err := n.startComponents(configuration, loaded); err != nil {
 		if closeErr := n.closeComponents(); closeErr != nil && !errors.Is(err, closeErr) {
 			err = errors.Join(err, closeErr)
@@ -161,7 +162,10 @@ func (n *Node) deliverMessages(batch []transport.Message) {
 
 // Submit implements api.Backend. Code on the event loop must not call it. A node that has stopped discards task.
 func (n *Node) Submit(task func(api.Operations)) {
-	n.loop.Run(func() { task(&n.served) })
+	n.loop.Run(func() {
+		n.gcTuner.countOperation()
+		task(&n.served)
+	})
 }
 
 // SetLayoutFrozen stops or resumes rotation and relocation on this node. A frozen layout removes the

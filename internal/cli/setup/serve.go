@@ -34,6 +34,7 @@ func runServe(command *cobra.Command, configPath string) error {
 		return &node.ConfigurationError{Cause: err}
 	}
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: configuration.LogLevel}))
+	node.LimitProcessors(configuration)
 	running, err := node.Start(configuration, logger)
 	if err != nil {
 		return err
