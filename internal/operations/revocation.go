@@ -78,7 +78,7 @@ func selectTokens(catalog api.Catalog, actor wire.Token, request adminapi.Revoke
 		}
 	}
 	if index := slices.IndexFunc(request.IDs, func(id string) bool { return unmatchedIDs[id] }); index >= 0 {
-		return nil, adminapi.ErrRefused.WithDetail("no token has ID number %d of the request; it may have been revoked already", index+1)
+		return nil, adminapi.ErrRefused.WithDetail("the ID at position %d matches no token; it may have been revoked already", index+1)
 	}
 	for _, person := range request.Holders {
 		if !slices.ContainsFunc(selected, func(token wire.Token) bool { return isKnownTo(token, person) }) {

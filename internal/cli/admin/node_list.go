@@ -15,7 +15,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
-	"github.com/jorvik-press/shiftkv/internal/placement"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -137,60 +136,4 @@ func newNodeListCommand() *cobra.Command {
 		}
 		return table.Flush()
 	})
-}
-
-func newOKToStopCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "ok-to-stop ID...",
-		Short: "Check that every group can spare these nodes",
-		Long: `Check that each group of these nodes keeps a recovery quorum of active members without them.
-
-The exit code is 0 if so, 2 if not, and 1 after an error. A member that has restarted is not active
-until its group rotates. The answer is not a lock: stop nodes from one place at a time.`,
-		Args: cobra.MinimumNArgs(1),
-	}
-	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
-	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		ids, err := parseNodeIDs(arguments)
-		if err != nil {
-			return err
-		}
-		roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-		if err == nil {
-			err = checkNodesExist(roster, ids)
-		}
-		if err != nil {
-			return err
-		}
-		check := func() (bool, string, error) {
-			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
-			if obstacle := checkGroupsCanSpare(status, ids); obstacle != nil {
-				return false, obstacle.Error(), err
-			}
-			return true, "it is safe to stop nodes " + formatNodeIDs(ids), err
-		}
-		if *isWaiting {
-			return s.waitUntil(ctx, check)
-		}
-		isSafe, reason, err := check()
-		if err == nil && !isSafe {
-			return notMetError{fmt.Errorf("not safe: %s", reason)}
-		} else if err == nil {
-			s.reportf("OK: %s", reason)
-		}
-		return err
-	})
-}
-
-func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error {
-	for _, shard := range status.Shards {
-		if !shard.IsAvailable {
-			return fmt.Errorf("shard %d is unavailable", shard.Shard)
-		}
-		remaining := slices.DeleteFunc(slices.Clone(shard.ActiveMembers), func(member wire.NodeID) bool { return slices.Contains(ids, member) })
-		if requiredCount := placement.GetRecoveryQuorum(len(shard.Members)); shard.HasAnyMember(ids) && len(remaining) < requiredCount {
-			return fmt.Errorf("shard %d would have %d of %d members active, and needs %d", shard.Shard, len(remaining), len(shard.Members), requiredCount)
-		}
-	}
-	return nil
 }

@@ -66,6 +66,20 @@ func FuzzParseNodeIDs(f *testing.F) {
 	})
 }
 
+func TestRollingRestartStopsWhenNodesStayDown(t *testing.T) {
+	nodes := make([]probedNode, 100)
+	for index := range nodes {
+		nodes[index] = probedNode{adminapi.Node{ID: wire.NodeID(index)}, true}
+	}
+	id := wire.NodeID(0)
+	for ; checkDownShare(nodes, []wire.NodeID{id}) == nil; id++ {
+		nodes[id].IsReady = false
+	}
+	if id != 12 || checkDownShare(nodes, []wire.NodeID{0}) != nil {
+		t.Fatalf("stopped %d of 100 nodes, expected 12, and that a node which is down may still be stopped", id)
+	}
+}
+
 func TestObjectDependsOnHalfOfItsHolders(t *testing.T) {
 	draining := []wire.NodeID{2, 3}
 	if dependsOnNodes(nil, draining) || dependsOnNodes([]wire.NodeID{3, 0, 1}, draining) || !dependsOnNodes([]wire.NodeID{3, 0}, draining) {
