@@ -4,6 +4,7 @@ package labnode
 
 import (
 	"context"
+	"debug/elf"
 	"errors"
 	"log/slog"
 	"os"
@@ -80,19 +81,21 @@ func lowerPriority() error {
 // touched those of the plotting library and of etcd's client, which a production node does not contain.
 // The pages that the node uses are mapped again from the page cache, and count.
 func unmapProgramPages() error {
-	self, err := procfs.Self()
+	program, err := elf.Open("/proc/self/exe")
 	if err != nil {
 		return err
 	}
-	mappings, err := self.ProcMaps()
-	for _, mapping := range mappings {
-		if mapping.Inode != 0 && mapping.Perms.Read && !mapping.Perms.Write && mapping.Pathname == mappings[0].Pathname {
-			if _, _, errno := syscall.Syscall(syscall.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, syscall.MADV_DONTNEED); errno != 0 {
-				return errno
+	// A segment without PF_W has no relocations to lose. Its address is fixed only in an ET_EXEC file.
+	for _, segment := range program.Progs {
+		if program.Type == elf.ET_EXEC && segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_W == 0 {
+			start := segment.Vaddr &^ uint64(os.Getpagesize()-1)
+			length := (segment.Vaddr + segment.Filesz - start) &^ uint64(os.Getpagesize()-1)
+			if _, _, errno := syscall.Syscall(syscall.SYS_MADVISE, uintptr(start), uintptr(length), syscall.MADV_DONTNEED); errno != 0 {
+				err = errno
 			}
 		}
 	}
-	return err
+	return errors.Join(err, program.Close())
 }
 
 func handleSignals(signals <-chan os.Signal, server *node.Node, profilePath string) error {
