@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -212,6 +213,10 @@ func (call *call) recordFailure(failure *reply) {
 func (call *call) getTimeoutError() error {
 	if call.client.lifetime.Err() != nil {
 		return ErrClosed
+	}
+	// Under overload few calls are answered, so the timeouts must count toward the median.
+	if len(call.attempts) > 0 && !errors.Is(call.ctx.Err(), context.Canceled) {
+		call.class.recordLatency(call.timeout)
 	}
 	cause := call.ctx.Err()
 	if cause == nil {

@@ -42,9 +42,9 @@ type Coordinator struct {
 	groups    *tstore.Client
 	config    Config
 
-	shards    []shardState
-	readCount int
-	refresher refresher
+	shards        []shardState
+	reads, writes admission
+	refresher     refresher
 }
 
 // shardState is what this node has observed of one shard's read traffic.

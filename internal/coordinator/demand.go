@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A shard is hot when one member stands for hotReadRate of its client reads a second, during a slot.
-	hotReadRate = 2000
+	// A shard is hot when its client reads exceed hotRatePerMember a second for each member of its group.
+	// That is a little more than a node receives from its own clients at the design load.
+	hotRatePerMember = 45
 	// slotRequestRate is the rate of requests that one member should take during its slot. Above it a slot
 	// has several members, because one process would fall behind within the slot.
 	slotRequestRate = 1500
@@ -43,10 +44,12 @@ func (c *Coordinator) CountDemand(shard wire.ShardID, weight uint32) bool {
 		*d = demand{windowStart: now, hotUntil: d.hotUntil}
 	}
 	// A group that is a third of the cluster spreads any load well enough.
-	if roster := c.directory.Catalog.Roster; len(roster.Order) <= 3*roster.GroupSize && c.config.HotShardRate == 0 {
+	roster := c.directory.Catalog.Roster
+	if len(roster.Order) <= 3*roster.GroupSize && c.config.HotShardRate == 0 {
 		return false
 	}
-	if d.readCount += float64(weight); d.readCount > cmp.Or(c.config.HotShardRate, hotReadRate)*tstore.SlotDuration.Seconds() {
+	hotRate := cmp.Or(c.config.HotShardRate, float64(hotRatePerMember*roster.GroupSize))
+	if d.readCount += float64(weight); d.readCount > hotRate*tstore.SlotDuration.Seconds() {
 		d.hotUntil = now + adviceDuration
 	}
 	return now < d.hotUntil

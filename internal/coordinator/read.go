@@ -19,21 +19,17 @@ const (
 	resolveTimeout = 900 * time.Millisecond
 	// maxReadRestarts bounds how often a read starts again because its value was collected meanwhile.
 	maxReadRestarts = 3
-	// maxImpairedReads bounds the reads in progress on a node that loses requests to many peers. A flooded
-	// node thus sends its clients elsewhere at once, and does not pass the flood on, multiplied by hedges.
-	maxImpairedReads = 6
 )
 
 // Read implements api.Operations.
 func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
-	if c.readCount >= maxImpairedReads && c.endpoint.IsImpaired() {
+	if !c.reads.tryAdmit(c) {
 		done(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	c.readCount++
 	operation := pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout)}
 	c.readValue(operation, request, maxReadRestarts, func(result api.ReadResult, err error) {
-		c.readCount--
+		c.reads.release(c, err == nil)
 		done(result, err)
 	})
 }

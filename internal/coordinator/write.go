@@ -32,8 +32,16 @@ type write struct {
 
 // Write implements api.Operations.
 func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult, error)) {
+	if !c.writes.tryAdmit(c) {
+		done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrOverloaded)
+		return
+	}
 	w := &write{
-		coordinator: c, request: request, done: done,
+		coordinator: c, request: request,
+		done: func(result api.WriteResult, err error) {
+			c.writes.release(c, err == nil)
+			done(result, err)
+		},
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout)},
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},

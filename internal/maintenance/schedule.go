@@ -136,7 +136,7 @@ func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 // getAge returns the age of a range's oldest placement. A time in the future comes from a wrong clock,
 // and must not postpone relocation.
 func (m *Maintainer) getAge(summary index.Range) time.Duration {
-	return time.Duration(m.endpoint.GetTimestamp()-summary.OldestPlacedAt).Abs() * time.Millisecond
+	return (time.Duration(int64(m.endpoint.GetTimestamp()-summary.OldestPlacedAt)) * time.Millisecond).Abs()
 }
 
 // takeScanTurn reports whether the periodic scan relocates a range now, and if so spends its credit. With

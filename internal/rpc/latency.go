@@ -19,6 +19,9 @@ func (l *Latency) Observe(sample time.Duration) {
 	l.deviation += (difference.Abs() - l.deviation) / 8
 }
 
+// GetMean returns the smoothed mean.
+func (l *Latency) GetMean() time.Duration { return l.mean }
+
 // GetTimeout returns a duration that few operations exceed.
 func (l *Latency) GetTimeout() time.Duration {
 	return min(max(l.mean+4*l.deviation, l.Minimum), l.Maximum)

@@ -21,6 +21,8 @@ const (
 	maxLocalGroupSize = 7
 	// relayRoundCount is the number of relays that a read tries before it goes to a member.
 	relayRoundCount = 2
+	// slowReadLatency is several times the mean latency of a read under attack.
+	slowReadLatency = 120 * time.Millisecond
 	// minBreakerTimeout is the shortest unanswered read that opens a shard's breaker.
 	minBreakerTimeout = time.Second
 	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
@@ -111,6 +113,9 @@ func (c *Client) CallMember(request MemberCall) {
 	c.endpoint.StartRace(&call.race)
 }
 
+// AreReadsSlow reports that members have lately taken long to answer this node's reads.
+func (c *Client) AreReadsSlow() bool { return c.readLatency.GetMean() > slowReadLatency }
+
 // IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it.
 func (c *Client) IsShardDown(shard wire.ShardID) bool {
 	return c.breakers[shard].isOpen && c.breakers[shard].probe.IsRunning()
@@ -150,7 +155,7 @@ func (call *memberCall) runRound(round int) {
 		c.directory.Refresh()
 	}
 	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
-	if members := c.directory.GetMembers(call.Shard); group != call.group || len(call.candidates) == 0 || round%2 == 1 && c.endpoint.IsImpaired() {
+	if members := c.directory.GetMembers(call.Shard); group != call.group || len(call.candidates) == 0 || round > 0 && c.endpoint.IsImpaired() {
 		if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
 			call.candidates = c.endpoint.OrderCandidates(members, local)
 		} else {

@@ -1,0 +1,42 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/rpc"
+)
+
+const (
+	// maxImpairedCount bounds the requests in progress on a node that loses requests to many peers. A flooded
+	// node thus sends its clients elsewhere at once, and does not pass the flood on, multiplied by hedges.
+	maxImpairedCount = 6
+	// While reads are slow, a node admits minCongestedCount requests, plus as many as it has lately completed
+	// in targetLatency. By Little's law, more would only wait in the queues of the network and of its peers.
+	minCongestedCount = 12
+	targetLatency     = 100 * time.Millisecond
+)
+
+// admission refuses requests that the rest of the cluster cannot serve now. The HTTP listener protects this
+// node's own memory, and knows nothing of its peers. See journal/overload.md.
+type admission struct {
+	runningCount int
+	successRate  rpc.Rate
+}
+
+func (a *admission) tryAdmit(c *Coordinator) bool {
+	if a.runningCount >= maxImpairedCount && c.endpoint.IsImpaired() {
+		return false
+	}
+	if a.runningCount >= minCongestedCount && c.groups.AreReadsSlow() &&
+		float64(a.runningCount-minCongestedCount) >= a.successRate.Add(c.endpoint.Clock.Now(), 0)*targetLatency.Seconds() {
+		return false
+	}
+	a.runningCount++
+	return true
+}
+
+func (a *admission) release(c *Coordinator, isSuccess bool) {
+	if a.runningCount--; isSuccess {
+		a.successRate.Add(c.endpoint.Clock.Now(), 1)
+	}
+}
