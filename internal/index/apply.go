@@ -13,6 +13,10 @@ const (
 	MaxResultCount = 1 << 20
 )
 
+// MaxCatalogSize limits the system shard, which is never flushed and keeps the tombstones of its tokens. Its
+// snapshot must fit one message.
+const MaxCatalogSize = 48 << 20
+
 // Effect is what applying one entry did.
 type Effect struct {
 	Nonce  uint64
@@ -135,7 +139,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 			addedSize += GetRecordSize(record)
 		}
 	}
-	if addedSize > 0 && s.recentSize+addedSize > MaxRecentSize {
+	if addedSize > 0 && s.recentSize+addedSize > MaxCatalogSize {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	s.Floors.Version++

@@ -23,7 +23,7 @@ const (
 	// copyParallelism bounds the objects that one flush or relocation moves at a time, so that it yields to
 	// reads. An import, which an operator is waiting for, uses importParallelism.
 	copyParallelism   = 4
-	importParallelism = 32
+	importParallelism = 64
 )
 
 // errSwapRejected means that the pages or the imported keys changed after the view was taken.
