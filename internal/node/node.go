@@ -69,8 +69,9 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		Owner: storage.Owner{
 			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
 		},
-		Loop:   n.loop,
-		Logger: n.logger,
+		Loop:      n.loop,
+		CacheSize: configuration.CacheSize,
+		Logger:    n.logger,
 	})
 	if err != nil {
 		return err

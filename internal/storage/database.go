@@ -17,11 +17,12 @@ import (
 const databaseDirectoryName = "pebble"
 
 const (
-	// memTableSize also sets the disk space that Pebble preallocates for each write-ahead log.
-	memTableSize = 2 << 20
-	// blockCacheSize is for filter and index blocks. Data blocks come from the kernel's page cache. Pebble
-	// charges the active and the recycled memtable to the same budget.
-	blockCacheSize = 2*memTableSize + 3<<20
+	// A memtable is a quarter of Options.CacheSize, within these limits. Its size also sets the disk space that
+	// Pebble preallocates for each write-ahead log.
+	minMemTableSize = 2 << 20
+	maxMemTableSize = 32 << 20
+	// memTableSlack keeps the largest value below half a memtable. A larger batch forces a flush of its own.
+	memTableSlack = 64 << 10
 	// minSeparatedValueSize keeps most Raft entries, which are soon deleted, out of the blob files.
 	minSeparatedValueSize = 512
 )
@@ -88,15 +89,18 @@ func (s *Store) openDatabase(hasIdentity bool) error {
 // newPebbleOptions tunes Pebble for a small process. journal/event-loop-and-storage.md has the measurements.
 func (s *Store) newPebbleOptions() *pebble.Options {
 	corruptionLog := &rate.Sometimes{Interval: time.Minute}
+	memTableSize := min(max(s.cacheSize/4, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
 		FS:   guardedFileSystem{s.fileSystem, s.failure},
 		Lock: s.lock,
 		// This version has blob files. It also records sync offsets in the write-ahead log, which distinguishes
 		// damage from a torn tail.
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   blockCacheSize,
-		MemTableSize:                memTableSize,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// Pebble charges the active and the recycled memtable to the block cache. The rest is for filter and
+		// index blocks. Data blocks come from the kernel's page cache.
+		CacheSize:                   2*memTableSize + memTableSize*3/2,
+		MemTableSize:                uint64(memTableSize + memTableSlack),
 		MemTableStopWritesThreshold: 3,
 		// With small memtables and random keys, the defaults rewrite the whole base level for every 4 MiB written.
 		L0CompactionThreshold: 8,
@@ -128,7 +132,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	}
 	// The other levels inherit from level 0. Every level has a filter, because reads of missing copies are common.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	return options
 }
 

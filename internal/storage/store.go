@@ -24,6 +24,8 @@ type Options struct {
 	// Loop runs the callbacks. Its Flush hook must call Store.Flush.
 	Loop   *eventloop.Loop
 	Logger *slog.Logger
+	// CacheSize is the size of the node's cache of values and pages. Pebble's own memory grows with it.
+	CacheSize int64
 	// FileSystem is nil for that of the operating system.
 	FileSystem vfs.FS
 }
@@ -45,6 +47,7 @@ type Store struct {
 	lock       *pebble.Lock
 	database   *pebble.DB
 	diskID     wire.DiskID
+	cacheSize  int64
 
 	writes  *workQueue[writeRequest]
 	reads   *workQueue[readRequest]
@@ -121,6 +124,7 @@ func newStore(options Options) *Store {
 		fileSystem: options.FileSystem,
 		loop:       options.Loop,
 		logger:     options.Logger,
+		cacheSize:  options.CacheSize,
 		writes:     newWorkQueue[writeRequest](),
 		reads:      newWorkQueue[readRequest](),
 		failure:    newFailureState(options.Directory),

@@ -21,6 +21,10 @@ const (
 	// targetPebbleBatchBytes splits a group into several Pebble batches. A batch of half a memtable or more
 	// would force a flush.
 	targetPebbleBatchBytes = 256 << 10
+	// After a sync that at least busyWriteCount writes have shared, the next one starts no earlier than
+	// busySyncInterval after its start. A lone writer never waits. See journal/speed.md.
+	busyWriteCount   = 4
+	busySyncInterval = 2 * time.Millisecond
 )
 
 type writeRequest struct {
@@ -56,6 +60,7 @@ func (s *Store) runWriter() {
 		if group == nil {
 			return
 		}
+		startTime := time.Now()
 		var callbacks []func()
 		var groupSize int64
 		for _, request := range group {
@@ -78,6 +83,9 @@ func (s *Store) runWriter() {
 					onDurable()
 				}
 			})
+		}
+		if len(callbacks) >= busyWriteCount {
+			time.Sleep(busySyncInterval - time.Since(startTime))
 		}
 	}
 }
