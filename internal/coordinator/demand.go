@@ -17,7 +17,7 @@ const (
 	slotRequestRate = 1500
 	maxSlotWidth    = 16
 	// adviceDuration is how long a coordinator follows a member's advice on relays and on the slot width.
-	adviceDuration = 5 * time.Second
+	adviceDuration = 3 * time.Second
 )
 
 // demand measures the reads of one shard that reach this node as a member. Only members can: a coordinator
@@ -49,10 +49,13 @@ func (c *Coordinator) CountDemand(shard wire.ShardID, weight uint32) bool {
 		return false
 	}
 	hotRate := cmp.Or(c.config.HotShardRate, float64(hotRatePerMember*roster.GroupSize))
-	if d.readCount += float64(weight); d.readCount > hotRate*tstore.SlotDuration.Seconds() {
+	d.readCount += float64(weight)
+	// A slight excess moves only the coordinators of the excess reads, so a short burst costs few extra hops.
+	hotCount := hotRate * tstore.SlotDuration.Seconds()
+	if d.readCount > 3*hotCount {
 		d.hotUntil = now + adviceDuration
 	}
-	return now < d.hotUntil
+	return d.readCount > hotCount || now < d.hotUntil
 }
 
 // adviseSlotWidth counts a request after CountDemand. It returns zero while the window is too short to tell.
