@@ -120,6 +120,16 @@ func SplitRecords(records []wire.Record, pageSize int) (runs [][]wire.Record) {
 	return append(runs, records[start:])
 }
 
+// GetShortestSeparator returns the shortest prefix of next that sorts after previous, which must sort before
+// next. As the start of a page, it shrinks the page table that every rotation copies.
+func GetShortestSeparator(previous, next string) string {
+	length := 0
+	for length < len(previous) && previous[length] == next[length] {
+		length++
+	}
+	return next[:length+1]
+}
+
 // MergeRecords overlays newer on older, both sorted by key, and drops tombstones. It also returns the
 // values of the older records that were replaced.
 func MergeRecords(older, newer []wire.Record) (merged []wire.Record, replaced []*wire.Reference) {

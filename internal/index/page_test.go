@@ -63,6 +63,20 @@ func TestSplitRecordsKeepsOrderAndBoundsRuns(t *testing.T) {
 	}
 }
 
+func TestShortestSeparatorSortsBetweenItsKeys(t *testing.T) {
+	for _, test := range []struct{ previous, next, expected string }{
+		{"a", "b", "b"},
+		{"news/17-long-title", "news/21-long-title", "news/2"},
+		{"news", "news/21", "news/"},
+		{"a\xff\xff", "b\x00", "b"},
+		{"a", "a\x00\x00", "a\x00"},
+	} {
+		if separator := GetShortestSeparator(test.previous, test.next); separator != test.expected {
+			t.Errorf("GetShortestSeparator(%q, %q) returned %q, expected %q", test.previous, test.next, separator, test.expected)
+		}
+	}
+}
+
 func TestPageEncodingMatchesGoldenBytes(t *testing.T) {
 	goldenByVersion := map[int]string{1: "01" + "0002" + "00000014" + "0000001c" + "95a16101c2c40178c0" + "95a16202c2c400c0"}
 	page := EncodePage([]wire.Record{{Key: "a", Version: 1, Inline: []byte("x")}, {Key: "b", Version: 2}})

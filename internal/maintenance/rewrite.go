@@ -159,7 +159,8 @@ func (r *rewrite) commitPages(done func(error)) {
 	rpc.RunParallel(len(runs), r.parallelism, func(run int, done func(error)) {
 		page := &r.swap.NewPages[run]
 		if page.Start = r.view.Pages[0].Start; run > 0 {
-			page.Start = runs[run][0].Key
+			previous := runs[run-1]
+			page.Start = index.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
 		}
 		m.storePage(shard, page, runs[run], done)
 	}, func(err error) {
