@@ -29,7 +29,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newBenchCommand(), newNodeCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand())
 	err := root.Execute()
 	if code, hasCode := errors.AsType[exitCodeError](err); hasCode {
 		os.Exit(int(code))
