@@ -8,15 +8,15 @@ import (
 
 func newCompareCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "compare REPORT_JSON REPORT_JSON IMAGE",
+		Use:   "compare DIR DIR IMAGE",
 		Short: "Plot the latency and the misses of two runs side by side, as .svg or .png",
 		Args:  cobra.ExactArgs(3),
 		RunE: func(_ *cobra.Command, paths []string) error {
-			left, err := report.(paths[0])
+			left, err := report.Read(paths[0])
 			if err != nil {
 				return err
 			}
-			right, err := report.(paths[1])
+			right, err := report.Read(paths[1])
 			if err != nil {
 				return err
 			}
