@@ -12,6 +12,10 @@ import (
 	"strconv"
 	"time"
 
+	strictjson "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
@@ -114,8 +118,9 @@ func (client *Client) send(ctx context.Context, method, target string, input, do
 	}
 	var content []byte
 	if input != nil {
-		if content, err = json.Marshal(input); err != nil {
-			return err
+		// encoding/json would replace invalid UTF-8, and so name another prefix or holder.
+		if content, err = strictjson.Marshal(input, jsonv1.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false)); err != nil {
+			return fmt.Errorf("encode the request: %w", err)
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, base.String()+target, bytes.NewReader(content))

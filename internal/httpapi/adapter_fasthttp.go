@@ -60,6 +60,11 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 	if !isContinued {
 		connection.startRequest()
 	}
+	if hasIgnoredTransferEncoding(&ctx.Request.Header) {
+		serveParseError(ctx, errUnsupportedTransferEncoding)
+		ctx.SetConnectionClose()
+		return ctx.Response.StatusCode()
+	}
 	request := request{
 		connection:     connection,
 		method:         string(ctx.Method()),
@@ -87,6 +92,23 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 	}
 	encodeFastHTTPResponse(&response, &ctx.Response)
 	return response.status
+}
+
+var errUnsupportedTransferEncoding = errors.New("the only supported Transfer-Encoding is chunked")
+
+// hasIgnoredTransferEncoding detects "Transfer-Encoding: identity", which fasthttp drops, so that a PUT would
+// store an empty value. RFC 9112, section 6.3, requires an error. A GET has no body to lose.
+func hasIgnoredTransferEncoding(header *fasthttp.RequestHeader) bool {
+	if header.IsGet() || header.ContentLength() == -1 {
+		return false
+	}
+	const prefix = "transfer-encoding:"
+	for line := range bytes.Lines(header.RawHeaders()) {
+		if len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix)) {
+			return true
+		}
+	}
+	return false
 }
 
 // finishFastHTTPRequest runs after the response has been written, or has failed to be.

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 	"github.com/jorvik-press/shiftkv/internal/operations"
@@ -77,8 +79,9 @@ func decodeAction[Request any](body []byte) (input Request, _ *protocol.Problem)
 	if err := decoder.Decode(&input); err != nil {
 		return input, protocol.ErrMalformedRequest.WithDetail("invalid JSON: %.200s", err)
 	}
-	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
-		return input, protocol.ErrMalformedRequest.WithDetail("expected one JSON object")
+	// encoding/json replaces invalid UTF-8 and unpaired surrogates, which would name another key or prefix.
+	if !jsontext.Value(body).IsValid() {
+		return input, protocol.ErrMalformedRequest.WithDetail("expected one JSON object in UTF-8, with no unpaired surrogate or repeated name")
 	}
 	return input, nil
 }

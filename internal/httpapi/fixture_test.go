@@ -115,7 +115,7 @@ func (f *fixture) sendStream(method, target string, body io.Reader, headers ...s
 	f.Helper()
 	request, err := http.NewRequestWithContext(f.Context(), method, f.baseURL, body)
 	requireNoError(f, err)
-	request.URL.Opaque, request.URL.RawQuery, _ = strings.Cut(target, "?")
+	request.URL.Opaque, request.URL.RawQuery, request.URL.ForceQuery = strings.Cut(target, "?")
 	for _, header := range headers {
 		name, value, _ := strings.Cut(header, ": ")
 		request.Header.Add(name, value)

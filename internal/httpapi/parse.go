@@ -5,13 +5,15 @@ import (
 	"encoding/json"
 	"net/url"
 	"slices"
-	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// splitTarget returns the path and the query of a request target, neither decoded nor cleaned.
+// splitTarget returns the path and the query of a request target, neither decoded nor cleaned. The query
+// is nil if and only if the target has no "?".
 func splitTarget(target []byte) (path, query []byte) {
 	path, query, _ = bytes.Cut(target, []byte("?"))
 	if bytes.HasPrefix(path, []byte("/")) {
@@ -38,7 +40,7 @@ func parseKey(pathSuffix, query []byte) (string, *protocol.Problem) {
 			return "", protocol.ErrInvalidKey.WithDetail(`the query must have the single parameter "key"; encode "&" in a key as %%26`)
 		}
 		encoded, unescape = value, url.QueryUnescape
-	case len(query) > 0:
+	case query != nil:
 		return "", protocol.ErrInvalidKey.WithDetail(`a key in the path takes no query; encode "?" in a key as %%3F`)
 	default:
 		encoded = pathSuffix[1:]
@@ -110,10 +112,11 @@ func parseWriteID(text string) (wire.WriteID, *protocol.Problem) {
 	return wire.WriteID(id), nil
 }
 
-// parseResolveBody rejects invalid UTF-8, which encoding/json would replace, so naming another key.
+// parseResolveBody rejects invalid UTF-8 and unpaired surrogates, which encoding/json would replace, so naming
+// another key.
 func parseResolveBody(body []byte) (string, wire.WriteID, *protocol.Problem) {
 	var document protocol.ResolveRequest
-	if !utf8.Valid(body) || json.Unmarshal(body, &document) != nil || (document.Text != "" && len(document.Base64) > 0) {
+	if !jsontext.Value(body).IsValid() || json.Unmarshal(body, &document) != nil || (document.Text != "" && len(document.Base64) > 0) {
 		return "", wire.WriteID{}, protocol.ErrMalformedRequest.WithDetail(
 			`the body must be a JSON object in UTF-8, with the string "write_id" and either "key" or "key_base64"`)
 	}

@@ -50,7 +50,7 @@ func TestKeysRoundTrip(t *testing.T) {
 			f.send("PUT", "/v1/kv/"+key, key, adminAuthorization).expectStatus(200)
 			f.send("GET", "/v1/kv?key="+url.QueryEscape(key), "").expectBody(key)
 		}
-		for _, target := range []string{"/v1/kv", "/v1/kv/", "/v1/kv?key=", "/v1/kv?key=%zz", "/v1/kv?key=a&b", "/v1/kv/a?b", "/v1/kv/" + strings.Repeat("a", 1025)} {
+		for _, target := range []string{"/v1/kv", "/v1/kv/", "/v1/kv?key=", "/v1/kv?key=%zz", "/v1/kv?key=a&b", "/v1/kv/a?b", "/v1/kv/a?", "/v1/kv/" + strings.Repeat("a", 1025)} {
 			f.send("GET", target, "").expectProblem(protocol.ErrInvalidKey, "")
 			f.send("PUT", target, "v", adminAuthorization).expectProblem(protocol.ErrInvalidKey, api.OutcomeFailed)
 		}
@@ -205,4 +205,24 @@ func TestReadinessFollowsTheBackend(t *testing.T) {
 	f.configureBackend(func() { f.backend.Status.IsReady = false })
 	f.send("GET", "/readyz", "").expectProblem(protocol.ErrNotReady, "")
 	f.send("GET", "/livez", "").expectStatus(200)
+}
+
+func TestUnpairedSurrogateNamesNoKey(t *testing.T) {
+	f := startFixture(t, Config{})
+	for key, status := range map[string]int{`s\udcff`: 400, `s\ud800x`: 400, `s\ud83d\ude00`: 200, `s\ufffd`: 200} {
+		f.send("POST", protocol.ResolvePath, `{"key":"`+key+`","write_id":"`+protocol.NewWriteID().String()+`"}`, adminAuthorization).expectStatus(status)
+		if _, problem := decodeAction[protocol.JSONKey]([]byte(`{"key":"` + key + `"}`)); (problem == nil) != (status == 200) {
+			t.Errorf("decodeAction of key %s returned %v", key, problem)
+		}
+	}
+}
+
+func TestFullShardAsksForADelay(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.configureBackend(func() {
+		f.backend.OnWrite = func(_ api.WriteRequest, done func(api.WriteResult, error)) {
+			done(api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrShardFull)
+		}
+	})
+	f.send("PUT", "/v1/kv/a", "v", adminAuthorization).expectProblem(protocol.ErrShardFull, api.OutcomeUnknown).expectHeader("Retry-After", "1")
 }

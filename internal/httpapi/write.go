@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -116,9 +117,12 @@ func (handler *publicHandler) submitWrite(request *request, write api.WriteReque
 		return result, nil
 	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
 		return result, getProblem(err)
-	default:
-		return api.WriteResult{Outcome: api.OutcomeUnknown}, protocol.ErrOutcomeUnknown
 	}
+	if errors.Is(err, api.ErrShardFull) {
+		// The outcome stays unknown, because a duplicate of the rejected proposal may still commit.
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, protocol.ErrShardFull
+	}
+	return api.WriteResult{Outcome: api.OutcomeUnknown}, protocol.ErrOutcomeUnknown
 }
 
 // admitWrite charges cost to token in handler.writes, unless it returns a problem.

@@ -10,10 +10,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/jorvik-press/shiftkv/internal/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/textfile"
 )
 
 // maxLineSize fits the largest value with every byte escaped as \u00XX.
@@ -100,7 +100,7 @@ type Reader struct {
 
 // NewReader returns a reader at the first line.
 func NewReader(input io.Reader) *Reader {
-	return &Reader{input: bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxLineSize)}
+	return &Reader{input: bufio.NewReaderSize(transform.NewReader(input, textfile.NewDecoder()), maxLineSize)}
 }
 
 // Advance moves to the next line that is not blank. After the last one it returns io.EOF.

@@ -14,11 +14,11 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/operations"
+	"github.com/jorvik-press/shiftkv/internal/textfile"
 )
 
 var tokenColumns = []string{"holder", "prefix", "roles", "expires", "rate_limit"}
@@ -39,7 +39,7 @@ func parseLifetime(text string) (milliseconds int64, _ error) {
 
 // parseTokenFile decodes CSV with a header. An empty or absent field takes its value from defaults.
 func parseTokenFile(name string, content []byte, defaults adminapi.TokenSpecification) ([]adminapi.TokenSpecification, error) {
-	content, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), content)
+	content, _, err := transform.Bytes(textfile.NewDecoder(), content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
