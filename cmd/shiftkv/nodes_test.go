@@ -68,3 +68,31 @@ func TestRollingRestartMissesNoRead(t *testing.T) {
 	}
 	stopLoad()
 }
+
+func TestDisksAreReplacedInTurnWithoutLosingACopy(t *testing.T) {
+	c := startCluster(t, 5)
+	stopLoad := c.startLoad(c.token)
+	c.startCommand(c.token, "token create --role write --prefix", "s\xff").requireExit(t, 1, "UTF-8")
+	for slot := range 5 {
+		c.runCommand("node ok-to-stop --wait", strconv.Itoa(slot))
+		c.nodes[slot].stop(t)
+		requireNoError(t, os.RemoveAll(c.getNodePath(slot, "data")))
+		c.startNode(slot)
+		c.waitUntilReady(slot)
+		c.runCommand("rotate")
+		if slot == 0 {
+			c.startCommand(c.token, "status --check").requireExit(t, 1, "refilling")
+			c.startCommand(c.token, "node ok-to-stop 1").requireExit(t, 2, "node 0 is still refilling")
+		}
+	}
+	stopLoad()
+}
+
+func TestLastRunningNodeReportsTheOutage(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runCommand("status")
+	c.nodes[1].stop(t)
+	c.nodes[2].stop(t)
+	c.waitForStatus(c.getURL(0)+"/readyz", http.StatusServiceUnavailable)
+	startProcess(t, "status", "--check", "--admin-url", c.getAdminURL(0)+","+c.getAdminURL(1), "--token-file", c.writeFile("token", c.token)).requireExit(t, 2, "unavailable")
+}

@@ -3,10 +3,12 @@
 package adminapi
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/placement"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -36,8 +38,29 @@ type ClusterStatus struct {
 	// ExposureAgeSeconds is the age of the oldest live placement. It is a lower bound unless every shard
 	// is available.
 	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
+	// RefillingNodes have a new disk, and do not have all of their copies back yet.
+	RefillingNodes []wire.NodeID `json:"refilling_nodes,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
+}
+
+// DescribeRotationObstacle returns a hint if too few nodes are active to form a new group, and otherwise "".
+func (status ClusterStatus) DescribeRotationObstacle() string {
+	inactive := map[wire.NodeID]bool{}
+	for _, shard := range status.Shards {
+		for _, member := range shard.Members {
+			if !slices.Contains(shard.ActiveMembers, member) {
+				inactive[member] = true
+			}
+		}
+	}
+	activeCount := max(0, status.NodeCount-len(inactive))
+	requiredCount := placement.GetMinGroupSize(placement.GetGroupSize(max(1, status.NodeCount), max(1, status.ShardCount)))
+	if len(inactive) == 0 || activeCount >= requiredCount {
+		return ""
+	}
+	return fmt.Sprintf(`At most %d nodes are active, and a new group needs %d. If the others are down, no group rotates until you start them or run "shiftkv node remove".`,
+		activeCount, requiredCount)
 }
 
 // ShardStatus is api.ShardStatus in JSON. An unavailable shard has only Shard and Error.

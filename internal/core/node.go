@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/coordinator"
 	"github.com/jorvik-press/shiftkv/internal/directory"
 	"github.com/jorvik-press/shiftkv/internal/env"
+	"github.com/jorvik-press/shiftkv/internal/index"
 	"github.com/jorvik-press/shiftkv/internal/maintenance"
 	"github.com/jorvik-press/shiftkv/internal/pstore"
 	"github.com/jorvik-press/shiftkv/internal/rpc"
@@ -46,13 +47,8 @@ type Tuning struct {
 }
 
 const (
-	defaultPageSize = 16 << 10
-	// defaultInlineValueSize is about the size of a reference, so an inline value never enlarges a record much.
-	defaultInlineValueSize = 128
 	defaultCompactionBytes = 4 << 20
 	defaultDeletionDelay   = 5 * time.Second
-	// defaultResultRetention keeps a result for 15 minutes even if every clock jumps ahead.
-	defaultResultRetention = 19 * time.Minute
 	defaultWatermarkWindow = 16
 )
 
@@ -65,6 +61,7 @@ type Node struct {
 	maintainer *maintenance.Maintainer
 	clusterID  wire.ClusterID
 	isReady    bool
+	contact    peerContact
 }
 
 var _ api.Operations = (*Node)(nil)
@@ -83,17 +80,17 @@ func New(environment env.Env, config Config) (*Node, error) {
 	})
 	store := tstore.New(endpoint, shards, tstore.Config{
 		CompactionBytes: cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
-		ResultRetention: cmp.Or(tuning.ResultRetention, defaultResultRetention),
+		ResultRetention: cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
 		WatermarkWindow: cmp.Or(tuning.WatermarkWindow, defaultWatermarkWindow),
 		Observer:        config.Observer,
 	})
-	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, defaultInlineValueSize)
+	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}
 	n.Coordinator = coordinator.New(endpoint, shards, objects, store, groups, coordinator.Config{
 		InlineValueSize: inlineValueSize, HotShardRate: tuning.HotShardRate,
 	})
 	n.maintainer = maintenance.New(endpoint, shards, objects, store, groups, maintenance.Config{
-		PageSize: cmp.Or(tuning.PageSize, defaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
+		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
 	})
 	n.OnPagedRead = n.maintainer.CountPagedRead
 	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: n.CountDemand}
@@ -106,6 +103,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 
 // HandleMessage handles a message from an authenticated peer. The node may retain payload.
 func (n *Node) HandleMessage(from wire.NodeID, payload []byte) {
+	n.contact.hasNewMessage = n.contact.hasNewMessage || from != n.endpoint.Self
 	n.endpoint.HandleMessage(from, payload)
 }
 
@@ -143,7 +141,7 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 func (n *Node) GetNodeStatus() api.NodeStatus {
 	catalog := n.directory.Catalog
 	status := api.NodeStatus{
-		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && !n.endpoint.IsImpaired(),
+		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && !n.endpoint.IsImpaired() && n.isConnected(),
 		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
 		RefillingNodes: catalog.GetRefillingNodes(),
 		Counters:       n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),

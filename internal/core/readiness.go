@@ -12,6 +12,8 @@ const (
 	// lost shard does not keep every restarted node out of service.
 	readinessTimeout    = 30 * time.Second
 	readinessRetryDelay = 200 * time.Millisecond
+	// disconnectionTimeout spans many gossip intervals, in each of which a node receives about one message.
+	disconnectionTimeout = 15 * time.Second
 	// maxCheckedShards bounds the cost of a start in a large cluster.
 	maxCheckedShards = 32
 )
@@ -40,4 +42,20 @@ func (n *Node) startReadinessCheck() {
 			n.RefreshCatalog(func(error) {})
 		}
 	})
+}
+
+// peerContact is sampled by isConnected, so that a message costs no reading of the clock.
+type peerContact struct {
+	hasNewMessage bool
+	observedAt    time.Duration
+}
+
+// isConnected reports whether any peer has sent a message recently. It covers the clusters that have too few
+// peers for rpc.Endpoint.IsImpaired.
+func (n *Node) isConnected() bool {
+	now := n.endpoint.Clock.Now()
+	if n.contact.hasNewMessage {
+		n.contact = peerContact{observedAt: now}
+	}
+	return len(n.directory.Catalog.Roster.Nodes) < 2 || now-n.contact.observedAt < disconnectionTimeout
 }

@@ -3,7 +3,6 @@ package maintenance
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -13,11 +12,6 @@ import (
 )
 
 const (
-	// The budget of recent is budgetPerRootPage bytes times the square root of the page count. A larger
-	// budget costs bytes at each rotation, and a smaller one at each flush; this balances the two.
-	budgetPerRootPage = 24 << 10
-	minRecentBudget   = 64 << 10
-	maxRecentBudget   = index.MaxRecentSize / 4
 	// maxFlushJobs and maxRelocationJobs bound the rewrites that one leader has started.
 	maxFlushJobs      = 8
 	maxRelocationJobs = 4
@@ -93,8 +87,7 @@ func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
 }
 
 func (m *Maintainer) getRecentBudget(state *index.State) int {
-	budget := int(budgetPerRootPage * math.Sqrt(float64(state.GetPageCount())))
-	return cmp.Or(m.config.RecentBudget, min(max(budget, minRecentBudget), maxRecentBudget))
+	return cmp.Or(m.config.RecentBudget, int(index.GetRecentBudget(float64(state.GetPageCount()))))
 }
 
 // getIdleRanges returns the ranges that no rewrite is using.

@@ -3,20 +3,9 @@ package plan
 import (
 	"math"
 	"strings"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/index"
 	"github.com/jorvik-press/shiftkv/internal/wire"
-)
-
-// The defaults of packages core and maintenance.
-const (
-	pageSize          = 16 << 10
-	inlineValueSize   = 128
-	resultRetention   = 19 * time.Minute
-	budgetPerRootPage = 24 << 10
-	minRecentBudget   = 64 << 10
-	maxRecentBudget   = index.MaxRecentSize / 4
 )
 
 // The assumptions of the model.
@@ -61,13 +50,14 @@ type encodedSizes struct{ record, pageRow, writeResult, valueObject float64 }
 func measureEncodings(input Input, copyCount int) encodedSizes {
 	const typicalVersion, typicalEpoch, typicalTime = 1 << 24, 1 << 16, 1 << 41
 	getSize := func(value wire.Value) float64 { return float64(len(wire.AppendValue(nil, value))) }
-	reference := wire.Reference{Size: pageSize, Holders: wire.NewHolders(make([]wire.NodeID, copyCount)), Epoch: typicalEpoch, PlacedAt: typicalTime}
+	reference := wire.Reference{Size: index.DefaultPageSize, Holders: wire.NewHolders(make([]wire.NodeID, copyCount)), Epoch: typicalEpoch, PlacedAt: typicalTime}
 	record := wire.Record{Key: strings.Repeat("k", input.KeySize), Version: typicalVersion}
+	// A page starts with a prefix of a key, whose length depends on the keys. The whole key is the upper bound.
 	sizes := encodedSizes{
 		pageRow:     getSize(&wire.Page{Start: record.Key, Object: reference, OldestEpoch: typicalEpoch, OldestPlacedAt: typicalTime}),
 		writeResult: getSize(&wire.WriteRecord{Fingerprint: math.MaxUint64, Version: typicalVersion}),
 	}
-	if input.ValueSize <= inlineValueSize {
+	if input.ValueSize <= index.DefaultInlineValueSize {
 		record.Inline = make([]byte, input.ValueSize)
 	} else {
 		record.Value, sizes.valueObject = &reference, float64(input.ValueSize+copyOverhead)
@@ -82,12 +72,12 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	encoded := measureEncodings(input, sizes.CopyCount)
 	result := Resources{
 		KeysPerShard: float64(input.KeyCount) / shardCount, ShardReadRate: input.ReadRate / shardCount, ShardWriteRate: input.WriteRate / shardCount,
-		MaxShardWriteRate: index.MaxResultCount / resultRetention.Seconds(),
+		MaxShardWriteRate: index.MaxResultCount / index.DefaultResultRetention.Seconds(),
 		MemberReadRatio:   nodeCount / (shardCount * groupSize), GroupsPerNode: shardCount * groupSize / nodeCount,
 	}
-	pageCount := max(1, result.KeysPerShard*encoded.record/(pageFillShare*pageSize))
-	recentSize := min(max(budgetPerRootPage*math.Sqrt(pageCount), minRecentBudget), maxRecentBudget)
-	result.ShardStateBytes = pageCount*encoded.pageRow + recentSize + min(result.ShardWriteRate, result.MaxShardWriteRate)*resultRetention.Seconds()*encoded.writeResult
+	pageCount := max(1, result.KeysPerShard*encoded.record/(pageFillShare*index.DefaultPageSize))
+	recentSize := index.GetRecentBudget(pageCount)
+	result.ShardStateBytes = pageCount*encoded.pageRow + recentSize + min(result.ShardWriteRate, result.MaxShardWriteRate)*index.DefaultResultRetention.Seconds()*encoded.writeResult
 	dataSize := float64(input.KeyCount) * (encoded.record + encoded.valueObject)
 	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.ShardStateBytes
 	result.DiskBytes = result.TotalDiskBytes / nodeCount
@@ -99,9 +89,9 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	writeSize := float64(input.ValueSize) + copyCount*encoded.valueObject + groupSize*(encoded.record+messageOverhead)
 	result.WriteBytesPerSecond = input.WriteRate * writeSize / nodeCount
 
-	// A flush takes the fullest page, which has about twice the mean share of recent.
-	recordsPerFlush := max(1, 2*recentSize/encoded.record/pageCount)
-	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*pageFillShare*pageSize + groupSize*encoded.pageRow) / nodeCount
+	// A page that is flushed at k records holds (k-1)/2 of them on average. See journal/maintenance-bytes.md.
+	recordsPerFlush := 2*recentSize/encoded.record/pageCount + 1
+	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*pageFillShare*index.DefaultPageSize + groupSize*encoded.pageRow) / nodeCount
 	result.RotationBytesPerSecond = result.GroupsPerNode * result.ShardStateBytes / input.EpochDuration.Seconds()
 	result.RelocationBytesPerSecond = dataSize * (copyCount + 1) / input.RelocationPeriod.Seconds() / nodeCount
 	result.MaintenanceBytesPerSecond = result.FlushBytesPerSecond + result.RotationBytesPerSecond + result.RelocationBytesPerSecond

@@ -17,6 +17,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/operations"
 )
 
+// auditPageTimeout bounds the wait for a silent node, of which an attack always causes some.
+const auditPageTimeout = 8 * time.Second
+
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit",
@@ -79,7 +82,9 @@ func (s *session) readAuditLogs(ctx context.Context) ([]adminapi.AuditEntry, err
 
 func readAuditLog(ctx context.Context, client *adminapi.Client) (log adminapi.AuditPage, _ error) {
 	for offset := int64(0); ; {
-		page, err := client.ReadAuditLog(ctx, offset)
+		pageContext, cancel := context.WithTimeout(ctx, auditPageTimeout)
+		page, err := client.ReadAuditLog(pageContext, offset)
+		cancel()
 		log.Entries, log.DamagedLineCount = append(log.Entries, page.Entries...), log.DamagedLineCount+page.DamagedLineCount
 		if offset = page.NextOffset; err != nil || offset == 0 {
 			return log, err

@@ -46,7 +46,11 @@ func (s *session) rotateGroups(ctx context.Context) error {
 	}
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		state, err := s.getExposure(ctx, settings.RotateBefore)
-		return state.RotatedShardCount == state.ShardCount, fmt.Sprintf("%d of %d groups have rotated", state.RotatedShardCount, state.ShardCount), err
+		progress := fmt.Sprintf("%d of %d groups have rotated", state.RotatedShardCount, state.ShardCount)
+		if state.RotatedShardCount < state.ShardCount && state.rotationObstacle != "" {
+			progress += ". " + state.rotationObstacle
+		}
+		return state.RotatedShardCount == state.ShardCount, progress, err
 	})
 }
 
@@ -115,7 +119,8 @@ type exposure struct {
 	// PendingPageCount counts the pages of the latest "relocation start".
 	PendingPageCount int `json:"pending_page_count"`
 
-	settings adminapi.Settings
+	settings         adminapi.Settings
+	rotationObstacle string
 }
 
 func (s *session) getExposure(ctx context.Context, cutoff time.Time) (exposure, error) {
@@ -134,6 +139,7 @@ func (s *session) getExposure(ctx context.Context, cutoff time.Time) (exposure, 
 				state.RotatedShardCount++
 			}
 		}
+		state.rotationObstacle = status.DescribeRotationObstacle()
 		state.IsExposed = state.HiddenShardCount < state.ShardCount
 		state.settings, err = client.GetSettings(ctx)
 		return state, err

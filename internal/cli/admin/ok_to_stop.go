@@ -18,7 +18,7 @@ func newOKToStopCommand() *cobra.Command {
 		Use:   "ok-to-stop ID...",
 		Short: "Check that the cluster can spare these nodes",
 		Long: `Check that each group of these nodes keeps a recovery quorum of active members without them,
-and that at most 12% of the nodes would be down.
+that no other node is refilling a new disk, and that at most 12% of the nodes would be down.
 
 The exit code is 0 if so, 2 if not, and 1 after an error. A member that has restarted is not active
 until its group rotates. The answer is not a lock: stop nodes from one place at a time.`,
@@ -62,6 +62,11 @@ until its group rotates. The answer is not a lock: stop nodes from one place at 
 }
 
 func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error {
+	for _, id := range status.RefillingNodes {
+		if !slices.Contains(ids, id) {
+			return fmt.Errorf("node %d is still refilling a new disk", id)
+		}
+	}
 	for _, shard := range status.Shards {
 		if !shard.IsAvailable {
 			return fmt.Errorf("shard %d is unavailable", shard.Shard)

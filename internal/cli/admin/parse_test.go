@@ -27,14 +27,15 @@ func TestTokenFileIsTheSameInEveryTextForm(t *testing.T) {
 
 func TestTokenFileErrorsNameTheirLine(t *testing.T) {
 	for content, message := range map[string]string{
-		"holder,prefx\na,b":                   `file:1: unknown or repeated column "prefx"`,
-		"holder,prefix\n\na,\n":               "file:3: the prefix is empty",
-		"holder,prefix\na,b,c\n":              "file:2: field 3",
-		"holder,prefix\n\xc5,b\n":             "save the file as UTF-8",
-		"holder,prefix\na,b\nholder,prefix\n": "file:3: the header is repeated",
-		"holder,prefix,expires\na,b,90\n":     "file:2: invalid expiry",
-		"holder,prefix,roles\na,b,read\n":     "file:2: invalid role",
-		"holder,prefix\n":                     "no tokens",
+		"holder,prefx\na,b":                                    `file:1: unknown or repeated column "prefx"`,
+		"holder,prefix\n\na,\n":                                "file:3: the prefix is empty",
+		"holder,prefix\na,b,c\n":                               "file:2: field 3",
+		"holder,prefix\n\xc5,b\n":                              "save the file as UTF-8",
+		"holder,prefix\na,b\nholder,prefix\n":                  "file:3: the header is repeated",
+		"holder,prefix,expires\na,b,90\n":                      "file:2: invalid expiry",
+		"holder,prefix,roles\na,b,read\n":                      "file:2: invalid role",
+		"\xff\xfeh\x00o\x00l\x00d\x00e\x00r\x00\n\x00\xff\xdc": "save the file as UTF-8",
+		"holder,prefix\n":                                      "no tokens",
 	} {
 		if _, err := parseTokenFile("file", []byte(content), writeDefaults); err == nil || !strings.Contains(err.Error(), message) {
 			t.Errorf("%q: got %v, expected %q", content, err, message)
@@ -84,5 +85,12 @@ func TestObjectDependsOnHalfOfItsHolders(t *testing.T) {
 	draining := []wire.NodeID{2, 3}
 	if dependsOnNodes(nil, draining) || dependsOnNodes([]wire.NodeID{3, 0, 1}, draining) || !dependsOnNodes([]wire.NodeID{3, 0}, draining) {
 		t.Fatal("unexpected threshold")
+	}
+}
+
+func TestOnlyTheRefillingNodeMayStopDuringARefill(t *testing.T) {
+	status := adminapi.ClusterStatus{RefillingNodes: []wire.NodeID{3}}
+	if checkGroupsCanSpare(status, []wire.NodeID{1}) == nil || checkGroupsCanSpare(status, []wire.NodeID{3}) != nil {
+		t.Fatal("expected a refusal for node 1, and none for node 3")
 	}
 }

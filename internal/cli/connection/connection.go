@@ -27,7 +27,9 @@ const (
 	tokenVariable = "SHIFTKV_TOKEN"
 	// A node that is blocked costs adminProbeTimeout. After maxAdminProbes nodes, any answer ends the search.
 	adminProbeTimeout = time.Second
-	maxAdminProbes    = 16
+	// slowAdminProbeTimeout covers a node that first waits for an unavailable system shard.
+	slowAdminProbeTimeout = 4 * time.Second
+	maxAdminProbes        = 16
 )
 
 // Flags holds the connection flags of one command.
@@ -207,10 +209,18 @@ func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, er
 	if len(clients) == 1 {
 		return clients[0], nil
 	}
+	client, err := selectAdminClient(ctx, clients, adminProbeTimeout)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, protocol.ErrUnauthenticated) {
+		return selectAdminClient(ctx, clients, slowAdminProbeTimeout)
+	}
+	return client, err
+}
+
+func selectAdminClient(ctx context.Context, clients []*adminapi.Client, probeTimeout time.Duration) (*adminapi.Client, error) {
 	var answering *adminapi.Client
 	var lastErr error
 	for probeCount, index := range rand.Perm(len(clients)) {
-		isServing, err := probeNode(ctx, clients[index])
+		isServing, err := probeNode(ctx, clients[index], probeTimeout)
 		if err == nil {
 			answering = clients[index]
 		} else if _, isRefusal := errors.AsType[*protocol.Problem](lastErr); !isRefusal {
@@ -227,8 +237,8 @@ func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, er
 	return answering, nil
 }
 
-func probeNode(ctx context.Context, candidate *adminapi.Client) (isServing bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, adminProbeTimeout)
+func probeNode(ctx context.Context, candidate *adminapi.Client, timeout time.Duration) (isServing bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer candidate.Close()
 	status, err := candidate.GetNodeStatus(ctx)

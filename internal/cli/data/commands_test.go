@@ -120,6 +120,7 @@ func TestStatus(t *testing.T) {
 	expectRun(t, checkWarning, "", "status", "--check", "--max-exposure-age", "30m")
 	backend.Submit(func(api.Operations) { backend.Shards[1].ActiveMembers = backend.Shards[1].Members[:2] })
 	expectRun(t, checkWarning, "2/3", "status", "--check")
+	expectRun(t, 0, "At most 2 nodes are active, and a new group needs 3", "status")
 	backend.Submit(func(api.Operations) { backend.Shards[2] = nil })
 	expectRun(t, checkCritical, "at least 30m", "status", "--check")
 	expectRun(t, 0, "1 unavailable", "status")

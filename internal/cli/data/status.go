@@ -28,8 +28,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the health of every shard, and the exposure age",
 		Long: `Show the health of every shard, and the exposure age: the age of the oldest live placement.
 
-With --check, the exit code is 0 (healthy), 1 (a shard is degraded, or the exposure age is too high),
-2 (a shard is unavailable) or 3 (the status could not be read).`,
+With --check, the exit code is 0 (healthy), 1 (a shard is degraded, a node is refilling a new disk, or the
+exposure age is too high), 2 (a shard is unavailable) or 3 (the status could not be read).`,
 		Args: cobra.NoArgs,
 	}
 	flags := addCommonFlags(command)
@@ -96,6 +96,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkCritical}
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
+	case len(status.RefillingNodes) > 0:
+		return exitError{fmt.Errorf("nodes %v are refilling new disks", status.RefillingNodes), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
 	default:
@@ -112,6 +114,12 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	fmt.Fprintf(table, "Nodes:\t%d\n", status.NodeCount)
 	fmt.Fprintf(table, "Shards:\t%d data and 1 system; %d degraded, %d unavailable\n", status.ShardCount, degradedCount, status.UnavailableShardCount)
 	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
+	if len(status.RefillingNodes) > 0 {
+		fmt.Fprintf(table, "Refilling:\tnodes %v; replace no other disk yet\n", status.RefillingNodes)
+	}
+	if obstacle := status.DescribeRotationObstacle(); obstacle != "" {
+		fmt.Fprintf(table, "Rotation:\t%s\n", obstacle)
+	}
 	if showsAllShards || degradedCount+status.UnavailableShardCount > 0 {
 		fmt.Fprintln(table, "\nSHARD\tSTATE\tEPOCH\tACTIVE MEMBERS\tPAGES\tPAGED KEYS\tRECENT RECORDS")
 	}

@@ -1,0 +1,22 @@
+package index
+
+import (
+	"math"
+	"time"
+)
+
+// The defaults that determine the size of a shard's state.
+const (
+	DefaultPageSize = 16 << 10
+	// DefaultInlineValueSize is about the size of a reference, so an inline value never enlarges a record much.
+	DefaultInlineValueSize = 128
+	// DefaultResultRetention keeps a result for 15 minutes from the time in its ID, even if every clock jumps ahead.
+	DefaultResultRetention = 19 * time.Minute
+)
+
+// GetRecentBudget returns the size of recent, in bytes, above which a shard flushes. A larger budget costs
+// bytes at each rotation, and a smaller one at each flush; the square root of pageCount balances the two.
+func GetRecentBudget(pageCount float64) float64 {
+	const budgetPerRootPage, minBudget, maxBudget = 24 << 10, 64 << 10, MaxRecentSize / 4
+	return min(max(budgetPerRootPage*math.Sqrt(pageCount), minBudget), maxBudget)
+}
