@@ -159,3 +159,39 @@ func TestCancellationAndCloseEndARead(t *testing.T) {
 		}
 	})
 }
+
+// expectSparseAttempts checks that the requests from firstIndex on follow their predecessors by 400 to 500 ms.
+func expectSparseAttempts(t *testing.T, requests []receivedRequest, firstIndex int) {
+	t.Helper()
+	if len(requests) < firstIndex+3 {
+		t.Fatalf("got %d requests, expected at least %d", len(requests), firstIndex+3)
+	}
+	for index := firstIndex; index < len(requests); index++ {
+		if delay := requests[index].receivedAt.Sub(requests[index-1].receivedAt); delay < 400*millisecond || delay > 500*millisecond {
+			t.Errorf("request %d followed its predecessor after %s", index, delay)
+		}
+	}
+}
+
+func TestUnavailableShardSpacesAttemptsAndBlamesNoEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return sendProblem(protocol.ErrUnavailable, "") })
+		network.runReads(1, 0)
+		expectSparseAttempts(t, network.getRequests(), 2)
+		for _, endpoint := range *network.client.endpoints.Load() {
+			if endpoint.avoidUntil.Load() != nil {
+				t.Errorf("endpoint %s is avoided", endpoint.url)
+			}
+		}
+	})
+}
+
+func TestOverloadedClusterSpacesAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return staySilent })
+		network.client.reads.retryDebt.Store(2 * maxRetryDebt)
+		network.client.reads.medianLatency.Store(int64(300 * millisecond))
+		network.runReads(1, 0)
+		expectSparseAttempts(t, network.getRequests(), 1)
+	})
+}

@@ -114,6 +114,8 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 		result, _ = awaitResolution(call, request.writeID)
 	}
 	switch {
+	case result.Outcome == OutcomeSaved && request.isIDReused && call.answer.request != request:
+		return confirmWrite(call, request)
 	case result.Outcome == OutcomeSaved:
 		return result, nil
 	case result.Outcome == OutcomeFailed && call.answer.problem != nil:
@@ -125,6 +127,17 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 	}
 }
 
+// confirmWrite repeats a write whose ID was resolved as saved. The caller may have used the ID for another
+// value, and only a write carries the fingerprint that tells.
+func confirmWrite(call *call, request *request) (WriteResult, error) {
+	call.replaceRequest(request)
+	result, err := awaitWrite(call, call.deadline)
+	if result.Outcome == "" {
+		result = WriteResult{Outcome: OutcomeUnknown, WriteID: request.writeID}
+	}
+	return result, err
+}
+
 // awaitWrite returns a result with no outcome if a node rejects the request, or until passes.
 func awaitWrite(call *call, until time.Time) (WriteResult, error) {
 	for {
@@ -134,6 +147,7 @@ func awaitWrite(call *call, until time.Time) (WriteResult, error) {
 		}
 		result, isFinal := reply.getWriteResult(call.request.writeID)
 		switch {
+		case reply.request != call.request:
 		case isFinal && result.Outcome == OutcomeSaved:
 			call.recordAnswer(reply)
 			return result, nil

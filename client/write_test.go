@@ -44,6 +44,9 @@ func TestWriteOutcomes(t *testing.T) {
 		{name: "all silent", first: staySilent, later: staySilent, resolve: staySilent, outcome: OutcomeUnknown, err: ErrUnavailable},
 		{name: "expired", first: sendProblem(protocol.ErrWriteIDExpired, protocol.OutcomeExpired), outcome: OutcomeUnknown, err: ErrWriteIDExpired},
 		{name: "caller's ID, rejected", isIDReused: true, first: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
+		{name: "caller's ID, saved by an unknown request", isIDReused: true, first: unauthenticated, later: unauthenticated, resolve: saved, outcome: OutcomeUnknown, err: ErrUnauthenticated},
+		{name: "caller's ID, saved by this request", isIDReused: true, first: unauthenticated, later: saved, resolve: saved, outcome: OutcomeSaved},
+		{name: "caller's ID, saved by another request", isIDReused: true, first: unauthenticated, later: sendProblem(protocol.ErrWriteIDReused, protocol.OutcomeFailed), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
 		{name: "caller's ID, never connected", isIDReused: true, dialError: errRefused, outcome: OutcomeUnknown, err: errRefused},
 		{name: "caller's ID of another request", isIDReused: true, first: sendProblem(protocol.ErrWriteIDReused, protocol.OutcomeNotAttempted), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
 	}

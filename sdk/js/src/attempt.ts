@@ -1,5 +1,5 @@
 import type { Endpoint } from "./endpoint.js";
-import { isRejection, isShardFull, type Reply } from "./reply.js";
+import { isRejection, isShardFull, isShardUnavailable, type Reply } from "./reply.js";
 import type { Request, Transport } from "./transport.js";
 
 /** Ends an attempt of a call with a distant deadline. */
@@ -27,7 +27,7 @@ export class Attempt {
     clearTimeout(this.abortTimer);
     const now = performance.now();
     this.latency = now - this.startedAt;
-    if (!isShardFull(reply)) {
+    if (!isShardFull(reply) && !isShardUnavailable(reply)) {
       this.updateHealth(reply, now, promptLatency);
     }
     return Object.assign(this, { reply });

@@ -1,7 +1,7 @@
 import { Attempt, type CompletedAttempt } from "./attempt.js";
 import { drawEndpoint, pickEndpoint, type Endpoint } from "./endpoint.js";
 import { ShiftKVError } from "./errors.js";
-import { getReplyError, isShardFull } from "./reply.js";
+import { getReplyError, isShardFull, isShardUnavailable } from "./reply.js";
 import { addJitter, type TrafficClass } from "./schedule.js";
 import type { Request, Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
@@ -27,6 +27,8 @@ export class Call {
   private readonly completedAttempts: CompletedAttempt[] = [];
   private readonly signal: AbortSignal | undefined;
   private lastFailure: CompletedAttempt | undefined;
+  /** Counts the nodes that got no answer for the key. After two, others do no better. */
+  private unavailableCount = 0;
   private resumeWaiter: (() => void) | undefined;
   private readonly notifyWaiter = () => this.resumeWaiter?.();
 
@@ -112,6 +114,8 @@ export class Call {
     const maxImmediateCount = Math.min(this.transport.endpoints.length, this.trafficClass.schedule.latestDelays.length);
     if (isShardFull(failure.reply)) {
       this.earlyAt = performance.now() + failure.reply.retryAfterMs;
+    } else if (isShardUnavailable(failure.reply) && ++this.unavailableCount > 1) {
+      this.earlyAt = this.latestAt = performance.now() + addJitter(this.trafficClass.getSparseDelay(this.timeout));
     } else if (this.requestAttempts.length < maxImmediateCount) {
       this.earlyAt = 0;
     }
@@ -141,7 +145,10 @@ export class Call {
       this.pendingAttempts.size < MAX_PENDING_ATTEMPTS ? this.selectEndpoint(request, now, isDue) : undefined;
     if (endpoint && (isDue || this.trafficClass.spendRetryBudget())) {
       const attemptIndex = this.requestAttempts.length;
-      const latestDelay = this.trafficClass.getLatestDelay(attemptIndex, this.timeout);
+      let latestDelay = this.trafficClass.getLatestDelay(attemptIndex, this.timeout);
+      if (isDue && this.trafficClass.isClusterOverloaded()) {
+        latestDelay = Math.max(latestDelay, this.trafficClass.getSparseDelay(this.timeout));
+      }
       if (attemptIndex >= this.trafficClass.schedule.latestDelays.length - 1 || now - this.latestAt > latestDelay) {
         this.latestAt = now;
       }

@@ -65,6 +65,11 @@ export function isShardFull(reply: Reply): boolean {
   return reply.error?.code === "shard-full";
 }
 
+/** Reports that a node that reaches its peers got no answer for the key. */
+export function isShardUnavailable(reply: Reply): boolean {
+  return reply.error?.code === "unavailable";
+}
+
 function createUnexpectedResponseError(status: number): ShiftKVError {
   return new ShiftKVError("unexpected-response", `unexpected response with HTTP status ${status}`);
 }

@@ -27,6 +27,8 @@ export const WRITE_SCHEDULE: Schedule = {
 };
 
 const HEDGE_DELAY_GROWTH = 1.3;
+/** The attempts in a reference timeout once the cluster is overloaded or the shard is down. */
+const SPARSE_ATTEMPT_COUNT = 4;
 const JITTER_SHARE = 0.2;
 const MAX_RETRY_BUDGET = 500;
 const RETRY_BUDGET_PER_CALL = 0.5;
@@ -44,6 +46,16 @@ export class TrafficClass {
   recordCall(): void {
     this.callCount++;
     this.retryBudget = Math.min(this.retryBudget + RETRY_BUDGET_PER_CALL, MAX_RETRY_BUDGET);
+  }
+
+  /** Reports that the budget is spent and that the nodes that answer are slow. Silent nodes alone do not cause that. */
+  isClusterOverloaded(): boolean {
+    return this.retryBudget <= 2 && (this.medianLatency ?? 0) > this.schedule.latestDelays[0]! / 2;
+  }
+
+  /** Returns the delay between attempts while the cluster is overloaded or the shard is down, without jitter. */
+  getSparseDelay(timeout: number): number {
+    return Math.min(timeout, this.schedule.referenceTimeout) / SPARSE_ATTEMPT_COUNT;
   }
 
   /** Reports whether the budget pays for one early attempt. */

@@ -37,11 +37,14 @@ export class Writer {
     const mayTakeEffect = () =>
       isIdReused || call.attempts.some((attempt) => attempt.request === request && !this.isRefused(attempt));
     try {
-      const resultOrCause = await awaitWrite(call);
-      const result =
+      const resultOrCause = await awaitWrite(call, request, getResolveTime(call));
+      let result =
         resultOrCause instanceof ShiftKVError
           ? await settleWrite(call, resolveRequest, resultOrCause, mayTakeEffect)
           : resultOrCause;
+      if (result.outcome === "saved" && isIdReused && resultOrCause instanceof ShiftKVError) {
+        result = await confirmWrite(call, request);
+      }
       if (result.outcome === "saved") {
         return { ...result, writeId };
       }
@@ -88,11 +91,26 @@ export class Writer {
   }
 }
 
-/** Returns an error instead of a result if a node rejects the request, or if it is time to resolve. */
-async function awaitWrite(call: Call): Promise<Result | ShiftKVError> {
-  const timeout = call.deadline - performance.now();
-  const resolveAt = call.deadline - Math.min(timeout * RESOLVE_TIMEOUT_SHARE, MAX_RESOLVE_DURATION_MS);
-  for (let attempt; (attempt = await call.awaitReply(resolveAt));) {
+function getResolveTime({ deadline }: Call): number {
+  return deadline - Math.min((deadline - performance.now()) * RESOLVE_TIMEOUT_SHARE, MAX_RESOLVE_DURATION_MS);
+}
+
+/**
+ * Repeats a write whose ID was resolved as saved. The caller may have used the ID for another value, and only a write
+ * carries the fingerprint that tells.
+ */
+async function confirmWrite(call: Call, request: Request): Promise<Result> {
+  call.replaceRequest(request);
+  const result = await awaitWrite(call, request, call.deadline);
+  return result instanceof ShiftKVError ? { outcome: "unknown", error: result } : result;
+}
+
+/** Returns an error instead of a result if a node rejects `request`, or once `until` has passed. */
+async function awaitWrite(call: Call, request: Request, until: number): Promise<Result | ShiftKVError> {
+  for (let attempt; (attempt = await call.awaitReply(until));) {
+    if (attempt.request !== request) {
+      continue;
+    }
     const result = decodeResult(attempt);
     if (result) {
       call.recordAnswer(attempt);

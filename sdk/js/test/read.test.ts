@@ -167,3 +167,44 @@ test("a token needs https or loopback, also after a refresh, and is never printe
   const plaintextClient = new Client({ endpoints: ["http://node.test/"], token: "secret", allowPlaintextTokens: true });
   assert.deepEqual(plaintextClient.getEndpoints(), ["http://node.test"]);
 });
+
+function assertSparse(times: number[]): void {
+  assert.ok(times.length >= 4, `${times.length} attempts`);
+  const delays = times.slice(1).map((time, index) => time - times[index]!);
+  assert.ok(
+    delays.every((delay) => delay >= 399 && delay <= 501),
+    `delays ${delays}`,
+  );
+}
+
+test("after two unavailable answers, attempts are a quarter of the reference timeout apart", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, () => createProblemResponse(503, "unavailable"));
+  await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
+  assert.equal(requests[1]!.time, 0);
+  assertSparse(requests.slice(1).map((request) => request.time));
+});
+
+test("unavailable does not count against an endpoint", async (t) => {
+  const isFirstNode = ({ url }: { url: URL }) => url.host === "node-0.test";
+  const { client, requests, runUntilSettled } = createFakeNetwork(
+    t,
+    (request) => (isFirstNode(request) ? createProblemResponse(503, "unavailable") : createValueResponse("v")),
+    { endpoints: listEndpoints(2) },
+  );
+  for (let index = 0; index < 200; index++) {
+    await runUntilSettled(client.get("key"));
+  }
+  assert.ok(requests.filter(isFirstNode).length > 50);
+});
+
+test("an overloaded cluster gets attempts a quarter of the reference timeout apart", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url }) =>
+    url.search === "?key=slow" ? sleepFor(240).then(() => createValueResponse("v")) : undefined,
+  );
+  await runUntilSettled(client.get("slow"));
+  const keys = Array.from({ length: 1000 }, (_, index) => `key-${index}`);
+  await runUntilSettled(Promise.allSettled(keys.map((key) => client.get(key, { timeoutMs: 2000 }))));
+  requests.length = 0;
+  await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
+  assertSparse(requests.map((request) => request.time));
+});

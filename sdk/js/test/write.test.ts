@@ -175,3 +175,17 @@ test("write IDs are distinct UUIDv7s with the current time", (t) => {
   assert.equal(writeIds.size, 1000);
   writeIds.forEach((writeId) => assert.match(writeId, /^017f22e2-79b0-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/));
 });
+
+test("a caller's write ID that resolves as saved is confirmed by the write itself", async (t) => {
+  const responses = [
+    createProblemResponse(401, "unauthenticated", "not_attempted"),
+    createOutcomeResponse("saved", "7"),
+    createProblemResponse(422, "write-id-reused", "failed"),
+  ];
+  const { client, runUntilSettled } = createFakeNetwork(t, (_, index) => responses[index]);
+  const writeId = "01900000-0000-7000-8000-000000000000";
+  await assert.rejects(runUntilSettled(client.put("key", "v", { writeId })), {
+    outcome: "failed",
+    code: "write-id-reused",
+  });
+});
