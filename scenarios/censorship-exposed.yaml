@@ -7,7 +7,8 @@ cluster:
   epoch: 30s
 
 keys:
-  count: 20000
+  # With fewer keys, flushes soon move the newsroom's pages.
+  count: 100000
 
 workload:
   reads_per_node: 36.72
