@@ -37,3 +37,23 @@ A resumed restore starts another generation instead of saving the first one. Tha
 A backup of 25,906 keys ran beside 8 writers on 16 nodes, with one node dead, a second killed and a third paused midway.
 It took 8.8 s on a saturated machine. Its restore into 5 nodes was killed, and resumed while one node was killed. The result
 had all 25,000 imported keys, all 777 writes acknowledged before the backup, and no value that the source lacked.
+
+## Restoring one shard
+
+A lost group cannot commit a seal, so something else must order its replacement. The catalog is the only other committed
+state that every node follows, so the reset's descriptor is a catalog record. The options below were reasoned, not built.
+
+- **Forcing a quorum from the survivors** keeps more data, but nobody can say which acknowledged writes it lacks.
+- **Removing every old member** would take 17 nodes out of a 26-node cluster, 8 of them healthy. A minority cannot answer a
+  barrier, so the rule is that less than a majority remains in the roster. Neither rule stops a revived majority of removed
+  nodes from answering its own clients; only leases would, and no safety argument here uses a clock.
+- **A flag for "restoring"** could be cleared by a delayed command of an earlier restore. A floor that holds the restored
+  generation is idempotent and fenced, and the epoch already says which generation needs one.
+- **The generation at bit 40 of the epoch**, as in versions, overflows a descriptor's revision (twice the epoch) in 2040. It is at bit 32.
+- **The genesis page seed** would let a delayed first flush of the lost state replace the new empty page, so the seed has the epoch in it.
+
+`node remove` waited for every shard, which made the removal and the restore wait for each other. `--lost-shard` names the shards
+to skip, so that a shard that is only slow is never skipped by accident.
+
+The first run on 26 processes failed in `node remove`: with 9 nodes dead, 8 of the 17 survivors lost requests to over 30% of their
+peers, took the fault for their own, and failed `/readyz`. The check before a removal now counts the nodes that run.

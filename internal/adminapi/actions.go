@@ -30,6 +30,8 @@ var (
 	RemoveNodes        = Action[NodeSelection, NodeSelection]{"node.remove", "/v1/nodes/remove"}
 	ReplaceNodeKeys    = Action[NodeSelection, NodeSelection]{"node.rekey", "/v1/nodes/rekey"}
 	RequestMaintenance = Action[MaintenanceRequest, Settings]{"maintenance.request", "/v1/maintenance"}
+	StartRestore       = Action[ShardRestore, ShardRestore]{"shard.restore.start", "/v1/shards/restore/start"}
+	FinishRestore      = Action[ShardRestore, ShardRestore]{"shard.restore.finish", "/v1/shards/restore/finish"}
 	ExplainKey         = Action[protocol.JSONKey, Explanation]{"key.explain", "/v1/explain"}
 )
 
@@ -112,6 +114,17 @@ type AddNodesRequest struct {
 // NodeSelection lists nodes.
 type NodeSelection struct {
 	IDs []wire.NodeID `json:"ids"`
+	// LostShards lets DrainNodes and RemoveNodes proceed without these data shards, which may lose their data.
+	LostShards []wire.ShardID `json:"lost_shards,omitempty"`
+}
+
+// ShardRestore names the restore of one data shard. Generation is a lower bound in the request of
+// StartRestore, and otherwise the generation that StartRestore returned.
+type ShardRestore struct {
+	Shard      wire.ShardID    `json:"shard"`
+	Generation wire.Generation `json:"generation"`
+	// AcceptsDataLoss must be set for StartRestore.
+	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
 }
 
 // MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.

@@ -46,7 +46,16 @@ func (request AddNodesRequest) String() string {
 	return fmt.Sprintf("%s replaces=%v", summarizeItems("nodes", request.Nodes, func(node Node) string { return node.Address }), request.Replaces)
 }
 
-func (selection NodeSelection) String() string { return fmt.Sprintf("nodes=%v", selection.IDs) }
+func (selection NodeSelection) String() string {
+	if len(selection.LostShards) > 0 {
+		return fmt.Sprintf("nodes=%v lost_shards=%v", selection.IDs, selection.LostShards)
+	}
+	return fmt.Sprintf("nodes=%v", selection.IDs)
+}
+
+func (restore ShardRestore) String() string {
+	return fmt.Sprintf("shard=%d generation=%d", restore.Shard, restore.Generation)
+}
 
 func (request MaintenanceRequest) String() string {
 	text := fmt.Sprintf("rotate=%t relocate=%t prefix=%s", request.Rotate, request.Relocate, request.Prefix)

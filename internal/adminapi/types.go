@@ -44,12 +44,23 @@ type ClusterStatus struct {
 	Shards []ShardStatus `json:"shards"`
 }
 
+// OmitLostShards returns the status without those of lostShards that are unavailable data shards. Shards is
+// then no longer indexed by shard.
+func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterStatus {
+	shardCount := len(status.Shards)
+	status.Shards = slices.DeleteFunc(slices.Clone(status.Shards), func(shard ShardStatus) bool {
+		return !shard.IsAvailable && shard.Shard != wire.SystemShard && slices.Contains(lostShards, shard.Shard)
+	})
+	status.UnavailableShardCount -= shardCount - len(status.Shards)
+	return status
+}
+
 // DescribeRotationObstacle returns a hint if too few nodes are active to form a new group, and otherwise "".
 func (status ClusterStatus) DescribeRotationObstacle() string {
 	inactive := map[wire.NodeID]bool{}
 	for _, shard := range status.Shards {
 		for _, member := range shard.Members {
-			if !slices.Contains(shard.ActiveMembers, member) {
+			if shard.IsAvailable && !slices.Contains(shard.ActiveMembers, member) {
 				inactive[member] = true
 			}
 		}
@@ -63,10 +74,12 @@ func (status ClusterStatus) DescribeRotationObstacle() string {
 		activeCount, requiredCount)
 }
 
-// ShardStatus is api.ShardStatus in JSON. An unavailable shard has only Shard and Error.
+// ShardStatus is api.ShardStatus in JSON. An unavailable shard has only Shard, Error, and the Members that
+// the node knows. One that is being restored is unavailable, and has IsRestoring and Epoch.
 type ShardStatus struct {
 	Shard                  wire.ShardID  `json:"shard"`
 	IsAvailable            bool          `json:"is_available"`
+	IsRestoring            bool          `json:"is_restoring,omitempty"`
 	Error                  string        `json:"error,omitempty"`
 	Epoch                  wire.Epoch    `json:"epoch"`
 	Members                []wire.NodeID `json:"members"`

@@ -23,8 +23,19 @@ type CatalogUpdate struct {
 	// StartRefills and FinishRefills change NodeStatus.RefillingNodes.
 	StartRefills  []wire.NodeID
 	FinishRefills []wire.NodeID
+	// ResetGroups replace the groups of their shards. Only Operations.ResetShard may set them.
+	ResetGroups []*wire.Descriptor
 	// Settings, unless nil, replaces the settings.
 	Settings *wire.Settings
+}
+
+// ResetRequest asks to replace the lost state of a data shard by an empty one.
+type ResetRequest struct {
+	Shard wire.ShardID
+	// MinGeneration must exceed the generation of every version that the shard has assigned.
+	MinGeneration wire.Generation
+	// TokenHash names a token with the admin role.
+	TokenHash wire.Digest
 }
 
 // Floors are lower bounds in a shard's state. A zero field has no effect.

@@ -34,6 +34,10 @@ type Operations interface {
 	UpdateCatalog(update CatalogUpdate, done func(wire.Version, error))
 	// RaiseFloors commits floors in one data shard.
 	RaiseFloors(shard wire.ShardID, floors Floors, done func(error))
+	// ResetShard discards a data shard's state, and starts an empty one on a new group. It fails with
+	// ErrMembersRemain while the roster has a majority of the old group. The shard then accepts only an
+	// administrator's imports, until RaiseFloors commits the returned generation as RestoredGeneration.
+	ResetShard(request ResetRequest, done func(wire.Generation, error))
 	// GetNodeStatus describes this node, without contacting any other.
 	GetNodeStatus() NodeStatus
 }
@@ -44,6 +48,7 @@ var (
 	ErrOverloaded         = errors.New("the node has too many requests in progress")
 	ErrShardFull          = errors.New("the shard's write buffer is full")
 	ErrUnknownShard       = errors.New("the cluster has no such shard")
+	ErrMembersRemain      = errors.New("a majority of the shard's group is still in the roster")
 	ErrUnauthenticated    = errors.New("the token is unknown, revoked or expired")
 	ErrForbidden          = errors.New("the token's roles or key prefix do not allow this request")
 	ErrPreconditionFailed = errors.New("the current version does not satisfy the precondition")

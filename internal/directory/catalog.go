@@ -20,6 +20,7 @@ import (
 const (
 	nodeKeyPrefix     = "node/"
 	refillKeyPrefix   = "refill/"
+	resetKeyPrefix    = "reset/"
 	tokenKeyPrefix    = "token/"
 	settingsKey       = "settings"
 	catalogDiskPrefix = "c"
@@ -42,6 +43,8 @@ type Catalog struct {
 	// laterNodes replaces the roster while Version is below laterVersion.
 	laterNodes   []wire.Node
 	laterVersion wire.Version
+	// onChange runs after a merge that changed more than tokens.
+	onChange func()
 }
 
 // Sizes overrides the sizes that follow from the node count. A zero field keeps the default.
@@ -99,6 +102,9 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	for _, id := range update.FinishRefills {
 		addRecord(getNodeKey(refillKeyPrefix, id), nil)
 	}
+	for _, descriptor := range update.ResetGroups {
+		addRecord(string(binary.BigEndian.AppendUint16([]byte(resetKeyPrefix), uint16(descriptor.Group.Shard))), descriptor)
+	}
 	for _, token := range update.PutTokens {
 		addRecord(getTokenKey(token.Hash), &token)
 	}
@@ -148,6 +154,7 @@ func (c *Catalog) Merge(view *wire.View) {
 	c.endpoint.Disk.Write(mutations, func() {})
 	if !hasOnlyTokens {
 		c.rebuildRoster()
+		c.onChange()
 	}
 }
 

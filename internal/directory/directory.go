@@ -42,6 +42,7 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 		Catalog: catalog, endpoint: endpoint,
 		descriptors: make([]*wire.Descriptor, genesis.ShardCount+1), members: make([][]wire.NodeID, genesis.ShardCount+1),
 	}
+	catalog.onChange = d.learnResetGroups
 	for shard := range d.descriptors {
 		d.storeDescriptor(drawGenesisGroup(genesis, catalog.Roster, wire.ShardID(shard)))
 	}
@@ -115,6 +116,15 @@ func (d *Directory) Learn(descriptor *wire.Descriptor, source wire.NodeID) {
 	case descriptor.GetRevision() < known.GetRevision():
 		d.Announce(shard, source)
 	}
+}
+
+// learnResetGroups learns the descriptors that the catalog has committed in place of lost groups.
+func (d *Directory) learnResetGroups() {
+	d.Catalog.visitRecords(resetKeyPrefix, func(record wire.Record) {
+		if descriptor := new(wire.Descriptor); decodeRecord(record, descriptor) && descriptor.IsReset() && descriptor.Group.Shard != wire.SystemShard {
+			d.Learn(descriptor, d.endpoint.Self)
+		}
+	})
 }
 
 // Announce sends the descriptor of shard to nodes.

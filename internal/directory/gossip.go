@@ -22,6 +22,8 @@ func (d *Directory) StartGossip() {
 	rpc.Handle(d.endpoint, func(caller rpc.Caller, request *wire.CatalogRequest) {
 		caller.Reply(d.Catalog.getChanges(request.AfterVersion))
 	})
+	// A crash may have come between the writes of the catalog and of a descriptor in it.
+	d.learnResetGroups()
 	d.Refresh()
 	d.scheduleGossip()
 }

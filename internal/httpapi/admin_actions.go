@@ -43,6 +43,8 @@ func (handler *adminHandler) addOperationRoutes() {
 	addAction(handler, adminapi.RemoveNodes, service.RemoveNodes)
 	addAction(handler, adminapi.ReplaceNodeKeys, service.ReplaceNodeKeys)
 	addAction(handler, adminapi.RequestMaintenance, service.RequestMaintenance)
+	addAction(handler, adminapi.StartRestore, service.StartRestore)
+	addAction(handler, adminapi.FinishRestore, service.FinishRestore)
 	addAction(handler, adminapi.ExplainKey, service.ExplainKey)
 }
 

@@ -88,6 +88,8 @@ func (s *State) applyWrite(write *wire.Write) (wire.Result, *wire.Reference) {
 		return getResult(recorded), nil
 	}
 	switch {
+	case s.IsRestoring():
+		return wire.Result{Status: wire.StatusRestoring}, nil
 	case write.CatalogVersion < s.Floors.CatalogVersion:
 		return wire.Result{Status: wire.StatusCatalogOutdated}, nil
 	case record.Value != nil && record.Value.Epoch < s.Watermark:
@@ -153,6 +155,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 func (s *State) applyFloors(floors *wire.Floors) {
 	s.Floors.CatalogVersion = max(s.Floors.CatalogVersion, floors.CatalogVersion)
 	s.Floors.Version = max(s.Floors.Version, floors.Version)
+	s.Floors.RestoredGeneration = max(s.Floors.RestoredGeneration, floors.RestoredGeneration)
 	s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime)
 	for {
 		oldest, exists := s.results.Min()

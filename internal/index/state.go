@@ -3,6 +3,7 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -38,6 +39,22 @@ func NewGenesisState(shard wire.ShardID, records []wire.Record, createdAt wire.T
 		Pages:  []wire.Page{{Object: wire.Reference{Seed: wire.Seed{1}}}},
 	})
 }
+
+// NewResetState returns the empty state from which a reset group starts. Its floors and its watermark refuse
+// the write IDs and the objects of the lost state, and its page has a seed that no swap of that state names.
+func NewResetState(descriptor *wire.Descriptor) *State {
+	epoch, seed := descriptor.Group.Epoch, wire.Seed{1}
+	binary.BigEndian.PutUint64(seed[8:], uint64(epoch))
+	return newState(&wire.State{
+		Shard: descriptor.Group.Shard, Epoch: epoch, Applied: wire.InitialPosition, Watermark: epoch,
+		Floors: wire.Floors{Version: wire.Version(epoch.GetGeneration()) << wire.VersionGenerationShift, WriteIDTime: descriptor.DrawnAt},
+		Pages:  []wire.Page{{Object: wire.Reference{Seed: seed}}},
+	})
+}
+
+// IsRestoring reports that the shard was reset and may still lack keys. Once false, it stays false in every
+// later state of the group.
+func (s *State) IsRestoring() bool { return s.Epoch.GetGeneration() > s.Floors.RestoredGeneration }
 
 // LoadState builds a state from a snapshot, which it retains and does not modify.
 func LoadState(snapshot *wire.State) (*State, error) {
@@ -163,7 +180,7 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // GetView returns the view of up to pageCount pages, from the one that covers key. It omits the records
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
-	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version}
+	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, IsRestoring: s.IsRestoring()}
 	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)
 	s.visitRecent(view.Pages[0].Start, view.End, func(record *wire.Record) {
 		if record.Version > afterVersion {

@@ -29,6 +29,8 @@ type shardImport struct {
 	shard      wire.ShardID
 	id         wire.WriteID
 	ifAbsent   bool
+	// mayRestore allows the import into a shard that is being restored.
+	mayRestore bool
 	entries    []importEntry
 	// swapLimit is the number of entries to try in the next swap. A rejection halves it.
 	swapLimit      int
@@ -53,13 +55,15 @@ func (m *Maintainer) Import(request api.ImportRequest, authorize func(isRetry bo
 		byShard[shard] = append(byShard[shard], importEntry{ImportEntry: entry})
 	}
 	shards := slices.Sorted(maps.Keys(byShard))
+	_, adminError := m.directory.Catalog.Authorize(request.TokenHash, wire.RoleAdmin)
 	var result api.ImportResult
 	rpc.RunParallel(len(shards), importShardParallelism, func(position int, done func(error)) {
 		entries := byShard[shards[position]]
 		slices.SortStableFunc(entries, func(first, second importEntry) int { return strings.Compare(first.Key, second.Key) })
 		task := &shardImport{
 			maintainer: m, shard: shards[position], id: request.ID, ifAbsent: request.IfAbsent, swapLimit: maxSwapEntries, result: &result, done: done,
-			entries: slices.CompactFunc(entries, func(first, second importEntry) bool { return first.Key == second.Key }),
+			mayRestore: adminError == nil && !request.IfAbsent,
+			entries:    slices.CompactFunc(entries, func(first, second importEntry) bool { return first.Key == second.Key }),
 		}
 		task.authorize = func(done func(wire.Version, error)) { authorize(task.rejectionCount > 0, done) }
 		task.cancelAttempts(request.CancelIDs)
@@ -112,6 +116,9 @@ func (t *shardImport) importNextPage() {
 func (t *shardImport) loadPage(done func(*rewrite, []importEntry, error)) {
 	m := t.maintainer
 	m.groups.GetView(t.shard, t.entries[0].Key, 0, m.newOperation(t.shard).Deadline, func(view *wire.View, err error) {
+		if err == nil && view.IsRestoring && !t.mayRestore {
+			err = api.ErrUnavailable
+		}
 		if err != nil {
 			done(nil, nil, err)
 			return

@@ -188,7 +188,7 @@ func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection ad
 		}
 		return update, err
 	})
-	if err == nil && s.raiseCatalogFloors(ctx, version) > 0 {
+	if err == nil && s.raiseCatalogFloors(ctx, version, selection.LostShards...) > 0 {
 		// Until then, a coordinator with an old roster could place a new value on the draining nodes.
 		err = fmt.Errorf("a shard has not confirmed the new roster: %w", api.ErrUnavailable)
 	}
@@ -223,7 +223,7 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 		if err != nil {
 			return api.CatalogUpdate{}, err
 		}
-		return planRemoval(catalog, status, selection)
+		return planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)
 	})
 	return selection, err
 }

@@ -39,13 +39,10 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 
 // raiseCatalogFloors makes the data shards refuse writes that an older catalog authorized. It returns the
 // number of shards that did not confirm.
-func (s *Service) raiseCatalogFloors(ctx context.Context, version wire.Version) int {
+func (s *Service) raiseCatalogFloors(ctx context.Context, version wire.Version, skippedShards ...wire.ShardID) int {
 	var pendingCount atomic.Int64
 	visitShards(1, s.Genesis.ShardCount, func(shard wire.ShardID) {
-		_, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(struct{}, error)) {
-			operations.RaiseFloors(shard, api.Floors{CatalogVersion: version}, func(err error) { done(struct{}{}, err) })
-		})
-		if err != nil {
+		if !slices.Contains(skippedShards, shard) && s.raiseFloors(ctx, shard, api.Floors{CatalogVersion: version}) != nil {
 			pendingCount.Add(1)
 		}
 	})

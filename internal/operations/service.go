@@ -93,3 +93,10 @@ func convertTimestamp(timestamp wire.Timestamp) time.Time {
 	}
 	return timestamp.ToTime()
 }
+
+func (s *Service) raiseFloors(ctx context.Context, shard wire.ShardID, floors api.Floors) error {
+	_, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(struct{}, error)) {
+		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}

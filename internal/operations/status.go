@@ -49,8 +49,11 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
 	defer cancel()
 	visitShards(0, node.ShardCount, func(shard wire.ShardID) { status.Shards[shard] = s.getShardStatus(ctx, shard) })
-	for _, shard := range status.Shards {
+	for index, shard := range status.Shards {
 		if !shard.IsAvailable {
+			if index < len(node.Directory) {
+				status.Shards[index].Members = node.Directory[index].Members
+			}
 			status.UnavailableShardCount++
 		} else if !shard.OldestPlacementAt.IsZero() {
 			status.ExposureAgeSeconds = max(status.ExposureAgeSeconds, time.Since(shard.OldestPlacementAt).Seconds())
@@ -68,6 +71,9 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 	})
 	if err != nil {
 		return adminapi.ShardStatus{Shard: shard, Error: err.Error()}
+	}
+	if status.IsRestoring {
+		return adminapi.ShardStatus{Shard: shard, IsRestoring: true, Epoch: status.Epoch, Error: "the restore of the shard is not complete"}
 	}
 	return adminapi.ShardStatus{
 		Shard:                  shard,

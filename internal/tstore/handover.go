@@ -121,8 +121,13 @@ func (g *group) isInstalling() bool {
 	return g.state == nil && g.endpoint.Clock.Now() < g.openedAt+installGrace
 }
 
-// startInstall obtains the predecessor's state at exactly its seal, preferably from source.
+// startInstall obtains the predecessor's state at exactly its seal, preferably from source. A reset group
+// has no predecessor.
 func (g *group) startInstall(source wire.NodeID) {
+	if g.descriptor.IsReset() {
+		g.installResetState()
+		return
+	}
 	g.store.fetchInitialState(g.descriptor, source, func(state *index.State) { g.installState(state.Clone()) })
 }
 

@@ -33,7 +33,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status := &wire.ShardStatus{
 			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: g.descriptor.DrawnAt,
 			OldestPlacementAt: g.descriptor.DrawnAt, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
-			Watermark: state.Watermark, Version: state.Floors.Version, HasLeader: g.raft.leaderID != raft.None,
+			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.leaderID-1]

@@ -170,7 +170,7 @@ func (s *Store) PrepareReplica(shard wire.ShardID) bool {
 }
 
 // SyncReplica brings the replica of shard up to a barrier that starts after this call. done receives nil
-// if that failed, and otherwise a state that is valid only during the call.
+// if that failed or the shard is being restored, and otherwise a state that is valid only during the call.
 func (c *Client) SyncReplica(shard wire.ShardID, weight uint32, deadline time.Duration, done func(state *index.State, isHot bool)) {
 	m, address := c.store.useMirror(shard), c.store.directory.GetDescriptor(shard).Group
 	appliedIndex := m.getAppliedIndex(address)
@@ -190,6 +190,10 @@ func (c *Client) SyncReplica(shard wire.ShardID, weight uint32, deadline time.Du
 				return
 			}
 			m.applyReply(address, reply)
+			if m.state.IsRestoring() {
+				done(nil, false)
+				return
+			}
 			done(m.state, reply.IsHot)
 		},
 	})

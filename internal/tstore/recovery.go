@@ -38,7 +38,7 @@ type recoveryState struct {
 func (g *group) initializeRecovery() {
 	g.recovery.hasRestarted = g.isSilent
 	g.postponeRecovery()
-	if g.address.Epoch == 1 && g.raft.term == 0 {
+	if (g.address.Epoch == 1 || g.descriptor.IsReset()) && g.raft.term == 0 {
 		g.recovery.startAt = g.openedAt + genesisTimeout + g.endpoint.DrawDuration(genesisTimeout)
 	}
 }

@@ -59,19 +59,22 @@ func (g *group) considerRotation() {
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
 	drawnAt := g.endpoint.GetTimestamp()
-	g.probeCandidates(func(members []wire.Member) {
-		g.precopyState(members, func(members []wire.Member) { g.proposeSeal(members, drawnAt) })
+	rotation.race = g.store.newProbeRace(func(members []wire.Member) {
+		if members != nil {
+			g.precopyState(members, func(members []wire.Member) { g.proposeSeal(members, drawnAt) })
+		}
 	})
+	g.endpoint.StartRace(rotation.race)
 }
 
-// probeCandidates probes nodes in a fresh random order, and selects from those that answer in that same
-// order, so that speed buys no seat. It calls done only if enough nodes answer.
-func (g *group) probeCandidates(done func([]wire.Member)) {
-	roster := g.store.directory.Catalog.Roster
+// newProbeRace returns a race that probes nodes in a fresh random order, and selects from those that answer
+// in that same order, so that speed buys no seat. done receives nil if too few nodes answer.
+func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
+	roster := s.directory.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
-	g.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	var replies []*wire.ProbeReply
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: 4 * g.endpoint.RoundTrip.GetTimeout(), Deadline: g.endpoint.Clock.Now() + precopyTimeout}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: 4 * s.endpoint.RoundTrip.GetTimeout(), Deadline: s.endpoint.Clock.Now() + precopyTimeout}
 	finishIfEnough := func(isLastChance bool) {
 		var candidates []placement.Candidate
 		for index, reply := range replies {
@@ -83,9 +86,10 @@ func (g *group) probeCandidates(done func([]wire.Member)) {
 		isFull := preferredCount == roster.GroupSize || len(members) == roster.GroupSize && len(replies) == len(nodes)
 		if isFull || isLastChance {
 			race.Finish()
-			if len(members) >= placement.GetMinGroupSize(roster.GroupSize) {
-				done(members)
+			if len(members) < placement.GetMinGroupSize(roster.GroupSize) {
+				members = nil
 			}
+			done(members)
 		}
 	}
 	race.RunRound = func(round int) {
@@ -106,8 +110,8 @@ func (g *group) probeCandidates(done func([]wire.Member)) {
 			})
 		}
 	}
-	g.leader.rotation.race = race
-	g.endpoint.StartRace(race)
+	race.OnTimeout = func() { done(nil) }
+	return race
 }
 
 // handleProbe accepts a seat. The incarnation in the reply works as a single-use ticket: a later process

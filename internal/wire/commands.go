@@ -63,6 +63,8 @@ type Floors struct {
 	Version Version
 	// WriteIDTime expires the write IDs that are older.
 	WriteIDTime Timestamp
+	// RestoredGeneration ends the restore of a shard that was reset in this generation or an earlier one.
+	RestoredGeneration Generation
 }
 
 // CatalogChange stores Records in the system shard, under one new version.
@@ -91,6 +93,8 @@ const (
 	// StatusSealed is the result of every entry after a seal.
 	StatusSealed
 	StatusMalformed
+	// StatusRestoring rejects a write to a shard whose restore is not complete.
+	StatusRestoring
 )
 
 // Result is the result of a command. Version is set for an applied write or catalog change.

@@ -48,6 +48,11 @@ func (d *Descriptor) FindMember(node NodeID) int {
 	return slices.IndexFunc(d.Members, func(member Member) bool { return member.Node == node })
 }
 
+// IsReset reports whether the group starts from an empty state, in place of one that was lost.
+func (d *Descriptor) IsReset() bool {
+	return len(d.PredecessorNodes) == 0 && d.Group.Epoch.GetGeneration() > 0
+}
+
 // GetRevision orders the descriptors of one shard.
 func (d *Descriptor) GetRevision() uint64 {
 	if d.IsEstablished {

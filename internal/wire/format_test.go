@@ -69,7 +69,7 @@ func describeFormat() (lines []string) {
 	}
 	addLine("statuses %d", []Status{
 		StatusApplied, StatusPreconditionFailed, StatusCancelled, StatusIDReused, StatusIDExpired, StatusOutdated,
-		StatusBelowWatermark, StatusCatalogOutdated, StatusFull, StatusSealed, StatusMalformed,
+		StatusBelowWatermark, StatusCatalogOutdated, StatusFull, StatusSealed, StatusMalformed, StatusRestoring,
 	})
 	addLine("refusals %d", []RefusalReason{
 		RefusalWrongGroup, RefusalSilent, RefusalNotLeader, RefusalOverloaded, RefusalUnavailable, RefusalMissingCopy,

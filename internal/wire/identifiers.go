@@ -31,6 +31,21 @@ const SystemShard ShardID = 0
 // Epoch numbers the successive groups of one shard, from 1.
 type Epoch uint64
 
+// Generation counts restores. It prefixes the versions after a restore, and the epochs of a shard that was reset.
+type Generation uint32
+
+// The positions of the generation in a version and in an epoch.
+const (
+	VersionGenerationShift = 40
+	epochGenerationShift   = 32
+)
+
+// GetFirstEpoch returns the epoch of the first group of a shard that is reset in generation g.
+func (g Generation) GetFirstEpoch() Epoch { return Epoch(g)<<epochGenerationShift + 1 }
+
+// GetGeneration returns the generation of the shard's last reset, or zero.
+func (e Epoch) GetGeneration() Generation { return Generation(e >> epochGenerationShift) }
+
 // Version grows with each write of a key. Zero means that the key is absent.
 type Version uint64
 

@@ -90,6 +90,8 @@ type View struct {
 	Records []Record
 	// Version is the version counter.
 	Version Version
+	// IsRestoring means that the view may lack keys, so only an import may use it.
+	IsRestoring bool
 }
 
 // RewriteRequest asks a node to merge View into new pages, and to commit the swap.
@@ -127,6 +129,8 @@ type ShardStatus struct {
 	Watermark     Epoch
 	// Version is the version counter: no key of the shard has a greater version.
 	Version Version
+	// IsRestoring means that the shard was reset, and serves no client yet.
+	IsRestoring bool
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.

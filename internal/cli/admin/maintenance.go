@@ -129,6 +129,7 @@ func (s *session) getExposure(ctx context.Context, cutoff time.Time) (exposure, 
 		if err != nil {
 			return state, err
 		}
+		status = status.OmitLostShards(s.lostShards)
 		state = exposure{Cutoff: cutoff, ShardCount: len(status.Shards), UnavailableShardCount: status.UnavailableShardCount}
 		for _, shard := range status.Shards {
 			state.PendingPageCount += shard.PendingRelocationCount

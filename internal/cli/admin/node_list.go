@@ -75,6 +75,8 @@ func checkNodesExist(roster adminapi.Roster, ids []wire.NodeID) error {
 type probedNode struct {
 	adminapi.Node
 	IsReady bool `json:"is_ready"`
+	// isRunning also covers a node that reports itself not ready because a third of its peers are down.
+	isRunning bool
 }
 
 // probeNodes requests /readyz at each node's public URL, without a token.
@@ -96,6 +98,7 @@ func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []prob
 				return err
 			}
 			nodes[index].IsReady = response.StatusCode == http.StatusOK
+			nodes[index].isRunning = nodes[index].IsReady || response.Header.Get(protocol.ProblemHeader) == protocol.ErrNotReady.Type
 			return response.Body.Close()
 		})
 	}

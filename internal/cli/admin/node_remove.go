@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -44,10 +45,18 @@ nodes in one command. After an interruption, run it again, or undo it with --can
 		Args:    cobra.MinimumNArgs(1),
 	}
 	isCancel := command.Flags().Bool("cancel", false, "return draining nodes to service")
+	lostShards := command.Flags().UintSlice("lost-shard", nil, "do not wait for these unavailable data `SHARDS`, which must then be restored from a backup")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --lost-shard loses the writes since the last backup")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := parseNodeIDs(arguments)
 		if err != nil {
 			return err
+		}
+		for _, shard := range *lostShards {
+			if shard == 0 || shard > math.MaxUint16 || !*acceptsDataLoss {
+				return fmt.Errorf("--lost-shard is %d; it must be a data shard, and needs --accept-data-loss", shard)
+			}
+			s.lostShards = append(s.lostShards, wire.ShardID(shard))
 		}
 		if !*isCancel {
 			return s.removeNodes(ctx, ids)
@@ -63,7 +72,7 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	if err := s.checkRemainingNodes(ctx, ids); err != nil {
 		return err
 	}
-	selection := adminapi.NodeSelection{IDs: ids}
+	selection := adminapi.NodeSelection{IDs: ids, LostShards: s.lostShards}
 	settings, err := sendAction(ctx, s, adminapi.DrainNodes, selection)
 	if err != nil {
 		return err
@@ -104,11 +113,11 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) er
 	}
 	roster.Nodes = slices.DeleteFunc(roster.Nodes, func(node adminapi.Node) bool { return !isActive(node) || slices.Contains(ids, node.ID) })
 	nodeCount := len(roster.Nodes)
-	readyCount := len(slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool { return !node.IsReady }))
+	runningCount := len(slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool { return !node.isRunning }))
 	requiredCount := max(placement.GetMajority(nodeCount), placement.GetMinGroupSize(getGroupSizeBound(nodeCount)))
-	if readyCount < requiredCount {
-		return notMetError{fmt.Errorf(`%d of the %d nodes that would remain are ready, and %d must be: see "shiftkv node list", and remove the nodes that are down too`,
-			readyCount, nodeCount, requiredCount)}
+	if runningCount < requiredCount {
+		return notMetError{fmt.Errorf(`%d of the %d nodes that would remain are running, and %d must be: see "shiftkv node list", and remove the nodes that are down too`,
+			runningCount, nodeCount, requiredCount)}
 	}
 	return nil
 }
@@ -133,9 +142,12 @@ func (s *session) waitUntilDrained(ctx context.Context, ids []wire.NodeID, setti
 	var undrainedCount atomic.Int64
 	scans, ctx := errgroup.WithContext(ctx)
 	scans.SetLimit(maxConcurrentScans)
-	for shard := 1; shard <= status.ShardCount; shard++ {
+	for _, shard := range status.OmitLostShards(s.lostShards).Shards {
+		if shard.Shard == wire.SystemShard {
+			continue
+		}
 		scans.Go(func() error {
-			return s.scanShard(ctx, wire.ShardID(shard), func(entry adminapi.LayoutEntry) {
+			return s.scanShard(ctx, shard.Shard, func(entry adminapi.LayoutEntry) {
 				if dependsOnNodes(entry.ValueHolders, ids) || dependsOnNodes(entry.PageHolders, ids) {
 					undrainedCount.Add(1)
 				}

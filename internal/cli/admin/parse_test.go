@@ -70,7 +70,7 @@ func FuzzParseNodeIDs(f *testing.F) {
 func TestRollingRestartStopsWhenNodesStayDown(t *testing.T) {
 	nodes := make([]probedNode, 100)
 	for index := range nodes {
-		nodes[index] = probedNode{adminapi.Node{ID: wire.NodeID(index)}, true}
+		nodes[index] = probedNode{Node: adminapi.Node{ID: wire.NodeID(index)}, IsReady: true}
 	}
 	id := wire.NodeID(0)
 	for ; checkDownShare(nodes, []wire.NodeID{id}) == nil; id++ {

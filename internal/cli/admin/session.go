@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 const (
@@ -31,6 +32,8 @@ const (
 type session struct {
 	settings         connection.Settings
 	output, progress io.Writer
+	// lostShards are the shards that "node remove" does not wait for while they are unavailable.
+	lostShards []wire.ShardID
 }
 
 type runFunc func(ctx context.Context, s *session, arguments []string) error
@@ -47,7 +50,7 @@ func setRunner(command *cobra.Command, run runFunc) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return run(command.Context(), &session{settings, command.OutOrStdout(), command.ErrOrStderr()}, arguments)
+		return run(command.Context(), &session{settings: settings, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, arguments)
 	}
 	return command
 }

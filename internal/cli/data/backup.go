@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/backup"
 	"github.com/jorvik-press/shiftkv/internal/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -96,13 +97,25 @@ func newBackupRestoreCommand() *cobra.Command {
 		Long: `Store the keys of a backup in a cluster of any size. The token needs the roles admin and write.
 
 The whole file is verified before anything changes. Every key of the backup is overwritten, under a version
-greater than any before. Keys that the backup lacks are counted and kept, unless --delete-extra-keys is set.`,
+greater than any before. Keys that the backup lacks are counted and kept, unless --delete-extra-keys is set.
+
+With --shard and --accept-data-loss, it restores only a shard that has lost its majority for good. Remove
+the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writes since the backup are lost.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addImportFlags(command)
 	deleteExtraKeys := command.Flags().Bool("delete-extra-keys", false, "delete the cluster's keys that the backup lacks")
+	shard := command.Flags().Uint16("shard", 0, "restore only this lost data `SHARD`; needs the administration API")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --shard discards what is left of that shard")
+	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("shard") != *acceptsDataLoss {
+			return errors.New("--shard and --accept-data-loss need each other: the shard's writes since the backup are lost")
+		}
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+			if *acceptsDataLoss {
+				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard))
+			}
 			totals, err := restoreBackup(ctx, command, flags, cluster, arguments[0], *deleteExtraKeys)
 			if err != nil {
 				return err

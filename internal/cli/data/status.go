@@ -125,6 +125,8 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	}
 	for _, shard := range status.Shards {
 		switch {
+		case shard.IsRestoring:
+			fmt.Fprintf(table, "%d\trestoring\t%d\t-\t-\t-\t-\n", shard.Shard, shard.Epoch)
 		case !shard.IsAvailable:
 			fmt.Fprintf(table, "%d\tunavailable\t-\t-\t-\t-\t-\n", shard.Shard)
 		case isDegraded(shard):

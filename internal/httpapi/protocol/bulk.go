@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // The paths of the bulk operations. Each needs a token.
@@ -101,7 +102,7 @@ type GenerationResponse struct {
 
 // The bits of a version from GenerationShift upward are its generation, which each restore raises.
 const (
-	GenerationShift = 40
+	GenerationShift = wire.VersionGenerationShift
 	// MaxGeneration leaves the version counter room to grow without overflow.
 	MaxGeneration = math.MaxUint64>>GenerationShift - 1
 	// maxGenerationLead is how far a generation may be ahead of the clock, in minutes. Restores in quick

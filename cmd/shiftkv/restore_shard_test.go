@@ -1,0 +1,102 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// selectLostNodes returns a majority of a data shard's group that leaves every other shard its majority.
+func selectLostNodes(t *testing.T, status adminapi.ClusterStatus) (wire.ShardID, []wire.NodeID) {
+	for _, shard := range status.Shards[1:] {
+		majority := len(shard.Members)/2 + 1
+		for first := range len(shard.Members) - majority + 1 {
+			lost := shard.Members[first : first+majority]
+			if !slices.ContainsFunc(status.Shards, func(other adminapi.ShardStatus) bool {
+				remaining := slices.DeleteFunc(slices.Clone(other.Members), func(id wire.NodeID) bool { return slices.Contains(lost, id) })
+				return other.Shard != shard.Shard && len(remaining) < majority
+			}) {
+				return shard.Shard, lost
+			}
+		}
+	}
+	t.Fatal("no shard can be lost alone")
+	return 0, nil
+}
+
+func TestLostShardIsRestoredAlone(t *testing.T) {
+	const nodeCount, keyCount = 26, 400
+	basePort := 24000
+	for !arePortsFree(basePort, 3*nodeCount) {
+		basePort += 100
+	}
+	directory := t.TempDir()
+	clusterPath, backupPath, inputPath := filepath.Join(directory, "dev", "cluster.json"), filepath.Join(directory, "backup"), filepath.Join(directory, "input")
+	startProcess(t, "dev", "--nodes", fmt.Sprint(nodeCount), "--data-dir", filepath.Dir(clusterPath), "--base-port", fmt.Sprint(basePort), "--epoch", "1h")
+	var cluster struct {
+		Nodes []struct {
+			URL string
+			PID int
+		}
+	}
+	waitUntil(t, "the cluster serves", func() bool {
+		content, err := os.ReadFile(clusterPath)
+		return err == nil && json.Unmarshal(content, &cluster) == nil
+	})
+	start := func(format string, arguments ...any) *process {
+		return startProcess(t, append(strings.Fields(fmt.Sprintf(format, arguments...)), "--cluster", clusterPath)...)
+	}
+	var input strings.Builder
+	for index := range keyCount {
+		fmt.Fprintf(&input, `{"key":"k%d","value":"%0200d"}`+"\n", index, index)
+	}
+	requireNoError(t, os.WriteFile(inputPath, []byte(input.String()), 0o600))
+	start("import %s", inputPath).requireExit(t, 0, "")
+	start("backup create %s", backupPath).requireExit(t, 0, "")
+	var status adminapi.ClusterStatus
+	requireNoError(t, json.Unmarshal([]byte(start("status --json").requireExit(t, 0, "")), &status))
+	shard, lost := selectLostNodes(t, status)
+	restore := fmt.Sprintf("backup restore %s --shard %d --accept-data-loss", backupPath, shard)
+	start("%s", restore).requireExit(t, 1, "is not lost")
+	start("backup restore %s --shard 0 --accept-data-loss", backupPath).requireExit(t, 1, "system shard")
+	for _, id := range lost {
+		requireNoError(t, syscall.Kill(cluster.Nodes[id].PID, syscall.SIGKILL))
+	}
+	start("backup restore %s --shard %d", backupPath, shard).requireExit(t, 1, "--accept-data-loss")
+	start("%s", restore).requireExit(t, 1, "still in the roster")
+	remove := fmt.Sprintf("node remove %s --lost-shard %d", strings.Trim(fmt.Sprint(lost), "[]"), shard)
+	start("%s", remove).requireExit(t, 1, "--accept-data-loss")
+	start("%s --accept-data-loss", remove).requireExit(t, 0, "Removed nodes")
+
+	// An interrupted restore leaves the shard closed, and the same command completes it.
+	interrupted := start("%s --rate 1", restore)
+	waitUntil(t, "the shard is restoring", func() bool { return strings.Contains(start("status").requireExit(t, 0, ""), "restoring") })
+	requireNoError(t, interrupted.command.Process.Kill())
+	survivor, lastIndex := wire.NodeID(0), keyCount-1
+	for slices.Contains(lost, survivor) {
+		survivor++
+	}
+	for wire.GetShard(fmt.Sprint("k", lastIndex), status.ShardCount) != shard {
+		lastIndex--
+	}
+	if code, body := sendRequest(http.MethodGet, fmt.Sprint(cluster.Nodes[survivor].URL, "/v1/kv/k", lastIndex), "", ""); code != http.StatusServiceUnavailable {
+		t.Fatalf("a read during the restore returned %d: %s", code, body)
+	}
+	start("%s", restore).requireExit(t, 0, "")
+	start("status --check").requireExit(t, 0, "")
+	exported := start("export").requireExit(t, 0, "")
+	if !slices.Equal(slices.Sorted(strings.Lines(exported)), slices.Sorted(strings.Lines(input.String()))) {
+		t.Fatalf("the export has %d lines, and differs from the %d of the input", strings.Count(exported, "\n"), keyCount)
+	}
+	start("get k%d", lastIndex).requireExit(t, 0, "")
+	start("put k%d new", lastIndex).requireExit(t, 0, "")
+}

@@ -1,0 +1,68 @@
+package data
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/backup"
+	"github.com/jorvik-press/shiftkv/internal/bulk"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+// restoreShard resets a lost shard, imports its keys from the backup at path, and then opens it to clients.
+func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, shard wire.ShardID) error {
+	sorter, err := flags.newSorter(cluster)
+	if err != nil {
+		return err
+	}
+	defer sorter.Close()
+	summary, err := readBackup(ctx, command, path, func(entry client.Entry) error {
+		if cluster.Sharding.GetShard(entry.Key) != int(shard) {
+			return nil
+		}
+		return sorter.Add(int(shard), entry)
+	})
+	if err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	restore := adminapi.ShardRestore{Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true}
+	if restore, err = sendRestoreAction(ctx, flags, adminapi.StartRestore, restore); err != nil {
+		return fmt.Errorf("start the restore of shard %d: %w", shard, err)
+	}
+	cluster.Part = bulk.Part{Number: int(shard), Count: cluster.Sharding.ShardCount}
+	totals := backup.RestoreTotals{Generation: uint64(restore.Generation)}
+	// A checkpoint of an earlier reset lists keys that the new state lacks, so the action names the generation.
+	err = flags.runImport(command, cluster, sorter, fmt.Sprintf("restore in generation %d", restore.Generation), func(options bulk.ImportOptions) (err error) {
+		totals.ImportTotals, err = cluster.Import(ctx, sorter, options)
+		return err
+	})
+	if err == nil {
+		_, err = sendRestoreAction(ctx, flags, adminapi.FinishRestore, restore)
+	}
+	if err != nil {
+		return fmt.Errorf("shard %d refuses clients until this command succeeds: %w", shard, err)
+	}
+	return printResult(command, flags.isJSON, totals, "Restored %d keys of shard %d in generation %d.\n%s",
+		totals.StoredCount, shard, totals.Generation, describeUnstoredEntries(totals.ImportTotals))
+}
+
+func sendRestoreAction(
+	ctx context.Context, flags *importFlags, action adminapi.Action[adminapi.ShardRestore, adminapi.ShardRestore], restore adminapi.ShardRestore,
+) (adminapi.ShardRestore, error) {
+	settings, err := flags.connection.Load()
+	if err != nil {
+		return restore, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
+	defer cancel()
+	admin, err := settings.ConnectAdmin(ctx)
+	if err != nil {
+		return restore, err
+	}
+	defer admin.Close()
+	return action.Send(ctx, admin, restore)
+}

@@ -1,0 +1,81 @@
+package operations
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
+
+func (s *Service) checkRestore(actor wire.Token, request adminapi.ShardRestore) error {
+	if actor.Prefix != "" || actor.Roles&wire.RoleWrite == 0 {
+		return protocol.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix")
+	}
+	if request.Shard == wire.SystemShard || int(request.Shard) > s.Genesis.ShardCount {
+		return adminapi.ErrRefused.WithDetail("shard must be from 1 to %d; the system shard cannot be restored alone", s.Genesis.ShardCount)
+	}
+	return nil
+}
+
+// StartRestore implements adminapi.StartRestore. It resets a lost shard, or joins the restore in progress.
+func (s *Service) StartRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (adminapi.ShardRestore, error) {
+	if err := s.checkRestore(actor, request); err != nil {
+		return request, err
+	}
+	if !request.AcceptsDataLoss {
+		return request, adminapi.ErrRefused.WithDetail("accept_data_loss must be set")
+	}
+	status, err := s.GetClusterStatus(ctx, actor)
+	switch {
+	case err != nil:
+	case status.Shards[request.Shard].IsAvailable:
+		err = adminapi.ErrRefused.WithDetail("shard %d is available, so it is not lost", request.Shard)
+	case status.Shards[request.Shard].IsRestoring:
+		request.Generation = status.Shards[request.Shard].Epoch.GetGeneration()
+	default:
+		request.Generation, err = s.resetShard(ctx, actor, request, status)
+	}
+	return request, err
+}
+
+func (s *Service) resetShard(ctx context.Context, actor wire.Token, request adminapi.ShardRestore, status adminapi.ClusterStatus) (wire.Generation, error) {
+	// The lost counter cannot be read. A restore raises all shards alike, and the clock covers one that did not finish.
+	generation := max(uint64(request.Generation), protocol.GetClockGeneration(time.Now())+1)
+	for _, shard := range status.Shards {
+		generation = max(generation, uint64(shard.Version)>>protocol.GenerationShift+1)
+	}
+	if err := protocol.ValidateGeneration(generation, time.Now()); err != nil {
+		return 0, adminapi.ErrRefused.WithDetail("%v", err)
+	}
+	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
+		operations.ResetShard(api.ResetRequest{Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash}, done)
+	})
+	if errors.Is(err, api.ErrMembersRemain) {
+		err = adminapi.ErrRefused.WithDetail(`%v; remove the lost ones of nodes %v with "shiftkv node remove --lost-shard %d --accept-data-loss"`,
+			err, status.Shards[request.Shard].Members, request.Shard)
+	}
+	return started, err
+}
+
+// FinishRestore implements adminapi.FinishRestore. It opens the shard to clients, and completes there the
+// revocations that the lost state had.
+func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (adminapi.ShardRestore, error) {
+	if err := s.checkRestore(actor, request); err != nil {
+		return request, err
+	}
+	catalog, err := s.GetCatalog(ctx, true)
+	if err != nil {
+		return request, err
+	}
+	switch status := s.getShardStatus(ctx, request.Shard); {
+	case !status.IsAvailable && !status.IsRestoring:
+		return request, api.ErrUnavailable
+	case status.Epoch.GetGeneration() != request.Generation:
+		return request, adminapi.ErrRefused.WithDetail("shard %d was reset in generation %d, not %d", request.Shard, status.Epoch.GetGeneration(), request.Generation)
+	}
+	return request, s.raiseFloors(ctx, request.Shard, api.Floors{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation})
+}
