@@ -9,7 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
+	"github.com/jorvik-press/shiftkv/internal/release"
 )
+
+// version overrides the module version of the build. Set it with -ldflags "-X main.version=v1.2.3".
+var version string
 
 // The exit codes other than 0.
 const (
@@ -26,6 +30,7 @@ func main() {
 	root := &cobra.Command{
 		Use:           "shiftkv-lab",
 		Short:         "Run attack and fault scenarios against real shiftkv processes",
+		Version:       release.GetVersion(version),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

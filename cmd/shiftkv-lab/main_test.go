@@ -88,3 +88,9 @@ func TestMistakesAreNamedBeforeAnythingStarts(t *testing.T) {
 		}
 	}
 }
+
+func TestVersionFlag(t *testing.T) {
+	if output := runProgram(t, 0, "--version"); !strings.HasPrefix(output, "shiftkv-lab version ") {
+		t.Errorf("unexpected output %q", output)
+	}
+}

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/admin"
 	"github.com/jorvik-press/shiftkv/internal/cli/data"
 	"github.com/jorvik-press/shiftkv/internal/cli/setup"
+	"github.com/jorvik-press/shiftkv/internal/release"
 )
 
 // version overrides the module version of the build. Set it with -ldflags "-X main.version=v1.2.3".
@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "shiftkv",
 		Short:         "A key-value store that answers correctly while an insider blocks a share of its servers",
-		Version:       getVersion(),
+		Version:       release.GetVersion(version),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -50,14 +50,4 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(data.NewCommands()...)
 	admin.AddCommands(root)
 	return root
-}
-
-func getVersion() string {
-	if version != "" {
-		return version
-	}
-	if info, hasInfo := debug.ReadBuildInfo(); hasInfo && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }
