@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -38,6 +37,8 @@ type call struct {
 	lastFailure  *reply
 	// unavailableCount counts the nodes that got no answer for the key. After two, others do no better.
 	unavailableCount int
+	// isLate is set once an attempt has started at its latest time.
+	isLate bool
 
 	// The remaining fields describe the current request, which is nil once no attempt may start.
 	request           *request
@@ -119,7 +120,12 @@ func (call *call) tryAttempt(now time.Time) {
 	}
 	if endpoint != nil && (isDue || call.class.spendRetryBudget()) {
 		latestDelay := call.class.schedule.getLatestDelay(len(call.attempts), call.timeout)
-		if isDue && call.class.isClusterOverloaded() {
+		// A call that is still unanswered counts now, so the client notices an overload before any timeout.
+		if isDue && len(call.attempts) > 0 && !call.isLate {
+			call.isLate = true
+			call.class.recordLatency(call.timeout)
+		}
+		if call.class.isClusterOverloaded() {
 			latestDelay = max(latestDelay, min(call.timeout, call.class.schedule.referenceTimeout)/sparseAttemptCount)
 		}
 		if len(call.attempts) >= len(call.class.schedule.latestDelays)-1 || now.Sub(call.latestAt) > latestDelay {
@@ -213,10 +219,6 @@ func (call *call) recordFailure(failure *reply) {
 func (call *call) getTimeoutError() error {
 	if call.client.lifetime.Err() != nil {
 		return ErrClosed
-	}
-	// Under overload few calls are answered, so the timeouts must count toward the median.
-	if len(call.attempts) > 0 && !errors.Is(call.ctx.Err(), context.Canceled) {
-		call.class.recordLatency(call.timeout)
 	}
 	cause := call.ctx.Err()
 	if cause == nil {

@@ -84,6 +84,11 @@ func newTLSConfig(template *tls.Config, hostname string) *tls.Config {
 
 func dialEndpoint(ctx context.Context, config *Config, address string, tlsConfig *tls.Config) (net.Conn, error) {
 	connection, err := config.DialContext(ctx, "tcp", address)
+	// After an orderly close the kernel keeps retransmitting an abandoned request, which prolongs the overload
+	// that made it time out. A reset discards it. If the option cannot be set, only that benefit is lost.
+	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP && err == nil {
+		_ = tcpConnection.SetLinger(0)
+	}
 	if err != nil || tlsConfig == nil {
 		return connection, err
 	}

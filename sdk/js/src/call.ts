@@ -40,6 +40,7 @@ export class Call {
   private latestAt = 0;
   /** Also counts the tries that found no endpoint or no budget, so that those back off too. */
   private tryCount = 0;
+  private isLate = false;
 
   constructor(
     private readonly transport: Transport,
@@ -146,7 +147,12 @@ export class Call {
     if (endpoint && (isDue || this.trafficClass.spendRetryBudget())) {
       const attemptIndex = this.requestAttempts.length;
       let latestDelay = this.trafficClass.getLatestDelay(attemptIndex, this.timeout);
-      if (isDue && this.trafficClass.isClusterOverloaded()) {
+      // A call that is still unanswered counts now, so the client notices an overload before any timeout.
+      if (isDue && attemptIndex > 0 && !this.isLate) {
+        this.isLate = true;
+        this.trafficClass.recordLatency(this.timeout);
+      }
+      if (this.trafficClass.isClusterOverloaded()) {
         latestDelay = Math.max(latestDelay, this.trafficClass.getSparseDelay(this.timeout));
       }
       if (attemptIndex >= this.trafficClass.schedule.latestDelays.length - 1 || now - this.latestAt > latestDelay) {
