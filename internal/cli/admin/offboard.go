@@ -106,7 +106,8 @@ func newRekeyCommand() *cobra.Command {
 		Short: "Replace the keys of all nodes, or of some, without downtime",
 		Long: `Make nodes generate new keys, and wait until peers refuse the old ones. No private key leaves its node.
 
-The exit code is 2 if a node did not replace its key. It does so when it runs again.`,
+The exit code is 2 if a node did not replace its key. Give such a node the output of
+"shiftkv cluster export" as its cluster file, and start it. It then replaces its key.`,
 		Args: cobra.ArbitraryArgs,
 	}
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {

@@ -57,7 +57,7 @@ func addRevokeFlags(command *cobra.Command) *revokeOptions {
 	options, flags := new(revokeOptions), command.Flags()
 	flags.StringArrayVar(&options.request.Holders, "holder", nil, "revoke every token that this person held or issued, directly or not; repeatable")
 	flags.StringVar(&options.newTokenPath, "new-token-file", "", "replace your own token too, and store its replacement in this new `FILE`")
-	flags.StringVar(&options.request.ReplacementHolder, "new-holder", "", "holder of that replacement (default: the holder of your token)")
+	flags.StringVar(&options.request.ReplacementHolder, "new-holder", "", "holder of the token in --new-token-file (default: the holder of your token)")
 	flags.BoolVar(&options.request.IsDryRun, "dry-run", false, "list the tokens to revoke, and change nothing")
 	return options
 }
