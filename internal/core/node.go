@@ -141,7 +141,7 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 func (n *Node) GetNodeStatus() api.NodeStatus {
 	catalog := n.directory.Catalog
 	status := api.NodeStatus{
-		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && !n.endpoint.IsImpaired() && n.isConnected(),
+		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected(),
 		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
 		RefillingNodes: catalog.GetRefillingNodes(),
 		Counters:       n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),

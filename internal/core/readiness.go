@@ -50,8 +50,8 @@ type peerContact struct {
 	observedAt    time.Duration
 }
 
-// isConnected reports whether any peer has sent a message recently. It covers the clusters that have too few
-// peers for rpc.Endpoint.IsImpaired.
+// isConnected reports whether any peer has sent a message recently. Readiness ignores
+// rpc.Endpoint.IsImpaired, because the loss of a zone also makes the healthy nodes lose many requests.
 func (n *Node) isConnected() bool {
 	now := n.endpoint.Clock.Now()
 	if n.contact.hasNewMessage {
