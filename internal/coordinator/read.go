@@ -130,12 +130,12 @@ func (c *Coordinator) resolveKey(state *index.State, request *wire.ReadRequest, 
 	}
 	page := state.FindPage(request.Key)
 	c.OnPagedRead(state.Shard, page)
-	c.objects.FindRecord(operation, page, request.Key, func(record *wire.Record, err error) {
+	c.objects.FindRecord(operation, page, request.Key, func(record wire.Record, err error) {
 		if err != nil {
 			done(nil)
 			return
 		}
-		c.attachValue(operation, request, record, &wire.ReadReply{PageSeed: page.Object.Seed}, done)
+		c.attachValue(operation, request, &record, &wire.ReadReply{PageSeed: page.Object.Seed}, done)
 	})
 }
 

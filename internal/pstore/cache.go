@@ -9,49 +9,31 @@ import (
 )
 
 const (
-	// cacheEntryOverhead approximates the memory of an entry apart from its data, and cachedRecordOverhead
-	// that of a record and its reference apart from the key and the inline value.
-	cacheEntryOverhead   = 200
-	cachedRecordOverhead = 180
+	// cacheEntryOverhead approximates the memory of an entry apart from its data.
+	cacheEntryOverhead = 200
 	// probationDivisor gives the part of the capacity that protected entries cannot use.
 	probationDivisor = 8
 )
 
-// cache keeps verified objects, and records of verified pages, up to a total size. Objects are immutable,
-// so it needs no invalidation.
+// cache keeps verified objects, up to a total size. Objects are immutable, so it needs no invalidation.
 //
 // It is a segmented LRU: an entry starts in probation, and a hit moves it to the protected segment. In a plain
-// LRU, the keys that are read once would evict the popular ones. journal/speed.md has the measurements.
+// LRU, the objects that are read once would evict the popular ones. journal/speed.md has the measurements.
 type cache struct {
 	probation, protected cacheSegment
 	capacity             int64
 }
 
-// cacheKey identifies an object, or with a key that is not empty one record of a page.
-type cacheKey struct {
-	seed wire.Seed
-	key  string
-}
-
-// cacheEntry holds an object, a record, or for a page that is not cached the number of lookups in it.
+// cacheEntry holds an object, or for a page that is not cached the number of lookups in it.
 type cacheEntry struct {
 	data        []byte
-	record      *wire.Record
-	lookupCount int32
-	// staysInProbation marks an entry that is worth only the space that no other entry has earned.
-	staysInProbation bool
+	lookupCount int
 }
 
-func (e *cacheEntry) getSize() int64 {
-	size := cacheEntryOverhead + cap(e.data)
-	if e.record != nil {
-		size += cachedRecordOverhead + len(e.record.Key) + cap(e.record.Inline)
-	}
-	return int64(size)
-}
+func (e *cacheEntry) getSize() int64 { return int64(cacheEntryOverhead + cap(e.data)) }
 
 type cacheSegment struct {
-	*simplelru.LRU[cacheKey, *cacheEntry]
+	*simplelru.LRU[wire.Seed, *cacheEntry]
 	size int64
 }
 
@@ -59,52 +41,41 @@ func newCache(capacity int64) *cache {
 	c := &cache{capacity: capacity}
 	for _, segment := range []*cacheSegment{&c.probation, &c.protected} {
 		// NewLRU fails only for a size that is not positive.
-		segment.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ cacheKey, entry *cacheEntry) { segment.size -= entry.getSize() })
+		segment.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ wire.Seed, entry *cacheEntry) { segment.size -= entry.getSize() })
 	}
 	return c
 }
 
-func (s *cacheSegment) addEntry(key cacheKey, entry *cacheEntry) {
-	s.Add(key, entry)
+// addEntry requires that the segment has no entry for seed.
+func (s *cacheSegment) addEntry(seed wire.Seed, entry *cacheEntry) {
+	s.Add(seed, entry)
 	s.size += entry.getSize()
-}
-
-// getEntry returns nil for a miss.
-func (c *cache) getEntry(key cacheKey) *cacheEntry {
-	entry, isProtected := c.protected.Get(key)
-	if isProtected {
-		return entry
-	}
-	entry, isCached := c.probation.Peek(key)
-	switch {
-	case !isCached || entry.lookupCount > 0:
-	case entry.staysInProbation:
-		c.probation.Get(key)
-	default:
-		c.probation.Remove(key)
-		c.protected.addEntry(key, entry)
-		for c.protected.size > c.capacity-c.capacity/probationDivisor {
-			oldestKey, oldest, _ := c.protected.RemoveOldest()
-			c.probation.addEntry(oldestKey, oldest)
-		}
-	}
-	return entry
 }
 
 // getObject returns the cached object, or nil.
 func (c *cache) getObject(seed wire.Seed) []byte {
-	if entry := c.getEntry(cacheKey{seed: seed}); entry != nil {
+	if entry, isProtected := c.protected.Get(seed); isProtected {
 		return entry.data
 	}
-	return nil
+	entry, isCached := c.probation.Peek(seed)
+	if !isCached || entry.data == nil {
+		return nil
+	}
+	c.probation.Remove(seed)
+	c.protected.addEntry(seed, entry)
+	for c.protected.size > c.capacity-c.capacity/probationDivisor {
+		oldestSeed, oldest, _ := c.protected.RemoveOldest()
+		c.probation.addEntry(oldestSeed, oldest)
+	}
+	return entry.data
 }
 
-func (c *cache) addEntry(key cacheKey, entry *cacheEntry) {
-	if c.protected.Contains(key) {
+func (c *cache) addEntry(seed wire.Seed, entry *cacheEntry) {
+	if c.protected.Contains(seed) {
 		return
 	}
-	c.probation.Remove(key)
-	c.probation.addEntry(key, entry)
+	c.probation.Remove(seed)
+	c.probation.addEntry(seed, entry)
 	for c.probation.size+c.protected.size > c.capacity {
 		c.probation.RemoveOldest()
 	}
@@ -112,12 +83,11 @@ func (c *cache) addEntry(key cacheKey, entry *cacheEntry) {
 
 // countLookup counts one more lookup in a page that is not cached, and returns the total. The counter is
 // never refreshed, so it covers one passage through probation.
-func (c *cache) countLookup(seed wire.Seed) int32 {
-	key := cacheKey{seed: seed}
-	entry, isCounted := c.probation.Peek(key)
+func (c *cache) countLookup(seed wire.Seed) int {
+	entry, isCounted := c.probation.Peek(seed)
 	if !isCounted {
 		entry = new(cacheEntry)
-		c.addEntry(key, entry)
+		c.addEntry(seed, entry)
 	}
 	entry.lookupCount++
 	return entry.lookupCount

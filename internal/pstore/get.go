@@ -10,12 +10,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// A whole page is cached after remotePageFetchThreshold lookups in it. A holder of the page pays only a disk
-// read for a lookup, so it caches single records, and the page after localPageFetchThreshold lookups.
-const (
-	remotePageFetchThreshold = 3
-	localPageFetchThreshold  = 8
-)
+// pageFetchThreshold is the number of remote lookups in one page after which the whole page is cached.
+const pageFetchThreshold = 3
 
 // escalate sends request to one holder at a time, this node and the nearest region first, and hedges
 // outward. accept verifies a reply. It also receives the holders that reported a missing copy. fail runs
@@ -67,10 +63,6 @@ func (s *Store) escalate(operation Operation, reference *wire.Reference, request
 // Get returns the verified bytes of an object, which the caller must not modify. Concurrent gets of one
 // object share a fetch. Only reads fill the cache. A holder that has lost its copy is sent a new one.
 func (s *Store) Get(operation Operation, reference *wire.Reference, done func([]byte, error)) {
-	s.getObject(operation, reference, false, done)
-}
-
-func (s *Store) getObject(operation Operation, reference *wire.Reference, staysInProbation bool, done func([]byte, error)) {
 	seed := reference.Seed
 	if data := s.cache.getObject(seed); data != nil {
 		done(data, nil)
@@ -96,7 +88,7 @@ func (s *Store) getObject(operation Operation, reference *wire.Reference, staysI
 			s.endpoint.Notify(holder, wire.ClassMaintenance, &wire.PutRequest{Object: request.Object, Data: copied.Data})
 		}
 		if operation.Class == wire.ClassRead {
-			s.cache.addEntry(cacheKey{seed: seed}, &cacheEntry{data: copied.Data, staysInProbation: staysInProbation})
+			s.cache.addEntry(seed, &cacheEntry{data: copied.Data})
 		}
 		completeFetch(copied.Data, nil)
 		return true
@@ -121,48 +113,29 @@ func (s *Store) RestoreCopy(operation Operation, reference *wire.Reference, done
 	})
 }
 
-// FindRecord returns the record of key in page, which the caller must not modify. Its version is zero if the
-// page has none.
-func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, done func(*wire.Record, error)) {
+// FindRecord returns the record of key in page. Its version is zero if the page has none.
+func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, done func(wire.Record, error)) {
 	if page.RecordCount == 0 {
-		done(&wire.Record{}, nil)
+		done(wire.Record{}, nil)
 		return
 	}
 	reference := &page.Object
-	isHolder := reference.Holders.Contains(s.endpoint.Self)
-	if isHolder && key != "" {
-		if entry := s.cache.getEntry(cacheKey{reference.Seed, key}); entry != nil {
-			done(entry.record, nil)
-			return
-		}
-	}
-	completeLookup := func(record *wire.Record, err error) {
-		if err == nil && isHolder && record.Key != "" && operation.Class == wire.ClassRead {
-			s.cache.addEntry(cacheKey{reference.Seed, record.Key}, &cacheEntry{record: record})
-		}
-		done(record, err)
-	}
 	if data := s.cache.getObject(reference.Seed); data != nil {
-		record, err := index.PageData(data).FindRecord(key)
-		completeLookup(&record, err)
+		done(index.PageData(data).FindRecord(key))
 		return
 	}
-	threshold := int32(remotePageFetchThreshold)
-	if isHolder {
-		threshold = localPageFetchThreshold
-	}
 	// The page arrives in many fragments, so the lookup does not wait for it.
-	if s.cache.countLookup(reference.Seed)%threshold == 0 && s.fetches[reference.Seed] == nil {
-		s.getObject(operation, reference, isHolder, func([]byte, error) {})
+	if s.cache.countLookup(reference.Seed)%pageFetchThreshold == 0 && s.fetches[reference.Seed] == nil {
+		s.Get(operation, reference, func([]byte, error) {})
 	}
 	request := &wire.LookupRequest{Page: wire.GetRequest{Object: getObjectID(operation.Shard, reference), Digest: reference.Digest}, Key: key}
 	s.escalate(operation, reference, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
 		found, isFound := reply.(*wire.LookupReply)
 		if isFound {
-			completeLookup(&found.Record, nil)
+			done(found.Record, nil)
 		}
 		return isFound
-	}, func() { done(nil, api.ErrUnavailable) })
+	}, func() { done(wire.Record{}, api.ErrUnavailable) })
 }
 
 // LoadView returns the live records of a view in key order, and the values in its pages that they replace.

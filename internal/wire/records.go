@@ -25,16 +25,6 @@ func (h Holders) GetNodes() []NodeID {
 	return ids
 }
 
-// Contains reports whether id is in the list.
-func (h Holders) Contains(id NodeID) bool {
-	for ; len(h) >= 2; h = h[2:] {
-		if NodeID(h[0])<<8|NodeID(h[1]) == id {
-			return true
-		}
-	}
-	return false
-}
-
 // Reference locates and verifies an immutable object of the p-store.
 type Reference struct {
 	Digest  Digest
