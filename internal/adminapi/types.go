@@ -38,6 +38,7 @@ type ClusterStatus struct {
 	// ExposureAgeSeconds is the age of the oldest live placement. It is a lower bound unless every shard
 	// is available.
 	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
+	IsRelocationPaused bool    `json:"relocation_paused"`
 	// RefillingNodes have a new disk, and do not have all of their copies back yet.
 	RefillingNodes []wire.NodeID `json:"refilling_nodes,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.

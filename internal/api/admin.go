@@ -53,7 +53,8 @@ type NodeStatus struct {
 	IsReady        bool
 	CatalogVersion wire.Version
 	// Nodes is the roster, sorted by ID.
-	Nodes []wire.Node
+	Nodes              []wire.Node
+	IsRelocationPaused bool
 	// RefillingNodes have a new disk, and do not have all of their copies back yet.
 	RefillingNodes []wire.NodeID
 	// Directory is this node's cache of the groups, indexed by shard. Index 0 is the system shard.

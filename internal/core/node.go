@@ -143,8 +143,8 @@ func (n *Node) GetNodeStatus() api.NodeStatus {
 	status := api.NodeStatus{
 		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected(),
 		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
-		RefillingNodes: catalog.GetRefillingNodes(),
-		Counters:       n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),
+		RefillingNodes: catalog.GetRefillingNodes(), IsRelocationPaused: catalog.Settings.IsRelocationPaused,
+		Counters: n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),
 	}
 	for index := range status.Directory {
 		descriptor := n.directory.GetDescriptor(wire.ShardID(index))

@@ -37,6 +37,7 @@ func (n *Node) startReadinessCheck() {
 	}
 	rpc.RunParallel(min(shardCount, maxCheckedShards), 1, waitForShard, func(error) {
 		if n.isReady = hasAnswer; !hasAnswer {
+			n.endpoint.Logger.Warn("no shard answers this node: its peers are down or unreachable, or their roster no longer has its address or key")
 			n.startReadinessCheck()
 		} else {
 			n.RefreshCatalog(func(error) {})

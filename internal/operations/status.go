@@ -40,11 +40,12 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		return adminapi.ClusterStatus{}, err
 	}
 	status := adminapi.ClusterStatus{
-		ClusterID:      hex.EncodeToString(node.ClusterID[:]),
-		NodeCount:      len(node.Nodes),
-		ShardCount:     node.ShardCount,
-		RefillingNodes: node.RefillingNodes,
-		Shards:         make([]adminapi.ShardStatus, node.ShardCount+1),
+		ClusterID:          hex.EncodeToString(node.ClusterID[:]),
+		NodeCount:          len(node.Nodes),
+		ShardCount:         node.ShardCount,
+		RefillingNodes:     node.RefillingNodes,
+		IsRelocationPaused: node.IsRelocationPaused,
+		Shards:             make([]adminapi.ShardStatus, node.ShardCount+1),
 	}
 	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
 	defer cancel()

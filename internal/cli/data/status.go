@@ -2,6 +2,7 @@ package data
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -28,8 +29,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the health of every shard, and the exposure age",
 		Long: `Show the health of every shard, and the exposure age: the age of the oldest live placement.
 
-With --check, the exit code is 0 (healthy), 1 (a shard is degraded, a node is refilling a new disk, or the
-exposure age is too high), 2 (a shard is unavailable) or 3 (the status could not be read).`,
+With --check, the exit code is 0 (healthy), 1 (a shard is degraded, no group can rotate, a node is refilling a new
+disk, or the exposure age is too high), 2 (a shard is unavailable) or 3 (the status could not be read).`,
 		Args: cobra.NoArgs,
 	}
 	flags := addCommonFlags(command)
@@ -96,6 +97,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkCritical}
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
+	case status.DescribeRotationObstacle() != "":
+		return exitError{errors.New("no group can rotate"), checkWarning}
 	case len(status.RefillingNodes) > 0:
 		return exitError{fmt.Errorf("nodes %v are refilling new disks", status.RefillingNodes), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
@@ -116,6 +119,9 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
 	if len(status.RefillingNodes) > 0 {
 		fmt.Fprintf(table, "Refilling:\tnodes %v; replace no other disk yet\n", status.RefillingNodes)
+	}
+	if status.IsRelocationPaused {
+		fmt.Fprintln(table, "Relocation:\tpaused")
 	}
 	if obstacle := status.DescribeRotationObstacle(); obstacle != "" {
 		fmt.Fprintf(table, "Rotation:\t%s\n", obstacle)

@@ -19,3 +19,18 @@ func TestRefillingNodeIsShownAndFailsTheCheck(t *testing.T) {
 		t.Errorf("expected exit code %d, got %#v", checkWarning, err)
 	}
 }
+
+func TestStalledRotationFailsTheCheck(t *testing.T) {
+	members := []wire.NodeID{0, 1, 2, 3, 4, 5}
+	status := adminapi.ClusterStatus{NodeCount: 6, Shards: []adminapi.ShardStatus{{IsAvailable: true, Members: members, ActiveMembers: members[1:]}}}
+	if err, isExit := errors.AsType[exitError](checkStatus(status, 0)); !isExit || err.code != checkWarning {
+		t.Errorf("expected exit code %d, got %#v", checkWarning, err)
+	}
+}
+
+func TestPausedRelocationIsShown(t *testing.T) {
+	var output strings.Builder
+	if err := printStatus(&output, adminapi.ClusterStatus{IsRelocationPaused: true}, false); err != nil || !strings.Contains(output.String(), "paused") {
+		t.Errorf("got %q and %v", output.String(), err)
+	}
+}
