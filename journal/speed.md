@@ -35,7 +35,7 @@ write, before the last storage changes, 31% was flushes and compactions and 24% 
 | 2 ms between busy syncs | Writes 2,013 to 2,327 with 3 ms, which is within the noise | Up to 2 ms for each sync under load | Yes |
 | 64 KiB more memtable | 1 MiB puts 10 to 18, together with the two rows above, and with 50 keys instead of 100. etcd went from 20 to 14. | 128 KiB | Yes |
 | 32 MiB of cache, 8 MiB memtables | Reads 14,519 against 10,910. Writes 2,982 against 1,603 once, and 2,500 against 2,383 once. | About 100 MiB | Through `cache_size` |
-| A direct path for a member's own reads | Reads 9,566 to 10,550 once, and 11,194 to 11,000 once | 85 lines, and a later first hedge | No |
+| A direct path for a member's own reads | Reads 9,566 to 10,550 once, and 11,194 to 11,000 once | 85 lines and a later first hedge. It also fails `TestLostShardIsRestoredAlone`, with a wrong "absent". | No: a patch in commit `53b81f6` |
 | Pages of 4 KB | Reads 10,633 to 10,487; writes 1,603 to 2,245 | Four times the page table | No |
 | `L0CompactionThreshold` 4 | Reads 7,693 to 7,877; writes 1,832 to 1,898 | | No |
 
