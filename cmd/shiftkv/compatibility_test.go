@@ -1,0 +1,150 @@
+package main
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/storage"
+)
+
+// A fixture is the zipped directory of a one-node cluster, with these additional files.
+const (
+	fixtureManifestName = "manifest.json"
+	fixtureBackupName   = "backup"
+)
+
+// fixtureManifest lists what the fixture's cluster acknowledged.
+type fixtureManifest struct {
+	WrittenAt time.Time `json:"written_at"`
+	// AdminToken has every role, and ScopedToken may write keys that start with "scoped/". No token expires.
+	AdminToken   string          `json:"test_admin_token"`
+	ScopedToken  string          `json:"test_scoped_token"`
+	RevokedToken string          `json:"test_revoked_token"`
+	Records      []fixtureRecord `json:"records"`
+}
+
+type fixtureRecord struct {
+	Key       []byte `json:"key"`
+	Value     []byte `json:"value"`
+	Version   uint64 `json:"version"`
+	IsDeleted bool   `json:"is_deleted"`
+}
+
+func getFixturePath(formatVersion int) string {
+	return filepath.Join("testdata", fmt.Sprintf("format-%d.zip", formatVersion))
+}
+
+// Every later version must read the data directory and the backup of each earlier format. Never edit or
+// replace a fixture. After raising storage.FormatVersion, add the fixture of the new format with:
+//
+//	go test ./cmd/shiftkv -run TestFixturesRemainReadable -write-fixture
+func TestFixturesRemainReadable(t *testing.T) {
+	if *shouldWriteFixture {
+		writeFixture(t, getFixturePath(storage.FormatVersion))
+	}
+	for formatVersion := 1; formatVersion <= storage.FormatVersion; formatVersion++ {
+		t.Run(fmt.Sprintf("data directory of format %d", formatVersion), func(t *testing.T) {
+			node, manifest := extractFixture(t, formatVersion)
+			checkFixtureDataDirectory(t, node, manifest)
+		})
+		t.Run(fmt.Sprintf("backup of format %d", formatVersion), func(t *testing.T) {
+			source, manifest := extractFixture(t, formatVersion)
+			backupPath, target := source.getPath(fixtureBackupName), startBulkCluster(t, 1)
+			requireContains(t, startProcess(t, "backup", "verify", backupPath).requireExit(t, 0, ""), "intact")
+			target.requireRun(0, "Restored", "backup", "restore", backupPath)
+			expected := map[string]string{}
+			for _, record := range manifest.Records {
+				if !record.IsDeleted {
+					expected[string(record.Key)] = string(record.Value)
+				}
+			}
+			target.requireContent(expected)
+		})
+	}
+}
+
+// extractFixture moves all listeners to free ports. The roster keeps its addresses, which one node never uses.
+func extractFixture(t *testing.T, formatVersion int) (singleNode, fixtureManifest) {
+	t.Helper()
+	archive, err := zip.OpenReader(getFixturePath(formatVersion))
+	requireNoError(t, err)
+	basePort := findFreePorts(t, 3)
+	node := singleNode{directory: t.TempDir(), url: "http://" + getLoopbackAddress(basePort), adminURL: "http://" + getLoopbackAddress(basePort+2)}
+	requireNoError(t, errors.Join(os.CopyFS(node.directory, archive), archive.Close(), os.Chmod(node.getPath("node.key"), 0o600)))
+
+	configuration, err := os.ReadFile(node.getPath("config.yaml"))
+	requireNoError(t, err)
+	configuration = fmt.Appendf(regexp.MustCompile(`(?m)^\w+_listen:.*\n`).ReplaceAll(configuration, nil),
+		"public_listen: %s\npeer_listen: %s\nadmin_listen: %s\n", getLoopbackAddress(basePort), getLoopbackAddress(basePort+1), getLoopbackAddress(basePort+2))
+	requireNoError(t, os.WriteFile(node.getPath("config.yaml"), configuration, 0o600))
+
+	var manifest fixtureManifest
+	content, err := os.ReadFile(node.getPath(fixtureManifestName))
+	requireNoError(t, errors.Join(err, json.Unmarshal(content, &manifest)))
+	if len(manifest.Records) == 0 {
+		t.Fatalf("%s has no records", fixtureManifestName)
+	}
+	node.token = manifest.AdminToken
+	return node, manifest
+}
+
+func checkFixtureDataDirectory(t *testing.T, node singleNode, manifest fixtureManifest) {
+	server := node.startServeAndWait(t)
+	requireRecords(t, node, manifest.Records)
+	requireStatus(t, http.StatusOK, http.MethodGet, node.adminURL+"/v1/status", manifest.AdminToken)
+	requireStatus(t, http.StatusForbidden, http.MethodPut, node.url+"/v1/kv/other", manifest.ScopedToken)
+	requireStatus(t, http.StatusUnauthorized, http.MethodPut, node.url+"/v1/kv/other", manifest.RevokedToken)
+
+	// With a clock before WrittenAt, a new write ID may be below the shard's write ID floor.
+	if time.Now().After(manifest.WrittenAt) {
+		added := fixtureRecord{Key: []byte("scoped/added"), Value: bytes.Repeat([]byte("added"), 200)}
+		result, err := newNodeClient(t, node, manifest.ScopedToken).Put(t.Context(), string(added.Key), added.Value)
+		requireNoError(t, err)
+		added.Version = result.Version
+		for _, record := range manifest.Records {
+			if added.Version <= record.Version {
+				t.Fatalf("a new write got version %d, expected more than version %d of key %.50q", added.Version, record.Version, record.Key)
+			}
+		}
+		manifest.Records = append(manifest.Records, added)
+	}
+
+	// The second start reads whatever the first one converted.
+	server.stop(t)
+	node.startServeAndWait(t)
+	requireRecords(t, node, manifest.Records)
+}
+
+func newNodeClient(t *testing.T, node singleNode, token string) *client.Client {
+	t.Helper()
+	store, err := client.New(client.Config{Endpoints: []string{node.url}, Token: token})
+	requireNoError(t, err)
+	t.Cleanup(store.Close)
+	return store
+}
+
+func requireRecords(t *testing.T, node singleNode, records []fixtureRecord) {
+	t.Helper()
+	store := newNodeClient(t, node, "")
+	for _, record := range records {
+		item, err := store.Get(t.Context(), string(record.Key))
+		if record.IsDeleted {
+			if !errors.Is(err, client.ErrNotFound) {
+				t.Fatalf("deleted key %.50q: got version %d and error %v, expected ErrNotFound", record.Key, item.Version, err)
+			}
+		} else if err != nil || item.Version != record.Version || !bytes.Equal(item.Value, record.Value) {
+			t.Fatalf("key %.50q: got version %d, value %.50q and error %v, expected version %d and value %.50q",
+				record.Key, item.Version, item.Value, err, record.Version, record.Value)
+		}
+	}
+}
