@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/google/uuid"
+
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
@@ -91,7 +93,10 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	if code, body := sendRequest(http.MethodGet, fmt.Sprint(cluster.Nodes[survivor].URL, "/v1/kv/k", lastIndex), "", ""); code != http.StatusServiceUnavailable {
 		t.Fatalf("a read during the restore returned %d: %s", code, body)
 	}
+	interruptedID := uuid.Must(uuid.NewV7())
 	start("%s", restore).requireExit(t, 0, "")
+	// A request that the interrupted run left in the network must not take effect in the open shard.
+	start("put k%d late --write-id %s", lastIndex, interruptedID).requireExit(t, 6, "HTTP 410")
 	start("status --check").requireExit(t, 0, "")
 	exported := start("export").requireExit(t, 0, "")
 	if !slices.Equal(slices.Sorted(strings.Lines(exported)), slices.Sorted(strings.Lines(input.String()))) {

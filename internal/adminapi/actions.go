@@ -125,6 +125,8 @@ type ShardRestore struct {
 	Generation wire.Generation `json:"generation"`
 	// AcceptsDataLoss must be set for StartRestore.
 	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
+	// Time is the importer's clock. FinishRestore expires the write IDs before it.
+	Time wire.Timestamp `json:"time,omitempty"`
 }
 
 // MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.

@@ -11,6 +11,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
+// maxImporterClockLead bounds the time after a restore in which the shard refuses new write IDs as expired.
+const maxImporterClockLead = 5 * time.Second
+
 func (s *Service) checkRestore(actor wire.Token, request adminapi.ShardRestore) error {
 	if actor.Prefix != "" || actor.Roles&wire.RoleWrite == 0 {
 		return protocol.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix")
@@ -71,11 +74,17 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 	if err != nil {
 		return request, err
 	}
+	floors, now := api.Floors{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation}, time.Now()
 	switch status := s.getShardStatus(ctx, request.Shard); {
+	case request.Time.ToTime().Sub(now) > maxImporterClockLead:
+		return request, adminapi.ErrRefused.WithDetail("time is %d, more than %v after the node's %d; correct the clock", request.Time, maxImporterClockLead, now.UnixMilli())
 	case !status.IsAvailable && !status.IsRestoring:
 		return request, api.ErrUnavailable
 	case status.Epoch.GetGeneration() != request.Generation:
 		return request, adminapi.ErrRefused.WithDetail("shard %d was reset in generation %d, not %d", request.Shard, status.Epoch.GetGeneration(), request.Generation)
+	case status.IsRestoring:
+		// A delayed import of an interrupted run would otherwise overwrite a client's write.
+		floors.WriteIDTime = max(request.Time, wire.NewTimestamp(now))
 	}
-	return request, s.raiseFloors(ctx, request.Shard, api.Floors{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation})
+	return request, s.raiseFloors(ctx, request.Shard, floors)
 }

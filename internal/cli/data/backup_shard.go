@@ -3,6 +3,7 @@ package data
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		return err
 	})
 	if err == nil {
+		restore.Time = wire.NewTimestamp(time.Now())
 		_, err = sendRestoreAction(ctx, flags, adminapi.FinishRestore, restore)
 	}
 	if err != nil {
