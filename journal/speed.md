@@ -30,7 +30,7 @@ write, before the last storage changes, 31% was flushes and compactions and 24% 
 | `GOGC` 100 | Reads 7,877 to 11,257; writes 1,898 to 2,182, in consecutive runs | 47 to 89 MiB at saturation | While busy |
 | At most 4,096 compacted Raft entries | Not timed alone. With `GOGC` 100, collection fell from 31% of a read to 10%. | A member that lags further needs a snapshot | Yes |
 | Raw system calls on client sockets | At 1,500 reads/s, 2,149 to 3,033. Nothing at saturation. | A Linux-only file | Yes |
-| Values in blob files | Writes 1,560 to 1,832 | Pebble calls it experimental. Up to 30% garbage. | Yes |
+| Values in blob files | Writes 1,560 to 1,832 | Pebble 2.1.7 does not check blob files at Open, and panics in the rewrite of a damaged one, again after each restart. | No: adopted, then removed |
 | No compression | Writes 1,542 to 1,560. Snappy was 3.4% of the profile. | Disk space for text | Yes |
 | 2 ms between busy syncs | Writes 2,013 to 2,327 with 3 ms, which is within the noise | Up to 2 ms for each sync under load | Yes |
 | 64 KiB more memtable | 1 MiB puts 10 to 18, together with the two rows above, and with 50 keys instead of 100. etcd went from 20 to 14. | 128 KiB | Yes |

@@ -55,7 +55,7 @@ func writeFixture(t *testing.T, path string) {
 	}
 	waitUntil(t, "a flush has written several pages", func() bool { return w.getDataShardStatus().PageCount > 1 })
 
-	// A restart moves the write-ahead log into tables and blob files. The later writes stay in the new log.
+	// A restart moves the write-ahead log into tables. The later writes stay in the new log.
 	server.stop(t)
 	server = node.startServeAndWait(t)
 	w.putEdgeCases("recent")
@@ -64,9 +64,9 @@ func writeFixture(t *testing.T, path string) {
 	w.runCommand("backup create", node.getPath(fixtureBackupName))
 	status := w.getDataShardStatus()
 	server.stop(t)
-	blobFiles, err := filepath.Glob(node.getPath("data/pebble/*.blob"))
-	if err != nil || len(blobFiles) == 0 || status.PagedKeyCount == 0 || status.RecentCount == 0 {
-		t.Fatalf("expected blob files, paged keys and recent records, got files %v, error %v and status %+v", blobFiles, err, status)
+	tableFiles, err := filepath.Glob(node.getPath("data/pebble/*.sst"))
+	if err != nil || len(tableFiles) == 0 || status.PagedKeyCount == 0 || status.RecentCount == 0 {
+		t.Fatalf("expected tables, paged keys and recent records, got files %v, error %v and status %+v", tableFiles, err, status)
 	}
 	t.Logf("%d keys, %d pages, %d paged keys, %d recent records", len(w.records), status.PageCount, status.PagedKeyCount, status.RecentCount)
 
@@ -77,7 +77,7 @@ func writeFixture(t *testing.T, path string) {
 	w.writeArchive(path, manifest)
 }
 
-// putEdgeCases writes unusual keys, a tombstone, and sizes around the inline limit and the blob file limit.
+// putEdgeCases writes unusual keys, a tombstone, and sizes around the inline limit.
 func (w *fixtureWriter) putEdgeCases(suffix string) {
 	for _, size := range []int{0, 1, 128, 129, 511, 512, 20_000} {
 		key := fmt.Sprintf("size/%d/%s", size, suffix)

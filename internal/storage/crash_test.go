@@ -149,8 +149,6 @@ func TestDiskErrorStopsTheStoreAndLosesNoAcknowledgedWrite(t *testing.T) {
 		{"log creation", ".log", isCreate, syscall.ENOSPC, "is full"},
 		{"table write", ".sst", isWrite, syscall.ENOSPC, "is full"},
 		{"table sync", ".sst", isSync, syscall.EIO, "input/output error"},
-		{"blob write", ".blob", isWrite, syscall.ENOSPC, "is full"},
-		{"blob sync", ".blob", isSync, syscall.EIO, "input/output error"},
 		{"manifest write", "MANIFEST", isWrite, syscall.EDQUOT, "is full"},
 		{"manifest sync", "MANIFEST", isSync, syscall.EIO, "input/output error"},
 	} {

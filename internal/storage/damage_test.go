@@ -20,8 +20,7 @@ func createPopulatedStore(t *testing.T) *Store {
 	generator := newWorkload(1)
 	var mutations []env.Mutation
 	for index := range 100 {
-		mutations = append(mutations, newSet(fmt.Sprintf("k%03d", index), generator.newValue(minSeparatedValueSize-12)))
-		mutations = append(mutations, newSet(fmt.Sprintf("m%03d", index), generator.newValue(1000)))
+		mutations = append(mutations, newSet(fmt.Sprintf("k%03d", index), generator.newValue(500)))
 	}
 	mustWrite(t, store, mutations...)
 	requireNoError(t, store.database.Flush())
@@ -57,9 +56,6 @@ func flipEarlyBit(path string) error { return flipBit(path, 20) }
 // flipMiddleValue damages the block of k050 in the table of createPopulatedStore.
 func flipMiddleValue(path string) error { return flipBit(path, 26_000) }
 
-// flipMiddleSeparatedValue damages the block of m050 in the blob file of createPopulatedStore.
-func flipMiddleSeparatedValue(path string) error { return flipBit(path, 50_800) }
-
 func truncateFile(path string) error { return os.Truncate(path, 10) }
 
 func TestDamageAtOpenOrScanSaysWhatToDo(t *testing.T) {
@@ -77,9 +73,6 @@ func TestDamageAtOpenOrScanSaysWhatToDo(t *testing.T) {
 		{"missing table", "pebble/*.sst", os.Remove},
 		{"truncated table", "pebble/*.sst", truncateFile},
 		{"flipped first block", "pebble/*.sst", flipEarlyBit},
-		{"missing blob file", "pebble/*.blob", os.Remove},
-		{"truncated blob file", "pebble/*.blob", truncateFile},
-		{"flipped blob file", "pebble/*.blob", flipMiddleSeparatedValue},
 		{"flipped log", "pebble/*.log", flipEarlyBit},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -140,17 +133,19 @@ func TestScanOfADamagedValueFailsTheStore(t *testing.T) {
 	receiveValue(t, store.Failed())
 }
 
-func TestDamagedSeparatedValueFailsOnlyItsReadUntilItIsReplaced(t *testing.T) {
-	store := createPopulatedStore(t)
-	damageFiles(t, store.directory, "pebble/*.blob", flipMiddleSeparatedValue)
-	if _, err := readValue(t, store, "m050"); err == nil || errors.Is(err, env.ErrNotFound) {
-		t.Fatalf("the read of a damaged value returned %v", err)
-	}
-	_, err := readValue(t, store, "m099")
+func TestLostFileOfLargeValuesIsFoundAtOpen(t *testing.T) {
+	original, err := openAt(nil, t.TempDir(), testOwner)
 	requireNoError(t, err)
-	mustWrite(t, store, newSet("m050", newWorkload(2).newValue(1000)))
-	_, err = readValue(t, store, "m050")
-	requireNoError(t, errors.Join(err, store.Close()))
+	mustWrite(t, original, newSet("k", newWorkload(1).newValue(100_000)))
+	requireNoError(t, errors.Join(original.database.Flush(), original.Close()))
+	damageFiles(t, original.directory, "pebble/0*", func(path string) error {
+		if info, err := os.Stat(path); err != nil || info.Size() < 100_000 || filepath.Ext(path) == ".log" {
+			return err
+		}
+		return os.Remove(path)
+	})
+	_, err = openAt(nil, original.directory, testOwner)
+	requireStorageError(t, err, ExitCodePermanent, moveAsideAdvice)
 }
 
 func TestDamagedValueFailsOnlyItsReadUntilACompactionFindsIt(t *testing.T) {

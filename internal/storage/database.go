@@ -23,8 +23,6 @@ const (
 	maxMemTableSize = 32 << 20
 	// memTableSlack keeps the largest value below half a memtable. A larger batch forces a flush of its own.
 	memTableSlack = 64 << 10
-	// minSeparatedValueSize keeps most Raft entries, which are soon deleted, out of the blob files.
-	minSeparatedValueSize = 512
 )
 
 func (s *Store) getDatabasePath() string {
@@ -94,8 +92,8 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
 		FS:   guardedFileSystem{s.fileSystem, s.failure},
 		Lock: s.lock,
-		// This version has blob files. It also records sync offsets in the write-ahead log, which distinguishes
-		// damage from a torn tail.
+		// This version records sync offsets in the write-ahead log, which distinguishes damage from a torn tail.
+		// Value separation stays disabled: Pebble 2.1 misses a lost blob file at Open, and panics on a damaged one.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges the active and the recycled memtable to the block cache. The rest is for filter and
 		// index blocks. Data blocks come from the kernel's page cache.
@@ -122,14 +120,6 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	// the concurrency is always 1, and this is the same scheduler without that ticker.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Experimental.FileCacheShards = 1
-	// Copies have random keys, so every compaction would rewrite them. In blob files they stay where the flush
-	// put them, until a table refers to too many files or the files hold too much garbage. See journal/speed.md.
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: minSeparatedValueSize, MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.3,
-		}
-	}
 	// The other levels inherit from level 0. Every level has a filter, because reads of missing copies are common.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
