@@ -193,3 +193,18 @@ func TestRetryStormIsShedAndEndsUnaided(t *testing.T) {
 	f.RunFor(2 * time.Second)
 	f.require(servedCount == clientCount, "%d of %d clients were served 2 s after the partition", servedCount, clientCount)
 }
+
+func TestMemberWithoutMajorityBoundsItsWaitingReads(t *testing.T) {
+	const maxReadersOfOnePeer = 4096
+	f := startFixture(t, newConfig())
+	members := f.getMembers()
+	f.Isolate(members[1:]...)
+	request := &wire.ReadRequest{Group: f.getDescriptor().Group, Key: "key", Weight: 1}
+	for range maxReadersOfOnePeer {
+		f.startRequest(members[0], request)
+	}
+	f.RunFor(20 * time.Millisecond)
+	reply := f.sendRequest(members[0], request)
+	refusal, isRefusal := reply.(*wire.Refusal)
+	f.require(isRefusal && refusal.Reason == wire.RefusalOverloaded, "reply = %+v, expected RefusalOverloaded", reply)
+}

@@ -23,7 +23,8 @@ func TestDelayedInstallDoesNotReviveRetiredGroup(t *testing.T) {
 		"restart and an empty disk": {keptWriteCount: math.MaxInt, isRestarted: true, hasEmptyDisk: true},
 		"restart and an old disk":   {keptWriteCount: math.MaxInt, isRestarted: true, hasOldDisk: true},
 		// Members may forget the later epochs. They may then run Raft again, but only to commit the seal.
-		"power loss and an old disk": {isRestarted: true, hasOldDisk: true},
+		"power loss and an old disk":   {isRestarted: true, hasOldDisk: true},
+		"power loss and an empty disk": {isRestarted: true, hasEmptyDisk: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, newConfig())
