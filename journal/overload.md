@@ -44,6 +44,19 @@ the processors.
 
 The last run also had the first speed work (`journal/speed.md`) and a lower threshold for relays.
 
+**That result did not hold.** Repeated on 32 machines, 2 of 4 runs collapsed again. On 49 machines all 3 passed. The system
+is bistable: once the network itself drops packets, every node loses requests, and the hedges that remain keep it saturated.
+
+One experiment, with 128 nodes on 4 machines and 37,600 reads/s for 15 s, one run each:
+
+| | Goodput in the burst | Recovered | Peak memory |
+|---|---|---|---|
+| Unchanged | 30 to 150 reads/s | Not after 19 s | 79 MiB |
+| Hedges beyond the budget back off, an impaired node admits 2 reads and gossips less, and a client whose median latency is over 400 ms makes no second attempt | 5,000 to 13,800 reads/s, after a dip of 2 s | In 11 s | 80 MiB |
+
+It is a patch in commit `1f4b5b4`, and not adopted yet: it removes hedges that A1 relies on, and has not been run under
+the 10% attack. It also needs the same rule in the JavaScript client.
+
 Rejected without a run: letting each coordinator derive the slot's width from its own client rate. A flood of one node
 without packet loss would then scatter barriers over every group. Members measure the width, and send it in their replies.
 
