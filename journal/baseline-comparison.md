@@ -50,7 +50,7 @@ earlier level within the recovery step.
 Limits of the method:
 
 - **The nodes did not receive twice the peak.** With 4,096 operations in progress, 42 to 50% of the arrivals were never sent.
-  The nodes received about 1.6 times the peak in requests, counting retries and hedges. From the scheduled time, the
+  The nodes received 1.5 to 1.8 times the peak in requests, counting retries and hedges. From the scheduled time, the
   p99 of reads was 4.5 to 5.3 s.
 - The peak was measured with 512 operations in progress, at which the nodes used 2.5 to 2.6 of their 3 cores, against 2.7
   under overload. A share above 100% may only mean that step 1 underestimates the peak.
