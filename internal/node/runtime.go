@@ -17,8 +17,8 @@ const (
 
 	// normalGCPercent replaces Go's default of 100, which takes a node of a large cluster past 80 MiB.
 	// See journal/event-loop-and-storage.md.
-	normalGCPercent = 50
-	// busyGCPercent halves the collector's CPU time while a node starts at least busyOperationCount
+	normalGCPercent = 30
+	// busyGCPercent reduces the collector's CPU time while a node starts at least busyOperationCount
 	// operations in each loadInterval.
 	busyGCPercent      = 100
 	busyOperationCount = 2000
