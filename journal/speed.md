@@ -18,7 +18,8 @@ Estimates from a TCP exchange at 20 µs, a UDP round trip at 20 µs, and a Pebbl
 | Before, at `7bade63` | 178 µs (5,632; 5,774; 5,326) | 640 µs (1,374; 1,609; 1,565) |
 | After | 92 µs (10,674; 10,910; 11,407) | 370 µs (2,802; 2,383; 2,689) |
 
-Both remain at three times the floor. Of a read, 21% is TCP, 19% Pebble gets, 10% garbage collection and 4% the scheduler. Of a
+Without blob files, at `0fe5ada`, a write takes 520 µs (1,966; 1,918; 1,792), against 440 µs for etcd in the same runs.
+With them, both were at three times the floor. Of a read, 21% is TCP, 19% Pebble gets, 10% garbage collection and 4% the scheduler. Of a
 write, before the last storage changes, 31% was flushes and compactions and 24% the event loop.
 
 ## Changes
