@@ -134,3 +134,11 @@ func FuzzQueryParameters(f *testing.F) {
 		}
 	})
 }
+
+func TestStartGenerationForbidsAnAdministratorWhoCannotImport(t *testing.T) {
+	for _, token := range []wire.Token{{Roles: wire.RoleAdmin}, {Roles: wire.RoleAdmin | wire.RoleWrite, Prefix: "newsroom/"}} {
+		if result := new(publicHandler).serveStartGeneration(nil, token, nil); result.status != http.StatusForbidden {
+			t.Errorf("status for token %+v = %d, expected 403", token, result.status)
+		}
+	}
+}

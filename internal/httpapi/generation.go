@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/api"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/operations"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -30,8 +31,8 @@ func (handler *publicHandler) serveGeneration(_ *request, _ wire.Token, query *q
 // serveStartGeneration handles POST /v1/shards/generation. It needs the write role too, so that a restore
 // that could not import fails before it has changed anything.
 func (handler *publicHandler) serveStartGeneration(_ *request, token wire.Token, query *queryParameters) response {
-	if token.Prefix != "" || token.Roles&wire.RoleWrite == 0 {
-		return newProblemResponse(protocol.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix"))
+	if problem := operations.CheckRestoreToken(token); problem != nil {
+		return newProblemResponse(problem)
 	}
 	shard, now := handler.getShardParameter(query), time.Now()
 	generation := uint64(query.getPositiveInteger("generation", protocol.MaxGeneration))

@@ -14,9 +14,17 @@ import (
 // maxImporterClockLead bounds the time after a restore in which the shard refuses new write IDs as expired.
 const maxImporterClockLead = 5 * time.Second
 
-func (s *Service) checkRestore(actor wire.Token, request adminapi.ShardRestore) error {
+// CheckRestoreToken refuses an administrator's token that cannot import every key.
+func CheckRestoreToken(actor wire.Token) *protocol.Problem {
 	if actor.Prefix != "" || actor.Roles&wire.RoleWrite == 0 {
 		return protocol.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix")
+	}
+	return nil
+}
+
+func (s *Service) checkRestore(actor wire.Token, request adminapi.ShardRestore) error {
+	if problem := CheckRestoreToken(actor); problem != nil {
+		return problem
 	}
 	if request.Shard == wire.SystemShard || int(request.Shard) > s.Genesis.ShardCount {
 		return adminapi.ErrRefused.WithDetail("shard must be from 1 to %d; the system shard cannot be restored alone", s.Genesis.ShardCount)
