@@ -32,6 +32,8 @@ const MaxLayoutLimit = 10000
 type ClusterStatus struct {
 	ClusterID string `json:"cluster_id"`
 	NodeCount int    `json:"node_count"`
+	// InactiveNodeCount is how many of NodeCount are joining or draining.
+	InactiveNodeCount int `json:"inactive_node_count"`
 	// ShardCount is the number of data shards.
 	ShardCount            int `json:"shard_count"`
 	UnavailableShardCount int `json:"unavailable_shard_count"`
@@ -43,6 +45,11 @@ type ClusterStatus struct {
 	RefillingNodes []wire.NodeID `json:"refilling_nodes,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
+}
+
+// GetActiveNodeCount returns the node count from which the group size and the copy count follow, at least 1.
+func (status ClusterStatus) GetActiveNodeCount() int {
+	return max(1, status.NodeCount-status.InactiveNodeCount)
 }
 
 // OmitLostShards returns the status without those of lostShards that are unavailable data shards. Shards is

@@ -101,7 +101,7 @@ func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
 	}
 	var update api.CatalogUpdate
 	if step == wire.StepJoin {
-		update = operations.PlanJoin(catalog, self)
+		update = operations.PlanJoin(catalog, self, a.service.Genesis.ShardCount)
 	} else {
 		if self, err = a.performKeyStep(catalog, self); err != nil {
 			return err

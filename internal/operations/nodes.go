@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -135,11 +136,16 @@ func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
 	return count
 }
 
-// PlanJoin completes wire.StepJoin for node. While each further node raises the group size or the copy count,
-// it also moves what is stored, so that old data gets the new sizes without waiting for the periodic scan.
-func PlanJoin(catalog api.Catalog, node wire.Node) (update api.CatalogUpdate) {
-	if countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID}) <= placement.MaxCopyCount {
+// PlanJoin completes wire.StepJoin for node, and moves what the larger roster makes outdated. Objects move while
+// the required copy count can rise, and whenever the node count reaches a power of two: otherwise all copies
+// would stay on the oldest nodes, a publicly known set, until the periodic scan. Groups move when their size rises.
+func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int) (update api.CatalogUpdate) {
+	switch nodeCount := countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID}) + 1; {
+	case nodeCount <= 2*placement.MaxCopyCount || bits.OnesCount(uint(nodeCount)) == 1:
 		update.Settings = requestRelayout(catalog.Settings)
+	case placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount):
+		update.Settings = new(catalog.Settings)
+		update.Settings.RotateBefore = max(catalog.Settings.RotateBefore, getDefaultCutoff())
 	}
 	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
 	update.PutNodes = []wire.Node{node}

@@ -13,6 +13,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/auth"
 	"github.com/jorvik-press/shiftkv/internal/config"
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/placement"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -127,5 +128,34 @@ func TestRemovalNeedsEveryShardToHaveLeft(t *testing.T) {
 	unavailable.IsAvailable, withMember.Members, withOldCopy.OldestPlacementAt = false, []wire.NodeID{0, 1}, testTime.ToTime().Add(-time.Millisecond)
 	for _, shard := range []adminapi.ShardStatus{unavailable, withMember, withOldCopy} {
 		requireRefusal(t, plan(1, shard), "has not confirmed")
+	}
+}
+
+func TestJoinMovesWhatTheLargerRosterMakesOutdated(t *testing.T) {
+	const shardCount = 8
+	var catalog api.Catalog
+	// The node counts at the latest request for rotation and for relocation.
+	rotatedCount, relocatedCount, largeRelocationCount := 0, 0, 0
+	for nodeCount := 1; nodeCount <= 600; nodeCount++ {
+		update := PlanJoin(catalog, wire.Node{ID: wire.NodeID(nodeCount - 1), IsDraining: true, PendingSteps: wire.StepJoin}, shardCount)
+		catalog.Nodes = append(catalog.Nodes, update.PutNodes...)
+		if update.Settings != nil && update.Settings.RotateBefore > 0 {
+			rotatedCount = nodeCount
+		}
+		if update.Settings != nil && update.Settings.RelocateBefore > 0 {
+			if relocatedCount = nodeCount; nodeCount > 32 {
+				largeRelocationCount++
+			}
+		}
+		if size, expected := placement.GetGroupSize(rotatedCount, shardCount), placement.GetGroupSize(nodeCount, shardCount); size < expected {
+			t.Fatalf("at %d nodes, groups have %d members, expected %d", nodeCount, size, expected)
+		}
+		copyCount := placement.GetRequiredCopyCount(relocatedCount, placement.MaxCopyCount)
+		if copyCount < placement.GetRequiredCopyCount(nodeCount, placement.MaxCopyCount) || 2*relocatedCount <= nodeCount {
+			t.Fatalf("at %d nodes, an object may have %d copies, all on the first %d nodes", nodeCount, copyCount, relocatedCount)
+		}
+	}
+	if largeRelocationCount != 4 {
+		t.Errorf("got %d relocations from 33 to 600 nodes, expected one for each of 4 doublings", largeRelocationCount)
 	}
 }

@@ -42,6 +42,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	status := adminapi.ClusterStatus{
 		ClusterID:          hex.EncodeToString(node.ClusterID[:]),
 		NodeCount:          len(node.Nodes),
+		InactiveNodeCount:  len(node.Nodes) - countActiveNodes(node.Nodes, nil),
 		ShardCount:         node.ShardCount,
 		RefillingNodes:     node.RefillingNodes,
 		IsRelocationPaused: node.IsRelocationPaused,

@@ -44,8 +44,12 @@ func (s *session) rotateGroups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return s.waitUntilRotated(ctx, settings.RotateBefore)
+}
+
+func (s *session) waitUntilRotated(ctx context.Context, cutoff time.Time) error {
 	return s.waitUntil(ctx, func() (bool, string, error) {
-		state, err := s.getExposure(ctx, settings.RotateBefore)
+		state, err := s.getExposure(ctx, cutoff)
 		progress := fmt.Sprintf("%d of %d groups have rotated", state.RotatedShardCount, state.ShardCount)
 		if state.RotatedShardCount < state.ShardCount && state.rotationObstacle != "" {
 			progress += ". " + state.rotationObstacle

@@ -57,7 +57,7 @@ it is ready. Repeating the command is safe, for example with --wait.`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	outputPath := addClusterFileFlag(command)
-	isWaiting := command.Flags().Bool("wait", false, "wait until the nodes have joined, and the data has any further copies")
+	isWaiting := command.Flags().Bool("wait", false, "wait until the nodes have joined, and the groups and the data have their new sizes")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, paths []string) error {
 		nodes, err := loadRosterFiles(paths)
 		if err != nil {
@@ -71,6 +71,9 @@ it is ready. Repeating the command is safe, for example with --wait.`,
 			return err
 		}
 		settings, err := callAdmin(ctx, s, (*adminapi.Client).GetSettings)
+		if err == nil {
+			err = s.waitUntilRotated(ctx, settings.RotateBefore)
+		}
 		if err != nil || settings.RelocatePrefix != "" || settings.IsRelocationPaused {
 			return err
 		}
@@ -119,7 +122,7 @@ func (s *session) waitUntilJoined(ctx context.Context, ids []wire.NodeID) error 
 		}
 		progress := fmt.Sprintf("%d of %d nodes have joined", len(ids)-len(pending), len(ids))
 		if len(pending) > 0 {
-			progress += fmt.Sprintf("; waiting for %.60s", formatNodeIDs(pending))
+			progress += "; waiting for " + summarizeNodeIDs(pending)
 		}
 		return len(pending) == 0, progress, err
 	})

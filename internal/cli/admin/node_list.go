@@ -21,6 +21,7 @@ import (
 const (
 	readinessTimeout    = 2 * time.Second
 	maxConcurrentProbes = 128
+	maxSummarizedIDs    = 10
 )
 
 // parseNodeIDs accepts IDs and inclusive ranges such as 3-7, also in comma-separated lists.
@@ -52,6 +53,14 @@ func formatNodeIDs(ids []wire.NodeID) string {
 		texts[index] = strconv.Itoa(int(id))
 	}
 	return cmp.Or(strings.Join(texts, ","), "-")
+}
+
+// summarizeNodeIDs is formatNodeIDs for at most maxSummarizedIDs of ids.
+func summarizeNodeIDs(ids []wire.NodeID) string {
+	if len(ids) <= maxSummarizedIDs {
+		return formatNodeIDs(ids)
+	}
+	return fmt.Sprintf("%s and %d more", formatNodeIDs(ids[:maxSummarizedIDs]), len(ids)-maxSummarizedIDs)
 }
 
 func selectIDs(roster adminapi.Roster, isSelected func(adminapi.Node) bool) (ids []wire.NodeID) {

@@ -94,3 +94,11 @@ func TestOnlyTheRefillingNodeMayStopDuringARefill(t *testing.T) {
 		t.Fatal("expected a refusal for node 1, and none for node 3")
 	}
 }
+
+func TestSummaryTruncatesNoNodeID(t *testing.T) {
+	ids, err := parseNodeIDs([]string{"1000-1019"})
+	expected := "1000,1001,1002,1003,1004,1005,1006,1007,1008,1009 and 10 more"
+	if summary := summarizeNodeIDs(ids); err != nil || summary != expected {
+		t.Errorf("got %q and %v, expected %q", summary, err, expected)
+	}
+}

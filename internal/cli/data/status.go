@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/placement"
 )
 
 // The exit codes of "status --check" follow the convention of monitoring plugins.
@@ -114,7 +115,7 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	if status.UnavailableShardCount > 0 {
 		qualifier = "at least "
 	}
-	fmt.Fprintf(table, "Nodes:\t%d\n", status.NodeCount)
+	printSizes(table, status)
 	fmt.Fprintf(table, "Shards:\t%d data and 1 system; %d degraded, %d unavailable\n", status.ShardCount, degradedCount, status.UnavailableShardCount)
 	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
 	if len(status.RefillingNodes) > 0 {
@@ -126,6 +127,7 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	if obstacle := status.DescribeRotationObstacle(); obstacle != "" {
 		fmt.Fprintf(table, "Rotation:\t%s\n", obstacle)
 	}
+	printShardCountCost(table, status)
 	if showsAllShards || degradedCount+status.UnavailableShardCount > 0 {
 		fmt.Fprintln(table, "\nSHARD\tSTATE\tEPOCH\tACTIVE MEMBERS\tPAGES\tPAGED KEYS\tRECENT RECORDS")
 	}
@@ -142,6 +144,29 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 		}
 	}
 	return table.Flush()
+}
+
+func printSizes(table io.Writer, status adminapi.ClusterStatus) {
+	fmt.Fprintf(table, "Nodes:\t%d", status.NodeCount)
+	if status.InactiveNodeCount > 0 {
+		fmt.Fprintf(table, ", %d of them joining or draining", status.InactiveNodeCount)
+	}
+	nodeCount := status.GetActiveNodeCount()
+	copyCount := min(nodeCount, placement.MaxCopyCount)
+	fmt.Fprintf(table, "\nGroup size:\t%d\n", placement.GetGroupSize(nodeCount, status.ShardCount))
+	fmt.Fprintf(table, "Copies:\t%d, of which a write needs %d\n", copyCount, placement.GetRequiredCopyCount(nodeCount, copyCount))
+}
+
+// printShardCountCost prints nothing unless a new cluster of this size would have more shards.
+func printShardCountCost(table io.Writer, status adminapi.ClusterStatus) {
+	nodeCount := status.GetActiveNodeCount()
+	defaultCount := placement.GetShardCount(nodeCount)
+	if status.ShardCount < 1 || status.ShardCount >= defaultCount {
+		return
+	}
+	fmt.Fprintf(table, "Shard count:\tfixed at %d; a new cluster of this size has %d, so each shard has %.4g times the keys, reads and writes\n",
+		status.ShardCount, defaultCount, float64(defaultCount)/float64(status.ShardCount))
+	fmt.Fprintf(table, "\t\"shiftkv plan --nodes %d --shards %d\" compares the two\n", nodeCount, status.ShardCount)
 }
 
 func printShard(table io.Writer, shard adminapi.ShardStatus, state string) {

@@ -34,3 +34,23 @@ func TestPausedRelocationIsShown(t *testing.T) {
 		t.Errorf("got %q and %v", output.String(), err)
 	}
 }
+
+func TestStatusShowsSizesAndTheCostOfTheShardCount(t *testing.T) {
+	formatStatus := func(status adminapi.ClusterStatus) string {
+		var output strings.Builder
+		if err := printStatus(&output, status, false); err != nil {
+			t.Fatal(err)
+		}
+		return strings.Join(strings.Fields(output.String()), " ")
+	}
+	grown := formatStatus(adminapi.ClusterStatus{NodeCount: 256, ShardCount: 8})
+	for _, expected := range []string{"Group size: 25", "a write needs 16", "has 16, so each shard has 2 times", "plan --nodes 256 --shards 8"} {
+		if !strings.Contains(grown, expected) {
+			t.Errorf("%q is missing from %q", expected, grown)
+		}
+	}
+	joining := formatStatus(adminapi.ClusterStatus{NodeCount: 256, InactiveNodeCount: 240, ShardCount: 8})
+	if !strings.Contains(joining, "Group size: 16") || strings.Contains(joining, "Shard count") {
+		t.Errorf("expected the sizes of 16 nodes, got %q", joining)
+	}
+}
