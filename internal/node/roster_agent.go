@@ -19,13 +19,14 @@ import (
 
 const (
 	rosterPollInterval = 500 * time.Millisecond
-	// contentionDelay, times the number of nodes that have the same step due, bounds the random delay before a
-	// step. Updates of the catalog are conditional on its version, so simultaneous ones conflict.
-	contentionDelay = 30 * time.Millisecond
-	// saveIntervalPerNode, times the size of the roster, is the least time between two routine rewrites of
-	// the cluster file.
-	saveIntervalPerNode = 5 * time.Millisecond
-	errorLogInterval    = time.Minute
+	// These bound the mean interval between the attempts of all nodes that have the same step due.
+	minAttemptInterval = 30 * time.Millisecond
+	maxAttemptInterval = 500 * time.Millisecond
+	// saveDelayPerNode, times the size of the roster, is how long the catalog must be unchanged before a routine
+	// rewrite of the cluster file, unless the last rewrite is maxSaveDelay old.
+	saveDelayPerNode = 20 * time.Millisecond
+	maxSaveDelay     = 30 * time.Second
+	errorLogInterval = time.Minute
 )
 
 // rosterAgent keeps the cluster file current, and performs the node's wire.NodeSteps. All its state is in the
@@ -41,7 +42,12 @@ type rosterAgent struct {
 	savedNodes   []wire.Node
 	savedVersion wire.Version
 	savedAt      time.Time
-	barrier      stepBarrier
+	// polledVersion is the catalog version of the last poll, which a poll first saw at changedAt.
+	polledVersion wire.Version
+	changedAt     time.Time
+	// attemptDuration is how long the last attempt at a step took.
+	attemptDuration time.Duration
+	barrier         stepBarrier
 }
 
 // run returns when ctx ends.
@@ -73,7 +79,7 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 		return err
 	}
 	var saveErr error
-	if time.Since(a.savedAt) >= saveIntervalPerNode*time.Duration(len(status.Nodes)) {
+	if a.isSaveDue(status.CatalogVersion, len(status.Nodes), time.Now()) {
 		saveErr = a.saveRoster(status.Nodes, status.CatalogVersion)
 	}
 	self, _ := operations.FindNode(status.Nodes, status.ID)
@@ -81,10 +87,22 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
 		return saveErr
 	}
-	if !sleepUntilDone(ctx, rand.N(contentionDelay*time.Duration(countNodesAtStep(status.Nodes, step)))) {
-		return nil
+	// A longer delay is drawn again at the next poll, so that it shrinks as other nodes complete the step.
+	delay := rand.N(getContentionWindow(countNodesAtStep(status.Nodes, step), a.attemptDuration))
+	if delay > rosterPollInterval || !sleepUntilDone(ctx, delay) {
+		return saveErr
 	}
-	return errors.Join(saveErr, a.performStep(ctx, status.ID))
+	startedAt := time.Now()
+	err = a.performStep(ctx, status.ID)
+	a.attemptDuration = time.Since(startedAt)
+	return errors.Join(saveErr, err)
+}
+
+// getContentionWindow bounds the random delay before a step that nodeCount nodes have due. Updates of the catalog
+// are conditional on its version, so only one of any overlapping attempts succeeds. With a window that ignored
+// attemptDuration, a slow system shard would spend its time on conflicts, and become slower still.
+func getContentionWindow(nodeCount int, attemptDuration time.Duration) time.Duration {
+	return time.Duration(nodeCount) * min(max(attemptDuration, minAttemptInterval), maxAttemptInterval)
 }
 
 // performStep acts only on a linearizable catalog, and commits only if that catalog is still current.
@@ -120,6 +138,16 @@ func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
 	// Without this, the next poll could see the step as pending until gossip delivers the update.
 	_, err = a.service.GetCatalog(ctx, true)
 	return err
+}
+
+// isSaveDue debounces routine rewrites of the cluster file. When many nodes join or replace their keys, every poll
+// sees a new roster, and a rewrite parses and encodes all of it (journal/node-changes.md).
+func (a *rosterAgent) isSaveDue(version wire.Version, nodeCount int, now time.Time) bool {
+	if version != a.polledVersion {
+		a.polledVersion, a.changedAt = version, now
+	}
+	delay := (saveDelayPerNode * time.Duration(nodeCount)).Truncate(rosterPollInterval)
+	return now.Sub(a.changedAt) >= delay || now.Sub(a.savedAt) >= maxSaveDelay
 }
 
 // saveRoster makes the cluster file hold nodes, or a newer roster.
