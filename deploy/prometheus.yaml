@@ -9,6 +9,8 @@ rule_files:
 scrape_configs:
   - job_name: shiftkv
     scheme: https
+    # For a private certificate authority:
+    # tls_config: {ca_file: ca.pem}
     authorization:
       credentials_file: metrics.token
     static_configs:
