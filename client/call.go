@@ -31,8 +31,9 @@ type call struct {
 	deadline time.Time
 	timer    *time.Timer
 	replies  chan *reply
-	// pendingCount counts the attempts whose replies awaitReply has not returned yet.
+	// pendingCount counts the attempts whose replies awaitReply has not returned yet. Each holds a slot of the window.
 	pendingCount int
+	waiter       slotWaiter
 	answer       *reply
 	lastFailure  *reply
 	// unavailableCount counts the nodes that got no answer for the key. After two, others do no better.
@@ -67,7 +68,9 @@ func (call *call) replaceRequest(request *request) {
 	call.timeout, call.earlyAt, call.latestAt = call.deadline.Sub(now), now, now
 }
 
+// stop frees the slots of the losing attempts, which a silent node would hold until their deadline.
 func (call *call) stop() {
+	call.class.window.releaseSlots(call.pendingCount, &call.waiter)
 	if call.timer != nil {
 		call.timer.Stop()
 	}
@@ -99,6 +102,10 @@ func (call *call) awaitReply(until time.Time) *reply {
 		select {
 		case reply := <-call.replies:
 			return call.acceptReply(reply)
+		case <-call.waiter.wakeUps:
+			if call.pendingCount == 0 {
+				call.earlyAt = time.Time{}
+			}
 		case <-call.timer.C:
 		case <-call.ctx.Done():
 		}
@@ -107,39 +114,62 @@ func (call *call) awaitReply(until time.Time) *reply {
 
 func (call *call) acceptReply(reply *reply) *reply {
 	call.pendingCount--
+	call.class.window.releaseSlots(1, nil)
 	reply.isAccepted = true
 	return reply
 }
 
-// tryAttempt starts an attempt if an endpoint and the budget allow it, and sets the time of the next try.
+// tryAttempt starts an attempt if the window, an endpoint and the budget allow it, and sets the time of the next try.
 func (call *call) tryAttempt(now time.Time) {
-	isDue := !now.Before(call.latestAt)
-	var endpoint *endpoint
-	if call.pendingCount < maxPendingAttempts {
-		endpoint = call.selectEndpoint(now, isDue)
+	if isDue := !now.Before(call.latestAt); call.acquireSlot(now, isDue) {
+		if endpoint := call.selectEndpoint(now, isDue); endpoint != nil && (isDue || call.class.spendRetryBudget()) {
+			call.advanceLatestTime(now, isDue)
+			call.startAttempt(endpoint, now)
+		} else {
+			call.class.window.releaseSlots(1, nil)
+		}
 	}
-	if endpoint != nil && (isDue || call.class.spendRetryBudget()) {
-		latestDelay := call.class.schedule.getLatestDelay(len(call.attempts), call.timeout)
-		// A call that is still unanswered counts now, so the client notices an overload before any timeout.
-		if isDue && len(call.attempts) > 0 && !call.isLate {
-			call.isLate = true
-			call.class.recordLatency(call.timeout)
-		}
-		if call.class.isClusterOverloaded() {
-			latestDelay = max(latestDelay, min(call.timeout, call.class.schedule.referenceTimeout)/sparseAttemptCount)
-		}
-		if len(call.attempts) >= len(call.class.schedule.latestDelays)-1 || now.Sub(call.latestAt) > latestDelay {
-			call.latestAt = now
-		}
-		call.latestAt = call.latestAt.Add(addJitter(latestDelay))
-		call.startAttempt(endpoint, now)
-	}
-	earlyDelay := call.class.getEarlyDelay(call.tryCount) + time.Duration(len(call.request.body))*uploadDelayPerByte
+	earlyDelay := call.class.getEarlyDelay(call.tryCount) + call.request.getUploadDelay()
 	call.tryCount++
 	call.earlyAt = now.Add(addJitter(earlyDelay))
 	if call.latestAt.After(now) && call.latestAt.Before(call.earlyAt) {
 		call.earlyAt = call.latestAt
 	}
+}
+
+// acquireSlot never delays a hedge beyond its latest time, so the window cannot make a call wait for a silent node.
+func (call *call) acquireSlot(now time.Time, isDue bool) bool {
+	switch {
+	case call.pendingCount == maxPendingAttempts:
+		return false
+	case call.pendingCount > 0:
+		return call.class.window.acquireSlot(isDue, nil)
+	case call.waiter.wakeUps != nil && call.deadline.Sub(now) < 2*call.class.getEarlyDelay(0):
+		// After its wait, this attempt would probably time out, which wastes its work and closes its connection.
+		return false
+	default:
+		return call.class.window.acquireSlot(false, &call.waiter)
+	}
+}
+
+// advanceLatestTime sets the latest time of the attempt after the one that starts now.
+func (call *call) advanceLatestTime(now time.Time, isDue bool) {
+	schedule, attemptIndex := call.class.schedule, len(call.attempts)
+	latestDelay := schedule.getLatestDelay(attemptIndex, call.timeout)
+	if attemptIndex == 0 {
+		call.latestAt, call.tryCount = now, 0
+	} else if isDue && !call.isLate {
+		// A call that is still unanswered counts now, so the client notices an overload before any timeout.
+		call.isLate = true
+		call.class.recordLatency(call.timeout)
+	}
+	if call.class.isClusterOverloaded() {
+		latestDelay = max(latestDelay, min(call.timeout, schedule.referenceTimeout)/sparseAttemptCount)
+	}
+	if attemptIndex >= len(schedule.latestDelays)-1 || now.Sub(call.latestAt) > latestDelay {
+		call.latestAt = now
+	}
+	call.latestAt = call.latestAt.Add(addJitter(latestDelay))
 }
 
 // selectEndpoint prefers an endpoint that the call has not tried. Only a first attempt may go to one that
@@ -180,7 +210,9 @@ func (call *call) startAttempt(endpoint *endpoint, now time.Time) {
 	promptLatency := promptReplyFactor * call.class.getEarlyDelay(0)
 	go func() {
 		endpoint.send(reply, timeout)
-		reply.updateHealth(time.Now(), promptLatency)
+		repliedAt := time.Now()
+		reply.updateHealth(repliedAt, promptLatency)
+		call.class.window.recordReply(reply, repliedAt)
 		call.replies <- reply
 	}()
 }

@@ -81,7 +81,7 @@ func New(config Config) (*Client, error) {
 		}
 		config.DialContext = dialer.DialContext
 	}
-	client := &Client{config: config, reads: trafficClass{schedule: &readSchedule}, writes: trafficClass{schedule: &writeSchedule}}
+	client := &Client{config: config, reads: newTrafficClass(&readSchedule), writes: newTrafficClass(&writeSchedule)}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.endpoints.Store(new([]*endpoint))
 	if err := client.setEndpoints(config.Endpoints); err != nil {

@@ -23,6 +23,10 @@ type request struct {
 	isIDReused bool
 }
 
+func (request *request) getUploadDelay() time.Duration {
+	return time.Duration(len(request.body)) * uploadDelayPerByte
+}
+
 // reply is one attempt and, once it has passed through the call's channel, its result.
 type reply struct {
 	request   *request
@@ -55,6 +59,10 @@ func (reply *reply) isRejection() bool {
 // isShardUnavailable reports that a node that reaches its peers got no answer for the key.
 func (reply *reply) isShardUnavailable() bool {
 	return reply.problem != nil && reply.problem.Type == protocol.ErrUnavailable.Type
+}
+
+func (reply *reply) isOverloaded() bool {
+	return reply.problem != nil && reply.problem.Type == protocol.ErrOverloaded.Type
 }
 
 func (reply *reply) isShardFull() bool {

@@ -18,6 +18,8 @@ type schedule struct {
 	latestDelays []time.Duration
 	// referenceTimeout is the timeout for which latestDelays is designed. A shorter one scales them down.
 	referenceTimeout time.Duration
+	// maxQueueDelay is the rise of the median latency from which the window shrinks.
+	maxQueueDelay time.Duration
 }
 
 const (
@@ -36,6 +38,7 @@ var (
 		defaultTimeout:   5 * time.Second,
 		minHedgeDelay:    30 * millisecond,
 		referenceTimeout: 2 * time.Second,
+		maxQueueDelay:    100 * millisecond,
 		latestDelays: []time.Duration{
 			400 * millisecond, 300 * millisecond, 200 * millisecond, 200 * millisecond, 150 * millisecond,
 			100 * millisecond, 100 * millisecond, 100 * millisecond, 100 * millisecond, 500 * millisecond,
@@ -45,6 +48,7 @@ var (
 		defaultTimeout:   15 * time.Second,
 		minHedgeDelay:    250 * millisecond,
 		referenceTimeout: 5 * time.Second,
+		maxQueueDelay:    400 * millisecond,
 		latestDelays: []time.Duration{
 			800 * millisecond, 700 * millisecond, 600 * millisecond, 500 * millisecond,
 			400 * millisecond, 400 * millisecond, 400 * millisecond, 1000 * millisecond,
@@ -64,6 +68,11 @@ type trafficClass struct {
 	callCount     atomic.Uint64
 	medianLatency atomic.Int64
 	retryDebt     atomic.Int64
+	window        window
+}
+
+func newTrafficClass(schedule *schedule) trafficClass {
+	return trafficClass{schedule: schedule, window: window{schedule: schedule, limit: initialWindow}}
 }
 
 func (class *trafficClass) recordCall() {

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	minWindow, initialWindow = 4, 32
+	// A window is at most twice what was lately in use, plus windowHeadroom, so a burst starts slowly too.
+	windowHeadroom = 16
+	// The window is adjusted once it has minWindowSamples, and at most once each windowInterval.
+	minWindowSamples, maxWindowSamples = 12, 256
+	windowInterval                     = 100 * time.Millisecond
+	// maxRefusedShare is twice what a flood of a tenth of the nodes can cause.
+	maxRefusedShare = 0.2
+	// The factors by which one adjustment multiplies the window.
+	windowIncrease, windowDecrease, maxWindowDecrease = 1.125, 0.85, 0.4
+	// slowStartDelay is the time after a decrease from which a full window doubles in each round trip again.
+	slowStartDelay = 2 * time.Second
+	// The base latency rises by at most 1 ms in baseDriftDivisor ms, so that it follows a change of route.
+	baseDriftDivisor = 200
+)
+
+// window is the congestion control of a traffic class: a limit on its attempts in progress. Without it, slow
+// replies make a busy client open ever more connections, whose packets keep the cluster slow. It follows the
+// median latency, which silent nodes do not raise while they are a minority. See journal/overload.md.
+type window struct {
+	schedule *schedule
+
+	mutex        sync.Mutex
+	limit        float64
+	pendingCount int
+	// waiters holds a *slotWaiter for each call that has no attempt in progress. The newest is served first,
+	// because it is the least likely to time out.
+	waiters list.List
+
+	// baseLatency is the least recent median latency, or zero before the first.
+	baseLatency             time.Duration
+	adjustedAt, decreasedAt time.Time
+	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
+	isCongested bool
+	// peakCount is the greatest pendingCount since adjustedAt.
+	peakCount int
+	// The samples are from the attempts that started after decreasedAt and ended after adjustedAt.
+	latencies    []time.Duration
+	refusedCount int
+}
+
+// slotWaiter is a call's entry in window.waiters. Only that call's goroutine assigns wakeUps.
+type slotWaiter struct {
+	element *list.Element
+	wakeUps chan struct{}
+}
+
+// acquireSlot takes a slot if one is free or isForced is set, and then the caller must release it. Otherwise
+// waiter, unless it is nil, is woken when one may be free.
+func (window *window) acquireSlot(isForced bool, waiter *slotWaiter) bool {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	if isForced || window.pendingCount < int(window.limit) {
+		window.pendingCount++
+		window.peakCount = max(window.peakCount, window.pendingCount)
+		window.removeWaiter(waiter)
+		return true
+	}
+	if waiter != nil && waiter.element == nil {
+		waiter.element, waiter.wakeUps = window.waiters.PushBack(waiter), make(chan struct{}, 1)
+	}
+	return false
+}
+
+// releaseSlots frees count slots, and ends the wait of their call.
+func (window *window) releaseSlots(count int, waiter *slotWaiter) {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	window.pendingCount -= count
+	window.removeWaiter(waiter)
+	for range min(int(window.limit)-window.pendingCount, 2*count, window.waiters.Len()) {
+		newest := window.waiters.Back().Value.(*slotWaiter)
+		window.removeWaiter(newest)
+		newest.wakeUps <- struct{}{}
+	}
+}
+
+func (window *window) removeWaiter(waiter *slotWaiter) {
+	if waiter != nil && waiter.element != nil {
+		window.waiters.Remove(waiter.element)
+		waiter.element = nil
+	}
+}
+
+func (window *window) getTargetLatency() time.Duration {
+	return min(2*window.baseLatency+window.schedule.maxQueueDelay, window.schedule.referenceTimeout/2)
+}
+
+func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
+
+func (window *window) recordReply(reply *reply, now time.Time) {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	latency := max(reply.latency-reply.request.getUploadDelay(), 1)
+	isPrompt := !reply.isOverloaded() && (latency <= window.getTargetLatency() || window.baseLatency == 0)
+	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
+	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {
+		window.limit++
+	}
+	switch {
+	case reply.startedAt.Before(window.decreasedAt) || window.countSamples() == maxWindowSamples:
+	case reply.isOverloaded():
+		window.refusedCount++
+	default:
+		window.latencies = append(window.latencies, latency)
+	}
+	if window.countSamples() >= minWindowSamples && now.Sub(window.adjustedAt) >= windowInterval {
+		window.adjustLimit(now)
+		window.latencies, window.refusedCount = window.latencies[:0], 0
+		window.adjustedAt, window.peakCount = now, window.pendingCount
+	}
+}
+
+// adjustLimit keeps the median latency below the target, and the refusals below maxRefusedShare.
+func (window *window) adjustLimit(now time.Time) {
+	factor := windowIncrease
+	if float64(window.refusedCount) > maxRefusedShare*float64(window.countSamples()) {
+		factor = windowDecrease
+	}
+	if len(window.latencies) > 0 {
+		slices.Sort(window.latencies)
+		median := window.latencies[len(window.latencies)/2]
+		window.baseLatency = min(median, cmp.Or(window.baseLatency, median)+now.Sub(window.adjustedAt)/baseDriftDivisor)
+		if target := window.getTargetLatency(); median > target {
+			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
+		}
+	}
+	wasCongested := window.isCongested
+	if window.isCongested = factor < 1; !window.isCongested {
+		window.limit = min(window.limit*factor, float64(2*window.peakCount+windowHeadroom))
+	} else if wasCongested {
+		window.limit, window.decreasedAt = max(min(window.limit, float64(window.peakCount))*factor, minWindow), now
+	}
+}

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// startQueueingNetwork serves one request each serviceTime, over all nodes and in order of arrival. Like a
+// saturated link, it also serves the requests whose clients have given up.
+func startQueueingNetwork(t *testing.T, serviceTime time.Duration) *fakeNetwork {
+	var mutex sync.Mutex
+	var idleAt time.Time
+	return startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
+		mutex.Lock()
+		defer mutex.Unlock()
+		idleAt = request.receivedAt.Add(max(idleAt.Sub(request.receivedAt), 0) + serviceTime)
+		return respondAfter(time.Until(idleAt)+10*millisecond, sendValue)
+	})
+}
+
+func TestGoodputSurvivesFourTimesTheCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime, duration = 2 * millisecond, 10 * time.Second
+		network := startQueueingNetwork(t, serviceTime)
+		if answered, capacity := len(network.runReads(int(4*duration/serviceTime), serviceTime/4)), int(duration/serviceTime); answered < capacity*9/10 {
+			t.Errorf("%d reads were answered, expected at least 90%% of %d", answered, capacity)
+		}
+		if latencies := network.runReads(500, 2*serviceTime); len(latencies) != 500 || latencies[499] > 250*millisecond {
+			t.Errorf("after the overload, %d of 500 reads were answered, the slowest in %s", len(latencies), latencies[len(latencies)-1])
+		}
+		if window := &network.client.reads.window; window.pendingCount != 0 || window.waiters.Len() != 0 {
+			t.Errorf("an idle client holds %d slots and %d waiters", window.pendingCount, window.waiters.Len())
+		}
+	})
+}
+
+func TestWindowOpensForABurstToAPromptCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return respondAfter(10*millisecond, sendValue) })
+		if latencies := network.runReads(2000, 0); len(latencies) != 2000 || latencies[1999] > 100*millisecond {
+			t.Errorf("%d of 2000 reads were answered, the slowest in %s", len(latencies), latencies[len(latencies)-1])
+		}
+	})
+}
+
+func TestWindowDoesNotMistakeDistanceForCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return respondAfter(300*millisecond, sendValue) })
+		network.runReads(2000, 2*millisecond)
+		if latencies := network.runReads(2000, 2*millisecond); len(latencies) != 2000 || latencies[1800] > 300*millisecond {
+			t.Errorf("%d of 2000 reads were answered, with a p90 of %s", len(latencies), latencies[len(latencies)*9/10])
+		}
+	})
+}
