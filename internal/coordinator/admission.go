@@ -10,10 +10,13 @@ const (
 	// maxImpairedCount bounds the requests in progress on a node that loses requests to many peers. A flooded
 	// node thus sends its clients elsewhere at once, and does not pass the flood on, multiplied by hedges.
 	maxImpairedCount = 6
-	// While reads are slow, a node admits minCongestedCount requests, plus as many as it has lately completed
-	// in targetLatency. By Little's law, more would only wait in the queues of the network and of its peers.
+	// While reads exceed a target latency, a node admits minCongestedCount requests, plus as many as it has lately
+	// completed in that time. By Little's law, more would only wait in the queues of the network and of its peers.
 	minCongestedCount = 12
-	targetLatency     = 100 * time.Millisecond
+	// The target is maxLocalReadLatency, which is several times the mean under attack in one data center, plus the
+	// round trips to the member, for the barrier, for the page and for the value.
+	maxLocalReadLatency = 100 * time.Millisecond
+	roundTripsPerRead   = 4
 )
 
 // admission refuses requests that the rest of the cluster cannot serve now. The HTTP listener protects this
@@ -27,7 +30,8 @@ func (a *admission) tryAdmit(c *Coordinator) bool {
 	if a.runningCount >= maxImpairedCount && c.endpoint.IsImpaired() {
 		return false
 	}
-	if a.runningCount >= minCongestedCount && c.groups.AreReadsSlow() &&
+	targetLatency := maxLocalReadLatency + roundTripsPerRead*c.endpoint.RoundTrip.GetBase()
+	if a.runningCount >= minCongestedCount && c.groups.GetReadLatency() > targetLatency &&
 		float64(a.runningCount-minCongestedCount) >= a.successRate.Add(c.endpoint.Clock.Now(), 0)*targetLatency.Seconds() {
 		return false
 	}

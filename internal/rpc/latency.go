@@ -10,14 +10,22 @@ type Latency struct {
 	// Minimum and Maximum clamp the timeout.
 	Minimum, Maximum time.Duration
 	mean, deviation  time.Duration
+	// base is the least mean, raised by baseDrift for each later sample so that it follows a change of route.
+	base time.Duration
 }
+
+const baseDrift = 10 * time.Microsecond
 
 // Observe adds a sample.
 func (l *Latency) Observe(sample time.Duration) {
 	difference := min(sample, l.Maximum) - l.mean
 	l.mean += difference / 8
 	l.deviation += (difference.Abs() - l.deviation) / 8
+	l.base = min(l.base+baseDrift, l.mean)
 }
+
+// GetBase returns the part of the mean that is distance, as opposed to time in queues.
+func (l *Latency) GetBase() time.Duration { return l.base }
 
 // GetMean returns the smoothed mean.
 func (l *Latency) GetMean() time.Duration { return l.mean }

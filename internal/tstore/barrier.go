@@ -54,6 +54,7 @@ func (g *group) startBarrier(readers []Reader) {
 		RunRound: b.runRound, OnTimeout: b.fail,
 	}
 	g.endpoint.Counters.Barriers++
+	g.recordBatchSize(len(readers))
 	g.endpoint.StartRace(&b.race)
 }
 
@@ -96,7 +97,7 @@ func (b *barrier) runRound(round int) {
 	if missingCount := g.majority - b.replyCount; round == 1 && missingCount > 0 {
 		// A hedge delays its readers, which tells an attacker that the blocked set holds several members.
 		// So each member hedges about once in a group, and from then on asks nearly everyone at first.
-		g.setSpareCount(len(g.nodes) / hedgedSpareDivisor)
+		g.reads.spareCount = len(g.nodes) / hedgedSpareDivisor
 		b.askMembers(2*missingCount+1, false)
 	} else {
 		b.askMembers(len(g.nodes), isOldestBlocked && round > 1)

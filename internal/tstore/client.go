@@ -21,8 +21,6 @@ const (
 	maxLocalGroupSize = 7
 	// relayRoundCount is the number of relays that a read tries before it goes to a member.
 	relayRoundCount = 2
-	// slowReadLatency is several times the mean latency of a read under attack.
-	slowReadLatency = 120 * time.Millisecond
 	// minBreakerTimeout is the shortest unanswered read that opens a shard's breaker.
 	minBreakerTimeout = time.Second
 	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
@@ -59,7 +57,7 @@ func NewClient(store *Store) *Client {
 	return &Client{
 		store: store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]breaker, store.directory.GetShardCount()+1),
-		readLatency:     rpc.Latency{Minimum: 65 * time.Millisecond, Maximum: 300 * time.Millisecond},
+		readLatency:     rpc.Latency{Minimum: 65 * time.Millisecond, Maximum: 600 * time.Millisecond},
 		proposalLatency: rpc.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond},
 	}
 }
@@ -113,8 +111,8 @@ func (c *Client) CallMember(request MemberCall) {
 	c.endpoint.StartRace(&call.race)
 }
 
-// AreReadsSlow reports that members have lately taken long to answer this node's reads.
-func (c *Client) AreReadsSlow() bool { return c.readLatency.GetMean() > slowReadLatency }
+// GetReadLatency returns how long members have lately taken to answer this node's reads.
+func (c *Client) GetReadLatency() time.Duration { return c.readLatency.GetMean() }
 
 // IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it.
 func (c *Client) IsShardDown(shard wire.ShardID) bool {

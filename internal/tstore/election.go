@@ -19,7 +19,7 @@ const (
 	// syncPollInterval is how often a member whose campaign is due checks whether its state is synced.
 	syncPollInterval      = 4 * time.Millisecond
 	impairedCampaignDelay = 2 * time.Second
-	// minWakeInterval is the least time between two wake notices of one member.
+	// minWakeInterval is the time for which a member sends no wake notice after it has sent or received one.
 	minWakeInterval = 300 * time.Millisecond
 )
 
@@ -162,12 +162,12 @@ func (g *group) wakeGroup() {
 	if now < g.election.nextWakeAt || now < g.election.committedAt+activeHeartbeatInterval {
 		return
 	}
-	g.election.nextWakeAt = now + minWakeInterval
 	g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
 	g.handleWakeNotice(rpc.Caller{}, g.selfIndex, nil)
 }
 
 func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
+	g.election.nextWakeAt = g.endpoint.Clock.Now() + minWakeInterval
 	if g.isLeader() {
 		g.proposeProgress()
 		return

@@ -13,13 +13,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-const (
-	// maxPendingProposals bounds the proposals of one group that are queued or undecided.
-	maxPendingProposals = 4096
-	// appendIntervalPerPeer paces a busy leader's batches as barrierIntervalPerPeer paces barriers, because
-	// each batch costs every member a sync. That is 68 ms in a group of 37, and nothing in a group of 3.
-	appendIntervalPerPeer = 4 * time.Millisecond
-)
+// maxPendingProposals bounds the proposals of one group that are queued or undecided.
+const maxPendingProposals = 4096
 
 // proposalState batches proposals, and matches applied entries with their proposers. A member without a
 // leader queues them too, and answers once it knows the leader.
@@ -85,7 +80,7 @@ func (g *group) flushProposals() {
 			})
 		}
 	case !g.log.isSyncing():
-		g.proposals.nextAppendAt = now + time.Duration(g.majority-2)*appendIntervalPerPeer
+		g.proposals.nextAppendAt = now + g.getAppendInterval()
 		entries := g.proposals.queue
 		g.proposals.queue = nil
 		g.leader.lastIndex += uint64(len(entries))

@@ -2,7 +2,6 @@ package tstore
 
 import (
 	"slices"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/index"
 	"github.com/jorvik-press/shiftkv/internal/rpc"
@@ -10,11 +9,6 @@ import (
 )
 
 const (
-	// barrierIntervalPerPeer paces barriers: a busy member waits this long for each peer after the first
-	// that it asks, which is 32 ms in a group of 37. See journal/pacing.md.
-	barrierIntervalPerPeer = 1500 * time.Microsecond
-	minBarrierInterval     = 200 * time.Microsecond
-	maxRunningBarriers     = 6
 	// maxReadersPerPeer and maxReaders bound the reads that wait in one group. The first limit applies
 	// only to other nodes, and only once half of the second is in use.
 	maxReadersPerPeer = 64
@@ -39,6 +33,8 @@ type readState struct {
 	// blocked holds the barriers that have a majority, and readers that wait for an entry, oldest first.
 	blocked    []*barrier
 	spareCount int
+	// meanBatchSize is the smoothed number of readers of a barrier.
+	meanBatchSize float64
 	// isMemberSilent marks the members whose last answer to a barrier was that they are silent.
 	isMemberSilent []bool
 	followers      []follower
@@ -46,17 +42,10 @@ type readState struct {
 
 func (g *group) initializeReads() {
 	g.reads = readState{
-		batcher: rpc.Batcher[Reader]{
-			Clock: g.endpoint.Clock, MaxRunning: maxRunningBarriers, RunBatch: g.startBarrier,
-		},
+		batcher:      rpc.Batcher[Reader]{Clock: g.endpoint.Clock, RunBatch: g.startBarrier},
 		readerCounts: map[wire.NodeID]int{}, isMemberSilent: make([]bool, len(g.nodes)),
+		spareCount: len(g.nodes) / spareDivisor,
 	}
-	g.setSpareCount(len(g.nodes) / spareDivisor)
-}
-
-func (g *group) setSpareCount(count int) {
-	g.reads.spareCount = count
-	g.reads.batcher.Interval = max(minBarrierInterval, time.Duration(g.majority-2+count)*barrierIntervalPerPeer)
 }
 
 // PassBarrier runs a barrier for reader in the group at address. The barrier starts after this call.
@@ -72,10 +61,7 @@ func (s *Store) PassBarrier(address wire.GroupAddress, reader Reader) {
 		reader.Done(nil, &wire.Refusal{Reason: wire.RefusalOverloaded})
 		return
 	}
-	// The barriers of an impaired member mostly time out, after asking every member several times.
-	if reads.batcher.MaxRunning = maxRunningBarriers; s.endpoint.IsImpaired() {
-		reads.batcher.MaxRunning = 1
-	}
+	g.paceBarriers()
 	reads.readerCount++
 	reads.readerCounts[reader.From]++
 	reads.batcher.Add(reader)
