@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 )
 
@@ -53,6 +55,24 @@ func writeScenario(t *testing.T, content string) string {
 	return path
 }
 
+func expectEqualReportFromPartitions(t *testing.T, output string, expected report.Report) {
+	t.Helper()
+	runProgram(t, 0, "split", output, "--partitions", "3")
+	var paths []string
+	for _, index := range []string{"0", "1", "2"} {
+		path := filepath.Join(t.TempDir(), "partition.json")
+		if err := os.WriteFile(path, []byte(runProgram(t, 0, "check-partition", filepath.Join(output, "partitions", index))), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		paths = append(paths, path)
+	}
+	runProgram(t, 0, "check", output, "--partition-results", strings.Join(paths, ","))
+	if actual, err := report.Read(output); err != nil || !cmp.Equal(expected, actual) {
+		t.Errorf("error %v; report (-whole +partitioned):\n%s", err, cmp.Diff(expected, actual))
+	}
+	runProgram(t, exitNotPassed, "check", output, "--partition-results", strings.Join(paths[1:], ","))
+}
+
 func TestRunPassesAndCheckFailsWithoutTheSamples(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts 10 node processes")
@@ -67,6 +87,7 @@ func TestRunPassesAndCheckFailsWithoutTheSamples(t *testing.T) {
 		t.Errorf("the data directories %v remain", paths)
 	}
 	runProgram(t, 0, "check", output)
+	expectEqualReportFromPartitions(t, output, result)
 	// Without the counters nothing shows that a group rotated, so the run is inconclusive.
 	if err := os.RemoveAll(filepath.Join(output, "nodes")); err != nil {
 		t.Fatal(err)

@@ -97,7 +97,7 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 		fmt.Fprintf(command.OutOrStdout(), "recorded in %s; pass the directories of all machines to \"shiftkv-lab check\"\n", options.Output)
 		return nil
 	}
-	return checkRun([]recording.Directory{options.Output}, string(options.Output), command.OutOrStdout())
+	return checkRun([]recording.Directory{options.Output}, nil, string(options.Output), command.OutOrStdout())
 }
 
 func tuneRuntimeForLoad() (restore func()) {

@@ -71,25 +71,13 @@ func ReadFiles(paths ...string) ([]Operation, error) {
 		}
 		totalSize += info.Size()
 	}
-	return appendFiles(make([]Operation, 0, totalSize/recordSize), paths, func(KeyIndex) bool { return true })
-}
-
-// ReadPartition is ReadFiles for the keys whose index modulo partitionCount is partitionIndex. Check each
-// partition on any machine, and combine the results with Result.Merge.
-func ReadPartition(partitionIndex, partitionCount int, paths ...string) ([]Operation, error) {
-	if partitionIndex < 0 || partitionIndex >= partitionCount {
-		return nil, fmt.Errorf("partitionIndex %d is outside [0, %d)", partitionIndex, partitionCount)
-	}
-	return appendFiles(nil, paths, func(key KeyIndex) bool { return int(key)%partitionCount == partitionIndex })
-}
-
-func appendFiles(operations []Operation, paths []string, includeKey func(KeyIndex) bool) ([]Operation, error) {
+	operations := make([]Operation, 0, totalSize/recordSize)
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, fmt.Errorf("read history: %w", err)
 		}
-		operations, err = appendOperations(operations, bufio.NewReaderSize(file, 1<<20), includeKey)
+		operations, err = appendOperations(operations, bufio.NewReaderSize(file, 1<<20))
 		if err = errors.Join(err, file.Close()); err != nil {
 			return nil, fmt.Errorf("read history %s: %w", path, err)
 		}
@@ -97,7 +85,7 @@ func appendFiles(operations []Operation, paths []string, includeKey func(KeyInde
 	return operations, nil
 }
 
-func appendOperations(operations []Operation, reader io.Reader, includeKey func(KeyIndex) bool) ([]Operation, error) {
+func appendOperations(operations []Operation, reader io.Reader) ([]Operation, error) {
 	header := make([]byte, len(fileHeader))
 	headerSize, err := io.ReadFull(reader, header)
 	if err != nil && !isEndOfFile(err) {
@@ -125,7 +113,7 @@ func appendOperations(operations []Operation, reader io.Reader, includeKey func(
 			return nil, fmt.Errorf("record %d has a wrong checksum, and is not part of the tail", firstDamagedIndex)
 		case isStarted:
 			operations[index] = operation
-		case includeKey(operation.Key):
+		default:
 			if handle != 0 {
 				indexByHandle[handle] = len(operations)
 			}

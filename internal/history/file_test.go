@@ -51,17 +51,9 @@ func TestConcurrentRecordsRoundTrip(t *testing.T) {
 
 	whole, err := ReadFiles(path)
 	requireNoError(t, err)
-	var partitions []Operation
-	for index := range 3 {
-		partition, err := ReadPartition(index, 3, path)
-		requireNoError(t, err)
-		partitions = append(partitions, partition...)
-	}
-	for name, actual := range map[string][]Operation{"ReadFiles": whole, "ReadPartition": partitions} {
-		slices.SortFunc(actual, func(a, b Operation) int { return cmp.Compare(a.Key, b.Key) })
-		if !slices.Equal(actual, expected) {
-			t.Errorf("%s returned %d operations that differ from the %d recorded", name, len(actual), len(expected))
-		}
+	slices.SortFunc(whole, func(a, b Operation) int { return cmp.Compare(a.Key, b.Key) })
+	if !slices.Equal(whole, expected) {
+		t.Errorf("ReadFiles returned %d operations that differ from the %d recorded", len(whole), len(expected))
 	}
 }
 
@@ -89,7 +81,7 @@ func TestDamageIsToleratedOnlyInTheTail(t *testing.T) {
 		content = appendRecord(content, newGet(index, 9, 1, 1), 0)
 	}
 	countOperations := func(content []byte) (int, error) {
-		operations, err := appendOperations(nil, bytes.NewReader(content), func(KeyIndex) bool { return true })
+		operations, err := appendOperations(nil, bytes.NewReader(content))
 		return len(operations), err
 	}
 	for size := range content {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -24,18 +23,15 @@ func Evaluate(input Input) Report {
 		Scenario: input.Scenario, Seed: input.Seed, NodeCount: input.NodeCount, Parameters: input.Parameters,
 		IsControl: input.IsControl, Measurements: slices.Clone(input.Measurements), Status: StatusPassed,
 	}
-	if input.CheckResult != nil {
-		report.History = *input.CheckResult
-	} else {
-		report.History = history.Check(input.Operations, history.Options{ClockError: input.ClockError, PreloadedKeyCount: input.PreloadedKeyCount})
+	if input.Checked == nil {
+		input.Checked, input.OperationCount = new(CheckPartition(input)), len(input.Operations)
 	}
-	schedule := newSchedule(&input)
-	if duration := schedule.span.End.Sub(schedule.span.Start); duration < 0 || duration > maxRunDuration {
-		report.lowerStatus(StatusInconclusive, fmt.Sprintf("the windows and operations span %v, but a run may last at most %v", duration, maxRunDuration))
-		input.Operations, input.Baseline, input.Attack, input.Recovery = nil, Interval{}, Interval{}, Interval{}
-		schedule = newSchedule(&input)
+	report.History = input.Checked.History
+	schedule, err := newBoundedSchedule(&input)
+	if err != nil {
+		report.lowerStatus(StatusInconclusive, err.Error())
 	}
-	e := evaluation{&input, &schedule, countTraffic(&input, &schedule), newClusterLoad(&input, &schedule), &report}
+	e := evaluation{&input, &schedule, input.Checked.Traffic, newClusterLoad(&input, &schedule), &report}
 	report.Start = schedule.span.Start
 	report.Traffic = e.traffic.summarize()
 	report.Load = e.load.summarize(&input, &schedule, e.traffic)
@@ -94,7 +90,7 @@ func (e *evaluation) decideStatus() {
 	if report.Load.RotationCount == 0 && !e.input.IsControl {
 		report.lowerStatus(StatusInconclusive, "no group rotated during the run")
 	}
-	if e.traffic.savedCount == 0 {
+	if e.traffic.SavedCount == 0 {
 		report.lowerStatus(StatusInconclusive, "no write of the load was saved")
 	}
 }
@@ -103,11 +99,11 @@ func (e *evaluation) buildTimeline() Timeline {
 	traffic := e.traffic
 	timeline := Timeline{
 		SecondCount: e.schedule.secondCount,
-		ReadP50:     traffic.allReads.listPercentiles(50), ReadP99: traffic.allReads.listPercentiles(99),
-		ReadP999: traffic.allReads.listPercentiles(99.9), WriteP99: traffic.writes.listPercentiles(99),
-		Reads: traffic.allReads.counts, Writes: traffic.writes.counts,
-		PostCutoffMisses: traffic.postCutoff.misses, PreCutoffMisses: traffic.preCutoff.misses,
-		AbsentMisses: traffic.absent.misses, WriteMisses: traffic.writes.misses,
+		ReadP50:     traffic.AllReads.listPercentiles(50), ReadP99: traffic.AllReads.listPercentiles(99),
+		ReadP999: traffic.AllReads.listPercentiles(99.9), WriteP99: traffic.Writes.listPercentiles(99),
+		Reads: traffic.AllReads.Counts, Writes: traffic.Writes.Counts,
+		PostCutoffMisses: traffic.PostCutoff.Misses, PreCutoffMisses: traffic.PreCutoff.Misses,
+		AbsentMisses: traffic.Absent.Misses, WriteMisses: traffic.Writes.Misses,
 		FaultedNodes: e.countFaultedNodes(), LoadRatio: e.load.listRatios(), HeatMap: e.load.buildHeatMap(),
 	}
 	if attack := e.input.Attack; !attack.IsEmpty() {

@@ -67,9 +67,12 @@ func TestEachGateCanFail(t *testing.T) {
 		{name: "double effect", edit: appendRead(1, 1<<40, history.PhaseLoad), failed: []string{"S2", "S5"}},
 		{name: "required S3 without a disk fault", edit: func(input *Input) { input.Faults = input.Faults[:1] }, inconclusive: []string{"S3"}},
 		{name: "search timed out", edit: func(input *Input) {
-			input.CheckResult = &history.Result{OperationCount: len(input.Operations), FinalReadKeyCount: 1, InconclusiveKeyCount: 1}
+			input.Checked, input.OperationCount = new(CheckPartition(*input)), len(input.Operations)
+			input.Checked.History.InconclusiveKeyCount = 1
 		}, inconclusive: []string{"S2", "S3", "S4", "S5"}},
-		{name: "partial check", edit: func(input *Input) { input.CheckResult = &history.Result{OperationCount: 1} }, inconclusive: []string{"S1", "S2", "S3", "S4", "S5"}},
+		{name: "partial check", edit: func(input *Input) {
+			input.Checked, input.OperationCount = new(CheckPartition(*input)), len(input.Operations)+1
+		}, inconclusive: []string{"S1", "S2", "S3", "S4", "S5"}},
 
 		{name: "post-cutoff error", edit: editSomeReads(0, 1, 15, 15.1, setError), failed: []string{"A1"}},
 		{name: "post-cutoff read at the deadline", edit: editSomeReads(0, 1, 15, 15.1, setLatency(readDeadline))},

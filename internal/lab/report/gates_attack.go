@@ -83,7 +83,7 @@ func (e *evaluation) evaluateOlderReads() Gate {
 		return gate.setInconclusive("no such read during the attack; " + earlier + " while exposed")
 	}
 	if e.input.Epoch > 0 {
-		gate.IsGoalMet = new(e.traffic.countFrequentKeyMisses(e.input, e.schedule) == 0)
+		gate.IsGoalMet = new(e.traffic.FrequentKeyMissCount == 0)
 	}
 	return gate.setVerdict(reads.MissCount == 0, float64(reads.MissCount), "%d misses in %d reads; %s while exposed", reads.MissCount, reads.Count, earlier)
 }

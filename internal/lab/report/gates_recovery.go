@@ -25,9 +25,9 @@ func (e *evaluation) deriveNormalLimits(baseline secondRange) normalLimits {
 		p99 := getPercentile(series.mergeHistograms(baseline), 99)
 		return max(normalLatencyFactor*p99, p99+normalLatencySlack)
 	}
-	limits := normalLimits{readP99: getLatencyLimit(e.traffic.allReads), writeP99: getLatencyLimit(e.traffic.writes)}
+	limits := normalLimits{readP99: getLatencyLimit(e.traffic.AllReads), writeP99: getLatencyLimit(e.traffic.Writes)}
 	for second := baseline.first; second < baseline.end; second++ {
-		if load := &e.load.seconds[second]; load.isSampled() && e.traffic.allReads.counts[second] > 0 {
+		if load := &e.load.seconds[second]; load.isSampled() && e.traffic.AllReads.Counts[second] > 0 {
 			limits.meanRequests = max(limits.meanRequests, normalMeanFactor*load.mean[metricRequests])
 			limits.maxRequests = max(limits.maxRequests, normalPeakFactor*load.maxRequests)
 		}
@@ -37,7 +37,7 @@ func (e *evaluation) deriveNormalLimits(baseline secondRange) normalLimits {
 
 func (e *evaluation) isNormal(second int, limits normalLimits) bool {
 	traffic, timeline, load := e.traffic, &e.report.Timeline, &e.load.seconds[second]
-	return traffic.allReads.counts[second] > 0 && traffic.allReads.misses[second] == 0 && traffic.writes.misses[second] == 0 &&
+	return traffic.AllReads.Counts[second] > 0 && traffic.AllReads.Misses[second] == 0 && traffic.Writes.Misses[second] == 0 &&
 		timeline.ReadP99[second] <= limits.readP99 && timeline.WriteP99[second] <= limits.writeP99 &&
 		load.isSampled() && load.mean[metricRequests] <= limits.meanRequests && load.maxRequests <= limits.maxRequests
 }

@@ -9,7 +9,7 @@ import (
 
 func (e *evaluation) evaluateSafetyGates() []Gate {
 	result := &e.report.History
-	countOutcome := func(outcome history.Outcome) int { return e.traffic.outcomes[outcome.String()] }
+	countOutcome := func(outcome history.Outcome) int { return e.traffic.Outcomes[outcome.String()] }
 	answerCount := countOutcome(history.OutcomeOK) + countOutcome(history.OutcomeNotFound) + countOutcome(history.OutcomeCorrupt)
 	refusedCount := countOutcome(history.OutcomeFailed) + countOutcome(history.OutcomeConflict)
 	unknownCount := countOutcome(history.OutcomeUnknown)
@@ -46,9 +46,9 @@ func (e *evaluation) evaluateSafetyGate(id, description string, isExercised bool
 	switch {
 	case violationCount > 0:
 		gate.Status = StatusFailed
-	case result.OperationCount < len(e.input.Operations):
+	case result.OperationCount != e.input.OperationCount:
 		gate.Status = StatusInconclusive
-		gate.Measured = fmt.Sprintf("only %d of %d operations were checked", result.OperationCount, len(e.input.Operations))
+		gate.Measured = fmt.Sprintf("%d of %d operations were checked", result.OperationCount, e.input.OperationCount)
 	case !isExercised && slices.Contains(e.input.Gates, id):
 		gate.Status = StatusInconclusive
 	case !isExercised:

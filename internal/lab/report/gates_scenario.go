@@ -90,9 +90,9 @@ func (e *evaluation) evaluateControlGates() []Gate {
 func (e *evaluation) evaluateScenarioGates() []Gate {
 	var gates []Gate
 	if limit := e.input.MinSuccessShare; limit > 0 {
-		share := divide(float64(e.traffic.successCount), float64(e.traffic.operationCount))
+		share := divide(float64(e.traffic.SuccessCount), float64(e.traffic.OperationCount))
 		gates = append(gates, Gate{ID: "success", Description: "Operations that get a definite answer", Limit: "at least " + formatNumber(100*limit) + "%"}.
-			setVerdict(share >= limit, share, "%.2f%% of %d operations", 100*share, e.traffic.operationCount))
+			setVerdict(share >= limit, share, "%.2f%% of %d operations", 100*share, e.traffic.OperationCount))
 	}
 	if limit := e.input.MaxResidentBytes; limit > 0 {
 		peak := e.report.Load.PeakResidentBytes

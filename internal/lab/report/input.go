@@ -32,9 +32,11 @@ type Input struct {
 	// PreloadedKeyCount and ClockError are passed to history.Check.
 	PreloadedKeyCount int           `json:"preloaded_key_count,omitempty"`
 	ClockError        time.Duration `json:"clock_error_ns,omitempty"`
-	// CheckResult, unless nil, is used instead of a call of history.Check: the merged results of checks
-	// that ran on partitions of the keys.
-	CheckResult *history.Result `json:"check_result,omitempty"`
+	// Checked, unless nil, replaces Operations with the merged partitions of a history that was split by key.
+	// OperationCount and LoadSpan then describe that history.
+	Checked        *Partition `json:"-"`
+	OperationCount int        `json:"operation_count,omitempty"`
+	LoadSpan       Interval   `json:"load_span,omitzero"`
 
 	// Cutoff is the time of the attacker's snapshot. If it is zero, every write counts as post-cutoff.
 	Cutoff history.Time `json:"cutoff,omitempty"`

@@ -46,56 +46,58 @@ func measureOperation(operation *history.Operation, schedule *schedule) measured
 
 // latencySeries accumulates one class of operations by the second in which each was scheduled.
 type latencySeries struct {
-	// histograms holds microseconds. An element is nil for a second without operations.
-	histograms     []*hdrhistogram.Histogram
-	counts, misses []float64
-	summary        ClassSummary
+	// Histograms holds microseconds. An element is nil for a second without operations.
+	Histograms     []*encodableHistogram
+	Counts, Misses []float64
+	Summary        ClassSummary
 }
 
 func newLatencySeries(secondCount int) *latencySeries {
 	return &latencySeries{
-		histograms: make([]*hdrhistogram.Histogram, secondCount),
-		counts:     make([]float64, secondCount),
-		misses:     make([]float64, secondCount),
+		Histograms: make([]*encodableHistogram, secondCount),
+		Counts:     make([]float64, secondCount),
+		Misses:     make([]float64, secondCount),
 	}
 }
 
-func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, maxLatency.Microseconds(), 2) }
+func newHistogram() *encodableHistogram {
+	return &encodableHistogram{hdrhistogram.New(1, maxLatency.Microseconds(), 2)}
+}
 
 func (s *latencySeries) add(operation measuredOperation) {
-	if s.histograms[operation.second] == nil {
-		s.histograms[operation.second] = newHistogram()
+	if s.Histograms[operation.second] == nil {
+		s.Histograms[operation.second] = newHistogram()
 	}
-	_ = s.histograms[operation.second].RecordValue(operation.latency.Microseconds()) // The latency is in range.
-	s.counts[operation.second]++
-	s.summary.Count++
+	_ = s.Histograms[operation.second].RecordValue(operation.latency.Microseconds()) // The latency is in range.
+	s.Counts[operation.second]++
+	s.Summary.Count++
 	if operation.isAttack {
-		s.summary.AttackCount++
+		s.Summary.AttackCount++
 	}
 	if operation.isError {
-		s.summary.ErrorCount++
+		s.Summary.ErrorCount++
 	}
 	if operation.isMiss {
-		s.misses[operation.second]++
-		s.summary.MissCount++
+		s.Misses[operation.second]++
+		s.Summary.MissCount++
 		if operation.isAttack {
-			s.summary.AttackMissCount++
+			s.Summary.AttackMissCount++
 		}
 	}
 }
 
-func (s *latencySeries) mergeHistograms(seconds secondRange) *hdrhistogram.Histogram {
+func (s *latencySeries) mergeHistograms(seconds secondRange) *encodableHistogram {
 	merged := newHistogram()
 	for second := seconds.first; second < seconds.end; second++ {
-		if s.histograms[second] != nil {
-			merged.Merge(s.histograms[second])
+		if s.Histograms[second] != nil {
+			merged.Merge(s.Histograms[second].Histogram)
 		}
 	}
 	return merged
 }
 
 // getPercentile returns milliseconds, or zero if histogram is nil or empty.
-func getPercentile(histogram *hdrhistogram.Histogram, percentile float64) float64 {
+func getPercentile(histogram *encodableHistogram, percentile float64) float64 {
 	if histogram == nil || histogram.TotalCount() == 0 {
 		return 0
 	}
@@ -103,29 +105,29 @@ func getPercentile(histogram *hdrhistogram.Histogram, percentile float64) float6
 }
 
 func (s *latencySeries) listPercentiles(percentile float64) []float64 {
-	values := make([]float64, len(s.histograms))
-	for second, histogram := range s.histograms {
+	values := make([]float64, len(s.Histograms))
+	for second, histogram := range s.Histograms {
 		values[second] = getPercentile(histogram, percentile)
 	}
 	return values
 }
 
 func (s *latencySeries) summarize() ClassSummary {
-	summary := s.summary
+	summary := s.Summary
 	if summary.Count == 0 {
 		return summary
 	}
-	secondCount := len(s.histograms)
+	secondCount := len(s.Histograms)
 	total := s.mergeHistograms(secondRange{0, secondCount})
 	summary.P50, summary.P99 = getPercentile(total, 50), getPercentile(total, 99)
 	summary.P999, summary.Max = getPercentile(total, 99.9), getPercentile(total, 100)
 	maxima, worst := s.listPercentiles(100), 0
 	for second := range secondCount {
-		if s.misses[second] > s.misses[worst] || s.misses[second] == s.misses[worst] && maxima[second] > maxima[worst] {
+		if s.Misses[second] > s.Misses[worst] || s.Misses[second] == s.Misses[worst] && maxima[second] > maxima[worst] {
 			worst = second
 		}
 	}
-	summary.WorstSecond, summary.WorstSecondCount, summary.WorstSecondMissCount = worst, int(s.counts[worst]), int(s.misses[worst])
+	summary.WorstSecond, summary.WorstSecondCount, summary.WorstSecondMissCount = worst, int(s.Counts[worst]), int(s.Misses[worst])
 	length := min(latencyWindowSeconds, secondCount)
 	for first := 0; first+length <= secondCount; first++ {
 		if p999 := getPercentile(s.mergeHistograms(secondRange{first, first + length}), 99.9); p999 > summary.WorstWindowP999 {

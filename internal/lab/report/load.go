@@ -103,7 +103,7 @@ func (l *clusterLoad) getReadCost(traffic *trafficCounts, seconds secondRange) R
 	readCount := 0.0
 	for second := seconds.first; second < seconds.end; second++ {
 		if l.seconds[second].isSampled() {
-			readCount += traffic.allReads.counts[second] + traffic.floodReads[second]
+			readCount += traffic.AllReads.Counts[second] + traffic.FloodReads[second]
 			for metric, value := range l.seconds[second].total {
 				total[metric] += value
 			}
@@ -122,7 +122,7 @@ func (l *clusterLoad) summarize(input *Input, schedule *schedule, traffic *traff
 	attackSeconds := schedule.attack.End.Sub(schedule.attack.Start).Seconds()
 	summary := Load{
 		UnsampledNodeCount: max(0, input.NodeCount-len(l.nodes)),
-		ReadRatePerNode:    divide(float64(traffic.allReads.summary.AttackCount), attackSeconds*float64(input.NodeCount)),
+		ReadRatePerNode:    divide(float64(traffic.AllReads.Summary.AttackCount), attackSeconds*float64(input.NodeCount)),
 		RequestRatio:       l.findWorstRatio(metricRequests, measured, loadWindowSeconds),
 		OneSecondRatio:     l.findWorstRatio(metricRequests, measured, 1),
 		ClientRequestRatio: l.findWorstRatio(metricClientRequests, measured, loadWindowSeconds),

@@ -64,10 +64,7 @@ func (i *Input) mergeObservations(other Input) {
 	i.ExtraGates = appendDistinct(i.ExtraGates, other.ExtraGates, func(a, b Gate) bool {
 		return a.ID == b.ID && a.Measured == b.Measured && a.Status == b.Status
 	})
-	if other.CheckResult != nil {
-		i.CheckResult = cmp.Or(i.CheckResult, &history.Result{})
-		i.CheckResult.Merge(*other.CheckResult)
-	}
+	i.OperationCount, i.LoadSpan = i.OperationCount+other.OperationCount, getHull(i.LoadSpan, other.LoadSpan)
 }
 
 func mergeDistinct[Element cmp.Ordered](a, b []Element) []Element {

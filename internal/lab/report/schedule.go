@@ -1,6 +1,7 @@
 package report
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -26,14 +27,30 @@ type schedule struct {
 	secondCount int
 }
 
-func newSchedule(input *Input) schedule {
-	result := schedule{measured: getHull(getHull(input.Baseline, input.Attack), input.Recovery), attack: input.Attack}
-	result.span = result.measured
-	for index := range input.Operations {
-		if operation := &input.Operations[index]; isLegitimate(operation) {
-			result.span = getHull(result.span, Interval{getScheduledTime(operation), getScheduledTime(operation) + 1})
+// GetLoadSpan returns the least interval in which every legitimate one of operations was scheduled.
+func GetLoadSpan(operations []history.Operation) (span Interval) {
+	for index := range operations {
+		if operation := &operations[index]; isLegitimate(operation) {
+			span = getHull(span, Interval{getScheduledTime(operation), getScheduledTime(operation) + 1})
 		}
 	}
+	return span
+}
+
+// newBoundedSchedule returns an error, and empties input, if the run is longer than maxRunDuration.
+func newBoundedSchedule(input *Input) (schedule, error) {
+	result := newSchedule(input)
+	duration := result.span.End.Sub(result.span.Start)
+	if duration >= 0 && duration <= maxRunDuration {
+		return result, nil
+	}
+	input.Operations, input.LoadSpan, input.Baseline, input.Attack, input.Recovery = nil, Interval{}, Interval{}, Interval{}, Interval{}
+	return newSchedule(input), fmt.Errorf("the windows and operations span %v, but a run may last at most %v", duration, maxRunDuration)
+}
+
+func newSchedule(input *Input) schedule {
+	result := schedule{measured: getHull(getHull(input.Baseline, input.Attack), input.Recovery), attack: input.Attack}
+	result.span = getHull(result.measured, getHull(input.LoadSpan, GetLoadSpan(input.Operations)))
 	if result.measured.IsEmpty() {
 		result.measured = result.span
 	}

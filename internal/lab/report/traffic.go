@@ -35,22 +35,28 @@ func collectKeyWrites(input *Input) map[history.KeyIndex]keyWrites {
 
 // trafficCounts holds the operations of a run by class and by second.
 type trafficCounts struct {
-	allReads, postCutoff, preCutoff, absent, afterExposure, writes *latencySeries
-	// floodReads counts the attacker's reads that were answered, by second.
-	floodReads []float64
-	// outcomes counts the operations of every phase, by outcome.
-	outcomes map[string]int
+	AllReads, PostCutoff, PreCutoff, Absent, AfterExposure, Writes *latencySeries
+	// FloodReads counts the attacker's reads that were answered, by second.
+	FloodReads []float64
+	// Outcomes counts the operations of every phase, by outcome.
+	Outcomes map[string]int
 	// These count legitimate operations.
-	operationCount, successCount, savedCount int
+	OperationCount, SuccessCount, SavedCount int
 	// oldKeyMisses holds the keys with a pre-cutoff or absent miss more than two epochs after the cutoff.
-	oldKeyMisses map[history.KeyIndex]int
+	// FrequentKeyMissCount is its sum over the keys that were read once a second or more on average.
+	oldKeyMisses         map[history.KeyIndex]int
+	FrequentKeyMissCount int
+}
+
+func (c *trafficCounts) listSeries() []**latencySeries {
+	return []**latencySeries{&c.AllReads, &c.PostCutoff, &c.PreCutoff, &c.Absent, &c.AfterExposure, &c.Writes}
 }
 
 func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 	counts := &trafficCounts{
-		floodReads: make([]float64, schedule.secondCount), outcomes: map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
+		FloodReads: make([]float64, schedule.secondCount), Outcomes: map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
 	}
-	for _, series := range []**latencySeries{&counts.allReads, &counts.postCutoff, &counts.preCutoff, &counts.absent, &counts.afterExposure, &counts.writes} {
+	for _, series := range counts.listSeries() {
 		*series = newLatencySeries(schedule.secondCount)
 	}
 	writesByKey := collectKeyWrites(input)
@@ -62,49 +68,49 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 			counts.addOperation(input, operation, measureOperation(operation, schedule), writesByKey[operation.Key])
 		} else if scheduled := getScheduledTime(operation); operation.Phase == history.PhaseFlood &&
 			!operation.IsWrite() && operation.IsSuccessful() && schedule.span.Contains(scheduled) {
-			counts.floodReads[schedule.getSecond(scheduled)]++
+			counts.FloodReads[schedule.getSecond(scheduled)]++
 		}
 	}
 	for outcome := range history.OutcomeCorrupt + 1 {
-		counts.outcomes[outcome.String()] = outcomeCounts[outcome]
+		counts.Outcomes[outcome.String()] = outcomeCounts[outcome]
 	}
+	counts.FrequentKeyMissCount = counts.countFrequentKeyMisses(input, schedule)
 	return counts
 }
 
 func (c *trafficCounts) addOperation(input *Input, operation *history.Operation, measured measuredOperation, writes keyWrites) {
-	c.operationCount++
+	c.OperationCount++
 	if !measured.isError {
-		c.successCount++
+		c.SuccessCount++
 	}
 	if operation.IsWrite() {
 		if operation.Outcome == history.OutcomeSaved {
-			c.savedCount++
+			c.SavedCount++
 		}
 		if operation.Outcome != history.OutcomeConflict || measured.isMiss {
-			c.writes.add(measured)
+			c.Writes.add(measured)
 		}
 		return
 	}
-	c.allReads.add(measured)
+	c.AllReads.add(measured)
 	scheduled := getScheduledTime(operation)
 	switch {
 	case writes.hasPostCutoffAck && writes.postCutoffAck < scheduled:
-		c.postCutoff.add(measured)
+		c.PostCutoff.add(measured)
 		return
 	case writes.isPresent || !writes.hasPreCutoffAck && int(operation.Key) < input.PreloadedKeyCount:
-		c.preCutoff.add(measured)
+		c.PreCutoff.add(measured)
 	default:
-		c.absent.add(measured)
+		c.Absent.add(measured)
 	}
 	if input.ExposurePassedAt != 0 && scheduled >= input.ExposurePassedAt {
-		c.afterExposure.add(measured)
+		c.AfterExposure.add(measured)
 	}
 	if measured.isMiss && scheduled >= input.Cutoff.Add(2*input.Epoch) {
 		c.oldKeyMisses[operation.Key]++
 	}
 }
 
-// countFrequentKeyMisses sums oldKeyMisses over the keys that were read once a second or more on average.
 func (c *trafficCounts) countFrequentKeyMisses(input *Input, schedule *schedule) int {
 	if len(c.oldKeyMisses) == 0 {
 		return 0
@@ -123,8 +129,8 @@ func (c *trafficCounts) countFrequentKeyMisses(input *Input, schedule *schedule)
 
 func (c *trafficCounts) summarize() Traffic {
 	return Traffic{
-		AllReads: c.allReads.summarize(), PostCutoff: c.postCutoff.summarize(), PreCutoff: c.preCutoff.summarize(),
-		Absent: c.absent.summarize(), AfterExposure: c.afterExposure.summarize(), Writes: c.writes.summarize(),
-		Outcomes: c.outcomes,
+		AllReads: c.AllReads.summarize(), PostCutoff: c.PostCutoff.summarize(), PreCutoff: c.PreCutoff.summarize(),
+		Absent: c.Absent.summarize(), AfterExposure: c.AfterExposure.summarize(), Writes: c.Writes.summarize(),
+		Outcomes: c.Outcomes,
 	}
 }

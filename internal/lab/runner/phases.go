@@ -123,7 +123,7 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		load.Go(func() { r.generator.RunLoad(ctx) })
 		load.Go(func() { r.generator.RunShardFlood(ctx, snapshot.GetShardCount()) })
 	}
-	warmUpEnd := time.Now().Add(warmUpDuration)
+	warmUpEnd := time.Now().Add(s.Workload.RampUp + warmUpDuration)
 	r.logger.Printf("load started; waiting for the first groups after the cutoff")
 	err := r.runPhase(ctx, "rotation", s.Schedule.Rotation, func(ctx context.Context) error {
 		if r.restartCount == 0 {

@@ -101,6 +101,8 @@ type Workload struct {
 	NewConnectionShare float64 `yaml:"new_connection_share"`
 	// ResumesTLSSessions is false if every connection makes a full handshake.
 	ResumesTLSSessions bool `yaml:"tls_resumption"`
+	// RampUp is the time in which the read rate rises to its full value, while the clients open their connections.
+	RampUp time.Duration `yaml:"ramp_up"`
 	// WriteTimeout is how long a client retries and resolves a write before it reports unknown.
 	WriteTimeout time.Duration `yaml:"write_timeout"`
 	// SyncHistory makes the record of each write durable before the write is sent and after its answer.

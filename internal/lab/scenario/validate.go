@@ -98,6 +98,7 @@ func (v validator) validateWorkload(workload Workload) {
 	v.requireShare("conditional_share", workload.ConditionalShare)
 	v.requireShare("cold_client_share", workload.ColdClientShare)
 	requireRange(v, "new_connection_share", workload.NewConnectionShare, 0, max(0, 1-workload.ColdClientShare))
+	v.requireDuration("ramp_up", workload.RampUp, 0)
 	v.requireDuration("write_timeout", workload.WriteTimeout, 5*time.Second)
 	for index, burst := range workload.Bursts {
 		item := v.enterItem("bursts", index)

@@ -124,7 +124,7 @@ func (g *Generator) getKnownVersion(key history.KeyIndex) *atomic.Uint64 {
 
 // readKey reads and records one key, and returns an error unless the store gave an answer.
 func (g *Generator) readKey(ctx context.Context, reader *client.Client, key history.KeyIndex, phase history.Phase, scheduled time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithDeadline(ctx, scheduled.Add(readTimeout))
 	defer cancel()
 	operation := history.Operation{
 		Kind: history.KindGet, Key: key, Phase: phase, Scheduled: timing.ToHistoryTime(scheduled), Call: timing.GetHistoryTime(),

@@ -113,8 +113,15 @@ func (g *Generator) getReadRate(instant time.Time) float64 {
 }
 
 func (g *Generator) runReads(ctx context.Context) {
-	random := g.newRandom(streamReads)
-	runOpenLoop(ctx, random, g.getReadRate, func(scheduled time.Time) request {
+	const initialRampShare = 0.1
+	random, startedAt := g.newRandom(streamReads), time.Now()
+	getRate := func(instant time.Time) float64 {
+		if elapsed := instant.Sub(startedAt); elapsed < g.workload.RampUp {
+			return g.getReadRate(instant) * max(float64(elapsed)/float64(g.workload.RampUp), initialRampShare)
+		}
+		return g.getReadRate(instant)
+	}
+	runOpenLoop(ctx, random, getRate, func(scheduled time.Time) request {
 		key, reader, clientDraw := g.drawReadKey(random, scheduled), g.clients.pickClient(random), random.Float64()
 		isCold := clientDraw < g.workload.ColdClientShare
 		if !isCold && clientDraw < g.workload.ColdClientShare+g.workload.NewConnectionShare {
