@@ -70,7 +70,7 @@ func (call *call) replaceRequest(request *request) {
 
 // stop frees the slots of the losing attempts, which a silent node would hold until their deadline.
 func (call *call) stop() {
-	call.class.window.releaseSlots(call.pendingCount, &call.waiter)
+	call.releaseSlots(call.pendingCount)
 	if call.timer != nil {
 		call.timer.Stop()
 	}
@@ -114,7 +114,7 @@ func (call *call) awaitReply(until time.Time) *reply {
 
 func (call *call) acceptReply(reply *reply) *reply {
 	call.pendingCount--
-	call.class.window.releaseSlots(1, nil)
+	call.releaseSlots(1)
 	reply.isAccepted = true
 	return reply
 }
@@ -126,7 +126,7 @@ func (call *call) tryAttempt(now time.Time) {
 			call.advanceLatestTime(now, isDue)
 			call.startAttempt(endpoint, now)
 		} else {
-			call.class.window.releaseSlots(1, nil)
+			call.releaseSlots(1)
 		}
 	}
 	earlyDelay := call.class.getEarlyDelay(call.tryCount) + call.request.getUploadDelay()
@@ -149,6 +149,13 @@ func (call *call) acquireSlot(now time.Time, isDue bool) bool {
 		return false
 	default:
 		return call.class.window.acquireSlot(false, &call.waiter)
+	}
+}
+
+// releaseSlots does nothing for a bulk call, which has no traffic class.
+func (call *call) releaseSlots(count int) {
+	if call.class != nil {
+		call.class.window.releaseSlots(count, &call.waiter)
 	}
 }
 
