@@ -19,9 +19,9 @@ import (
 
 const (
 	rosterPollInterval = 500 * time.Millisecond
-	// These bound the mean interval between the attempts of all nodes that have the same step due.
-	minAttemptInterval = 30 * time.Millisecond
-	maxAttemptInterval = 500 * time.Millisecond
+	// contentionDelay, times the number of nodes that have the same step due, bounds the random delay before a
+	// step. Updates of the catalog are conditional on its version, so simultaneous ones conflict.
+	contentionDelay = 30 * time.Millisecond
 	// saveDelayPerNode, times the size of the roster, is how long the catalog must be unchanged before a routine
 	// rewrite of the cluster file, unless the last rewrite is maxSaveDelay old.
 	saveDelayPerNode = 20 * time.Millisecond
@@ -45,9 +45,7 @@ type rosterAgent struct {
 	// polledVersion is the catalog version of the last poll, which a poll first saw at changedAt.
 	polledVersion wire.Version
 	changedAt     time.Time
-	// attemptDuration is how long the last attempt at a step took.
-	attemptDuration time.Duration
-	barrier         stepBarrier
+	barrier       stepBarrier
 }
 
 // run returns when ctx ends.
@@ -87,22 +85,10 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
 		return saveErr
 	}
-	// A longer delay is drawn again at the next poll, so that it shrinks as other nodes complete the step.
-	delay := rand.N(getContentionWindow(countNodesAtStep(status.Nodes, step), a.attemptDuration))
-	if delay > rosterPollInterval || !sleepUntilDone(ctx, delay) {
-		return saveErr
+	if !sleepUntilDone(ctx, rand.N(contentionDelay*time.Duration(countNodesAtStep(status.Nodes, step)))) {
+		return nil
 	}
-	startedAt := time.Now()
-	err = a.performStep(ctx, status.ID)
-	a.attemptDuration = time.Since(startedAt)
-	return errors.Join(saveErr, err)
-}
-
-// getContentionWindow bounds the random delay before a step that nodeCount nodes have due. Updates of the catalog
-// are conditional on its version, so only one of any overlapping attempts succeeds. With a window that ignored
-// attemptDuration, a slow system shard would spend its time on conflicts, and become slower still.
-func getContentionWindow(nodeCount int, attemptDuration time.Duration) time.Duration {
-	return time.Duration(nodeCount) * min(max(attemptDuration, minAttemptInterval), maxAttemptInterval)
+	return errors.Join(saveErr, a.performStep(ctx, status.ID))
 }
 
 // performStep acts only on a linearizable catalog, and commits only if that catalog is still current.

@@ -33,15 +33,3 @@ func TestSmallRosterIsSavedAtOnce(t *testing.T) {
 		t.Error("no rewrite is due at the first poll after a change of 16 nodes")
 	}
 }
-
-func TestAttemptsRarelyOverlapWhenTheSystemShardIsSlow(t *testing.T) {
-	const nodeCount = 240
-	for _, attemptDuration := range []time.Duration{0, 10 * time.Millisecond, 400 * time.Millisecond} {
-		if window := getContentionWindow(nodeCount, attemptDuration); window <= 0 || window < nodeCount*attemptDuration {
-			t.Errorf("a window of %v does not fit %d attempts of %v", window, nodeCount, attemptDuration)
-		}
-	}
-	if window := getContentionWindow(1, time.Minute); window > rosterPollInterval {
-		t.Errorf("after a timeout, a single node has a window of %v, expected an attempt at every poll", window)
-	}
-}
