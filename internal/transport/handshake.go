@@ -34,7 +34,7 @@ func (t *Transport) getPendingHandshake(p *peer, now time.Duration) *pendingHand
 // addHello requires a free slot in batch. The caller holds mutex.
 func (t *Transport) addHello(batch *sendBatch, p *peer, now time.Duration) {
 	if pending := t.getPendingHandshake(p, now); pending != nil {
-		t.addHandshakePacket(batch, p, packetHello, &handshakeBlock{challenge: pending.challenge})
+		t.addHandshakePacket(batch, p, packetHello, &handshakeBlock{challenge: pending.challenge}, now)
 	}
 }
 
@@ -46,12 +46,12 @@ func (t *Transport) answerHello(batch *sendBatch, p *peer, hello *packet, now ti
 		t.scheduleReply(p, p.current)
 	} else if pending := t.getPendingHandshake(p, now); pending != nil {
 		offer := handshakeBlock{challenge: pending.challenge, echo: peerChallenge, credential: pending.identity.credential}
-		t.addHandshakePacket(batch, p, packetOffer, &offer)
+		t.addHandshakePacket(batch, p, packetOffer, &offer, now)
 	}
 }
 
-func (t *Transport) addHandshakePacket(batch *sendBatch, p *peer, kind packetType, block *handshakeBlock) {
-	batch.addDatagram(appendHandshakeBlock(appendPacketPrefix(batch.getBuffer(), kind, t.nodeID), block), p.address)
+func (t *Transport) addHandshakePacket(batch *sendBatch, p *peer, kind packetType, block *handshakeBlock, now time.Duration) {
+	batch.addDatagram(appendHandshakeBlock(appendPacketPrefix(batch.getBuffer(), kind, t.nodeID), block), p, now)
 }
 
 // isChallengeEchoed reports whether the sender of an offer or accept packet receives at the address of p.
@@ -81,6 +81,7 @@ func (t *Transport) completeHandshake(p *peer, received *packet, now time.Durati
 	}
 	created.createdAt = now
 	p.previous, p.current = p.current, created
+	p.silence = silenceTracker{}
 	t.counters.handshakes.Add(1)
 	t.scheduleReply(p, created)
 	return created

@@ -21,8 +21,7 @@ const (
 
 // requestSession handles a peer that has frames and no usable session: it bounds the queue, adds a hello
 // to batch if one is due, and schedules the next attempt. It requires mutex and a free slot in batch.
-func (t *Transport) requestSession(batch *sendBatch, p *peer) {
-	now := t.getTime()
+func (t *Transport) requestSession(batch *sendBatch, p *peer, now time.Duration) {
 	t.trimWaitingFrames(p, now)
 	if len(p.queue) == 0 {
 		return

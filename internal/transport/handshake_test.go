@@ -158,3 +158,13 @@ func TestExpiredIdentityIsReplaced(t *testing.T) {
 		t.Error("the challenge or the X25519 key outlived identityLifetime")
 	}
 }
+
+func TestPingIsAnsweredAfterTheSendCountLimit(t *testing.T) {
+	first, second := startPair(t)
+	requireDelivery(t, first, second, 10)
+	requireDelivery(t, second, first, 10)
+	second.mutex.Lock()
+	second.peers[1].current.sendCount = maxSendCount
+	second.mutex.Unlock()
+	requireDelivery(t, first, second, streamMessageSize)
+}

@@ -30,6 +30,7 @@ type peer struct {
 	lastHelloAt  time.Duration
 	// retryInterval is the time from lastHelloAt to a retransmission. A datagram from the peer resets it.
 	retryInterval time.Duration
+	silence       silenceTracker
 
 	outbound    *outboundStream
 	connections []*streamConnection

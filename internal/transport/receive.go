@@ -73,7 +73,7 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 	if s == nil && !p.isChallengeEchoed(received) {
 		r.counters.addDrops(DropUnknownSession, 1)
 		returned := appendPacketPrefix(r.replies.getBuffer(), received.kind|packetReturnedFlag, r.nodeID)
-		r.replies.addDatagram(append(returned, datagram[packetPrefixSize:]...), p.address)
+		r.replies.addDatagram(append(returned, datagram[packetPrefixSize:]...), p, r.now)
 		return
 	}
 	if s == nil {
@@ -100,7 +100,7 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 // confirmSession records that the peer has s.
 func (r *receiver) confirmSession(p *peer, s *session) {
 	s.unconfirmedBlock = nil
-	p.retryInterval = 0
+	p.retryInterval, p.silence = 0, silenceTracker{}
 	if s == p.current && r.now-s.createdAt > previousSessionLifetime {
 		p.previous = nil
 	}
@@ -118,7 +118,12 @@ func (r *receiver) handleFrame(p *peer, s *session, decoded *frame) {
 			r.messages = append(r.messages, Message{From: p.id, Payload: payload})
 		}
 	case framePing:
-		r.scheduleReply(p, s)
+		if s.canSend() {
+			r.scheduleReply(p, s)
+		} else {
+			// Only a queued frame starts the handshake for a new session.
+			r.enqueueFrame(p, frame{kind: framePing})
+		}
 	}
 }
 
@@ -143,6 +148,7 @@ func (r *receiver) handleReturnedPacket(p *peer, returned *packet) {
 		r.counters.addDrops(DropReplay, 1)
 		return
 	}
+	p.silence = silenceTracker{}
 	r.visitFrames(bytes.Clone(plaintext), func(decoded frame) { r.enqueueFrame(p, decoded) })
 }
 

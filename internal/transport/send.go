@@ -151,8 +151,8 @@ func (t *Transport) fillBatch(batch *sendBatch) (isComplete bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s := &t.sender
-	completeCount := 0
-	for completeCount < len(s.readyPeers) && t.addPeerDatagrams(batch, s.readyPeers[completeCount]) {
+	completeCount, now := 0, t.getTime()
+	for completeCount < len(s.readyPeers) && t.addPeerDatagrams(batch, s.readyPeers[completeCount], now) {
 		s.readyPeers[completeCount].isReady = false
 		completeCount++
 	}
@@ -162,22 +162,22 @@ func (t *Transport) fillBatch(batch *sendBatch) (isComplete bool) {
 }
 
 // addPeerDatagrams returns false if batch is full, in which case p may have more to send.
-func (t *Transport) addPeerDatagrams(batch *sendBatch, p *peer) (isComplete bool) {
-	t.sender.removeFrames(p, t.addSessionDatagrams(batch, p, p.current, p.queue))
-	t.addSessionDatagrams(batch, p, p.previous, nil)
+func (t *Transport) addPeerDatagrams(batch *sendBatch, p *peer, now time.Duration) (isComplete bool) {
+	t.sender.removeFrames(p, t.addSessionDatagrams(batch, p, p.current, p.queue, now))
+	t.addSessionDatagrams(batch, p, p.previous, nil, now)
 	if batch.isFull() {
 		return false
 	}
 	if len(p.queue) > 0 {
-		t.requestSession(batch, p)
+		t.requestSession(batch, p, now)
 	}
 	return true
 }
 
-func (t *Transport) addSessionDatagrams(batch *sendBatch, p *peer, s *session, frames []queuedFrame) (sealedCount int) {
+func (t *Transport) addSessionDatagrams(batch *sendBatch, p *peer, s *session, frames []queuedFrame, now time.Duration) (sealedCount int) {
 	for s.canSend() && (sealedCount < len(frames) || s.isReplyDue) && !batch.isFull() {
 		datagram, frameCount := s.sealDatagram(batch.getBuffer(), t.nodeID, frames[sealedCount:])
-		batch.addDatagram(datagram, p.address)
+		batch.addDatagram(datagram, p, now)
 		sealedCount += frameCount
 	}
 	return sealedCount

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 type addressedDatagram struct {
 	content []byte
 	address netip.AddrPort
+	// isForSilentPeer selects datagramSocket.silentRawConnection for an outbound datagram.
+	isForSilentPeer bool
 }
 
 // sendBatch is a reusable set of outbound datagrams. The zero value is empty.
@@ -41,17 +44,21 @@ func (b *sendBatch) getBuffer() []byte {
 	return make([]byte, 0, maxDatagramSize)
 }
 
-// addDatagram appends a datagram that was built in the result of getBuffer.
-func (b *sendBatch) addDatagram(content []byte, destination netip.AddrPort) {
-	b.datagrams[b.count] = addressedDatagram{content: content, address: destination}
+// addDatagram appends a datagram that was built in the result of getBuffer. The caller holds Transport.mutex.
+func (b *sendBatch) addDatagram(content []byte, to *peer, now time.Duration) {
+	b.datagrams[b.count] = addressedDatagram{content: content, address: to.address, isForSilentPeer: to.silence.recordSend(now)}
 	b.count++
 }
 
 // datagramSocket is a UDP socket with batched reads and writes.
 type datagramSocket struct {
+	network       string
 	connection    *net.UDPConn
 	rawConnection syscall.RawConn
-	isClosed      atomic.Bool
+	// silentConnection only sends, and only to silent peers. Where it is nil, silentRawConnection is rawConnection.
+	silentConnection    *net.UDPConn
+	silentRawConnection syscall.RawConn
+	isClosed            atomic.Bool
 }
 
 func listenForDatagrams(network string, address *net.UDPAddr) (*datagramSocket, error) {
@@ -66,12 +73,16 @@ func listenForDatagrams(network string, address *net.UDPAddr) (*datagramSocket, 
 	// Some systems refuse a size above their limit. The default size then applies.
 	_ = connection.SetReadBuffer(socketBufferSize)
 	_ = connection.SetWriteBuffer(socketBufferSize)
-	return &datagramSocket{connection: connection, rawConnection: rawConnection}, nil
+	return &datagramSocket{network: network, connection: connection, rawConnection: rawConnection, silentRawConnection: rawConnection}, nil
 }
 
 func (s *datagramSocket) close() error {
 	s.isClosed.Store(true)
-	return s.connection.Close()
+	var err error
+	if s.silentConnection != nil {
+		err = s.silentConnection.Close()
+	}
+	return errors.Join(err, s.connection.Close())
 }
 
 // writeBatch sends and empties batch. An error, such as a full socket buffer or a firewall's refusal, drops

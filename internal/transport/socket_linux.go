@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
+	"net"
 	"net/netip"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -93,12 +97,19 @@ func (w *datagramWriter) writeDatagrams(socket *datagramSocket, datagrams []addr
 			w.sentCount = w.vector.transferDatagrams(unix.SYS_SENDMMSG, descriptor, w.pendingCount)
 		}
 	}
+	connection, isForSilentPeer := socket.rawConnection, datagrams[0].isForSilentPeer
+	if isForSilentPeer {
+		connection = socket.silentRawConnection
+	}
 	for index, datagram := range datagrams {
+		if datagram.isForSilentPeer != isForSilentPeer {
+			break
+		}
+		w.pendingCount = index + 1
 		w.vector.setBuffer(index, datagram.content)
 		w.vector.addresses[index].encodeAddress(datagram.address)
 	}
-	w.pendingCount = len(datagrams)
-	if socket.rawConnection.Control(w.send) != nil {
+	if connection.Control(w.send) != nil {
 		return 0
 	}
 	return w.sentCount
@@ -132,4 +143,41 @@ func (s *datagramSocket) readBatches(handle func([]addressedDatagram)) error {
 		}
 		return true
 	})
+}
+
+// openSilentConnection binds a second socket to the same address. The first one gets SO_REUSEPORT only now, so
+// that its own bind has failed if the port was taken.
+func (s *datagramSocket) openSilentConnection() error {
+	enableReuse := func(_, _ string, connection syscall.RawConn) error {
+		return setSocketOption(connection, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
+	}
+	if err := enableReuse("", "", s.rawConnection); err != nil {
+		return err
+	}
+	opened, err := (&net.ListenConfig{Control: enableReuse}).ListenPacket(context.Background(), s.network, s.connection.LocalAddr().String())
+	if err != nil {
+		return err
+	}
+	connection := opened.(*net.UDPConn)
+	rawConnection, err := connection.SyscallConn()
+	if err == nil {
+		// The program returns the index of the socket that receives a datagram, which is always the first.
+		program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}}
+		err = setSocketOption(s.rawConnection, func(descriptor int) error {
+			return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program)
+		})
+	}
+	if err != nil {
+		return errors.Join(err, connection.Close())
+	}
+	_ = connection.SetWriteBuffer(socketBufferSize) // Linux caps the size, and reports no error.
+	s.silentConnection, s.silentRawConnection = connection, rawConnection
+	return nil
+}
+
+func setSocketOption(connection syscall.RawConn, set func(descriptor int) error) (err error) {
+	controlErr := connection.Control(func(descriptor uintptr) { err = set(int(descriptor)) })
+	return errors.Join(controlErr, err)
 }

@@ -24,3 +24,6 @@ func (s *datagramSocket) readBatches(handle func([]addressedDatagram)) error {
 	}
 	return nil
 }
+
+// openSilentConnection does nothing, so silent peers share the main socket.
+func (*datagramSocket) openSilentConnection() error { return nil }

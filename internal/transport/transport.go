@@ -102,6 +102,9 @@ func Listen(config Config) (*Transport, error) {
 	if t.logger == nil {
 		t.logger = slog.New(slog.DiscardHandler)
 	}
+	if err := socket.openSilentConnection(); err != nil {
+		t.logger.Warn("could not open a second UDP socket, so hosts of this subnet that are down can fill the send buffer", "error", err)
+	}
 	t.lifetime, t.cancelLifetime = context.WithCancel(context.Background())
 	return t, nil
 }
