@@ -15,7 +15,7 @@ import (
 
 const (
 	// A node reads the system shard at once while it does so less than refreshBurstRate times a second, and
-	// otherwise once each refreshInterval. That bounds what a flood of made-up tokens costs the shard.
+	// otherwise once each refreshInterval. That bounds what a flood of invalid tokens costs the shard.
 	refreshBurstRate = 3
 	refreshInterval  = 500 * time.Millisecond
 	// adminFreshness is how old a catalog may be when it authorizes an administrator or a backup.
@@ -95,9 +95,14 @@ func (c *Coordinator) GetCatalog(isLinearizable bool, done func(api.Catalog, err
 	}
 }
 
-// UpdateCatalog implements api.Operations. After ErrUnavailable the update may still take effect.
+// UpdateCatalog implements api.Operations. After ErrUnavailable the update may still take effect. A token
+// that replaces a revoked one may use the reserve of the catalog.
 func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
 	change := &wire.CatalogChange{ExpectedVersion: update.ExpectedVersion, Records: directory.EncodeUpdate(update)}
+	if len(update.PutTokens) > 0 && len(update.DeleteTokens) == 0 && !c.directory.Catalog.HasCapacityForTokens(change.Records) {
+		done(0, api.ErrShardFull)
+		return
+	}
 	binary.BigEndian.PutUint64(change.ID[:], uint64(c.endpoint.GetTimestamp())<<16)
 	binary.BigEndian.PutUint64(change.ID[8:], c.endpoint.Random.Uint64())
 	c.groups.Propose(wire.SystemShard, wire.ClassMaintenance, wire.Command{Catalog: change}, c.getDeadline(bulkTimeout), func(result wire.Result, err error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/api"
 	"github.com/jorvik-press/shiftkv/internal/env"
+	"github.com/jorvik-press/shiftkv/internal/index"
 	"github.com/jorvik-press/shiftkv/internal/placement"
 	"github.com/jorvik-press/shiftkv/internal/rpc"
 	"github.com/jorvik-press/shiftkv/internal/wire"
@@ -28,6 +29,10 @@ const (
 
 // maxEpochDuration keeps multiples of the epoch duration within the range of time.Duration.
 const maxEpochDuration = 365 * 24 * time.Hour
+
+// reservedCatalogSize is the part of index.MaxCatalogSize that new tokens cannot use. A node with a new disk,
+// a new node and the reset of a shard each need a record.
+const reservedCatalogSize = 2 << 20
 
 // Catalog is this node's copy of the system shard, as of Version. Tombstones are kept, so any node can
 // give any other the records after a version. Only the catalog changes its exported fields.
@@ -67,10 +72,10 @@ type Roster struct {
 
 // FindNode returns the node with the given ID, or nil.
 func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
-	if index, exists := slices.BinarySearchFunc(r.Nodes, id, func(node wire.Node, id wire.NodeID) int {
+	if nodeIndex, exists := slices.BinarySearchFunc(r.Nodes, id, func(node wire.Node, id wire.NodeID) int {
 		return int(node.ID) - int(id)
 	}); exists {
-		return &r.Nodes[index]
+		return &r.Nodes[nodeIndex]
 	}
 	return nil
 }
@@ -231,6 +236,16 @@ func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Toke
 		return wire.Token{}, api.ErrForbidden
 	}
 	return token, nil
+}
+
+// HasCapacityForTokens reports whether records fit into the catalog without using reservedCatalogSize.
+func (c *Catalog) HasCapacityForTokens(records []wire.Record) bool {
+	size := reservedCatalogSize
+	c.visitRecords("", func(record wire.Record) { size += index.GetRecordSize(&record) })
+	for _, record := range records {
+		size += index.GetRecordSize(&record)
+	}
+	return size <= index.MaxCatalogSize
 }
 
 // GetRefillingNodes returns the nodes of the roster that are restoring their copies on a new disk.

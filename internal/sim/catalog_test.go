@@ -3,10 +3,12 @@ package sim_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/index"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
@@ -103,4 +105,25 @@ func TestRosterIsReplacedWithoutLosingData(t *testing.T) {
 	f.putKeys(1, objectSize)
 	catalog, err := runCall(f, added[0], func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
 	f.require(err == nil && len(catalog.Nodes) == 5 && catalog.Nodes[0].ID == added[0] && catalog.NextNodeID == 10, "GetCatalog returned %+v and %v", catalog, err)
+}
+
+func TestTokensLeaveCapacityForOtherRecords(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 1
+	f := startFixture(t, config)
+	tokenCount := byte(0)
+	for size := index.MaxCatalogSize / 2; size > 0; {
+		token := wire.Token{Hash: wire.Digest{1, tokenCount}, Roles: wire.RoleWrite, Holder: strings.Repeat("h", size)}
+		_, err := runCall(f, 0, func(operations api.Operations, done func(wire.Version, error)) {
+			operations.UpdateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{token}}, done)
+		})
+		if errors.Is(err, api.ErrShardFull) {
+			size /= 2
+			continue
+		}
+		tokenCount++
+		f.require(err == nil && tokenCount < 100, "token %d returned %v", tokenCount, err)
+	}
+	f.updateCatalog(api.CatalogUpdate{StartRefills: []wire.NodeID{0, 1, 2, 3, 4, 5, 6, 7}})
+	f.updateCatalog(api.CatalogUpdate{DeleteTokens: []wire.Digest{{1, 0}}, PutTokens: []wire.Token{{Hash: wire.Digest{2}, Roles: wire.AllRoles}}})
 }
