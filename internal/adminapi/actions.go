@@ -125,7 +125,7 @@ type ShardRestore struct {
 	Generation wire.Generation `json:"generation"`
 	// AcceptsDataLoss must be set for StartRestore.
 	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
-	// Time is the importer's clock. FinishRestore expires the write IDs before it.
+	// Time is the importer's clock, which both actions check. FinishRestore expires the write IDs before it.
 	Time wire.Timestamp `json:"time,omitempty"`
 }
 

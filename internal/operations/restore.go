@@ -12,6 +12,8 @@ import (
 )
 
 // maxImporterClockLead bounds the time after a restore in which the shard refuses new write IDs as expired.
+// The floor follows the imports, so it takes the later of two clocks. The restore of a whole cluster sets its
+// floor before the imports, takes the earlier clock, and so tolerates more skew.
 const maxImporterClockLead = 5 * time.Second
 
 // CheckRestoreToken refuses an administrator's token that cannot import every key.
@@ -28,6 +30,9 @@ func (s *Service) checkRestore(actor wire.Token, request adminapi.ShardRestore) 
 	}
 	if request.Shard == wire.SystemShard || int(request.Shard) > s.Genesis.ShardCount {
 		return adminapi.ErrRefused.WithDetail("shard must be from 1 to %d; the system shard cannot be restored alone", s.Genesis.ShardCount)
+	}
+	if now := time.Now(); request.Time.ToTime().Sub(now) > maxImporterClockLead {
+		return adminapi.ErrRefused.WithDetail("time is %d, more than %v after the node's %d; correct the clock", request.Time, maxImporterClockLead, now.UnixMilli())
 	}
 	return nil
 }
@@ -82,17 +87,15 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 	if err != nil {
 		return request, err
 	}
-	floors, now := api.Floors{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation}, time.Now()
+	floors := api.Floors{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation}
 	switch status := s.getShardStatus(ctx, request.Shard); {
-	case request.Time.ToTime().Sub(now) > maxImporterClockLead:
-		return request, adminapi.ErrRefused.WithDetail("time is %d, more than %v after the node's %d; correct the clock", request.Time, maxImporterClockLead, now.UnixMilli())
 	case !status.IsAvailable && !status.IsRestoring:
 		return request, api.ErrUnavailable
 	case status.Epoch.GetGeneration() != request.Generation:
 		return request, adminapi.ErrRefused.WithDetail("shard %d was reset in generation %d, not %d", request.Shard, status.Epoch.GetGeneration(), request.Generation)
 	case status.IsRestoring:
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
-		floors.WriteIDTime = max(request.Time, wire.NewTimestamp(now))
+		floors.WriteIDTime = max(request.Time, wire.NewTimestamp(time.Now()))
 	}
 	return request, s.raiseFloors(ctx, request.Shard, floors)
 }

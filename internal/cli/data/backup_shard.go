@@ -30,7 +30,9 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
-	restore := adminapi.ShardRestore{Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true}
+	restore := adminapi.ShardRestore{
+		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
+	}
 	if restore, err = sendRestoreAction(ctx, flags, adminapi.StartRestore, restore); err != nil {
 		return fmt.Errorf("start the restore of shard %d: %w", shard, err)
 	}
