@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/mdlayher/netlink"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
@@ -15,6 +16,10 @@ const tableName = "shiftkv_lab"
 
 // maxElementsPerMessage keeps an element list below the 64 KiB limit of a netlink attribute.
 const maxElementsPerMessage = 1000
+
+// maxTransactionSize is the size of the socket's send buffer, which must hold a whole transaction. A block takes
+// about 100 bytes, so the default of 208 KiB would allow about 2,200.
+const maxTransactionSize = 4 << 20
 
 // Block drops DropPercent of those packets of Node that Mode selects.
 type Block struct {
@@ -38,7 +43,9 @@ type Firewall struct {
 // Open creates the table with no rules. It replaces a table that a killed run left behind.
 func Open() (*Firewall, error) {
 	// Closing a netfilter socket waits for the kernel's deferred work, so one socket serves all updates.
-	connection, err := nftables.New(nftables.AsLasting())
+	connection, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
+		return socket.SetWriteBuffer(maxTransactionSize)
+	}))
 	if err != nil {
 		return nil, fmt.Errorf("connect to nftables: %w", err)
 	}

@@ -168,3 +168,15 @@ func TestNodesThatShareAnAddressAreBlockedSeparately(t *testing.T) {
 		t.Error("a blocked node opened a stream")
 	}
 }
+
+func TestOneTransactionBlocksEveryNodeAtFullScale(t *testing.T) {
+	firewall, layout := openFirewall(t), topology.NewSingleMachine(4096)
+	var blocks []Block
+	for _, node := range layout.Nodes[1:] {
+		blocks = append(blocks, Block{node, scenario.ModeBlock, 100})
+	}
+	requireNoError(t, firewall.SetBlocks(blocks))
+	if countDeliveries(t, layout.Nodes[0].Peer, layout.Nodes[4095].Peer, 1) != 0 {
+		t.Error("a packet to a blocked node was delivered")
+	}
+}
