@@ -11,10 +11,7 @@ import (
 
 // faultActions lists the faults that the injector can start, and the weights that a seed chooses from. A
 // zero weight disables a fault for the whole seed, which lets the others reach deeper states.
-var faultActions = []struct {
-	inject  func(*faultInjector)
-	weights []int
-}{
+var faultActions = actionTable[*faultInjector]{
 	{(*faultInjector).crashOneNode, []int{1, 4, 8}},
 	{(*faultInjector).crashManyNodes, []int{0, 1, 3}},
 	{(*faultInjector).crashAllNodes, []int{0, 0, 1, 2}},
@@ -43,7 +40,7 @@ type faultConfig struct {
 
 func drawFaultConfig(random *rand.Rand) faultConfig {
 	const microsecond, millisecond = time.Microsecond, time.Millisecond
-	config := faultConfig{
+	return faultConfig{
 		MeanInterval: drawElement(random, 300*millisecond, 700*millisecond, 1500*millisecond),
 		MaxDuration:  drawElement(random, 500*millisecond, 2*time.Second, 5*time.Second),
 		DamageRate:   drawElement(random, 0, 0.3, 0.9),
@@ -63,12 +60,9 @@ func drawFaultConfig(random *rand.Rand) faultConfig {
 			},
 			ReadErrorRate: drawElement(random, 0, 0, 0.03),
 		},
-		Batch: simenv.Latency{Min: microsecond, Max: drawElement(random, 50*microsecond, 2*millisecond)},
+		Batch:   simenv.Latency{Min: microsecond, Max: drawElement(random, 50*microsecond, 2*millisecond)},
+		Weights: faultActions.drawWeights(random),
 	}
-	for _, action := range faultActions {
-		config.Weights = append(config.Weights, drawElement(random, action.weights...))
-	}
-	return config
 }
 
 // faultInjector starts random faults at random times. Each fault ends by itself, or at stop.
@@ -143,7 +137,7 @@ func (f *faultInjector) schedule(delay time.Duration, action func()) {
 
 func (f *faultInjector) scheduleNextFault() {
 	f.schedule(drawInterval(f.random, f.config.MeanInterval), func() {
-		faultActions[drawWeightedIndex(f.random, f.config.Weights)].inject(f)
+		faultActions[drawWeightedIndex(f.random, f.config.Weights)].start(f)
 		f.scheduleNextFault()
 	})
 }

@@ -16,6 +16,10 @@ const (
 	faultStream
 )
 
+// From firstLargeBudgetSeed on, recent holds many records through rotations, snapshots and relocations. Such a
+// seed may never exceed its budget, so it needs no flush to pass.
+const firstLargeBudgetSeed = 1_000_000_000_000
+
 // scenario is everything that a seed fixes before its run starts.
 type scenario struct {
 	Config   Config
@@ -31,6 +35,10 @@ func drawScenario(seed uint64) scenario {
 	random := simenv.NewRandom(seed, scenarioStream)
 	config := drawConfig(random)
 	config.Seed = seed
+	if seed >= firstLargeBudgetSeed {
+		config.Tuning.RecentBudget = drawElement(random, 512, 1<<10, 2<<10, 64<<10)
+		config.Settings.RelocationPeriod = simenv.DrawDuration(random, 2*time.Second, 40*time.Second)
+	}
 	return scenario{
 		Config:            config,
 		Workload:          drawWorkloadConfig(random, config.Tuning.InlineValueSize),
@@ -67,6 +75,20 @@ func drawConfig(random *rand.Rand) Config {
 
 // drawElement returns one of choices, uniformly.
 func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// actionTable lists what an Actor can start, each with the weights that a seed chooses from.
+type actionTable[Actor any] []struct {
+	start   func(Actor)
+	weights []int
+}
+
+// drawWeights returns one weight for each action.
+func (table actionTable[Actor]) drawWeights(random *rand.Rand) (weights []int) {
+	for _, action := range table {
+		weights = append(weights, drawElement(random, action.weights...))
+	}
+	return weights
+}
 
 // drawWeightedIndex returns an index of weights in proportion to its weight. The sum must be positive.
 func drawWeightedIndex(random *rand.Rand, weights []int) int {

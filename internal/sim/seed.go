@@ -107,7 +107,7 @@ func (r *seedRun) runFaultPhase() {
 	for r.GetFailure() == nil {
 		counters, operationCount := r.GetCounters(), r.log.completedCount
 		if operationCount >= minOperationCount && counters.Rotations >= minRotationCount &&
-			counters.Flushes > 0 && counters.Relocations > 0 {
+			(counters.Flushes > 0 || r.Config.Seed >= firstLargeBudgetSeed) && counters.Relocations > 0 {
 			r.workload.isStopped = true
 			r.faults.stop()
 			return

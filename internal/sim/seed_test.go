@@ -23,7 +23,7 @@ var (
 	seedCount     = flag.Uint64("seeds", quickSeedCount, "the number of consecutive seeds to run")
 	firstSeed     = flag.Uint64("first-seed", 1, "the first seed to run")
 	isTracing     = flag.Bool("trace-run", false, "with -seed, print the logs, faults and client operations")
-	traceMessages = flag.Bool("trace-messages", false, "like -trace, and also print every message")
+	traceMessages = flag.Bool("trace-messages", false, "like -trace-run, and also print every message")
 )
 
 func TestSeeds(t *testing.T) {
@@ -38,6 +38,14 @@ func TestSeeds(t *testing.T) {
 		}
 		options.Trace = os.Stdout
 	}
+	runSeeds(t, first, count, options)
+}
+
+func TestLargeBudgetsOfRecent(t *testing.T) {
+	runSeeds(t, firstLargeBudgetSeed, quickSeedCount/4, Options{})
+}
+
+func runSeeds(t *testing.T, first, count uint64, options Options) {
 	// The live heap is small, so the default setting would collect after almost every seed.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 

@@ -36,10 +36,7 @@ type workloadConfig struct {
 }
 
 // clientActions lists what a client can start, and the weights that a seed chooses from.
-var clientActions = []struct {
-	start   func(*workload)
-	weights []int
-}{
+var clientActions = actionTable[*workload]{
 	{(*workload).startGet, []int{20, 40}},
 	{(*workload).startGetBurst, []int{0, 2, 6}},
 	{(*workload).startPut, []int{20, 40}},
@@ -51,18 +48,15 @@ var clientActions = []struct {
 }
 
 func drawWorkloadConfig(random *rand.Rand, inlineValueSize int) workloadConfig {
-	config := workloadConfig{
+	return workloadConfig{
 		MeanInterval:  simenv.DrawDuration(random, 15*time.Millisecond, 50*time.Millisecond),
 		KeyCount:      drawElement(random, 24, 48, 96),
 		HotKeyCount:   1 + random.IntN(4),
 		HotRate:       drawElement(random, 0.2, 0.5, 0.7),
 		ValueSizes:    []int{history.MinValueSize, inlineValueSize, inlineValueSize + 1, 100 + random.IntN(400)},
 		DuplicateRate: drawElement(random, 0.02, 0.1, 0.3),
+		Weights:       clientActions.drawWeights(random),
 	}
-	for _, action := range clientActions {
-		config.Weights = append(config.Weights, drawElement(random, action.weights...))
-	}
-	return config
 }
 
 // workload starts random client operations at random times.
