@@ -33,12 +33,6 @@ type ScanEntry struct {
 	PlacedAt wire.Timestamp
 }
 
-// Limits on one ImportRequest.
-const (
-	MaxImportEntries = 16384
-	MaxImportBytes   = 16 << 20
-)
-
 // ImportRequest stores Entries, which may belong to any shards. If a key repeats, its last entry counts.
 // Every page that a request touches is rewritten, so a request is cheapest when its keys are a
 // consecutive run of one shard (see wire.GetShard).

@@ -61,7 +61,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		shards: make([]shardState, shards.GetShardCount()+1),
 	}
 	c.initializeRefresher()
-	rpc.Handle(endpoint, c.handleReadUnlessRestoring)
+	rpc.Handle(endpoint, c.handleRead)
 	return c
 }
 
@@ -71,13 +71,4 @@ func (c *Coordinator) getShard(key string) wire.ShardID {
 
 func (c *Coordinator) getDeadline(timeout time.Duration) time.Duration {
 	return c.endpoint.Clock.Now() + timeout
-}
-
-// handleReadUnlessRestoring keeps a member from reporting a key as absent that a restore has yet to import.
-func (c *Coordinator) handleReadUnlessRestoring(caller rpc.Caller, request *wire.ReadRequest) {
-	if !request.IsForRelay && c.store.MayBeRestoring(request.Group) {
-		caller.Refuse(wire.RefusalUnavailable)
-	} else {
-		c.handleRead(caller, request)
-	}
 }

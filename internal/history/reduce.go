@@ -28,7 +28,7 @@ func (r *reducedHistory) countOperations() int {
 func (h *keyHistory) reduce() reducedHistory {
 	reduced := reducedHistory{chain: make([]timedOperation, 0, 2*len(h.versioned))}
 	hasCondition := false
-	// The gets of one value say two things: its put took effect before the first of them returned, which
+	// The gets of one value give two constraints: its put took effect before the first of them returned, which
 	// is in the put's deadline, and it was not replaced before the last of them was called.
 	for _, write := range h.versioned {
 		hasCondition = hasCondition || write.Condition != ConditionNone

@@ -175,6 +175,9 @@ func (n *Node) SetLayoutFrozen(isFrozen bool) {
 	n.loop.Run(func() { n.core.SetLayoutFrozen(isFrozen) })
 }
 
+// GetClientRequestCount returns the number of requests that the public listener has received.
+func (n *Node) GetClientRequestCount() uint64 { return n.server.GetClientRequestCount() }
+
 // GetTransportCounters returns the totals of the peer transport.
 func (n *Node) GetTransportCounters() transport.Counters { return n.transport.GetCounters() }
 

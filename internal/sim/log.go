@@ -66,9 +66,6 @@ func (c *Cluster) FindKey(shard wire.ShardID, start history.KeyIndex) history.Ke
 	return start
 }
 
-// GetHistory returns the operations so far. The caller must not modify them.
-func (c *Cluster) GetHistory() []history.Operation { return c.log.operations }
-
 // advanceHistoryTime returns the virtual time, made strictly increasing. Otherwise the checker would take a
 // read that starts when a write returns as concurrent with it.
 func (c *Cluster) advanceHistoryTime() history.Time {

@@ -98,9 +98,6 @@ func (n *Network) addToBlockCounts(senders, receivers []wire.NodeID, delta int) 
 	}
 }
 
-// GetHeldMessages returns the held messages in the order of sending. The caller must not modify them.
-func (n *Network) GetHeldMessages() []Message { return n.held }
-
 // Release delivers the held messages that isSelected accepts, or all if it is nil, and returns their
 // count. They arrive now and in order, regardless of the filter, the partitions and the conditions.
 func (n *Network) Release(isSelected func(Message) bool) int {
