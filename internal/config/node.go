@@ -38,7 +38,8 @@ type Node struct {
 	CacheSize int64
 	PublicTLS TLSFiles
 	AdminTLS  TLSFiles
-	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback.
+	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. It is off because
+	// the network could read them. Set it behind a proxy that terminates TLS (journal/release-review.md).
 	AllowPlaintextTokens bool
 	// MaxConnections limits the connections of the public listener. Zero selects the listener's default.
 	MaxConnections int

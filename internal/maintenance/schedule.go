@@ -31,7 +31,7 @@ const (
 // schedule is a leader's plan for one shard and one epoch.
 type schedule struct {
 	epoch wire.Epoch
-	// busyUntil holds, by seed, the pages that are being rewritten or whose rewrite failed lately.
+	// busyUntil holds, by seed, the pages that are being rewritten or whose rewrite failed recently.
 	busyUntil       map[wire.Seed]time.Duration
 	flushCount      int
 	relocationCount int

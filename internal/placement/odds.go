@@ -37,24 +37,24 @@ func GetTargetedLossOdds(nodeCount, copyCount int, blocksRegions bool) float64 {
 	return GetCopyLossOdds(nodeCount-knownNodeCount, downCount-knownNodeCount, copyCount-knownCopyCount)
 }
 
-// GetZoneSeatLimit returns the most members that SelectMembers takes from one zone while others have candidates.
-func GetZoneSeatLimit(groupSize, zoneCount int) int {
-	_, seatCount := SelectMembers(make([]Candidate, groupSize), groupSize, 1, zoneCount)
-	return seatCount
+// GetZoneMemberLimit returns the most members that SelectMembers takes from one zone while others have candidates.
+func GetZoneMemberLimit(groupSize, zoneCount int) int {
+	_, memberCount := SelectMembers(make([]Candidate, groupSize), groupSize, 1, zoneCount)
+	return memberCount
 }
 
 // GetZoneStallOdds returns the odds that some shard has no majority when one of zoneCount equal zones is lost,
-// and downShare of the other nodes are down. It assumes that every group keeps to GetZoneSeatLimit.
+// and downShare of the other nodes are down. It assumes that every group keeps to GetZoneMemberLimit.
 func GetZoneStallOdds(nodeCount, shardCount, groupSize, zoneCount int, downShare float64) float64 {
-	zoneSize, seatLimit := (nodeCount+zoneCount-1)/zoneCount, GetZoneSeatLimit(groupSize, zoneCount)
+	zoneSize, memberLimit := (nodeCount+zoneCount-1)/zoneCount, GetZoneMemberLimit(groupSize, zoneCount)
 	otherCount, fatalCount := nodeCount-zoneSize, groupSize-GetMajority(groupSize)+1
 	downCount := int(math.Round(float64(otherCount) * downShare))
 	groupOdds := 0.0
 	for drawnCount := range groupSize + 1 {
 		drawOdds := GetHypergeometricTail(nodeCount, zoneSize, groupSize, drawnCount) - GetHypergeometricTail(nodeCount, zoneSize, groupSize, drawnCount+1)
-		// The limit on the other zones can also force seats into this one.
-		seatCount := max(min(drawnCount, seatLimit), groupSize-(zoneCount-1)*seatLimit, groupSize-otherCount)
-		groupOdds += max(0, drawOdds) * GetHypergeometricTail(otherCount, downCount, groupSize-seatCount, fatalCount-seatCount)
+		// The limit on the other zones can also force members into this one.
+		memberCount := max(min(drawnCount, memberLimit), groupSize-(zoneCount-1)*memberLimit, groupSize-otherCount)
+		groupOdds += max(0, drawOdds) * GetHypergeometricTail(otherCount, downCount, groupSize-memberCount, fatalCount-memberCount)
 	}
 	return getAnyOdds(shardCount, groupOdds)
 }

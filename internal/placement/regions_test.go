@@ -101,7 +101,7 @@ func TestRelayRegionsPartitionTheRing(t *testing.T) {
 	}
 }
 
-func TestSelectMembersKeepsOrderAndRelaxesLimitsOnlyToFillSeats(t *testing.T) {
+func TestSelectMembersKeepsOrderAndRelaxesLimitsOnlyToFillTheGroup(t *testing.T) {
 	var candidates []Candidate
 	for index, host := range []string{"a", "a", "a", "b", "c", "d"} {
 		candidates = append(candidates, Candidate{Member: wire.Member{Node: wire.NodeID(index)}, Host: host, IsBusy: host == "b"})

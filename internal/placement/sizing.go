@@ -1,4 +1,4 @@
-// Package placement holds the arithmetic of where things live: shard, group and copy counts, their odds,
+// Package placement holds the arithmetic of placement: shard, group and copy counts, their odds,
 // and the nested regions of the roster. It does no I/O, and takes its randomness as arguments.
 package placement
 

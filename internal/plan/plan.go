@@ -44,7 +44,7 @@ type Sizes struct {
 	RollbackLimit     int `json:"rollback_limit"`
 	RecoveryQuorum    int `json:"recovery_quorum"`
 	HandoverQuorum    int `json:"handover_quorum"`
-	ZoneSeatLimit     int `json:"zone_seat_limit"`
+	ZoneMemberLimit   int `json:"zone_seat_limit"`
 	CopyCount         int `json:"copy_count"`
 	RequiredCopyCount int `json:"required_copy_count"`
 }
@@ -104,7 +104,7 @@ func calculateForShards(input Input, shardCount int) Plan {
 			NodeCount: nodeCount, ZoneCount: input.ZoneCount, DownCount: placement.GetDownCount(nodeCount), ShardCount: shardCount,
 			GroupSize: groupSize, Majority: placement.GetMajority(groupSize), RollbackLimit: placement.GetRollbackLimit(groupSize),
 			RecoveryQuorum: placement.GetRecoveryQuorum(groupSize), HandoverQuorum: placement.GetHandoverQuorum(groupSize),
-			ZoneSeatLimit: placement.GetZoneSeatLimit(groupSize, input.ZoneCount), CopyCount: copyCount, RequiredCopyCount: requiredCount,
+			ZoneMemberLimit: placement.GetZoneMemberLimit(groupSize, input.ZoneCount), CopyCount: copyCount, RequiredCopyCount: requiredCount,
 		},
 		Odds: Odds{
 			ShardStall:               placement.GetStallOdds(nodeCount, shardCount, groupSize),

@@ -17,7 +17,7 @@ func TestFullScale(t *testing.T) {
 	result, err := Calculate(fullScale)
 	expected := Sizes{
 		NodeCount: 4096, ZoneCount: 3, DownCount: 492, ShardCount: 256, GroupSize: 37, Majority: 19, RollbackLimit: 6,
-		RecoveryQuorum: 25, HandoverQuorum: 31, ZoneSeatLimit: 17, CopyCount: 16, RequiredCopyCount: 16,
+		RecoveryQuorum: 25, HandoverQuorum: 31, ZoneMemberLimit: 17, CopyCount: 16, RequiredCopyCount: 16,
 	}
 	if err != nil || result.Sizes != expected || result.DefaultShards != nil {
 		t.Fatalf("expected %+v, got %+v and error %v", expected, result, err)

@@ -47,7 +47,7 @@ func (result Plan) formatRows() []row {
 		{"  k, the members that may have an old or empty disk", formatCount(sizes.RollbackLimit)},
 		{"  Recovery quorum, majority + k", formatCount(sizes.RecoveryQuorum)},
 		{"  Handover quorum, majority + 2k", formatCount(sizes.HandoverQuorum)},
-		{"  Most members in one zone", formatCount(sizes.ZoneSeatLimit)},
+		{"  Most members in one zone", formatCount(sizes.ZoneMemberLimit)},
 		{"  Copies of an object", formatCount(sizes.CopyCount)},
 		{"  Copies that a write needs", formatCount(sizes.RequiredCopyCount)},
 		{fmt.Sprintf("Odds with %d nodes down", sizes.DownCount), ""},

@@ -156,7 +156,7 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 	}
 }
 
-// wakeGroup makes every member expect a commit, because a request is waiting and none has come lately.
+// wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.
 func (g *group) wakeGroup() {
 	now := g.endpoint.Clock.Now()
 	if now < g.election.nextWakeAt || now < g.election.committedAt+activeHeartbeatInterval {

@@ -61,7 +61,7 @@ func (g *group) openRaft() {
 
 // runRaft calls into the RawNode, and reacts to its new status. The library panics on input that
 // contradicts its log, which takes more old disks than the group tolerates. That must not stop the node's
-// other groups, and this member must not guess, so it falls silent for good.
+// other groups, and this member must not guess, so it stays silent permanently.
 func (g *group) runRaft(call func(*raft.RawNode)) {
 	if g.isRetired || g.raft.hasFailed {
 		return

@@ -10,7 +10,7 @@ import (
 
 // These scripts check when a group recovers unaided, and when it must stop.
 
-// Every floor is an uncommitted entry of member 1, which then stops for good. No log reaches those floors.
+// Every floor is an uncommitted entry of member 1, which then stops permanently. No log reaches those floors.
 func TestRepeatedRecoveryLowersFloor(t *testing.T) {
 	s := startScriptedGroup(t, 5, 5)
 	s.requireElection(1, nodeList{1, 2, 3})

@@ -68,7 +68,7 @@ func (g *group) considerRotation() {
 }
 
 // newProbeRace returns a race that probes nodes in a fresh random order, and selects from those that answer
-// in that same order, so that speed buys no seat. done receives nil if too few nodes answer.
+// in that same order, so that a fast reply is no advantage. done receives nil if too few nodes answer.
 func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 	roster := s.directory.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
@@ -114,7 +114,7 @@ func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 	return race
 }
 
-// handleProbe accepts a seat. The incarnation in the reply works as a single-use ticket: a later process
+// handleProbe accepts a membership. The incarnation in the reply works as a single-use ticket: a later process
 // is silent in that group, and this one never opens a group again after it has learned of a later epoch.
 func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
 	if s.endpoint.Disk.IsOverloaded() {
@@ -122,10 +122,10 @@ func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
 		return
 	}
 	roster := s.directory.Catalog.Roster
-	seatCount := (s.directory.GetShardCount() + 1) * roster.GroupSize
+	membershipCount := (s.directory.GetShardCount() + 1) * roster.GroupSize
 	caller.Reply(&wire.ProbeReply{
 		Member: wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
-		IsBusy: (s.GetGroupCount()+1)*len(roster.Order) > 2*seatCount+len(roster.Order)/2 || s.endpoint.IsImpaired(),
+		IsBusy: (s.GetGroupCount()+1)*len(roster.Order) > 2*membershipCount+len(roster.Order)/2 || s.endpoint.IsImpaired(),
 	})
 }
 

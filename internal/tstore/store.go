@@ -46,7 +46,8 @@ type Hooks struct {
 // Store is one node's part of the t-store: its memberships, and its mirrors of other groups' states.
 type Store struct {
 	Hooks Hooks
-	// IsLayoutFrozen stops rotation. Only the harness's control sets it.
+	// IsLayoutFrozen stops rotation and relocation. It is off because it removes the protection against an
+	// insider. The harness sets it for the control that an attack must break (journal/release-review.md).
 	IsLayoutFrozen bool
 
 	endpoint  *rpc.Endpoint

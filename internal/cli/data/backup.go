@@ -99,7 +99,7 @@ func newBackupRestoreCommand() *cobra.Command {
 The whole file is verified before anything changes. Every key of the backup is overwritten, under a version
 greater than any before. Keys that the backup lacks are counted and kept, unless --delete-extra-keys is set.
 
-With --shard and --accept-data-loss, it restores only a shard that has lost its majority for good. Remove
+With --shard and --accept-data-loss, it restores only a shard that has lost its majority permanently. Remove
 the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writes since the backup are lost.`,
 		Args: cobra.ExactArgs(1),
 	}
