@@ -35,17 +35,20 @@ func drawScenario(seed uint64) scenario {
 	random := simenv.NewRandom(seed, scenarioStream)
 	config := drawConfig(random)
 	config.Seed = seed
-	if seed >= firstLargeBudgetSeed {
-		config.Tuning.RecentBudget = drawElement(random, 512, 1<<10, 2<<10, 64<<10)
-		config.Settings.RelocationPeriod = simenv.DrawDuration(random, 2*time.Second, 40*time.Second)
-	}
-	return scenario{
+	drawn := scenario{
 		Config:            config,
 		Workload:          drawWorkloadConfig(random, config.Tuning.InlineValueSize),
 		Faults:            drawFaultConfig(random),
 		FaultDuration:     simenv.DrawDuration(random, 5*time.Second, 15*time.Second),
 		HasFinalPowerLoss: simenv.DrawBool(random, 0.7),
 	}
+	if seed >= firstLargeBudgetSeed {
+		drawn.Config.Tuning.RecentBudget = drawElement(random, 512, 1<<10, 2<<10, 64<<10)
+		drawn.Config.Settings.RelocationPeriod = simenv.DrawDuration(random, 2*time.Second, 40*time.Second)
+		// With few keys, every value would be overwritten before it is old enough for a relocation.
+		drawn.Workload.KeyCount *= 4
+	}
+	return drawn
 }
 
 func drawConfig(random *rand.Rand) Config {
