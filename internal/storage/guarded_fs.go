@@ -21,6 +21,9 @@ func (g guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) (
 		// file system that reorders the two entries would leave a database that does not open after a power loss.
 		err = syncDirectory(g.FS, g.PathDir(name))
 	}
+	if err == nil && strings.HasSuffix(name, ".sst") {
+		file = newBufferedFile(file)
+	}
 	return guardedFile{file, g.failure}, g.failure.blockOnError(err)
 }
 
