@@ -54,10 +54,12 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	return s
 }
 
-// DrawSeed returns a fresh seed.
+// DrawSeed returns a fresh seed of 112 random bits. Its first 16 bits are the time in steps of 16 ms, so that
+// the disk keys of an epoch ascend, which saves compactions. A wrong clock costs only that saving.
 func (s *Store) DrawSeed() (seed wire.Seed) {
 	binary.BigEndian.PutUint64(seed[:8], s.endpoint.Random.Uint64())
 	binary.BigEndian.PutUint64(seed[8:], s.endpoint.Random.Uint64())
+	binary.BigEndian.PutUint16(seed[:2], uint16(s.endpoint.GetTimestamp()/16))
 	return seed
 }
 

@@ -23,6 +23,9 @@ const (
 	maxMemTableSize = 32 << 20
 	// memTableSlack keeps the largest value below half a memtable. A larger batch forces a flush of its own.
 	memTableSlack = 64 << 10
+	// flushedTableSize is the size of a table in level 0. New copies have ascending keys, so most small tables
+	// overlap no older one, and move down the levels without being rewritten. See journal/speed.md.
+	flushedTableSize = 1 << 20
 )
 
 func (s *Store) getDatabasePath() string {
@@ -103,7 +106,8 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		// With small memtables and random keys, the defaults rewrite the whole base level for every 4 MiB written.
 		L0CompactionThreshold: 8,
 		L0StopWritesThreshold: 24,
-		LBaseMaxBytes:         16 << 20,
+		LBaseMaxBytes:         8 * memTableSize,
+		FlushSplitBytes:       flushedTableSize,
 		MaxManifestFileSize:   4 << 20,
 		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
@@ -120,6 +124,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	// the concurrency is always 1, and this is the same scheduler without that ticker.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Experimental.FileCacheShards = 1
+	options.TargetFileSizes[0] = flushedTableSize
 	// The other levels inherit from level 0. Every level has a filter, because reads of missing copies are common.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
