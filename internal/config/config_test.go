@@ -142,7 +142,7 @@ func TestLoadNodeAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	requireEqual(t, Node{
 		KeyFile: directory + "/node.key", ClusterFile: directory + "/cluster.yaml", DataDirectory: "/srv/data",
 		AuditFile: directory + "/audit.log", ShutdownDelay: DefaultShutdownDelay,
-		PublicListen: ":7000", AdminListen: "127.0.0.1:7002", CacheSize: 8 << 20,
+		PublicListen: ":7000", AdminListen: "127.0.0.1:7002",
 		PublicTLS: TLSFiles{directory + "/tls/a.crt", directory + "/tls/a.key"},
 	}, node)
 }
@@ -261,4 +261,12 @@ func FuzzLoadFiles(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDefaultCacheSizeFollowsNodeCount(t *testing.T) {
+	for nodeCount, expectedMiB := range map[int]int64{1: 32, 64: 32, 128: 16, 256: 8, 4096: 8} {
+		if size := GetDefaultCacheSize(nodeCount); size != expectedMiB<<20 {
+			t.Errorf("GetDefaultCacheSize(%d) = %d, expected %d MiB", nodeCount, size, expectedMiB)
+		}
+	}
 }

@@ -20,9 +20,14 @@ const (
 	DefaultShutdownDelay = time.Second
 	DefaultPublicListen  = ":7000"
 	DefaultAdminListen   = "127.0.0.1:7002"
-	DefaultCacheSize     = 8 << 20
 	MinCacheSize         = 1 << 20
 )
+
+// GetDefaultCacheSize divides 2 GiB among nodeCount nodes, from 8 to 32 MiB each. A node of a small cluster
+// holds and serves a larger share of the data.
+func GetDefaultCacheSize(nodeCount int) int64 {
+	return min(max((2<<30)/int64(max(nodeCount, 1)), 8<<20), 32<<20)
+}
 
 // Node is the configuration of one node.
 type Node struct {
@@ -34,7 +39,7 @@ type Node struct {
 	PeerListen   string
 	PublicListen string
 	AdminListen  string
-	// CacheSize is the size in bytes of the cache of values and pages.
+	// CacheSize is the size in bytes of the cache of values and pages. Zero selects GetDefaultCacheSize.
 	CacheSize int64
 	PublicTLS TLSFiles
 	AdminTLS  TLSFiles
@@ -80,7 +85,7 @@ func LoadNode(path string) (Node, error) {
 		PeerListen:           readOptional(fields, "peer_listen", ParseListenAddress, ""),
 		PublicListen:         readOptional(fields, "public_listen", ParseListenAddress, DefaultPublicListen),
 		AdminListen:          readOptional(fields, "admin_listen", ParseListenAddress, DefaultAdminListen),
-		CacheSize:            readOptional(fields, "cache_size", parseCacheSize, DefaultCacheSize),
+		CacheSize:            readOptional(fields, "cache_size", parseCacheSize, 0),
 		PublicTLS:            readTLSFiles(fields, "public_tls", parsePath),
 		AdminTLS:             readTLSFiles(fields, "admin_tls", parsePath),
 		AllowPlaintextTokens: readOptional(fields, "allow_plaintext_tokens", parseBoolean, false),

@@ -99,7 +99,7 @@ func applyDefaults(options InitializeOptions) (config.Node, config.RosterEntry, 
 		DataDirectory:        cmp.Or(options.DataDirectory, config.DefaultDataDirectory),
 		PublicListen:         parseOption("public listen address", cmp.Or(options.PublicListen, config.DefaultPublicListen), config.ParseListenAddress),
 		AdminListen:          parseOption("admin listen address", cmp.Or(options.AdminListen, config.DefaultAdminListen), config.ParseListenAddress),
-		CacheSize:            cmp.Or(options.CacheSize, config.DefaultCacheSize),
+		CacheSize:            options.CacheSize,
 		AllowPlaintextTokens: options.AllowPlaintextTokens,
 		LogLevel:             options.LogLevel,
 	}

@@ -43,12 +43,14 @@ var _ api.Backend = (*Node)(nil)
 
 // Start opens the data directory and the listeners. The caller must then call Wait. An error that a restart
 // cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
-// garbage collector's target for the whole process.
+// garbage collector's target and the timer slack for the whole process.
 func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	loaded, err := loadIdentity(configuration)
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
 	}
+	configuration.CacheSize = cmp.Or(configuration.CacheSize, config.GetDefaultCacheSize(len(config.GetLatestRoster(loaded.genesis))))
+	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), shutdownDelay: configuration.ShutdownDelay}
 	n.loop = eventloop.New(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch})
 	n.gcTuner = newGCTuner(n.loop)
