@@ -1,6 +1,10 @@
 package api
 
-import "github.com/jorvik-press/shiftkv/internal/wire"
+import (
+	"iter"
+
+	"github.com/jorvik-press/shiftkv/internal/wire"
+)
 
 // Catalog is a snapshot of the system shard.
 type Catalog struct {
@@ -8,8 +12,9 @@ type Catalog struct {
 	// Nodes is sorted by ID. NextNodeID is greater than every ID that was ever in the roster.
 	Nodes      []wire.Node
 	NextNodeID wire.NodeID
-	Tokens     []wire.Token
-	Settings   wire.Settings
+	// Tokens decodes the tokens as of Version at each iteration, which any goroutine may start.
+	Tokens   iter.Seq[wire.Token]
+	Settings wire.Settings
 }
 
 // CatalogUpdate changes the catalog.

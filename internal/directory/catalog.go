@@ -258,13 +258,15 @@ func (c *Catalog) GetRefillingNodes() (ids []wire.NodeID) {
 	return ids
 }
 
-// GetSnapshot decodes the whole catalog.
+// GetSnapshot takes constant time: the snapshot shares the records copy-on-write, and decodes tokens on demand.
+// Most callers need only the roster or the settings, and the event loop must not wait for the others.
 func (c *Catalog) GetSnapshot() api.Catalog {
-	snapshot := api.Catalog{Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Settings: c.Settings}
-	c.visitRecords(tokenKeyPrefix, func(record wire.Record) {
-		if token := (wire.Token{}); decodeRecord(record, &token) {
-			snapshot.Tokens = append(snapshot.Tokens, token)
-		}
-	})
-	return snapshot
+	records := c.records.Copy()
+	visitTokens := func(yield func(wire.Token) bool) {
+		records.Ascend(tokenKeyPrefix, func(key string, record wire.Record) bool {
+			var token wire.Token
+			return strings.HasPrefix(key, tokenKeyPrefix) && (!decodeRecord(record, &token) || yield(token))
+		})
+	}
+	return api.Catalog{Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings}
 }

@@ -28,10 +28,8 @@ const (
 type clusterCollector struct {
 	service *operations.Service
 
-	mutex           sync.Mutex
-	settings        wire.Settings
-	settingsVersion wire.Version
-	nextSurveyAt    time.Time
+	mutex        sync.Mutex
+	nextSurveyAt time.Time
 
 	surveyMutex sync.Mutex
 	survey      adminapi.ClusterStatus
@@ -51,16 +49,8 @@ func (c *clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
-	// A snapshot decodes every token, so it is taken only after a change.
-	if status.CatalogVersion != c.settingsVersion {
-		catalog, err := c.service.GetCatalog(ctx, false)
-		if err != nil {
-			return
-		}
-		c.settings, c.settingsVersion = catalog.Settings, catalog.Version
-	}
 	sink := metricSink(metrics)
-	sink.addFlag("relocation_paused", "1 if relocation is paused.", c.settings.IsRelocationPaused)
+	sink.addFlag("relocation_paused", "1 if relocation is paused.", status.IsRelocationPaused)
 	if !status.IsReady {
 		return
 	}

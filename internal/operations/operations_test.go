@@ -66,7 +66,7 @@ func TestTokenCannotExceedItsIssuer(t *testing.T) {
 
 func TestCreationIsIdempotentAndOverwritesNothing(t *testing.T) {
 	token := issueToken(t, rootToken, "newsroom", wire.RoleWrite)
-	catalog := api.Catalog{Tokens: []wire.Token{rootToken, token}}
+	catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, token})}
 	token.CreatedAt++
 	if update, err := planCreation(catalog, []wire.Token{token}); err != nil || len(update.PutTokens) > 0 {
 		t.Fatalf("a repeated creation planned %+v, with error %v", update, err)
@@ -79,7 +79,7 @@ func TestCreationIsIdempotentAndOverwritesNothing(t *testing.T) {
 func TestRevocationReachesPastARevokedIntermediate(t *testing.T) {
 	contractor := issueToken(t, rootToken, "contractor", wire.AllRoles)
 	hidden := issueToken(t, issueToken(t, contractor, "intermediate", wire.AllRoles), "hidden", wire.RoleAdmin)
-	catalog := api.Catalog{Tokens: []wire.Token{rootToken, contractor, hidden, issueToken(t, rootToken, "other", wire.RoleWrite)}}
+	catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, contractor, hidden, issueToken(t, rootToken, "other", wire.RoleWrite)})}
 	revoked, _, err := planRevocation(catalog, rootToken, adminapi.RevokeTokensRequest{Holders: []string{"Contractor"}}, testTime)
 	if err != nil || !slices.Equal(revoked, []wire.Token{contractor, hidden}) {
 		t.Fatalf("revoked %+v, with error %v", revoked, err)
@@ -97,10 +97,10 @@ func TestNamesThatLookAlikeAreOnePerson(t *testing.T) {
 func TestLastAdministratorIsProtected(t *testing.T) {
 	limited := issueToken(t, rootToken, "limited", wire.RoleAdmin)
 	request := adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(rootToken.Hash)}}
-	catalog := api.Catalog{Tokens: []wire.Token{rootToken, limited}}
+	catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, limited})}
 	_, _, err := planRevocation(catalog, limited, request, testTime)
 	requireRefusal(t, err, "the last token that has every role")
-	_, _, err = planRevocation(api.Catalog{Tokens: []wire.Token{limited}}, limited, adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(limited.Hash)}}, testTime)
+	_, _, err = planRevocation(api.Catalog{Tokens: slices.Values([]wire.Token{limited})}, limited, adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(limited.Hash)}}, testTime)
 	requireRefusal(t, err, "the last token with the admin role")
 
 	request = adminapi.RevokeTokensRequest{Holders: []string{"root"}, ReplacementSHA256: formatHash("new")}

@@ -63,7 +63,7 @@ func selectTokens(catalog api.Catalog, actor wire.Token, request adminapi.Revoke
 	for _, id := range request.IDs {
 		unmatchedIDs[id] = true
 	}
-	for _, token := range catalog.Tokens {
+	for token := range catalog.Tokens {
 		id, isInScope := GetTokenID(token.Hash), strings.HasPrefix(token.Prefix, actor.Prefix)
 		isNamed := unmatchedIDs[id] || slices.ContainsFunc(request.Holders, func(person string) bool { return isKnownTo(token, person) })
 		if isNamed && !isInScope {
@@ -123,7 +123,8 @@ func planRevocation(
 	} else if isActorSelected && !slices.Contains(request.IDs, GetTokenID(actor.Hash)) {
 		return nil, update, adminapi.ErrRefused.WithDetail("your own token is among those to revoke: replace it with --new-token-file")
 	}
-	remainingCount := countUnrestricted(catalog.Tokens) + countUnrestricted(update.PutTokens) - countUnrestricted(revoked)
+	storedTokens := slices.Collect(catalog.Tokens)
+	remainingCount := countUnrestricted(storedTokens) + countUnrestricted(update.PutTokens) - countUnrestricted(revoked)
 	if remainingCount == 0 && countUnrestricted(revoked) > 0 && !request.IsForced {
 		return nil, update, adminapi.ErrRefused.WithDetail(
 			"this revokes the last token that has every role and no prefix, expiry or rate limit, and no other token could create one again: create another first")
@@ -131,7 +132,7 @@ func planRevocation(
 	for _, token := range revoked {
 		update.DeleteTokens = append(update.DeleteTokens, token.Hash)
 	}
-	if !request.IsForced && !slices.ContainsFunc(slices.Concat(update.PutTokens, catalog.Tokens), func(token wire.Token) bool {
+	if !request.IsForced && !slices.ContainsFunc(slices.Concat(update.PutTokens, storedTokens), func(token wire.Token) bool {
 		return token.Roles&wire.RoleAdmin != 0 && !isExpired(token, now) && !slices.Contains(update.DeleteTokens, token.Hash)
 	}) {
 		return nil, update, adminapi.ErrRefused.WithDetail("this revokes the last token with the admin role: create another first")

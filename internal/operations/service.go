@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
@@ -55,7 +54,7 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 		if err != nil {
 			return 0, err
 		}
-		if !slices.Contains(catalog.Tokens, actor) {
+		if !containsToken(catalog, actor) {
 			return 0, protocol.ErrUnauthenticated
 		}
 		update, err := plan(catalog)
@@ -68,6 +67,15 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 		}
 		time.Sleep(rand.N(maxConflictDelay))
 	}
+}
+
+func containsToken(catalog api.Catalog, expected wire.Token) bool {
+	for token := range catalog.Tokens {
+		if token == expected {
+			return true
+		}
+	}
+	return false
 }
 
 // updateCluster is updateCatalog for a change that affects every key.

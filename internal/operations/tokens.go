@@ -79,11 +79,14 @@ func describeTokens(tokens []wire.Token) []adminapi.Token {
 // ListTokens returns the tokens within the prefix of actor, oldest first.
 func (s *Service) ListTokens(ctx context.Context, actor wire.Token) (adminapi.TokenList, error) {
 	catalog, err := s.GetCatalog(ctx, true)
-	tokens := slices.DeleteFunc(catalog.Tokens, func(token wire.Token) bool { return !strings.HasPrefix(token.Prefix, actor.Prefix) })
+	if err != nil {
+		return adminapi.TokenList{}, err
+	}
+	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool { return !strings.HasPrefix(token.Prefix, actor.Prefix) })
 	slices.SortFunc(tokens, func(first, second wire.Token) int {
 		return cmp.Or(cmp.Compare(first.CreatedAt, second.CreatedAt), cmp.Compare(first.Holder, second.Holder))
 	})
-	return adminapi.TokenList{Tokens: describeTokens(tokens)}, err
+	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
 }
 
 func checkHolder(holder string) error {
@@ -171,9 +174,15 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 
 // planCreation never overwrites a token. One that an earlier attempt has stored replaces its element of tokens.
 func planCreation(catalog api.Catalog, tokens []wire.Token) (update api.CatalogUpdate, err error) {
-	storedTokens := make(map[wire.Digest]wire.Token, len(catalog.Tokens))
-	for _, token := range catalog.Tokens {
-		storedTokens[token.Hash] = token
+	storedTokens := make(map[wire.Digest]wire.Token, len(tokens))
+	isRequested := make(map[wire.Digest]bool, len(tokens))
+	for _, token := range tokens {
+		isRequested[token.Hash] = true
+	}
+	for token := range catalog.Tokens {
+		if isRequested[token.Hash] {
+			storedTokens[token.Hash] = token
+		}
 	}
 	for index, token := range tokens {
 		stored, exists := storedTokens[token.Hash]
