@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
+	"syscall"
 	"time"
 
 	strictjson "github.com/go-json-experiment/json"
@@ -103,9 +107,24 @@ func getDocument[Document any](ctx context.Context, client *Client, target strin
 func exchangeDocuments[Document any](ctx context.Context, client *Client, method, target string, input any) (Document, error) {
 	var document Document
 	if err := client.send(ctx, method, target, input, &document); err != nil {
-		return document, fmt.Errorf("administration API at %q: %w", client.adminURL, err)
+		return document, fmt.Errorf("administration API at %q: %w%s", client.adminURL, err, client.getErrorHint(err))
 	}
 	return document, nil
+}
+
+// getErrorHint returns a suffix for the errors that a wrong connection flag causes, and otherwise "".
+func (client *Client) getErrorHint(err error) string {
+	_, isUnknownAuthority := errors.AsType[x509.UnknownAuthorityError](err)
+	switch {
+	case isUnknownAuthority:
+		return " (for a private certificate authority, set --ca-file)"
+	case errors.Is(err, protocol.ErrUnknownPath):
+		return " (--admin-url needs the port of admin_listen, not that of public_listen)"
+	case strings.HasPrefix(client.adminURL, "http://") && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)):
+		return " (if the node has admin_tls, use an https URL)"
+	default:
+		return ""
+	}
 }
 
 func (client *Client) send(ctx context.Context, method, target string, input, document any) error {

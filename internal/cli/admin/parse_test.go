@@ -16,6 +16,7 @@ func TestTokenFileIsTheSameInEveryTextForm(t *testing.T) {
 	expected := []adminapi.TokenSpecification{{Roles: []string{"write"}, Holder: "Å, B", Prefix: "a/", LifetimeMilliseconds: 86_400_000, RateLimit: 7}}
 	for _, content := range []string{
 		"holder,prefix,expires\n\"Å, B\",a/,1d",
+		"holder,prefix,expires\r\"Å, B\",a/,1d\r",
 		"\ufeffHolder;Prefix;Expires;Rate Limit\r\n\r\n;;;\r\nÅ, B; a/ ;24h;\r\n",
 		"prefix\tholder\trole\texpires\t\na/\tÅ, B\tWrite\t1d\t\n",
 	} {

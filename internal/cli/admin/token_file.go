@@ -43,6 +43,10 @@ func parseTokenFile(name string, content []byte, defaults adminapi.TokenSpecific
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
+	// Excel's "CSV (Macintosh)" ends lines with a carriage return alone.
+	if !bytes.Contains(content, []byte("\n")) {
+		content = bytes.ReplaceAll(content, []byte("\r"), []byte("\n"))
+	}
 	reader := csv.NewReader(bytes.NewReader(content))
 	reader.FieldsPerRecord = -1
 	// No column name has a delimiter in it, so the first one in the file is that of the header.

@@ -88,7 +88,7 @@ func (flags *Flags) Load() (Settings, error) {
 	var err error
 	if flags.clusterFile != "" {
 		if cluster, err = client.LoadClusterFile(flags.clusterFile); err != nil {
-			return Settings{}, err
+			return Settings{}, fmt.Errorf(`%w (--cluster takes the cluster.json of "shiftkv dev"; for another cluster, set --endpoints and --admin-url)`, err)
 		}
 	}
 	if len(settings.Endpoints) == 0 {
