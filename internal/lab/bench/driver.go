@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxBatchConcurrency bounds the preload and the final read.
-	maxBatchConcurrency = 128
+	maxBatchConcurrency = 512
 	batchRetryInterval  = 100 * time.Millisecond
 	// drainTimeout is how long after the end of a step a waiting arrival may still start.
 	drainTimeout = 250 * time.Millisecond
