@@ -163,6 +163,7 @@ func (client *Client) setEndpoints(urls []string) error {
 		if endpoint == nil {
 			endpoint = newEndpoint(client.lifetime, base, &client.config)
 		}
+		endpoint.endpointCount.Store(int64(len(urls)))
 		delete(removed, url)
 		endpoints = append(endpoints, endpoint)
 	}

@@ -10,6 +10,9 @@ const (
 	// An endpoint that fails is avoided for minAvoidDuration, doubled at most maxAvoidDoublings times.
 	minAvoidDuration  = time.Second
 	maxAvoidDoublings = 2
+	// With more endpoints each is drawn less often, so those times are multiplied by one for each
+	// endpointsPerAvoidFactor, up to maxAvoidFactor.
+	endpointsPerAvoidFactor, maxAvoidFactor = 256, 8
 	// maxRetryAfter limits how long one response can exclude an endpoint.
 	maxRetryAfter = 10 * time.Second
 	// sampleCount is the number of random draws for one attempt. It is also the greatest factor by which
@@ -22,6 +25,8 @@ type health struct {
 	// avoidUntil is nil while the endpoint is not suspected.
 	avoidUntil   atomic.Pointer[time.Time]
 	failureCount atomic.Int32
+	// endpointCount is the length of the client's list of endpoints.
+	endpointCount atomic.Int64
 	// The ends of Retry-After are separate, because a limit on a token's writes says nothing about reads.
 	readsBusyUntil, writesBusyUntil atomic.Pointer[time.Time]
 }
@@ -35,7 +40,8 @@ func (health *health) recordFailure(now time.Time) {
 
 func (health *health) extendAvoidance(previous *time.Time, now time.Time) bool {
 	doublings := health.failureCount.Load()
-	until := now.Add(addJitter(minAvoidDuration << doublings))
+	factor := time.Duration(min(max(health.endpointCount.Load()/endpointsPerAvoidFactor, 1), maxAvoidFactor))
+	until := now.Add(addJitter(factor * minAvoidDuration << doublings))
 	if !health.avoidUntil.CompareAndSwap(previous, &until) {
 		return false
 	}

@@ -223,7 +223,7 @@ func (c *Catalog) rebuildRoster() {
 	}
 	roster.GroupSize, roster.CopyCount = min(roster.GroupSize, nodeCount), min(roster.CopyCount, nodeCount)
 	c.Roster = roster
-	c.endpoint.Network.SetRoster(roster.Nodes)
+	c.endpoint.SetRoster(roster.Nodes)
 }
 
 // Authorize returns the token with the given hash, if it has not expired and has one of roles.

@@ -11,6 +11,9 @@ const (
 	// A peer is suspected for suspicionUnit after one lost request, and twice as long after each further one.
 	suspicionUnit = time.Second
 	maxLossScore  = 4 * repliesPerLoss
+	// In a larger cluster a node calls each peer less often, so it multiplies those times by one for each
+	// nodesPerSuspicionUnit nodes, up to maxSuspicionFactor.
+	nodesPerSuspicionUnit, maxSuspicionFactor = 256, 8
 	// repliesPerLoss replies cancel one loss, so a flooded peer that answers some requests stays suspected.
 	repliesPerLoss = 4
 )
@@ -19,8 +22,9 @@ const (
 // excludes one, so a wrong suspicion costs no answer. The loss timeout grows with the measured round trip,
 // so a node that is slow itself does not suspect everyone. It needs no timer: queries expire old calls.
 type detector struct {
-	watched  []*call
-	suspects map[wire.NodeID]suspicion
+	watched   []*call
+	suspects  map[wire.NodeID]suspicion
+	nodeCount int
 }
 
 type suspicion struct {
@@ -49,8 +53,15 @@ func (d *detector) recordLoss(peer wire.NodeID, sentAt time.Duration) {
 		return
 	}
 	state.lossScore = min(state.lossScore+repliesPerLoss, maxLossScore)
-	state.until = sentAt + suspicionUnit<<(state.lossScore/repliesPerLoss)
+	factor := time.Duration(min(max(d.nodeCount/nodesPerSuspicionUnit, 1), maxSuspicionFactor))
+	state.until = sentAt + factor*suspicionUnit<<(state.lossScore/repliesPerLoss)
 	d.suspects[peer] = state
+}
+
+// SetRoster replaces the set of peers.
+func (e *Endpoint) SetRoster(nodes []wire.Node) {
+	e.detector.nodeCount = len(nodes)
+	e.Network.SetRoster(nodes)
 }
 
 func (e *Endpoint) watchCall(request *call) {

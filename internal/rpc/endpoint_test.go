@@ -125,3 +125,14 @@ func TestSlowNodeWaitsLongerBeforeItSuspects(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspicionLastsLongerInALargeCluster(t *testing.T) {
+	n := newTestNetwork(t)
+	n.client.detector.nodeCount = 4 * nodesPerSuspicionUnit
+	n.callOnce(1, func(wire.Value) {})
+	for _, expected := range []bool{true, false} {
+		if n.RunFor(5 * suspicionUnit); n.client.IsSuspected(1) != expected {
+			t.Errorf("IsSuspected at %v is not %t", n.Now(), expected)
+		}
+	}
+}

@@ -11,16 +11,24 @@ type Latency struct {
 	Minimum, Maximum time.Duration
 	mean, deviation  time.Duration
 	// base is the least mean, raised by baseDrift for each later sample so that it follows a change of route.
-	base time.Duration
+	base        time.Duration
+	sampleCount uint64
 }
 
-const baseDrift = 10 * time.Microsecond
+const (
+	baseDrift = 10 * time.Microsecond
+	// warmUpSampleCount is the number of samples in which the mean rises from zero to its value.
+	warmUpSampleCount = 32
+)
 
 // Observe adds a sample.
 func (l *Latency) Observe(sample time.Duration) {
 	difference := min(sample, l.Maximum) - l.mean
 	l.mean += difference / 8
 	l.deviation += (difference.Abs() - l.deviation) / 8
+	if l.sampleCount++; l.sampleCount <= warmUpSampleCount {
+		l.base = l.mean
+	}
 	l.base = min(l.base+baseDrift, l.mean)
 }
 
