@@ -165,6 +165,8 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 	latestDelay := schedule.getLatestDelay(attemptIndex, call.timeout)
 	if attemptIndex == 0 {
 		call.latestAt, call.tryCount = now, 0
+		// A distant cluster would otherwise receive a duplicate of every other read.
+		latestDelay = min(max(latestDelay, 2*call.class.window.getBaseLatency()), 2*latestDelay)
 	} else if isDue && !call.isLate {
 		// A call that is still unanswered counts now, so the client notices an overload before any timeout.
 		call.isLate = true

@@ -38,7 +38,7 @@ var (
 		defaultTimeout:   5 * time.Second,
 		minHedgeDelay:    30 * millisecond,
 		referenceTimeout: 2 * time.Second,
-		maxQueueDelay:    100 * millisecond,
+		maxQueueDelay:    150 * millisecond,
 		latestDelays: []time.Duration{
 			400 * millisecond, 300 * millisecond, 200 * millisecond, 200 * millisecond, 150 * millisecond,
 			100 * millisecond, 100 * millisecond, 100 * millisecond, 100 * millisecond, 500 * millisecond,

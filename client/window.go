@@ -34,8 +34,7 @@ type window struct {
 	mutex        sync.Mutex
 	limit        float64
 	pendingCount int
-	// waiters holds a *slotWaiter for each call that has no attempt in progress. The newest is served first,
-	// because it is the least likely to time out.
+	// waiters holds a *slotWaiter for each call that has no attempt in progress, oldest first.
 	waiters list.List
 
 	// baseLatency is the least recent median latency, or zero before the first.
@@ -52,8 +51,9 @@ type window struct {
 
 // slotWaiter is a call's entry in window.waiters. Only that call's goroutine assigns wakeUps.
 type slotWaiter struct {
-	element *list.Element
-	wakeUps chan struct{}
+	element  *list.Element
+	wakeUps  chan struct{}
+	queuedAt time.Time
 }
 
 // acquireSlot takes a slot if one is free or isForced is set, and then the caller must release it. Otherwise
@@ -69,6 +69,7 @@ func (window *window) acquireSlot(isForced bool, waiter *slotWaiter) bool {
 	}
 	if waiter != nil && waiter.element == nil {
 		waiter.element, waiter.wakeUps = window.waiters.PushBack(waiter), make(chan struct{}, 1)
+		waiter.queuedAt = time.Now()
 	}
 	return false
 }
@@ -80,9 +81,14 @@ func (window *window) releaseSlots(count int, waiter *slotWaiter) {
 	window.pendingCount -= count
 	window.removeWaiter(waiter)
 	for range min(int(window.limit)-window.pendingCount, 2*count, window.waiters.Len()) {
-		newest := window.waiters.Back().Value.(*slotWaiter)
-		window.removeWaiter(newest)
-		newest.wakeUps <- struct{}{}
+		// After a short burst every waiter is served in time. In an overload some cannot be, and the newest
+		// is the least likely to time out.
+		next := window.waiters.Front().Value.(*slotWaiter)
+		if time.Since(next.queuedAt) > window.schedule.referenceTimeout/2 {
+			next = window.waiters.Back().Value.(*slotWaiter)
+		}
+		window.removeWaiter(next)
+		next.wakeUps <- struct{}{}
 	}
 }
 
@@ -93,8 +99,14 @@ func (window *window) removeWaiter(waiter *slotWaiter) {
 	}
 }
 
+func (window *window) getBaseLatency() time.Duration {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	return window.baseLatency
+}
+
 func (window *window) getTargetLatency() time.Duration {
-	return min(2*window.baseLatency+window.schedule.maxQueueDelay, window.schedule.referenceTimeout/2)
+	return min(window.baseLatency*5/4+window.schedule.maxQueueDelay, window.schedule.referenceTimeout/2)
 }
 
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }

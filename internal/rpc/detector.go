@@ -8,6 +8,8 @@ import (
 
 const (
 	minLossTimeout = 250 * time.Millisecond
+	// maxRoundTripsPerReply allows for a distant peer that makes calls of its own before it replies, and hedges them.
+	maxRoundTripsPerReply = 6
 	// A peer is suspected for suspicionUnit after one lost request, and twice as long after each further one.
 	suspicionUnit = time.Second
 	maxLossScore  = 4 * repliesPerLoss
@@ -72,7 +74,7 @@ func (e *Endpoint) watchCall(request *call) {
 
 func (e *Endpoint) expireCalls(now time.Duration) {
 	d := &e.detector
-	sentBefore := now - max(minLossTimeout, 3*e.RoundTrip.GetTimeout())
+	sentBefore := now - max(minLossTimeout, 3*e.RoundTrip.GetTimeout()) - maxRoundTripsPerReply*e.RoundTrip.GetBase()
 	for len(d.watched) > 0 && (d.watched[0].isAnswered || d.watched[0].sentAt < sentBefore) {
 		request := d.watched[0]
 		d.watched[0], d.watched = nil, d.watched[1:]
