@@ -21,4 +21,4 @@ faults:
   - {kind: rolling_crash, share: 0.02, downtime: 10s}
 
 gates:
-  promises: [A1, A3, A4]
+  promises: [A1, A3, A4, A5, A7]

@@ -18,6 +18,8 @@ const (
 	nodesPerSuspicionUnit, maxSuspicionFactor = 256, 8
 	// repliesPerLoss replies cancel one loss, so a flooded peer that answers some requests stays suspected.
 	repliesPerLoss = 4
+	// confirmedLossScore takes two losses, which one brief silence does not cause.
+	confirmedLossScore = 2 * repliesPerLoss
 )
 
 // detector suspects the peers that leave requests unanswered. Suspicion only orders candidates and never
@@ -32,6 +34,8 @@ type detector struct {
 type suspicion struct {
 	lossScore int
 	until     time.Duration
+	// nextLossAt is the earliest time at which a lost request was sent that raises lossScore again.
+	nextLossAt time.Duration
 }
 
 func (d *detector) recordReply(peer wire.NodeID) {
@@ -43,20 +47,23 @@ func (d *detector) recordReply(peer wire.NodeID) {
 		delete(d.suspects, peer)
 		return
 	}
-	if state.lossScore < 2*repliesPerLoss {
-		state.until = 0
+	if state.lossScore < confirmedLossScore {
+		state.until, state.nextLossAt = 0, 0
 	}
 	d.suspects[peer] = state
 }
 
 func (d *detector) recordLoss(peer wire.NodeID, sentAt time.Duration) {
 	state := d.suspects[peer]
-	if sentAt < state.until {
+	if sentAt < state.nextLossAt {
 		return
 	}
 	state.lossScore = min(state.lossScore+repliesPerLoss, maxLossScore)
 	factor := time.Duration(min(max(d.nodeCount/nodesPerSuspicionUnit, 1), maxSuspicionFactor))
 	state.until = sentAt + factor*suspicionUnit<<(state.lossScore/repliesPerLoss)
+	if state.nextLossAt = state.until; state.lossScore < confirmedLossScore {
+		state.nextLossAt = sentAt + minLossTimeout
+	}
 	d.suspects[peer] = state
 }
 
@@ -103,12 +110,23 @@ func (e *Endpoint) IsSuspected(peer wire.NodeID) bool {
 
 // OrderCandidates returns a copy of nodes that starts at index first and wraps, with suspected nodes last.
 func (e *Endpoint) OrderCandidates(nodes []wire.NodeID, first int) []wire.NodeID {
+	return e.orderByLossScore(nodes, first, 0)
+}
+
+// OrderSharedCandidates is OrderCandidates for a choice that all nodes should make alike. It takes two losses to
+// move a node, because after a brief silence only some nodes have seen one.
+func (e *Endpoint) OrderSharedCandidates(nodes []wire.NodeID, first int) []wire.NodeID {
+	return e.orderByLossScore(nodes, first, confirmedLossScore)
+}
+
+func (e *Endpoint) orderByLossScore(nodes []wire.NodeID, first, minLossScore int) []wire.NodeID {
 	now := e.Clock.Now()
 	e.expireCalls(now)
 	ordered := make([]wire.NodeID, 0, len(nodes))
 	var suspected []wire.NodeID
 	for offset := range nodes {
-		if node := nodes[(first+offset)%len(nodes)]; now < e.detector.suspects[node].until {
+		node := nodes[(first+offset)%len(nodes)]
+		if state := e.detector.suspects[node]; now < state.until && state.lossScore >= minLossScore {
 			suspected = append(suspected, node)
 		} else {
 			ordered = append(ordered, node)

@@ -136,3 +136,14 @@ func TestSuspicionLastsLongerInALargeCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedOrderMovesAPeerOnlyAfterTwoLosses(t *testing.T) {
+	n := newTestNetwork(t)
+	for _, expected := range [][]wire.NodeID{{1, 2}, {2, 1}} {
+		n.callOnce(1, func(wire.Value) {})
+		n.RunFor(2 * minLossTimeout)
+		if order := n.client.OrderSharedCandidates([]wire.NodeID{1, 2}, 0); !slices.Equal(order, expected) {
+			t.Errorf("order at %v = %v, expected %v", n.Now(), order, expected)
+		}
+	}
+}

@@ -82,8 +82,8 @@ type memberCall struct {
 	client *Client
 	race   rpc.Race
 	group  wire.GroupAddress
-	// candidates holds the members of group that have not been tried, in the order to try them.
-	candidates []wire.NodeID
+	// tried holds the members of group that have received an attempt.
+	tried []wire.NodeID
 }
 
 // CallMember sends a request to the member of the current time slot, and hedges to the following ones.
@@ -128,10 +128,10 @@ func (c *Client) orderRelays(region []wire.NodeID, shard wire.ShardID) []wire.No
 	return c.endpoint.OrderCandidates(region, int((c.getSlot()+7*uint64(shard))%uint64(len(region))))
 }
 
-// orderMembers orders a group from the member of this slot, which the secret group ID selects. If members
+// selectSlotMember returns the index of the member of this slot, which the secret group ID selects. If members
 // took turns, an attacker who blocks candidates and times its reads could search for each one separately
 // (journal/probing.md).
-func (c *Client) orderMembers(members []wire.NodeID, group wire.GroupID, slotWidth uint8) []wire.NodeID {
+func (c *Client) selectSlotMember(memberCount int, group wire.GroupID, slotWidth uint8) int {
 	var input [16]byte
 	binary.BigEndian.PutUint64(input[:], uint64(group))
 	binary.BigEndian.PutUint64(input[8:], c.getSlot())
@@ -139,7 +139,7 @@ func (c *Client) orderMembers(members []wire.NodeID, group wire.GroupID, slotWid
 	if slotWidth > 1 {
 		first += c.endpoint.Random.Uint64N(uint64(slotWidth))
 	}
-	return c.endpoint.OrderCandidates(members, int(first%uint64(len(members))))
+	return int(first % uint64(memberCount))
 }
 
 func (call *memberCall) runRound(round int) {
@@ -152,25 +152,33 @@ func (call *memberCall) runRound(round int) {
 	if round >= 3 {
 		c.directory.Refresh()
 	}
-	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
-	if members := c.directory.GetMembers(call.Shard); group != call.group || len(call.candidates) == 0 || round > 0 && c.endpoint.IsImpaired() {
-		if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
-			call.candidates = c.endpoint.OrderCandidates(members, local)
-		} else {
-			call.candidates = c.orderMembers(members, group.ID, call.SlotWidth)
-		}
-		call.group = group
-	}
 	// After two silent nodes, two attempts at once keep a third silent one from costing another delay.
-	attemptCount := 1
+	candidates, attemptCount := call.listCandidates(group), 1
 	if round == 2 && !c.endpoint.IsImpaired() {
-		attemptCount = min(2, len(call.candidates))
+		attemptCount = min(2, len(candidates))
 	}
-	targets := call.candidates[:attemptCount]
-	call.candidates = call.candidates[attemptCount:]
-	for _, node := range targets {
+	call.tried = append(call.tried, candidates[:attemptCount]...)
+	for _, node := range candidates[:attemptCount] {
 		call.sendAttempt(node, group, false)
 	}
+}
+
+// listCandidates returns the untried members, at least one, in the order of the present slot. A hedge in a later
+// slot thus shares the barriers of that slot's member.
+func (call *memberCall) listCandidates(group wire.GroupAddress) (candidates []wire.NodeID) {
+	c, members := call.client, call.client.directory.GetMembers(call.Shard)
+	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
+	if group != call.group || len(call.tried) >= len(members) || c.endpoint.IsImpaired() {
+		call.group, call.tried = group, call.tried[:0]
+	}
+	if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
+		candidates = c.endpoint.OrderCandidates(members, local)
+	} else if first := c.selectSlotMember(len(members), group.ID, call.SlotWidth); len(call.tried) == 0 {
+		candidates = c.endpoint.OrderSharedCandidates(members, first)
+	} else {
+		candidates = c.endpoint.OrderCandidates(members, first)
+	}
+	return slices.DeleteFunc(candidates, func(node wire.NodeID) bool { return slices.Contains(call.tried, node) })
 }
 
 func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, isForRelay bool) {
