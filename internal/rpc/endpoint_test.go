@@ -115,6 +115,9 @@ func TestDetectorExtendsSuspicionAfterSecondLossAndEndsItOnReply(t *testing.T) {
 
 func TestSlowNodeWaitsLongerBeforeItSuspects(t *testing.T) {
 	n := newTestNetwork(t)
+	for range warmUpSampleCount {
+		n.client.RoundTrip.Observe(time.Millisecond)
+	}
 	for range 20 {
 		n.client.RoundTrip.Observe(n.client.RoundTrip.Maximum)
 	}
@@ -144,6 +147,20 @@ func TestSharedOrderMovesAPeerOnlyAfterTwoLosses(t *testing.T) {
 		n.RunFor(2 * minLossTimeout)
 		if order := n.client.OrderSharedCandidates([]wire.NodeID{1, 2}, 0); !slices.Equal(order, expected) {
 			t.Errorf("order at %v = %v, expected %v", n.Now(), order, expected)
+		}
+	}
+}
+
+func TestDistantPeerMayTakeSeveralRoundTripsToReply(t *testing.T) {
+	const distance = 80 * time.Millisecond
+	n := newTestNetwork(t)
+	for range 2 * warmUpSampleCount {
+		n.client.RoundTrip.Observe(distance)
+	}
+	n.callOnce(1, func(wire.Value) {})
+	for _, expected := range []bool{false, true} {
+		if n.RunFor(6 * distance); n.client.IsSuspected(1) != expected {
+			t.Errorf("IsSuspected at %v is not %t", n.Now(), expected)
 		}
 	}
 }
