@@ -5,6 +5,7 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
@@ -99,7 +100,7 @@ func (c Cluster) BuildGenesis() wire.Genesis {
 	genesis := wire.Genesis{
 		ClusterID:  wire.ClusterID(c.deriveBytes("cluster")),
 		CreatedAt:  createdAt,
-		ShardCount: placement.GetShardCount(len(c.Topology.Nodes)),
+		ShardCount: cmp.Or(c.Scenario.Cluster.ShardCount, placement.GetShardCount(len(c.Topology.Nodes))),
 		Tokens:     []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},
 		Settings:   wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
 	}

@@ -30,6 +30,8 @@ type Scenario struct {
 type Cluster struct {
 	Epoch            time.Duration `yaml:"epoch"`
 	RelocationPeriod time.Duration `yaml:"relocation_period"`
+	// ShardCount, unless zero, replaces the default for the node count.
+	ShardCount int `yaml:"shards"`
 	// IsLayoutFrozen stops rotation and relocation before the cutoff, which makes the run a control.
 	IsLayoutFrozen bool `yaml:"frozen_layout"`
 	GOMAXPROCS     int  `yaml:"gomaxprocs"`

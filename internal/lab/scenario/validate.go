@@ -67,6 +67,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 func (v validator) validateCluster(cluster Cluster) {
 	v.requireDuration("epoch", cluster.Epoch, time.Second)
 	v.requireDuration("relocation_period", cluster.RelocationPeriod, time.Second)
+	requireRange(v, "shards", cluster.ShardCount, 0, 16384)
 	requireRange(v, "gomaxprocs", cluster.GOMAXPROCS, 1, 1024)
 	requireRange(v, "profiled_nodes", cluster.ProfiledNodeCount, 0, maxNodeCount)
 }
