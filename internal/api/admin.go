@@ -2,6 +2,7 @@ package api
 
 import (
 	"iter"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
@@ -66,6 +67,9 @@ type NodeStatus struct {
 	Directory  []GroupSummary
 	GroupCount int
 	Counters   Counters
+	// Time is the node's estimate of the cluster time, and ClockError how far its wall clock is ahead of that.
+	Time       wire.Timestamp
+	ClockError time.Duration
 }
 
 // GroupSummary is one entry of the directory.

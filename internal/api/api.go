@@ -3,6 +3,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
@@ -38,6 +39,8 @@ type Operations interface {
 	// ErrMembersRemain while the roster has a majority of the old group. The shard then accepts only an
 	// administrator's imports, until RaiseFloors commits the returned generation as RestoredGeneration.
 	ResetShard(request ResetRequest, done func(wire.Generation, error))
+	// MeasureClusterTime returns the time of a majority of the nodes' clocks, or fails with ErrNoClusterTime.
+	MeasureClusterTime(done func(wire.Timestamp, error))
 	// GetNodeStatus describes this node, without contacting any other.
 	GetNodeStatus() NodeStatus
 }
@@ -45,6 +48,7 @@ type Operations interface {
 // The errors of Operations. None of them reveals placement.
 var (
 	ErrUnavailable        = errors.New("the shard or the copies did not answer before the timeout")
+	ErrNoClusterTime      = fmt.Errorf("no majority of the nodes reported the same time: %w", ErrUnavailable)
 	ErrOverloaded         = errors.New("the node has too many requests in progress")
 	ErrShardFull          = errors.New("the shard's write buffer is full")
 	ErrUnknownShard       = errors.New("the cluster has no such shard")

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
@@ -47,8 +48,8 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
 		},
 	}
-	if c.IsInFuture(request.ID) {
-		w.abort(api.ErrWriteIDInFuture)
+	if err := c.CheckWriteIDs(request.ID); err != nil {
+		w.abort(err)
 		return
 	}
 	if c.groups.IsShardDown(w.operation.Shard) {
@@ -58,9 +59,18 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 	w.authorize()
 }
 
-// IsInFuture reports whether id is too far ahead of this node's clock to be accepted.
-func (c *Coordinator) IsInFuture(id wire.WriteID) bool {
-	return id.GetTimestamp() > c.endpoint.GetTimestamp().Add(maxWriteIDLead)
+// CheckWriteIDs refuses an ID that is too far ahead of the cluster time. Until this node has measured that
+// time, its own clock may be the wrong one, so the error lets the client try another node.
+func (c *Coordinator) CheckWriteIDs(ids ...wire.WriteID) error {
+	limit := c.endpoint.GetTimestamp().Add(maxWriteIDLead)
+	switch {
+	case !slices.ContainsFunc(ids, func(id wire.WriteID) bool { return id.GetTimestamp() > limit }):
+		return nil
+	case c.endpoint.HasClusterTime():
+		return api.ErrWriteIDInFuture
+	default:
+		return api.ErrNoClusterTime
+	}
 }
 
 func (w *write) abort(err error) {
@@ -173,8 +183,8 @@ func getWriteResult(result wire.Result) (api.WriteResult, error) {
 // Resolve implements api.Operations. It commits a cancellation, which has no effect on an ID with a result.
 func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteResult, error)) {
 	unknown := api.WriteResult{Outcome: api.OutcomeUnknown}
-	if c.IsInFuture(request.ID) {
-		done(unknown, api.ErrWriteIDInFuture)
+	if err := c.CheckWriteIDs(request.ID); err != nil {
+		done(unknown, err)
 		return
 	}
 	deadline := c.getDeadline(WriteTimeout)

@@ -4,7 +4,6 @@ package core
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
@@ -98,6 +97,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	shards.StartGossip()
+	store.StartClockMeasurements()
 	return n, n.startRefill(&config.Genesis, n.startReadinessCheck)
 }
 
@@ -117,8 +117,8 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 	for index, entry := range request.Entries {
 		keys[index] = entry.Key
 	}
-	if n.IsInFuture(request.ID) || slices.ContainsFunc(request.CancelIDs, n.IsInFuture) {
-		done(api.ImportResult{}, api.ErrWriteIDInFuture)
+	if err := cmp.Or(n.CheckWriteIDs(request.ID), n.CheckWriteIDs(request.CancelIDs...)); err != nil {
+		done(api.ImportResult{}, err)
 		return
 	}
 	authorize := func(isRetry bool, done func(wire.Version, error)) {
@@ -137,6 +137,9 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 	})
 }
 
+// MeasureClusterTime implements api.Operations.
+func (n *Node) MeasureClusterTime(done func(wire.Timestamp, error)) { n.store.MeasureClusterTime(done) }
+
 // GetNodeStatus implements api.Operations.
 func (n *Node) GetNodeStatus() api.NodeStatus {
 	catalog := n.directory.Catalog
@@ -144,6 +147,7 @@ func (n *Node) GetNodeStatus() api.NodeStatus {
 		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected(),
 		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
 		RefillingNodes: catalog.GetRefillingNodes(), IsRelocationPaused: catalog.Settings.IsRelocationPaused,
+		Time: n.endpoint.GetTimestamp(), ClockError: n.endpoint.GetClockError(),
 		Counters: n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),
 	}
 	for index := range status.Directory {

@@ -11,6 +11,17 @@ import (
 // ResetShard implements api.Operations. The commit is conditional on the catalog that was checked, which
 // has every earlier reset, so no two groups ever share an epoch.
 func (n *Node) ResetShard(request api.ResetRequest, done func(wire.Generation, error)) {
+	// The time of the reset becomes the shard's write ID floor, which never decreases.
+	n.MeasureClusterTime(func(_ wire.Timestamp, err error) {
+		if err != nil {
+			done(0, err)
+		} else {
+			n.commitReset(request, done)
+		}
+	})
+}
+
+func (n *Node) commitReset(request api.ResetRequest, done func(wire.Generation, error)) {
 	n.RefreshCatalog(func(err error) {
 		if err == nil {
 			err = n.checkReset(request)

@@ -29,6 +29,7 @@ type Directory struct {
 	members      [][]wire.NodeID
 	catalogFetch *rpc.Race
 	nextRefresh  time.Duration
+	createdAt    wire.Timestamp
 }
 
 // Load reads the directory from the disk, over the one that genesis implies.
@@ -39,7 +40,7 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 	}
 	catalog.rebuildRoster()
 	d := &Directory{
-		Catalog: catalog, endpoint: endpoint,
+		Catalog: catalog, endpoint: endpoint, createdAt: genesis.CreatedAt,
 		descriptors: make([]*wire.Descriptor, genesis.ShardCount+1), members: make([][]wire.NodeID, genesis.ShardCount+1),
 	}
 	catalog.onChange = d.learnResetGroups
@@ -135,4 +136,12 @@ func (d *Directory) Announce(shard wire.ShardID, nodes ...wire.NodeID) {
 			d.endpoint.Notify(node, wire.ClassBackground, update)
 		}
 	}
+}
+
+// GetPlacementBounds returns the range from the creation of the cluster to the present.
+func (d *Directory) GetPlacementBounds() wire.PlacementBounds {
+	// The creation time may come from a wrong clock too. Timestamp zero would mean that nothing is placed.
+	bounds := wire.PlacementBounds{Earliest: 1, Latest: d.endpoint.GetTimestamp().Add(wire.MaxClockSkew)}
+	bounds.Earliest = bounds.Correct(d.createdAt)
+	return bounds
 }

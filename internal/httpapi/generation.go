@@ -10,7 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// maxRestoreClockSkew bounds the difference between the clocks of a restoring client and of this node.
+// maxRestoreClockSkew bounds the difference between the clocks of a restoring client and of the cluster.
 const maxRestoreClockSkew = 5 * time.Minute
 
 // serveGeneration handles GET /v1/shards/generation.
@@ -34,21 +34,25 @@ func (handler *publicHandler) serveStartGeneration(_ *request, token wire.Token,
 	if problem := operations.CheckRestoreToken(token); problem != nil {
 		return newProblemResponse(problem)
 	}
-	shard, now := handler.getShardParameter(query), time.Now()
+	clusterTime, err := callWithTimeout(handler.node, api.Operations.MeasureClusterTime)
+	if err != nil {
+		return newProblemResponse(getProblem(err))
+	}
+	shard, now := handler.getShardParameter(query), clusterTime.ToTime()
 	generation := uint64(query.getPositiveInteger("generation", protocol.MaxGeneration))
 	if err := protocol.ValidateGeneration(generation, now); err != nil {
 		query.recordMalformed("%v", err)
 	}
 	clientTime := wire.Timestamp(query.getPositiveInteger("time", math.MaxInt64))
 	if now.Sub(clientTime.ToTime()).Abs() > maxRestoreClockSkew {
-		query.recordMalformed("time is %d, more than %v from the node's %d; correct the clock", clientTime, maxRestoreClockSkew, now.UnixMilli())
+		query.recordMalformed("time is %d, more than %v from the cluster's %d; correct the clock", clientTime, maxRestoreClockSkew, now.UnixMilli())
 	}
 	if query.problem != nil {
 		return newProblemResponse(query.problem)
 	}
 	// A floor in the future would refuse every write until then, so it takes the earlier of two clocks.
-	floors := api.Floors{Version: wire.Version(generation << protocol.GenerationShift), WriteIDTime: min(clientTime, wire.NewTimestamp(now))}
-	_, err := callWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
+	floors := api.Floors{Version: wire.Version(generation << protocol.GenerationShift), WriteIDTime: min(clientTime, clusterTime)}
+	_, err = callWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
 		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
 	})
 	if err != nil {

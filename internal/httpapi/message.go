@@ -166,6 +166,8 @@ func getProblem(err error) *protocol.Problem {
 		return protocol.ErrWriteIDExpired
 	case errors.Is(err, api.ErrWriteIDInFuture):
 		return protocol.ErrInvalidWriteID.WithDetail("%v", api.ErrWriteIDInFuture)
+	case errors.Is(err, api.ErrNoClusterTime):
+		return protocol.ErrUnavailable.WithDetail("no majority of the nodes reported the same time: check their clocks and connections")
 	default:
 		return protocol.ErrUnavailable
 	}

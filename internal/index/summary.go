@@ -22,14 +22,19 @@ type Range struct {
 	OldestPlacedAt wire.Timestamp
 }
 
-// GetRanges summarizes every page, in key order.
+// GetRanges summarizes every page, in key order, with the placement times as they are stored.
 func (s *State) GetRanges() []Range {
+	return s.GetCorrectedRanges(wire.PlacementBounds{Latest: NeverPlaced})
+}
+
+// GetCorrectedRanges is GetRanges with each placement time corrected by bounds.
+func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 	pages := s.pages.Values()
 	ranges := make([]Range, len(pages))
 	for index, page := range pages {
 		ranges[index] = Range{Page: page, OldestEpoch: math.MaxUint64, OldestPlacedAt: NeverPlaced}
 		if page.RecordCount > 0 {
-			ranges[index].OldestEpoch, ranges[index].OldestPlacedAt = page.OldestEpoch, page.OldestPlacedAt
+			ranges[index].OldestEpoch, ranges[index].OldestPlacedAt = page.OldestEpoch, bounds.Correct(page.OldestPlacedAt)
 		}
 		if index > 0 {
 			ranges[index-1].End = page.Start
@@ -45,7 +50,7 @@ func (s *State) GetRanges() []Range {
 		current.RecentSize += GetRecordSize(record)
 		if record.Value != nil {
 			current.OldestEpoch = min(current.OldestEpoch, record.Value.Epoch)
-			current.OldestPlacedAt = min(current.OldestPlacedAt, record.Value.PlacedAt)
+			current.OldestPlacedAt = min(current.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))
 		}
 	})
 	return ranges

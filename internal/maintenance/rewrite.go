@@ -125,10 +125,10 @@ func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteReque
 // be copied now keeps its reference, so one blocked value does not expose the others.
 func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComplete bool)) {
 	const maxFailureCount = 2 * copyParallelism
-	m, failureCount := r.maintainer, 0
+	m, bounds, failureCount := r.maintainer, r.maintainer.directory.GetPlacementBounds(), 0
 	rpc.RunParallel(len(r.records), r.parallelism, func(index int, done func(error)) {
 		record := &r.records[index]
-		if record.Value == nil || record.Value.PlacedAt >= placedBefore || failureCount >= maxFailureCount {
+		if record.Value == nil || bounds.Correct(record.Value.PlacedAt) >= placedBefore || failureCount >= maxFailureCount {
 			done(nil)
 			return
 		}
@@ -196,9 +196,10 @@ func (m *Maintainer) storePage(shard wire.ShardID, page *wire.Page, records []wi
 	m.objects.Put(m.newOperation(shard), page.Start, index.EncodePage(records), func(reference *wire.Reference, err error) {
 		if err == nil {
 			page.Object, page.OldestEpoch, page.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
+			bounds := m.directory.GetPlacementBounds()
 			for _, record := range records {
 				if record.Value != nil {
-					page.OldestEpoch, page.OldestPlacedAt = min(page.OldestEpoch, record.Value.Epoch), min(page.OldestPlacedAt, record.Value.PlacedAt)
+					page.OldestEpoch, page.OldestPlacedAt = min(page.OldestEpoch, record.Value.Epoch), min(page.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))
 				}
 			}
 		}

@@ -91,9 +91,10 @@ func (m *Maintainer) getRecentBudget(state *index.State) int {
 }
 
 // getIdleRanges returns the ranges that no rewrite is using.
-func (s *schedule) getIdleRanges(state *index.State, now time.Duration) []index.Range {
+func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Duration) []index.Range {
 	maps.DeleteFunc(s.busyUntil, func(_ wire.Seed, until time.Duration) bool { return now >= until })
-	return slices.DeleteFunc(state.GetRanges(), func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
+	ranges := state.GetCorrectedRanges(m.directory.GetPlacementBounds())
+	return slices.DeleteFunc(ranges, func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
 }
 
 // scheduleFlushes flushes the fullest pages while recent is over its budget.
@@ -101,7 +102,7 @@ func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 	now, budget := m.endpoint.Clock.Now(), m.getRecentBudget(state)
 	if len(s.flushQueue) == 0 && s.flushCount < maxFlushJobs && state.GetRecentSize() > budget && now >= s.nextFlushPlanAt {
 		s.nextFlushPlanAt = now + planInterval
-		ranges := s.getIdleRanges(state, now)
+		ranges := m.getIdleRanges(s, state, now)
 		slices.SortStableFunc(ranges, func(first, second index.Range) int { return second.RecentSize - first.RecentSize })
 		// Ranges that are being flushed already do not count, and a sixteenth of slack saves passes.
 		excess := budget/16 - budget
@@ -126,10 +127,9 @@ func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 	}
 }
 
-// getAge returns the age of a range's oldest placement. A time in the future comes from a wrong clock,
-// and must not postpone relocation.
+// getAge returns the age of a range's oldest placement.
 func (m *Maintainer) getAge(summary index.Range) time.Duration {
-	return (time.Duration(int64(m.endpoint.GetTimestamp()-summary.OldestPlacedAt)) * time.Millisecond).Abs()
+	return time.Duration(int64(m.endpoint.GetTimestamp()-summary.OldestPlacedAt)) * time.Millisecond
 }
 
 // takeScanTurn reports whether the periodic scan relocates a range now, and if so spends its credit. With
@@ -150,14 +150,14 @@ func (m *Maintainer) takeScanTurn(s *schedule, summary index.Range, mayOverdraw 
 // scheduleRelocations starts, in this order: what the settings ask for now, the oldest pages at the
 // periodic rate, and the most-read page that has been in place for over an epoch.
 func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
-	now, wallTime, settings := m.endpoint.Clock.Now(), m.endpoint.GetTimestamp(), m.directory.Catalog.Settings
+	now, settings := m.endpoint.Clock.Now(), m.directory.Catalog.Settings
 	period := settings.RelocationPeriod
 	rate := float64(state.GetPageCount()) / (period - period/minAgeDivisor).Seconds()
 	elapsed := (now - s.creditedAt).Seconds()
 	s.scanCredit = min(s.scanCredit+rate*elapsed, max(2, rate))
 	s.priorityCredit = min(s.priorityCredit+max(rate*priorityShare, 1/settings.EpochDuration.Seconds())*elapsed, 2)
 	s.creditedAt, s.nextScanAt = now, now+min(time.Second, max(planInterval, time.Duration(float64(time.Second)/rate)))
-	ranges := s.getIdleRanges(state, now)
+	ranges := m.getIdleRanges(s, state, now)
 	for _, summary := range ranges {
 		// No flush or relocation selects an empty page, so it is merged into the next one here.
 		if summary.Page.RecordCount == 0 && summary.End != "" && s.flushCount < maxFlushJobs/2 {
@@ -174,7 +174,7 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 		switch readCount := s.readCounts[summary.Page.Object.Seed]; {
 		case s.relocationCount >= maxRelocationJobs:
 			return
-		case summary.NeedsUrgentRelocation(settings) && settings.RelocateBefore < wallTime:
+		case summary.NeedsUrgentRelocation(settings) && m.endpoint.HasPassed(settings.RelocateBefore):
 			s.nextScanAt = now + planInterval
 			m.startJob(s, state, summary.Page, settings.RelocateBefore)
 		case m.takeScanTurn(s, summary, position == 0):

@@ -51,12 +51,13 @@ func (c *clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sink := metricSink(metrics)
 	sink.addFlag("relocation_paused", "1 if relocation is paused.", status.IsRelocationPaused)
+	sink.addGauge("clock_error_seconds", "How far this node's wall clock is ahead of the majority's.", status.ClockError.Seconds())
 	if !status.IsReady {
 		return
 	}
 	oldestAge := 0.0
 	for _, group := range status.Directory {
-		oldestAge = max(oldestAge, time.Since(group.DrawnAt.ToTime()).Seconds())
+		oldestAge = max(oldestAge, status.Time.ToTime().Sub(group.DrawnAt.ToTime()).Seconds())
 	}
 	sink.addGauge("oldest_group_age_seconds", "Age of the oldest group in this node's directory.", oldestAge)
 	c.runSurveyIfDue(ctx, len(status.Nodes))

@@ -105,12 +105,14 @@ func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
 	}
 	var update api.CatalogUpdate
 	if step == wire.StepJoin {
-		update = operations.PlanJoin(catalog, self, a.service.Genesis.ShardCount)
+		measureTime := func() (wire.Timestamp, error) { return a.service.MeasureClusterTime(ctx) }
+		update, err = operations.PlanJoin(catalog, self, a.service.Genesis.ShardCount, measureTime)
 	} else {
-		if self, err = a.performKeyStep(catalog, self); err != nil {
-			return err
-		}
+		self, err = a.performKeyStep(catalog, self)
 		update.PutNodes = []wire.Node{self}
+	}
+	if err != nil {
+		return err
 	}
 	if _, err := a.service.CommitUpdate(ctx, catalog.Version, update); err != nil {
 		return err

@@ -139,17 +139,25 @@ func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
 // PlanJoin completes wire.StepJoin for node, and moves what the larger roster makes outdated. Objects move while
 // the required copy count can rise, and whenever the node count reaches a power of two: otherwise all copies
 // would stay on the oldest nodes, a publicly known set, until the periodic scan. Groups move when their size rises.
-func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int) (update api.CatalogUpdate) {
+// It calls measureTime only if it needs a cutoff.
+func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime func() (wire.Timestamp, error)) (update api.CatalogUpdate, _ error) {
+	var requestMove func(wire.Settings, wire.Timestamp) *wire.Settings
 	switch nodeCount := countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID}) + 1; {
 	case nodeCount <= 2*placement.MaxCopyCount || bits.OnesCount(uint(nodeCount)) == 1:
-		update.Settings = requestRelayout(catalog.Settings)
+		requestMove = requestRelayout
 	case placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount):
-		update.Settings = new(catalog.Settings)
-		update.Settings.RotateBefore = max(catalog.Settings.RotateBefore, getDefaultCutoff())
+		requestMove = requestRotation
+	}
+	if requestMove != nil {
+		now, err := measureTime()
+		if err != nil {
+			return update, err
+		}
+		update.Settings = requestMove(catalog.Settings, now)
 	}
 	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
 	update.PutNodes = []wire.Node{node}
-	return update
+	return update, nil
 }
 
 // planNodeChange applies change to a copy of each selected node.
@@ -188,7 +196,11 @@ func (s *Service) UndrainNodes(ctx context.Context, actor wire.Token, selection 
 func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.Settings, error) {
 	var settings wire.Settings
 	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
-		update, err := planDrain(catalog, selection)
+		now, err := s.MeasureClusterTime(ctx)
+		if err != nil {
+			return api.CatalogUpdate{}, err
+		}
+		update, err := planDrain(catalog, selection, now)
 		if err == nil {
 			settings = *update.Settings
 		}
@@ -201,7 +213,7 @@ func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection ad
 	return describeSettings(settings), err
 }
 
-func planDrain(catalog api.Catalog, selection adminapi.NodeSelection) (api.CatalogUpdate, error) {
+func planDrain(catalog api.Catalog, selection adminapi.NodeSelection, now wire.Timestamp) (api.CatalogUpdate, error) {
 	update, err := planNodeChange(catalog, selection, func(node *wire.Node) {
 		node.IsDraining, node.PendingSteps = true, node.PendingSteps&^wire.StepJoin
 	})
@@ -210,14 +222,14 @@ func planDrain(catalog api.Catalog, selection adminapi.NodeSelection) (api.Catal
 	case err != nil:
 		return update, err
 	case remainingCount == activeCount:
-		update.Settings = new(catalog.Settings)
+		update.Settings = new(correctCutoffs(catalog.Settings, now))
 		update.Settings.RelocatePrefix = ""
 	case remainingCount < minNodeCount:
 		return update, adminapi.ErrRefused.WithDetail("the node count would be %d, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
 	case catalog.Settings.IsRelocationPaused:
 		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
 	default:
-		update.Settings = requestRelayout(catalog.Settings)
+		update.Settings = requestRelayout(catalog.Settings, now)
 	}
 	return update, nil
 }
@@ -245,7 +257,7 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 		}
 	}
 	for _, shard := range status.Shards {
-		// RelocateBefore never decreases, so it is at or after the start of every drain.
+		// RelocateBefore never decreases to a past time, so it is at or after the start of every drain.
 		if len(update.DeleteNodes) > 0 && (!shard.IsPlacedSince(catalog.Settings.RelocateBefore.ToTime()) || shard.HasAnyMember(update.DeleteNodes)) {
 			return update, adminapi.ErrRefused.WithDetail("shard %d has not confirmed that it has left the draining nodes", shard.Shard)
 		}

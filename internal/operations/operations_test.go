@@ -137,7 +137,11 @@ func TestJoinMovesWhatTheLargerRosterMakesOutdated(t *testing.T) {
 	// The node counts at the latest request for rotation and for relocation.
 	rotatedCount, relocatedCount, largeRelocationCount := 0, 0, 0
 	for nodeCount := 1; nodeCount <= 600; nodeCount++ {
-		update := PlanJoin(catalog, wire.Node{ID: wire.NodeID(nodeCount - 1), IsDraining: true, PendingSteps: wire.StepJoin}, shardCount)
+		node := wire.Node{ID: wire.NodeID(nodeCount - 1), IsDraining: true, PendingSteps: wire.StepJoin}
+		update, err := PlanJoin(catalog, node, shardCount, func() (wire.Timestamp, error) { return testTime, nil })
+		if err != nil {
+			t.Fatal(err)
+		}
 		catalog.Nodes = append(catalog.Nodes, update.PutNodes...)
 		if update.Settings != nil && update.Settings.RotateBefore > 0 {
 			rotatedCount = nodeCount
@@ -157,5 +161,29 @@ func TestJoinMovesWhatTheLargerRosterMakesOutdated(t *testing.T) {
 	}
 	if largeRelocationCount != 4 {
 		t.Errorf("got %d relocations from 33 to 600 nodes, expected one for each of 4 doublings", largeRelocationCount)
+	}
+}
+
+func TestEveryRequestCorrectsFutureCutoffs(t *testing.T) {
+	future, expected := testTime.Add(time.Hour), testTime.Add(CutoffMargin)
+	catalog := api.Catalog{
+		Nodes:    []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, IsDraining: true}},
+		Settings: wire.Settings{RotateBefore: future, RelocateBefore: future},
+	}
+	rotation, rotationErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Rotate: true}, testTime)
+	// A drain may depend on the stored cutoff, so an earlier one must not replace it.
+	earlier, earlierErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Relocate: true, Cutoff: testTime.Add(-time.Minute).ToTime()}, testTime)
+	drain, drainErr := planDrain(catalog, adminapi.NodeSelection{IDs: []wire.NodeID{3}}, testTime)
+	repeated, repeatedErr := planDrain(catalog, adminapi.NodeSelection{IDs: []wire.NodeID{4}}, testTime)
+	join, joinErr := PlanJoin(catalog, catalog.Nodes[4], 1, func() (wire.Timestamp, error) { return testTime, nil })
+	if err := errors.Join(rotationErr, earlierErr, drainErr, repeatedErr, joinErr); err != nil {
+		t.Fatal(err)
+	}
+	for name, settings := range map[string]*wire.Settings{
+		"rotation": &rotation, "earlier cutoff": &earlier, "drain": drain.Settings, "repeated drain": repeated.Settings, "join": join.Settings,
+	} {
+		if settings.RotateBefore != expected || settings.RelocateBefore != expected {
+			t.Errorf("%s: got %+v, expected both cutoffs at %d", name, settings, expected)
+		}
 	}
 }

@@ -24,22 +24,25 @@ func CheckRestoreToken(actor wire.Token) *protocol.Problem {
 	return nil
 }
 
-func (s *Service) checkRestore(actor wire.Token, request adminapi.ShardRestore) error {
+// checkRestore returns the cluster time with which it has compared request.Time.
+func (s *Service) checkRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (wire.Timestamp, error) {
 	if problem := CheckRestoreToken(actor); problem != nil {
-		return problem
+		return 0, problem
 	}
 	if request.Shard == wire.SystemShard || int(request.Shard) > s.Genesis.ShardCount {
-		return adminapi.ErrRefused.WithDetail("shard must be from 1 to %d; the system shard cannot be restored alone", s.Genesis.ShardCount)
+		return 0, adminapi.ErrRefused.WithDetail("shard must be from 1 to %d; the system shard cannot be restored alone", s.Genesis.ShardCount)
 	}
-	if now := time.Now(); request.Time.ToTime().Sub(now) > maxImporterClockLead {
-		return adminapi.ErrRefused.WithDetail("time is %d, more than %v after the node's %d; correct the clock", request.Time, maxImporterClockLead, now.UnixMilli())
+	now, err := s.MeasureClusterTime(ctx)
+	if err == nil && request.Time > now.Add(maxImporterClockLead) {
+		err = adminapi.ErrRefused.WithDetail("time is %d, more than %v after the cluster's %d; correct the clock", request.Time, maxImporterClockLead, now)
 	}
-	return nil
+	return now, err
 }
 
 // StartRestore implements adminapi.StartRestore. It resets a lost shard, or joins the restore in progress.
 func (s *Service) StartRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (adminapi.ShardRestore, error) {
-	if err := s.checkRestore(actor, request); err != nil {
+	now, err := s.checkRestore(ctx, actor, request)
+	if err != nil {
 		return request, err
 	}
 	if !request.AcceptsDataLoss {
@@ -53,18 +56,20 @@ func (s *Service) StartRestore(ctx context.Context, actor wire.Token, request ad
 	case status.Shards[request.Shard].IsRestoring:
 		request.Generation = status.Shards[request.Shard].Epoch.GetGeneration()
 	default:
-		request.Generation, err = s.resetShard(ctx, actor, request, status)
+		request.Generation, err = s.resetShard(ctx, actor, request, status, now.ToTime())
 	}
 	return request, err
 }
 
-func (s *Service) resetShard(ctx context.Context, actor wire.Token, request adminapi.ShardRestore, status adminapi.ClusterStatus) (wire.Generation, error) {
+func (s *Service) resetShard(
+	ctx context.Context, actor wire.Token, request adminapi.ShardRestore, status adminapi.ClusterStatus, now time.Time,
+) (wire.Generation, error) {
 	// The lost counter cannot be read. A restore raises all shards alike, and the clock covers one that did not finish.
-	generation := max(uint64(request.Generation), protocol.GetClockGeneration(time.Now())+1)
+	generation := max(uint64(request.Generation), protocol.GetClockGeneration(now)+1)
 	for _, shard := range status.Shards {
 		generation = max(generation, uint64(shard.Version)>>protocol.GenerationShift+1)
 	}
-	if err := protocol.ValidateGeneration(generation, time.Now()); err != nil {
+	if err := protocol.ValidateGeneration(generation, now); err != nil {
 		return 0, adminapi.ErrRefused.WithDetail("%v", err)
 	}
 	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
@@ -80,7 +85,8 @@ func (s *Service) resetShard(ctx context.Context, actor wire.Token, request admi
 // FinishRestore implements adminapi.FinishRestore. It opens the shard to clients, and completes there the
 // revocations that the lost state had.
 func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (adminapi.ShardRestore, error) {
-	if err := s.checkRestore(actor, request); err != nil {
+	now, err := s.checkRestore(ctx, actor, request)
+	if err != nil {
 		return request, err
 	}
 	catalog, err := s.GetCatalog(ctx, true)
@@ -95,7 +101,7 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 		return request, adminapi.ErrRefused.WithDetail("shard %d was reset in generation %d, not %d", request.Shard, status.Epoch.GetGeneration(), request.Generation)
 	case status.IsRestoring:
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
-		floors.WriteIDTime = max(request.Time, wire.NewTimestamp(time.Now()))
+		floors.WriteIDTime = max(request.Time, now)
 	}
 	return request, s.raiseFloors(ctx, request.Shard, floors)
 }

@@ -5,13 +5,21 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/api"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// The service has no backend, so the refusal must precede the reset of the shard.
+// clockBackend implements only MeasureClusterTime.
+type clockBackend struct{ api.Operations }
+
+func (backend clockBackend) Submit(task func(api.Operations)) { task(backend) }
+
+func (clockBackend) MeasureClusterTime(done func(wire.Timestamp, error)) { done(testTime, nil) }
+
+// The backend has no other operation, so the refusal must precede the reset of the shard.
 func TestStartRestoreRefusesTheClockThatFinishRestoreRefuses(t *testing.T) {
-	service := &Service{Genesis: wire.Genesis{ShardCount: 1}}
-	request := adminapi.ShardRestore{Shard: 1, AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now().Add(time.Minute))}
+	service := &Service{Backend: clockBackend{}, Genesis: wire.Genesis{ShardCount: 1}}
+	request := adminapi.ShardRestore{Shard: 1, AcceptsDataLoss: true, Time: testTime.Add(time.Minute)}
 	_, err := service.StartRestore(t.Context(), rootToken, request)
 	requireRefusal(t, err, "correct the clock")
 	_, err = service.FinishRestore(t.Context(), rootToken, request)

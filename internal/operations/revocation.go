@@ -20,9 +20,18 @@ const adminCacheDuration = time.Second
 
 // RevokeTokens implements adminapi.RevokeTokens.
 func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request adminapi.RevokeTokensRequest) (adminapi.Revocation, error) {
+	// Only the selection of expired tokens needs a verified time. No other revocation may wait for one.
+	getTime := s.estimateClusterTime
+	if request.Expired {
+		getTime = s.MeasureClusterTime
+	}
+	now, err := getTime(ctx)
+	if err != nil {
+		return adminapi.Revocation{}, err
+	}
 	var revoked []wire.Token
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		if revoked, update, err = planRevocation(catalog, actor, request, wire.NewTimestamp(time.Now())); request.IsDryRun {
+		if revoked, update, err = planRevocation(catalog, actor, request, now); request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
 		return update, err

@@ -58,7 +58,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 			}
 			status.UnavailableShardCount++
 		} else if !shard.OldestPlacementAt.IsZero() {
-			status.ExposureAgeSeconds = max(status.ExposureAgeSeconds, time.Since(shard.OldestPlacementAt).Seconds())
+			status.ExposureAgeSeconds = max(status.ExposureAgeSeconds, node.Time.ToTime().Sub(shard.OldestPlacementAt).Seconds())
 		}
 	}
 	return status, nil

@@ -154,9 +154,12 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 	if len(request.Tokens) == 0 || len(request.Tokens) > adminapi.MaxTokensPerRequest {
 		return adminapi.TokenList{}, protocol.ErrMalformedRequest.WithDetail("expected 1 to %d tokens", adminapi.MaxTokensPerRequest)
 	}
-	tokens, now := make([]wire.Token, len(request.Tokens)), wire.NewTimestamp(time.Now())
+	now, err := s.estimateClusterTime(ctx)
+	if err != nil {
+		return adminapi.TokenList{}, err
+	}
+	tokens := make([]wire.Token, len(request.Tokens))
 	for index, specification := range request.Tokens {
-		var err error
 		if tokens[index], err = buildToken(specification, actor, now); err != nil {
 			return adminapi.TokenList{}, err
 		}

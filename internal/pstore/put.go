@@ -45,10 +45,10 @@ type target struct {
 // Put stores data under a fresh seed, around the roots of name. It uses spares for nodes that are
 // suspected, silent or overloaded, and the reference lists the holders that synced.
 func (s *Store) Put(operation Operation, name string, data []byte, done func(*wire.Reference, error)) {
-	roster := s.directory.Catalog.Roster
+	roster, descriptor := s.directory.Catalog.Roster, s.directory.GetDescriptor(operation.Shard)
 	reference := &wire.Reference{
 		Digest: sha256.Sum256(data), Size: uint32(len(data)), Seed: s.DrawSeed(),
-		Epoch: s.directory.GetDescriptor(operation.Shard).Group.Epoch, PlacedAt: s.endpoint.GetTimestamp(),
+		Epoch: descriptor.Group.Epoch, PlacedAt: s.endpoint.GetPlacementTime(descriptor.DrawnAt),
 	}
 	p := &put{
 		store: s, reference: reference, done: done,

@@ -26,6 +26,7 @@ type Endpoint struct {
 	detector      detector
 	health        selfHealth
 	hedgeBudget   hedgeBudget
+	clusterClock  clusterClock
 }
 
 // call is a request that has not been answered.
@@ -56,9 +57,6 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
 	}
 }
-
-// GetTimestamp returns the wall clock.
-func (e *Endpoint) GetTimestamp() wire.Timestamp { return wire.NewTimestamp(e.Clock.GetWallTime()) }
 
 // DrawDuration returns a uniform duration from zero to limit.
 func (e *Endpoint) DrawDuration(limit time.Duration) time.Duration {

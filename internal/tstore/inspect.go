@@ -28,17 +28,22 @@ func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 }
 
 func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
+	if request.Group == (wire.GroupAddress{}) {
+		caller.Reply(&wire.ShardStatus{GroupDrawnAt: s.endpoint.GetLocalTimestamp()})
+		return
+	}
 	s.serveBehindBarrier(caller, request.Group, func(state *index.State) {
-		g := s.findGroup(request.Group)
+		g, bounds := s.findGroup(request.Group), s.directory.GetPlacementBounds()
+		drawnAt := bounds.Correct(g.descriptor.DrawnAt)
 		status := &wire.ShardStatus{
-			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: g.descriptor.DrawnAt,
-			OldestPlacementAt: g.descriptor.DrawnAt, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
+			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: drawnAt,
+			OldestPlacementAt: drawnAt, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.leaderID-1]
 		}
-		for _, summary := range state.GetRanges() {
+		for _, summary := range state.GetCorrectedRanges(bounds) {
 			status.OldestPlacementAt = min(status.OldestPlacementAt, summary.OldestPlacedAt)
 			status.PagedKeyCount += summary.Page.RecordCount
 			status.RecentCount += summary.RecentCount

@@ -168,7 +168,7 @@ func (g *group) checkEstablished() {
 // speed it could never make up for an outage, and the results would grow without bound.
 func (g *group) advanceWriteIDFloor() {
 	now := g.endpoint.Clock.Now()
-	clocks := []wire.Timestamp{g.endpoint.GetTimestamp()}
+	clocks := []wire.Timestamp{g.endpoint.GetLocalTimestamp()}
 	for _, progress := range g.leader.members {
 		if progress.clockOffset != 0 {
 			clocks = append(clocks, wire.Timestamp((progress.clockOffset + now).Milliseconds()))

@@ -17,7 +17,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 	converted := &wire.RaftMessage{
 		Group: g.address, Type: int32(kind), Term: message.GetTerm(), Commit: message.GetCommit(),
 		Log:      wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()},
-		IsReject: message.GetReject(), RejectHint: message.GetRejectHint(), SentAt: g.endpoint.GetTimestamp(),
+		IsReject: message.GetReject(), RejectHint: message.GetRejectHint(), SentAt: g.endpoint.GetLocalTimestamp(),
 	}
 	envelope := wire.Envelope{Class: wire.ClassMaintenance, IsReply: raft.IsResponseMsg(kind), Body: converted}
 	switch kind {

@@ -45,7 +45,7 @@ func (g *group) isRotationDue() bool {
 		return true
 	case (silentCount+missingCount)*unhealthyDivisor >= len(g.nodes) && age >= minAgeWhenMissing:
 		return true
-	case g.descriptor.DrawnAt < settings.RotateBefore && settings.RotateBefore < g.endpoint.GetTimestamp():
+	case g.endpoint.HasPassed(settings.RotateBefore) && g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
 		return true
 	}
 	return age >= time.Duration(float64(settings.EpochDuration)*g.leader.rotation.epochShare)
@@ -58,7 +58,7 @@ func (g *group) considerRotation() {
 		return
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
-	drawnAt := g.endpoint.GetTimestamp()
+	drawnAt := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt)
 	rotation.race = g.store.newProbeRace(func(members []wire.Member) {
 		if members != nil {
 			g.precopyState(members, func(members []wire.Member) { g.proposeSeal(members, drawnAt) })

@@ -57,6 +57,8 @@ type Store struct {
 	groups      []*group
 	mirrors     map[wire.ShardID]*mirror
 	syncLatency rpc.Latency
+	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
+	hasLoggedClockError bool
 }
 
 // New returns a store that has not started.

@@ -67,7 +67,7 @@ type Seed [16]byte
 // Digest is a SHA-256 hash.
 type Digest [32]byte
 
-// Timestamp is a wall-clock time in milliseconds since the Unix epoch. No safety argument uses it.
+// Timestamp is a wall-clock time in milliseconds since the Unix epoch. Linearizability does not depend on it.
 type Timestamp int64
 
 // NewTimestamp truncates instant to milliseconds.

@@ -101,7 +101,8 @@ type RewriteRequest struct {
 	RelocateBefore Timestamp
 }
 
-// StatusRequest asks a member for its ShardStatus.
+// StatusRequest asks a member for its ShardStatus. With the zero Group, which names no group, it asks any node
+// for its wall clock, and the reply has only that time, as GroupDrawnAt.
 type StatusRequest struct {
 	Group GroupAddress
 }

@@ -186,4 +186,13 @@ func (backend *Backend) GetShardStatus(shard wire.ShardID, done func(api.ShardSt
 }
 
 // GetNodeStatus implements api.Operations.
-func (backend *Backend) GetNodeStatus() api.NodeStatus { return backend.Status }
+func (backend *Backend) GetNodeStatus() api.NodeStatus {
+	status := backend.Status
+	status.Time = wire.NewTimestamp(time.Now().Add(-status.ClockError))
+	return status
+}
+
+// MeasureClusterTime implements api.Operations.
+func (backend *Backend) MeasureClusterTime(done func(wire.Timestamp, error)) {
+	done(backend.GetNodeStatus().Time, nil)
+}
