@@ -16,6 +16,14 @@ type Catalog struct {
 	// Tokens decodes the tokens as of Version at each iteration, which any goroutine may start.
 	Tokens   iter.Seq[wire.Token]
 	Settings wire.Settings
+	// InitialKeys likewise decodes the keys with which nodes entered the roster, in the order of their entry.
+	InitialKeys iter.Seq[InitialKey]
+}
+
+// InitialKey is the key in a node's roster file. It identifies a repeated addition after the node has replaced it.
+type InitialKey struct {
+	Key  wire.PublicKey
+	Node wire.NodeID
 }
 
 // CatalogUpdate changes the catalog.
@@ -26,6 +34,9 @@ type CatalogUpdate struct {
 	DeleteNodes     []wire.NodeID
 	PutTokens       []wire.Token
 	DeleteTokens    []wire.Digest
+	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.
+	PutInitialKeys    []InitialKey
+	DeleteInitialKeys []wire.PublicKey
 	// StartRefills and FinishRefills change NodeStatus.RefillingNodes.
 	StartRefills  []wire.NodeID
 	FinishRefills []wire.NodeID

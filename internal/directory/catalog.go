@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ import (
 // The keys of the system shard, and the prefix of their copies on disk.
 const (
 	nodeKeyPrefix     = "node/"
+	initialKeyPrefix  = "key/"
 	refillKeyPrefix   = "refill/"
 	resetKeyPrefix    = "reset/"
 	tokenKeyPrefix    = "token/"
@@ -45,6 +47,8 @@ type Catalog struct {
 	records  btree.Map[string, wire.Record]
 	tuning   Sizes
 	shards   int
+	// genesisNodes have no record of their initial keys, because every release must derive the same first state.
+	genesisNodes []wire.Node
 	// laterNodes replaces the roster while Version is below laterVersion.
 	laterNodes   []wire.Node
 	laterVersion wire.Version
@@ -86,6 +90,8 @@ func getNodeKey(prefix string, id wire.NodeID) string {
 
 func getTokenKey(hash wire.Digest) string { return tokenKeyPrefix + string(hash[:]) }
 
+func getInitialKeyName(key wire.PublicKey) string { return initialKeyPrefix + string(key[:]) }
+
 // EncodeUpdate returns the records of the system shard that carry update, at version 1.
 func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	addRecord := func(key string, value wire.Value) {
@@ -100,6 +106,12 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	}
 	for _, id := range update.DeleteNodes {
 		addRecord(getNodeKey(nodeKeyPrefix, id), nil)
+	}
+	for _, initial := range update.PutInitialKeys {
+		addRecord(getInitialKeyName(initial.Key), &initial.Node)
+	}
+	for _, key := range update.DeleteInitialKeys {
+		addRecord(getInitialKeyName(key), nil)
 	}
 	for _, id := range update.StartRefills {
 		addRecord(getNodeKey(refillKeyPrefix, id), &id)
@@ -129,7 +141,7 @@ func GetGenesisRecords(genesis *wire.Genesis) []wire.Record {
 
 // load overlays the records on disk, and the later roster of the cluster file.
 func (c *Catalog) load(genesis *wire.Genesis) error {
-	c.laterNodes, c.laterVersion = genesis.LaterNodes, genesis.LaterVersion
+	c.genesisNodes, c.laterNodes, c.laterVersion = genesis.Nodes, genesis.LaterNodes, genesis.LaterVersion
 	err := c.endpoint.Disk.Scan([]byte(catalogDiskPrefix), func(key, value []byte) error {
 		var record wire.Record
 		if err := wire.DecodeDiskRecord(value, &record); err != nil {
@@ -268,5 +280,34 @@ func (c *Catalog) GetSnapshot() api.Catalog {
 			return strings.HasPrefix(key, tokenKeyPrefix) && (!decodeRecord(record, &token) || yield(token))
 		})
 	}
-	return api.Catalog{Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings}
+	return api.Catalog{
+		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings,
+		InitialKeys: func(yield func(api.InitialKey) bool) { slices.Values(listInitialKeys(records, c.genesisNodes))(yield) },
+	}
+}
+
+func listInitialKeys(records *btree.Map[string, wire.Record], genesisNodes []wire.Node) (keys []api.InitialKey) {
+	for _, node := range genesisNodes {
+		for _, key := range node.PublicKeys {
+			if _, hasRecord := records.Get(getInitialKeyName(key)); !hasRecord {
+				keys = append(keys, api.InitialKey{Key: key, Node: node.ID})
+			}
+		}
+	}
+	var added []wire.Record
+	records.Ascend(initialKeyPrefix, func(key string, record wire.Record) bool {
+		hasPrefix := strings.HasPrefix(key, initialKeyPrefix)
+		if hasPrefix {
+			added = append(added, record)
+		}
+		return hasPrefix
+	})
+	slices.SortFunc(added, func(first, second wire.Record) int { return cmp.Compare(first.Version, second.Version) })
+	for _, record := range added {
+		if initial := (api.InitialKey{}); decodeRecord(record, &initial.Node) {
+			copy(initial.Key[:], record.Key[len(initialKeyPrefix):])
+			keys = append(keys, initial)
+		}
+	}
+	return keys
 }

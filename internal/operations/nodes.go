@@ -93,38 +93,56 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		}
 	}
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		added.IDs, update.PutNodes, err = planAddition(catalog, nodes, request.Replaces)
+		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
 		return update, err
 	})
 	return added, err
 }
 
 // planAddition adds nodes as draining, so that they count in no quorum until they run and clear that flag.
-func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID) (ids []wire.NodeID, changed []wire.Node, err error) {
-	roster, nextID := slices.Clone(catalog.Nodes), catalog.NextNodeID
+func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID) (ids []wire.NodeID, update api.CatalogUpdate, err error) {
+	roster, nextID, initialKeys := slices.Clone(catalog.Nodes), catalog.NextNodeID, slices.Collect(catalog.InitialKeys)
 	for _, node := range nodes {
 		node.ID, node.IsDraining, node.PendingSteps = nextID, true, wire.StepJoin
 		index := slices.IndexFunc(roster, func(other wire.Node) bool { return other.Address == node.Address })
+		owner, isUsed, isLatest := findInitialKey(initialKeys, node.PublicKeys[0])
 		switch {
-		case index >= 0 && slices.Contains(roster[index].PublicKeys, node.PublicKeys[0]):
+		case index >= 0 && (slices.Contains(roster[index].PublicKeys, node.PublicKeys[0]) || isLatest && owner == roster[index].ID):
 			ids = append(ids, roster[index].ID)
 			continue
 		case index >= 0 && slices.Contains(replaces, roster[index].ID):
 			node.ID, node.IsDraining = roster[index].ID, roster[index].IsDraining
 			roster = slices.Delete(roster, index, index+1)
 		case nextID >= config.MaxNodeCount:
-			return nil, nil, adminapi.ErrRefused.WithDetail("the cluster has used all %d node IDs", config.MaxNodeCount)
+			return nil, update, adminapi.ErrRefused.WithDetail("the cluster has used all %d node IDs", config.MaxNodeCount)
 		default:
 			nextID++
 		}
 		for _, other := range roster {
 			if other.Address == node.Address || other.PublicURL == node.PublicURL || slices.Contains(other.PublicKeys, node.PublicKeys[0]) {
-				return nil, nil, adminapi.ErrRefused.WithDetail("the node at %s has the address, the public URL or the key of node %d", node.Address, other.ID)
+				return nil, update, adminapi.ErrRefused.WithDetail("the node at %s has the address, the public URL or the key of node %d", node.Address, other.ID)
 			}
 		}
-		ids, changed, roster = append(ids, node.ID), append(changed, node), append(roster, node)
+		if isUsed {
+			return nil, update, adminapi.ErrRefused.WithDetail(`the node at %s has a retired key of node %d: run "shiftkv node init" in a new directory`, node.Address, owner)
+		}
+		ids, update.PutNodes, roster = append(ids, node.ID), append(update.PutNodes, node), append(roster, node)
+		update.PutInitialKeys = append(update.PutInitialKeys, api.InitialKey{Key: node.PublicKeys[0], Node: node.ID})
 	}
-	return ids, changed, nil
+	return ids, update, nil
+}
+
+// findInitialKey returns the node that entered the roster with key. isLatest reports that no later replacement
+// has taken over that node's ID.
+func findInitialKey(keys []api.InitialKey, key wire.PublicKey) (owner wire.NodeID, exists, isLatest bool) {
+	for _, initial := range keys {
+		if initial.Key == key {
+			owner, exists, isLatest = initial.Node, true, true
+		} else if initial.Node == owner {
+			isLatest = false
+		}
+	}
+	return owner, exists, isLatest
 }
 
 func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
@@ -247,6 +265,7 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 }
 
 func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection adminapi.NodeSelection) (update api.CatalogUpdate, err error) {
+	initialKeys := slices.Collect(catalog.InitialKeys)
 	for _, id := range selection.IDs {
 		node, exists := FindNode(catalog.Nodes, id)
 		if exists && !node.IsDraining {
@@ -254,6 +273,12 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 		}
 		if exists {
 			update.DeleteNodes = append(update.DeleteNodes, id)
+		}
+		// A key that was never due for replacement may be added again, for example at a corrected address.
+		for _, key := range node.PublicKeys {
+			if _, isInitial, _ := findInitialKey(initialKeys, key); isInitial && node.PendingSteps&wire.KeyReplacementSteps == 0 {
+				update.DeleteInitialKeys = append(update.DeleteInitialKeys, key)
+			}
 		}
 	}
 	for _, shard := range status.Shards {

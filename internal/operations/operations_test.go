@@ -115,6 +115,7 @@ func TestLastAdministratorIsProtected(t *testing.T) {
 
 func TestRemovalNeedsEveryShardToHaveLeft(t *testing.T) {
 	catalog := api.Catalog{Nodes: []wire.Node{{ID: 0}, {ID: 1, IsDraining: true}}, Settings: wire.Settings{RelocateBefore: testTime}}
+	catalog.InitialKeys = slices.Values([]api.InitialKey{})
 	plan := func(id wire.NodeID, shard adminapi.ShardStatus) error {
 		_, err := planRemoval(catalog, adminapi.ClusterStatus{Shards: []adminapi.ShardStatus{shard}}, adminapi.NodeSelection{IDs: []wire.NodeID{id}})
 		return err
@@ -184,6 +185,39 @@ func TestEveryRequestCorrectsFutureCutoffs(t *testing.T) {
 	} {
 		if settings.RotateBefore != expected || settings.RelocateBefore != expected {
 			t.Errorf("%s: got %+v, expected both cutoffs at %d", name, settings, expected)
+		}
+	}
+}
+
+func TestAdditionNeverRestoresRetiredKey(t *testing.T) {
+	// Node 0 entered with key 1, was replaced with key 2, and then generated key 3. Node 1 was removed.
+	catalog := api.Catalog{
+		Nodes: []wire.Node{{Address: "first", PublicURL: "first", PublicKeys: []wire.PublicKey{{3}}}}, NextNodeID: 2,
+		InitialKeys: slices.Values([]api.InitialKey{{Key: wire.PublicKey{1}}, {Key: wire.PublicKey{4}, Node: 1}, {Key: wire.PublicKey{2}}}),
+	}
+	planEntry := func(address string, key byte, replaces ...wire.NodeID) ([]wire.NodeID, api.CatalogUpdate, error) {
+		return planAddition(catalog, []wire.Node{{Address: address, PublicURL: address, PublicKeys: []wire.PublicKey{{key}}}}, replaces)
+	}
+	for _, replaces := range [][]wire.NodeID{nil, {0}} {
+		if ids, update, err := planEntry("first", 2, replaces...); err != nil || !slices.Equal(ids, []wire.NodeID{0}) || len(update.PutNodes) > 0 {
+			t.Errorf("a repeated request returned IDs %v, update %+v and error %v, expected node 0 and no change", ids, update, err)
+		}
+		_, _, err := planEntry("second", 4, replaces...)
+		requireRefusal(t, err, "a retired key of node 1")
+	}
+	_, _, err := planEntry("first", 1, 0)
+	requireRefusal(t, err, "a retired key of node 0")
+
+	_, update, err := planEntry("second", 5)
+	if err != nil || !slices.Equal(update.PutInitialKeys, []api.InitialKey{{Key: wire.PublicKey{5}, Node: 2}}) {
+		t.Fatalf("planned %+v with error %v, expected a record of the new key", update, err)
+	}
+	catalog.Nodes, catalog.InitialKeys = append(catalog.Nodes, update.PutNodes...), slices.Values(update.PutInitialKeys)
+	for steps, expectedCount := range map[wire.NodeSteps]int{0: 1, wire.KeyReplacementSteps: 0} {
+		catalog.Nodes[1].PendingSteps = steps
+		update, err = planRemoval(catalog, adminapi.ClusterStatus{}, adminapi.NodeSelection{IDs: []wire.NodeID{2}})
+		if err != nil || len(update.DeleteInitialKeys) != expectedCount {
+			t.Errorf("with steps %d, the removal planned %+v with error %v, expected %d released keys", steps, update, err, expectedCount)
 		}
 	}
 }

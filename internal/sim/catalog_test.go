@@ -127,3 +127,21 @@ func TestTokensLeaveCapacityForOtherRecords(t *testing.T) {
 	f.updateCatalog(api.CatalogUpdate{StartRefills: []wire.NodeID{0, 1, 2, 3, 4, 5, 6, 7}})
 	f.updateCatalog(api.CatalogUpdate{DeleteTokens: []wire.Digest{{1, 0}}, PutTokens: []wire.Token{{Hash: wire.Digest{2}, Roles: wire.AllRoles}}})
 }
+
+func TestInitialKeysSurviveRestartInOrderOfEntry(t *testing.T) {
+	f := startFixture(t, newConfig())
+	var expected []api.InitialKey
+	for _, node := range f.Genesis.Nodes[1:] {
+		expected = append(expected, api.InitialKey{Key: node.PublicKeys[0], Node: node.ID})
+	}
+	f.updateCatalog(api.CatalogUpdate{DeleteInitialKeys: f.Genesis.Nodes[0].PublicKeys})
+	for _, initial := range []api.InitialKey{{Key: wire.PublicKey{0xff}, Node: 2}, {Key: wire.PublicKey{0xfe}, Node: 2}} {
+		f.updateCatalog(api.CatalogUpdate{PutInitialKeys: []api.InitialKey{initial}})
+		expected = append(expected, initial)
+	}
+	f.restartAll()
+	catalog, err := runCall(f, 0, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+	f.require(err == nil, "GetCatalog: %v", err)
+	keys := slices.Collect(catalog.InitialKeys)
+	f.require(slices.Equal(keys, expected), "initial keys = %v, expected %v", keys, expected)
+}
