@@ -52,6 +52,8 @@ type shardState struct {
 	demand demand
 	advice advice
 	relay  *relay
+	// hotReadRate counts the reads of this node's clients while the shard is hot.
+	hotReadRate rpc.Rate
 }
 
 // New registers the handlers of the read path.

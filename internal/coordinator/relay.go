@@ -18,7 +18,11 @@ const (
 	// for replicaDuration, which must span the time between two of its slots.
 	replicaKeyRate  = 12
 	replicaDuration = 15 * time.Second
-	maxReplicaCount = 4
+	// maxReplicaCount applies only to a cluster of more than maxFullyReplicatedShards shards.
+	maxReplicaCount          = 4
+	maxFullyReplicatedShards = 8
+	// maxLocalRelayNodes bounds the batches that a member receives when every node is its own relay.
+	maxLocalRelayNodes = 64
 	// replicaSyncTimeout leaves the time to forward the reads instead.
 	replicaSyncTimeout = 700 * time.Millisecond
 )
@@ -125,10 +129,21 @@ func (c *Coordinator) shouldReplicate(r *relay, keyCount int) bool {
 	if c.config.HotShardRate != 0 {
 		threshold, keyCount = c.config.HotShardRate, keyCount+1
 	}
-	if r.keyRate.Add(now, float64(keyCount-1)) > threshold && (now < r.replicaUntil || c.countReplicas() < maxReplicaCount) {
+	if r.keyRate.Add(now, float64(keyCount-1)) > threshold && (now < r.replicaUntil || c.mayReplicateAllShards() || c.countReplicas() < maxReplicaCount) {
 		r.replicaUntil = now + replicaDuration
 	}
 	return now < r.replicaUntil
+}
+
+// shouldRelayLocally counts a read of a hot shard, and reports whether this node's own reads fill a batch in
+// each relayInterval. One request for the batch then replaces a round trip to another relay for each read.
+func (c *Coordinator) shouldRelayLocally(shard wire.ShardID) bool {
+	return len(c.directory.Catalog.Roster.Order) <= maxLocalRelayNodes && c.mayReplicateAllShards() &&
+		c.shards[shard].hotReadRate.Add(c.endpoint.Clock.Now(), 1)*relayInterval.Seconds() > 1
+}
+
+func (c *Coordinator) mayReplicateAllShards() bool {
+	return c.directory.GetShardCount() <= maxFullyReplicatedShards
 }
 
 func (c *Coordinator) countReplicas() (count int) {

@@ -146,7 +146,21 @@ func TestRelayedReadNeverJoinsSentRequest(t *testing.T) {
 
 // Reads of many distinct keys go to one shard, during writes and rotations. With the default thresholds,
 // the relays must become replicas, and the history must stay linearizable.
-func TestHotShardGetsReadReplicas(t *testing.T) {
+func TestHotShardGetsReadReplicas(t *testing.T) { runHotShardReads(t, 2000) }
+
+// At 300 reads a second for each node, a round trip to another relay would cost one request for each read.
+func TestBusyCoordinatorIsItsOwnRelay(t *testing.T) {
+	f, load := runHotShardReads(t, 7200)
+	requestCount := 0
+	for _, node := range f.ListNodes() {
+		requestCount += int(f.GetNode(node).GetNodeStatus().Counters.PeerReadRequests)
+	}
+	t.Logf("%d reads cost %d peer requests", load.readCount, requestCount)
+	f.require(requestCount < load.readCount/2, "the reads cost at least half a peer request each")
+}
+
+func runHotShardReads(t *testing.T, readRate int) (*fixture, readLoad) {
+	t.Helper()
 	config := newConfig()
 	config.NodeCount, config.Settings.EpochDuration = 24, 3*time.Second
 	f := startFixture(t, config)
@@ -156,10 +170,11 @@ func TestHotShardGetsReadReplicas(t *testing.T) {
 		f.Schedule(delay, func() { f.startAttempt(0, f.NewPut(history.KeyIndex(f.Random.IntN(keyCount)), inlineSize)) })
 	}
 	epoch := f.getEpoch()
-	load := f.runReads(f.ListNodes(), 2000, duration, func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(keyCount)) })
+	load := f.runReads(f.ListNodes(), readRate, duration, func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(keyCount)) })
 	t.Logf("load = %+v, counters = %+v", load, f.GetCounters())
 	f.require(load.errorCount == 0 && f.getEpoch() > epoch, "a read failed, or the shard did not rotate")
 	f.require(f.GetCounters().ReplicaReads > uint64(load.readCount/2), "replicas answered at most half of the reads")
+	return f, load
 }
 
 // consul#12593, between nodes: a shard loses its majority while clients retry at once and without limit.

@@ -69,6 +69,8 @@ type MemberCall struct {
 	Deadline time.Duration
 	// UsesRelays sends the first attempts to relays in this node's region of the roster.
 	UsesRelays bool
+	// IsOwnRelay, together with UsesRelays, makes this node the relay of the first attempt.
+	IsOwnRelay bool
 	// SlotWidth, if above 1, is the number of consecutive members that share each time slot.
 	SlotWidth uint8
 	// BuildRequest returns the request for one attempt, or nil to give up.
@@ -146,7 +148,11 @@ func (call *memberCall) runRound(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
 	if region := c.directory.Catalog.Roster.RelayRegion; call.UsesRelays && round < min(relayRoundCount, len(region)) {
-		call.sendAttempt(c.orderRelays(region, call.Shard)[round], group, true)
+		relay := c.endpoint.Self
+		if round > 0 || !call.IsOwnRelay {
+			relay = c.orderRelays(region, call.Shard)[round]
+		}
+		call.sendAttempt(relay, group, true)
 		return
 	}
 	if round >= 3 {
