@@ -1,4 +1,4 @@
-# The density of the whole job, 49,000 keys a node and 780,000 a shard, on 64 nodes. It needs about 70 GB of disk.
+# The density of the whole job, 49,000 keys a node and 780,000 a shard, on 64 nodes. It needs 130 GB of disk.
 nodes: 64
 duration: 120s
 

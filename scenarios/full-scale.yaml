@@ -1,15 +1,16 @@
 # The whole job, for several machines: 4,096 nodes with default settings, 150,000 reads/s and 5,000 writes/s,
-# 409 nodes blocked and 2% crashing. It holds a tenth of the 200 million keys.
+# and 2% crashing. 409 nodes are blocked for 10 minutes, and then 409 are flooded for 10 minutes. It holds a
+# tenth of the 200 million keys.
 nodes: 4096
-duration: 10m
+duration: 20m10s
 
 schedule:
-  startup: 45s
-  preload: 4m
-  snapshot: 25s
-  rotation: 85s
-  recovery: 25s
-  final_read: 30s
+  startup: 20s
+  preload: 280s
+  snapshot: 35s
+  rotation: 80s
+  recovery: 20s
+  final_read: 35s
 
 keys:
   count: 20000000
@@ -17,9 +18,11 @@ keys:
 workload:
   reads_per_node: 36.62
   writes_per_node: 1.221
+  ramp_up: 45s
 
 attacks:
-  - {mode: block, target: hottest, share: 0.1}
+  - {mode: block, target: hottest, share: 0.1, duration: 10m}
+  - {mode: flood, target: hottest, share: 0.1, start: 10m10s}
 
 faults:
   - {kind: rolling_crash, share: 0.02, downtime: 10s}
