@@ -6,11 +6,11 @@ duration: 20m10s
 
 schedule:
   startup: 20s
-  preload: 280s
-  snapshot: 35s
+  preload: 250s
+  snapshot: 30s
   rotation: 80s
   recovery: 20s
-  final_read: 35s
+  final_read: 30s
 
 keys:
   count: 20000000

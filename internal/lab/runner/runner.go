@@ -177,11 +177,15 @@ func (r *runner) createGenerator(context.Context) error {
 		return err
 	}
 	r.addCleanup(recorder.Close)
+	var localEndpoints []string
+	for _, node := range r.localNodes {
+		localEndpoints = append(localEndpoints, node.GetPublicURL())
+	}
 	r.generator, err = workload.NewGenerator(workload.Config{
 		Scenario: r.Scenario, Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), TLSConfig: r.clientTLS,
 		ClientAddresses: r.Topology.GetClientAddresses(), AttackerAddresses: r.Topology.GetAttackerAddresses(),
 		Index: r.Topology.LoadIndex, Count: r.Topology.LoadMachineCount, RestartCount: r.restartCount,
-		Recorder: recorder, WrittenKeys: writtenKeys,
+		Recorder: recorder, WrittenKeys: writtenKeys, LocalEndpoints: localEndpoints,
 	})
 	if err == nil {
 		r.addCleanup(func() error { r.generator.Close(); return nil })

@@ -21,10 +21,14 @@ const maxShardFloodKeyCount = 20_000
 
 // FloodNode sends this generator's part of rate reads per second to one node, until ctx ends.
 func (g *Generator) FloodNode(ctx context.Context, id wire.NodeID, rate float64) {
+	// Each generator has at least one read in progress, so only that many take part.
+	if (g.config.Index+int(id))%g.config.Count >= maxNodeFloodConcurrency {
+		return
+	}
 	reader := g.clients.mustCreateClient(clientOptions{endpoints: g.config.Endpoints[id : id+1], isAttacker: true})
 	defer reader.Close()
 	random := g.newRandom(streamNodeFlood | uint64(id)<<8)
-	getRate := func(time.Time) float64 { return rate / float64(g.config.Count) }
+	getRate := func(time.Time) float64 { return rate / float64(min(g.config.Count, maxNodeFloodConcurrency)) }
 	g.runFlood(ctx, reader, random, maxNodeFloodConcurrency, getRate, func(scheduled time.Time) history.KeyIndex {
 		return g.drawKey(random, scheduled)
 	})

@@ -31,7 +31,9 @@ const knownVersionCount = 1 << 20
 type Config struct {
 	Scenario  scenario.Scenario
 	Endpoints []string
-	Token     string
+	// LocalEndpoints are those of this machine, if it has nodes.
+	LocalEndpoints []string
+	Token          string
 	// TLSConfig applies to https endpoints.
 	TLSConfig *tls.Config
 	// Each connection comes from a random one of these addresses, or from the default if there are none.

@@ -35,8 +35,15 @@ func (g *Generator) importKeys(ctx context.Context) error {
 	}
 	var importedCount atomic.Int64
 	var shards errgroup.Group
+	// An importing node sends every copy. Random nodes would leave a third of the machines' links idle.
+	endpoints := g.config.LocalEndpoints
 	for shard, keys := range keysByShard {
-		shards.Go(func() error { return g.importShard(ctx, shard, keys, &importedCount) })
+		importer := g.clients.mustCreateClient(clientOptions{endpoints: endpoints})
+		endpoints = nil
+		shards.Go(func() error {
+			defer importer.Close()
+			return g.importShard(ctx, importer, shard, keys, &importedCount)
+		})
 	}
 	if err := shards.Wait(); err != nil {
 		return errors.Join(fmt.Errorf("imported %d keys: %w", importedCount.Load(), err), g.config.Recorder.Sync())
@@ -44,7 +51,7 @@ func (g *Generator) importKeys(ctx context.Context) error {
 	return g.config.Recorder.Sync()
 }
 
-func (g *Generator) importShard(ctx context.Context, shard wire.ShardID, keys []history.KeyIndex, importedCount *atomic.Int64) error {
+func (g *Generator) importShard(ctx context.Context, importer *client.Client, shard wire.ShardID, keys []history.KeyIndex, importedCount *atomic.Int64) error {
 	random := g.newRandom(streamBatch | uint64(shard)<<4)
 	for len(keys) > 0 {
 		operations := make([]history.Operation, min(importBatchSize, len(keys)))
@@ -56,7 +63,7 @@ func (g *Generator) importShard(ctx context.Context, shard wire.ShardID, keys []
 			entries[index] = client.Entry{Key: g.keys.GetName(operation.Key), Value: history.GenerateValue(operation.Key, operation.Value, size)}
 		}
 		// With IfAbsent, a retry inside the client does not store a key twice.
-		result, err := g.clients.pickClient(random).Import(ctx, entries, client.ImportOptions{IfAbsent: true})
+		result, err := importer.Import(ctx, entries, client.ImportOptions{IfAbsent: true})
 		for index, operation := range operations {
 			operation.Scheduled, operation.Outcome = operation.Call, history.OutcomeUnknown
 			if index < result.ProcessedCount {
