@@ -5,8 +5,8 @@ nodes: 4096
 duration: 20m10s
 
 schedule:
-  startup: 20s
-  preload: 250s
+  startup: 15s
+  preload: 345s
   snapshot: 30s
   rotation: 80s
   recovery: 20s
