@@ -54,11 +54,48 @@ One experiment, with 128 nodes on 4 machines and 37,600 reads/s for 15 s, one ru
 | Unchanged | 30 to 150 reads/s | Not after 19 s | 79 MiB |
 | Hedges beyond the budget back off, an impaired node admits 2 reads and gossips less, and a client whose median latency is over 400 ms makes no second attempt | 5,000 to 13,800 reads/s, after a dip of 2 s | In 11 s | 80 MiB |
 
-It is a patch in commit `1f4b5b4`, and not adopted yet: it removes hedges that A1 relies on, and has not been run under
-the 10% attack. It also needs the same rule in the JavaScript client.
+It is a patch in commit `1f4b5b4`, and was not adopted: it removes hedges that A1 relies on.
 
 Rejected without a run: letting each coordinator derive the slot's width from its own client rate. A flood of one node
 without packet loss would then scatter barriers over every group. Members measure the width, and send it in their replies.
+
+## The collapse was made of TCP connections
+
+Every attempt above assumed that peer hedges kept the network saturated. Counting packets by type showed otherwise. On 16
+machines of 3 cores, which the normal load nearly saturates, the collapsed cluster sent 80,000 datagrams a second, fewer than
+normal, while its clients opened 20,000 to 35,000 connections a second. A slow reply makes the next attempt open a connection,
+and a timeout closes it.
+
+So the Go client got a congestion window. One run each, without a ramp, with steps of 2, 3, 4 and 8 times the normal rate:
+
+| Variant | Goodput at 3 times | At 8 times, after 2 s | Recovered |
+|---|---|---|---|
+| Before (`46bfb58`) | 0: the cold start alone collapsed it | 0 | No |
+| A window on attempts, from the median latency, unlimited at first, with a floor of 12 | 12,000 to 13,000 | 7,000 to 10,000 | In 5 s |
+| Also: a floor of 4, no early hedges after a decrease, and the pacing of `journal/pacing.md` | 13,000 to 16,000 | 10,000 to 12,000 | In 3 s |
+| Instead of that hedge rule: the limit by Little's law, and hedge delays that grow with the queue delay | 11,000 to 13,000 | 7,000 to 11,500 | In 3 s |
+
+The last row was no better and was dropped. All of them lost the first 2 s of a burst, because an unlimited window lets 45,000
+requests out before the first signal. The chosen window therefore stays within twice its use, and has a slow start.
+[docs/performance.md](../docs/performance.md#overload) has its figures.
+
+Three details matter for A1:
+
+- A losing attempt frees its slot when its call ends. Otherwise silent nodes, at 2 s an attempt, would fill the window.
+- A hedge at its latest time needs no slot, so a started read keeps its ten attempts.
+- Waiting calls were first served newest first. At 1,024 nodes on nearly saturated machines, the onset of a flood then cost 75
+  misses. Starvation of the oldest waiters is the probable cause, so they now go in order until one has waited 1 s. That run was
+  not repeated.
+
+**Limit.** A window helps only a client with many calls in progress. Millions of reader apps with one read each keep their ten
+attempts, and only the nodes' refusals restrain them. That case has not been run at saturation.
+
+## An 80 ms round trip looked like a flood
+
+With 80 ms between all machines, 256 nodes and 10% blocked, 18,975 of 398,000 reads missed, some of them before the attack.
+A member's reply takes up to four round trips, and the loss timeout was three, so 20 to 45 healthy nodes judged themselves
+impaired. And the client's first latest time, 320 to 400 ms, duplicated almost half of the reads. Both now follow a base
+latency, the least recent mean or median. The same run then had no miss.
 
 ## The load generator is part of the system
 

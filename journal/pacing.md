@@ -26,8 +26,36 @@ alone. `journal/ablations.md` has each kind of pacing alone, from the simulator.
 Both intervals grow with the number of members that a round costs, so a group of 3 has practically none. An idle group
 starts at once. The price is latency in large busy groups: the median read takes 16 to 30 ms, and a write about 50 ms.
 
-A barrier that has had to hedge asks more members from then on (`journal/probing.md`). Its interval grows with that
-count, so that the requests a second stay the same.
+## Second round: 3 barriers a slot
+
+At 256 nodes barriers were still 40,000 of 115,000 datagrams a second. A slot of 100 ms had 5.8 of them, because its first reader
+found an idle member and got a barrier alone, and its last readers needed one more.
+
+| Change | Effect |
+|---|---|
+| An interval of 36 ms, and a member whose barriers average 3 readers lets the first one wait too | 930 to 990 barriers a second at half the load before, and 650 to 750 at the full load after. In the simulator, with even shards: 520. |
+| The interval grows to twice the round trip's queue delay, up to 150 ms | In overload, 1,600 to 2,000 barriers a second before, and 520 to 650 after |
+| Appends every 90 ms instead of 48 | 5,500 Raft messages a second each way before, and 4,500 after |
+| A member that has received a wake notice sends none for 300 ms | Up to 17,000 notices a second in a collapse before. Not measured alone. |
+
+The cost is about 10 ms of median latency.
+
+## Hedges that share barriers
+
+An attacker who moves its blocked set every 100 ms nearly doubled the peer requests. In the simulator, at 256 nodes and 9,400
+reads/s of absent keys, against 1.88 requests a read without an attack:
+
+| Variant | Peer requests a read | Barriers/s |
+|---|---|---|
+| Before | 4.84 | 1,898 |
+| Any request from a peer ends a suspicion that rests on one loss | 4.48 | 1,709 |
+| Two losses are needed to pass over a slot's member | 3.88 | 1,438 |
+| A slot's member is never passed over | 3.79 | 1,395 |
+| A hedge goes to the member of the slot in which it is sent | 3.29 | 1,169 |
+| **Chosen:** that, and two losses for first attempts | 2.98 | 1,007 |
+
+Wrong guess: I blamed wrong suspicions. Most of the cost was hedges to the next member of the *old* slot, each of which paid
+for a barrier alone.
 
 Not tried: choosing the member by key instead of by time slot. It would raise the members' cache hit rate, and undo the
 sharing of barriers.
