@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -132,6 +133,8 @@ func serveParseError(ctx *fasthttp.RequestCtx, err error) {
 		problem = protocol.ErrHeaderTooLarge.WithDetail("the limit is %d bytes", maxHeaderSize)
 	}
 	getConnection(ctx.Conn()).hasUnreadInput.Store(true)
+	// fasthttp renews the write deadline only after a handler, so it may have expired. An error means a closed socket.
+	_ = ctx.Conn().SetWriteDeadline(time.Now().Add(transferTimeout))
 	response := newProblemResponse(problem)
 	encodeFastHTTPResponse(&response, &ctx.Response)
 }
