@@ -36,3 +36,17 @@ that are down to the 12% that the copy count is sized for.
 A full status on each scrape of each node is nodes times shards barriers. Letting the system shard's members report would
 reveal that group through a metric, and fixed reporters can be blocked. Each node instead surveys at an interval of 5 s times
 the node count, from a random phase.
+
+## Repeating an addition after a key replacement
+
+A repeated `node replace` was recognized by the node's current key. After an offboarding it therefore put the retired key back, and
+locked the node out. The catalog now has a record of the key with which each node entered. Earlier releases store and ignore it.
+
+| Rejected option | Reason |
+|---|---|
+| A field in the roster entry | Changes format version 1. |
+| Refuse while the node answers | Still restores the key of a node that is down. |
+| Record every retired key | Grows with each offboarding, and a full catalog would then block key replacement. |
+
+`cluster export` fails after a full restart without a quorum, which is when a node that missed a key replacement needs it.
+Authorizing it from the disk would let an old disk accept a revoked token, so the error and the runbook say to copy a peer's file.
