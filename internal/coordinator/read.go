@@ -76,6 +76,8 @@ func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadReque
 		BuildRequest: func(group wire.GroupAddress, isForRelay bool) wire.Value {
 			request := lookup
 			request.Group, request.IsForRelay = group, isForRelay
+			// A hedge is no further demand. Counting it would move a shard to relays whenever a member is silent.
+			lookup.Weight = 0
 			return &request
 		},
 		Done: func(body wire.Value) {

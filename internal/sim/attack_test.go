@@ -223,3 +223,19 @@ func TestMemberWithoutMajorityBoundsItsWaitingReads(t *testing.T) {
 	refusal, isRefusal := reply.(*wire.Refusal)
 	f.require(isRefusal && refusal.Reason == wire.RefusalOverloaded, "reply = %+v, expected RefusalOverloaded", reply)
 }
+
+func TestBarrierFetchIsAnsweredWithFewEntriesAndNoSnapshot(t *testing.T) {
+	const entryCount, maxFetchCount = 100, 32
+	f := startFixture(t, newConfig())
+	lagging := excludeNodes(f.getMembers(), f.getLeader())[0]
+	dropMessages(f, func(sent message, _ *wire.RaftMessage) bool { return sent.to == lagging })
+	last := f.putKeys(entryCount, inlineSize)[entryCount-1]
+	replies := recordMessages(f, func(sent message, _ *wire.FollowReply) bool { return sent.to == lagging })
+	reply, _ := f.sendRequest(lagging, &wire.ReadRequest{Group: f.getDescriptor().Group, Key: sim.GetKeyName(entryCount - 1)}).(*wire.ReadReply)
+	f.require(reply != nil && reply.Version == last.Result.Version, "the lagging member returned %+v", reply)
+	f.require(len(replies.messages) > entryCount/maxFetchCount, "the member caught up in %d replies", len(replies.messages))
+	for _, sent := range replies.messages {
+		fetched := sent.Body.(*wire.FollowReply)
+		f.require(fetched.Snapshot == nil && len(fetched.Entries) <= maxFetchCount, "a reply has a snapshot, or %d entries", len(fetched.Entries))
+	}
+}

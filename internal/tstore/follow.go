@@ -8,8 +8,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// maxFollowers bounds the follow requests that wait for a group's next entry.
-const maxFollowers = 256
+const (
+	// maxFollowers bounds the follow requests that wait for a group's next entry.
+	maxFollowers = 256
+	// maxBarrierFetchCount bounds the entries in one reply to a blocked barrier.
+	maxBarrierFetchCount = 32
+)
 
 // follower is a follow request that waits for an entry after appliedIndex.
 type follower struct {
@@ -45,7 +49,7 @@ func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 			caller.Reply(reply)
 		}})
 	case g != nil && g.getApplied().Index > request.AppliedIndex:
-		caller.Reply(g.getFollowReply(request.AppliedIndex))
+		g.serveFollower(follower{caller, request.AppliedIndex})
 	case g == nil || g.isRetired:
 		caller.Reply(s.getRedirect(request.Group.Shard))
 	case g.isSilent || len(g.reads.followers) >= maxFollowers:
@@ -60,10 +64,25 @@ func (g *group) serveFollowers() {
 	g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool {
 		hasNewEntries := g.state.Applied.Index > waiting.appliedIndex
 		if hasNewEntries {
-			waiting.caller.Reply(g.getFollowReply(waiting.appliedIndex))
+			g.serveFollower(waiting)
 		}
 		return hasNewEntries
 	})
+}
+
+// serveFollower sends a blocked barrier only a few entries, and never a snapshot. Every barrier of a lagging member
+// asks, and discards a late reply, so large replies would saturate the link that the member needs to catch up.
+func (g *group) serveFollower(asker follower) {
+	missingCount := g.state.Applied.Index - asker.appliedIndex
+	switch {
+	case asker.caller.Class != wire.ClassRead:
+		asker.caller.Reply(g.getFollowReply(asker.appliedIndex))
+	case missingCount > uint64(len(g.history)):
+		asker.caller.Refuse(wire.RefusalUnavailable)
+	default:
+		entries := g.getFollowReply(asker.appliedIndex).Entries
+		asker.caller.Reply(&wire.FollowReply{Entries: entries[:min(len(entries), maxBarrierFetchCount)]})
+	}
 }
 
 func (g *group) getFollowReply(appliedIndex uint64) *wire.FollowReply {

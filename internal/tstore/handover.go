@@ -11,7 +11,7 @@ import (
 
 const (
 	// installGrace is how long a new member waits for its own install before it accepts a leader's snapshot.
-	installGrace = time.Second
+	installGrace = 2 * time.Second
 	// announceInterval, times the group size, spreads the repeated announcements of the old members.
 	announceInterval = 100 * time.Millisecond
 	// lingerDuration keeps a deleted group in memory, so that mirrors can fetch its last entries.

@@ -20,8 +20,10 @@ const (
 	idleHeartbeatInterval   = time.Second
 	// missingTimeout is how long a member may leave the leader's messages unanswered before it is missing.
 	missingTimeout = 5 * idleHeartbeatInterval / 2
-	// snapshotTimeout is the time after which a snapshot that was not acknowledged may be sent again.
-	snapshotTimeout = 2 * time.Second
+	// snapshotTimeout is the time after which a snapshot that was not acknowledged may be sent again. It doubles
+	// for each further snapshot to that member, up to maxSnapshotDoublings times.
+	snapshotTimeout      = 2 * time.Second
+	maxSnapshotDoublings = 3
 	// floorStepCount is the number of steps in which the write ID floor crosses one retention period.
 	floorStepCount = 64
 )
@@ -45,6 +47,8 @@ type memberProgress struct {
 	isSilent    bool
 	// needsAppendProbe allows one MsgApp without entries.
 	needsAppendProbe bool
+	// snapshotCount counts the snapshots since the member last accepted an append.
+	snapshotCount int
 }
 
 func (g *group) startLeading() {
@@ -105,6 +109,9 @@ func (g *group) recordResponse(member int, response *wire.RaftMessage) {
 	progress.heardAt, progress.isSilent = now, false
 	progress.clockOffset = time.Duration(response.SentAt)*time.Millisecond - now
 	progress.needsAppendProbe = response.IsReject || pb.MessageType(response.Type) == pb.MsgHeartbeatResp
+	if !progress.needsAppendProbe {
+		progress.snapshotCount = 0
+	}
 }
 
 // handleSilenceNotice counts a silent member. A leader whose majority is silent steps down, because its
@@ -135,7 +142,13 @@ func (g *group) countUnhealthyMembers() (silentCount, missingCount int) {
 
 // watchSnapshot lets Raft resume a member whose snapshot was lost.
 func (g *group) watchSnapshot(member int) {
-	g.endpoint.Clock.RunAfter(snapshotTimeout, func() {
+	if !g.isLeader() {
+		return
+	}
+	progress := &g.leader.members[member]
+	timeout := snapshotTimeout << min(progress.snapshotCount, maxSnapshotDoublings)
+	progress.snapshotCount++
+	g.endpoint.Clock.RunAfter(timeout, func() {
 		g.runRaft(func(node *raft.RawNode) { node.ReportSnapshot(getRaftID(member), raft.SnapshotFailure) })
 	})
 }

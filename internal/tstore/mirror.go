@@ -12,9 +12,11 @@ import (
 const (
 	// mirrorIdleTimeout drops a mirror that nothing has used.
 	mirrorIdleTimeout = 20 * time.Second
-	// snapshotHedgeDelay is the hedge delay of a fetch that needs a whole snapshot.
-	snapshotHedgeDelay = 400 * time.Millisecond
-	mirrorFetchTimeout = 8 * time.Second
+	// snapshotHedgeDelay is the first hedge delay of a fetch that needs a whole snapshot. Later ones double, because
+	// each hedge slows the transfers that are in progress.
+	snapshotHedgeDelay    = 700 * time.Millisecond
+	maxSnapshotHedgeDelay = 3 * time.Second
+	mirrorFetchTimeout    = 8 * time.Second
 )
 
 // mirror is a committed state of a shard that this node holds in memory without being a member: the
@@ -122,6 +124,11 @@ func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*ind
 		m.waiters = append(m.waiters, done)
 		return
 	}
+	// A pre-copy that is still on its way is worth more than a second snapshot.
+	if m.fetch.IsRunning() && goal.needsSeal && m.goal.group == goal.group && m.getAppliedIndex(goal.group) == 0 {
+		m.waiters = append(m.waiters, func(*index.State) { s.fetchState(goal, sources, done) })
+		return
+	}
 	m.fetch.Finish()
 	if state := m.reachGoal(goal); state != nil {
 		done(state)
@@ -133,6 +140,9 @@ func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*ind
 	}
 	race.RunRound = func(round int) {
 		request := &wire.FollowRequest{Group: goal.group, AppliedIndex: m.getAppliedIndex(goal.group)}
+		if request.AppliedIndex == 0 && round > 0 {
+			race.Delay = min(2*race.Delay, maxSnapshotHedgeDelay)
+		}
 		race.Call(sources[round%len(sources)], request, func(body wire.Value) {
 			if reply, isReply := body.(*wire.FollowReply); isReply {
 				m.applyReply(goal.group, reply)
