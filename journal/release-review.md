@@ -89,3 +89,35 @@ it was due. So the new workload was at fault. With four times the keys and the s
 - The kernel's source and the full RFCs were not opened. The advice on the neighbor table in `docs/transport.md` is untested.
 - A message is at most 64 MiB, and nothing bounds a shard's page table. A state above that size could not be copied to a
   successor. `shiftkv plan` warns from 16 MiB. This was read, not tested.
+
+## Second review: `46bfb58` to `7906a5b`
+
+Another model that wrote none of these changes read them, and found no data loss, wrong answer or panic. Its findings all
+concern the client's window (`95eb37e`), and were open at `7906a5b`. The numbers come from the client tests' scripted nodes.
+
+| Finding | Experiment | `46bfb58` | `7906a5b` |
+|---|---|---|---|
+| The harness's attacker uses the Go client, so the window throttles its floods. | Requests that arrive in 8 s, at 1,000 reads/s with half refused: at one node, and at 40 | 1,031 and 8,373 | 549 and 733 |
+| Fast failures lower the base latency, so later answers count as congestion. | Reads answered in the 20 s after a brief outage, at a latency of 300 ms | 4,000 | 317 |
+| A write that has waited for a slot is not sent with under 500 ms left. | Of 100 concurrent writes with that timeout, those saved by nodes that answer in 5 ms | 100 | 32 |
+| Reads of a shard that is down hold slots until the breakers open. | Of 1,200 reads of other shards, those over 200 ms, with a quarter of the keys down | 0 | 34 to 37 |
+
+These parts were read without a finding:
+
+- Table files flush before `Sync`, `SyncData`, `SyncTo` and `Close`, which covers Pebble's `syncingFile` and `fileBufferedWritable`.
+- A seed keeps 112 random bits, and all of it keys the generator that draws the holders.
+- A coordinator's own relay uses the same batcher, so a read never joins a request that was sent.
+- The client releases every slot, and reports a write as failed only if no attempt can take effect.
+- The changes to `tstore`, `rpc` and `transport`. The 7 new pairs of similar lines are declarations and test boilerplate.
+
+| Changed test | Verdict |
+|---|---|
+| `TestSlowNodeWaitsLongerBeforeItSuspects` | As strict for a node that becomes slow: it has the same limits, and fails with a constant loss timeout. The old form fails, because a node that is slow from its start now counts as distant, which has its own test. |
+| Read deadline from the scheduled time | As strict: misses were already measured from that time. |
+| Flood concurrency | Unchanged up to 128 generators. Above that it is weaker, at the documented 128 reads in progress. |
+| `full-scale.yaml`, `probing.yaml` | Stricter attacks and gates. The first also gains a ramp of 45 s and a longer preload. |
+| Simulator seeds from 10^12 | They need no flush. Earlier seeds keep their conditions. |
+| The other modified tests | Additions, renames and changes of API. |
+
+Not reviewed: the non-test changes to `operations`, `node`, `cli`, `adminapi`, `config`, `placement` and `cmd`. The new level sizes
+of Pebble were not tested.
