@@ -122,7 +122,7 @@ func (call *call) acceptReply(reply *reply) *reply {
 // tryAttempt starts an attempt if the window, an endpoint and the budget allow it, and sets the time of the next try.
 func (call *call) tryAttempt(now time.Time) {
 	if isDue := !now.Before(call.latestAt); call.acquireSlot(now, isDue) {
-		if endpoint := call.selectEndpoint(now, isDue); endpoint != nil && (isDue || call.class.spendRetryBudget()) {
+		if endpoint := call.selectEndpoint(now, isDue); endpoint != nil && (isDue || len(call.attempts) == 0 || call.class.spendRetryBudget()) {
 			call.advanceLatestTime(now, isDue)
 			call.startAttempt(endpoint, now)
 		} else {
@@ -137,18 +137,25 @@ func (call *call) tryAttempt(now time.Time) {
 	}
 }
 
-// acquireSlot never delays a hedge beyond its latest time, so the window cannot make a call wait for a silent node.
+// acquireSlot never delays a later attempt beyond its latest time, so a call that has started keeps its schedule.
 func (call *call) acquireSlot(now time.Time, isDue bool) bool {
+	window := &call.class.window
 	switch {
 	case call.pendingCount == maxPendingAttempts:
 		return false
+	case call.client.config.DisableCongestionControl:
+		return window.acquireSlot(false, true, nil)
 	case call.pendingCount > 0:
-		return call.class.window.acquireSlot(isDue, nil)
-	case call.waiter.wakeUps != nil && call.deadline.Sub(now) < 2*call.class.getEarlyDelay(0):
-		// After its wait, this attempt would probably time out, which wastes its work and closes its connection.
-		return false
+		return window.acquireSlot(false, isDue, nil)
+	case len(call.attempts) > 0:
+		return window.acquireSlot(false, isDue, &call.waiter)
+	case call.tryCount == 0:
+		// This is the latest time of the first attempt, unless that starts now.
+		call.latestAt = now.Add(call.class.schedule.getLatestDelay(0, call.timeout) / 2)
+		return window.acquireSlot(true, false, &call.waiter)
 	default:
-		return call.class.window.acquireSlot(false, &call.waiter)
+		// An attempt that would probably time out wastes its work and closes its connection.
+		return call.deadline.Sub(now) >= min(2*call.class.getEarlyDelay(0), call.timeout/2) && window.acquireSlot(true, isDue, &call.waiter)
 	}
 }
 
@@ -230,6 +237,7 @@ func (call *call) startAttempt(endpoint *endpoint, now time.Time) {
 func (call *call) recordAnswer(answer *reply) {
 	call.answer = answer
 	call.class.recordLatency(answer.latency)
+	call.class.window.recordAnswer()
 	for _, attempt := range call.attempts {
 		if !attempt.isAccepted && attempt.startedAt.Before(answer.startedAt) && !attempt.isComplete.Load() {
 			attempt.endpoint.recordFailure(time.Now())

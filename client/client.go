@@ -40,6 +40,9 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// DisableKeepAlives opens a new connection for every attempt.
 	DisableKeepAlives bool
+	// DisableCongestionControl removes the limit on attempts in progress. It is off because such a client prolongs
+	// an overload. The harness's attacker needs it (journal/release-review.md).
+	DisableCongestionControl bool
 }
 
 // Counters count events since the client was created.

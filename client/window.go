@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"container/list"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,7 @@ type window struct {
 	pendingCount int
 	// waiters holds a *slotWaiter for each call that has no attempt in progress, oldest first.
 	waiters list.List
+	floor   rateFloor
 
 	// baseLatency is the least recent median latency, or zero before the first.
 	baseLatency             time.Duration
@@ -47,6 +49,8 @@ type window struct {
 	// The samples are from the attempts that started after decreasedAt and ended after adjustedAt.
 	latencies    []time.Duration
 	refusedCount int
+	// failedCount counts the latencies of failures. Those may be far below any answer's, so baseLatency skips them.
+	failedCount int
 }
 
 // slotWaiter is a call's entry in window.waiters. Only that call's goroutine assigns wakeUps.
@@ -56,12 +60,19 @@ type slotWaiter struct {
 	queuedAt time.Time
 }
 
-// acquireSlot takes a slot if one is free or isForced is set, and then the caller must release it. Otherwise
-// waiter, unless it is nil, is woken when one may be free.
-func (window *window) acquireSlot(isForced bool, waiter *slotWaiter) bool {
+// acquireSlot takes a slot, which the caller must release. If none is free, waiter, unless it is nil, is woken when
+// one may be. An attempt that is due takes a slot regardless, but a first attempt only within the rate floor.
+func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	if isForced || window.pendingCount < int(window.limit) {
+	if isFirst && isDue {
+		window.updateFloor(0)
+		isDue = window.floor.credit >= 1
+	}
+	if isDue || window.pendingCount < int(window.limit) {
+		if isFirst {
+			window.floor.credit = max(window.floor.credit-1, 0)
+		}
 		window.pendingCount++
 		window.peakCount = max(window.peakCount, window.pendingCount)
 		window.removeWaiter(waiter)
@@ -99,6 +110,17 @@ func (window *window) removeWaiter(waiter *slotWaiter) {
 	}
 }
 
+func (window *window) recordAnswer() {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	window.updateFloor(1)
+}
+
+func (window *window) updateFloor(answerCount float64) {
+	now := time.Now()
+	window.floor.recordAnswers(answerCount, window.waiters.Len() > 0 || now.Sub(window.decreasedAt) < slowStartDelay, now)
+}
+
 func (window *window) getBaseLatency() time.Duration {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
@@ -126,10 +148,13 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 		window.refusedCount++
 	default:
 		window.latencies = append(window.latencies, latency)
+		if reply.networkError != nil || reply.status >= http.StatusInternalServerError {
+			window.failedCount++
+		}
 	}
 	if window.countSamples() >= minWindowSamples && now.Sub(window.adjustedAt) >= windowInterval {
 		window.adjustLimit(now)
-		window.latencies, window.refusedCount = window.latencies[:0], 0
+		window.latencies, window.refusedCount, window.failedCount = window.latencies[:0], 0, 0
 		window.adjustedAt, window.peakCount = now, window.pendingCount
 	}
 }
@@ -143,7 +168,10 @@ func (window *window) adjustLimit(now time.Time) {
 	if len(window.latencies) > 0 {
 		slices.Sort(window.latencies)
 		median := window.latencies[len(window.latencies)/2]
-		window.baseLatency = min(median, cmp.Or(window.baseLatency, median)+now.Sub(window.adjustedAt)/baseDriftDivisor)
+		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
+			base := answers[len(answers)/2]
+			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+now.Sub(window.adjustedAt)/baseDriftDivisor)
+		}
 		if target := window.getTargetLatency(); median > target {
 			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
 		}

@@ -54,3 +54,17 @@ func TestWindowDoesNotMistakeDistanceForCongestion(t *testing.T) {
 		}
 	})
 }
+
+func TestClientKeepsItsUsualRateWhileTheClusterIsSlowForOtherReasons(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour {
+			if request.index < 500 {
+				return respondAfter(10*millisecond, sendValue)
+			}
+			return respondAfter(800*millisecond, sendValue)
+		})
+		if answeredCount := len(network.runReads(2500, 10*millisecond)); answeredCount != 2500 {
+			t.Errorf("%d of 2500 reads were answered", answeredCount)
+		}
+	})
+}

@@ -66,7 +66,7 @@ func (p *clientPool) createClient(options clientOptions) (*client.Client, error)
 	}
 	return client.New(client.Config{
 		Endpoints: options.endpoints, Token: p.config.Token, AllowPlaintextTokens: true,
-		TLSConfig: p.config.TLSConfig, DisableKeepAlives: options.disableKeepAlives,
+		TLSConfig: p.config.TLSConfig, DisableKeepAlives: options.disableKeepAlives, DisableCongestionControl: options.isAttacker,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			dialer := net.Dialer{KeepAlive: -1}
 			if len(sourceAddresses) > 0 {
