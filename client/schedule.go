@@ -82,10 +82,10 @@ func (class *trafficClass) recordCall() {
 	}
 }
 
-// isClusterOverloaded reports that the budget is spent and that the nodes that do answer are slow. Silent
-// nodes alone leave the median latency low.
+// isClusterOverloaded reports that the budget or the window is spent, and that the nodes that do answer are
+// slow. Silent nodes alone leave the median latency low.
 func (class *trafficClass) isClusterOverloaded() bool {
-	return class.retryDebt.Load() >= maxRetryDebt-2*earlyAttemptCost &&
+	return (class.retryDebt.Load() >= maxRetryDebt-2*earlyAttemptCost || class.window.isExceeded()) &&
 		time.Duration(class.medianLatency.Load()) > class.schedule.latestDelays[0]/2
 }
 

@@ -61,16 +61,17 @@ type slotWaiter struct {
 }
 
 // acquireSlot takes a slot, which the caller must release. If none is free, waiter, unless it is nil, is woken when
-// one may be. An attempt that is due takes a slot regardless, but a first attempt only within the rate floor.
+// one may be. An attempt that is due takes a slot regardless, but a waiter's only within the rate floor.
 func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	if isFirst && isDue {
+	isFull := window.pendingCount >= int(window.limit)
+	if isFull && isDue && waiter != nil {
 		window.updateFloor(0)
 		isDue = window.floor.credit >= 1
 	}
-	if isDue || window.pendingCount < int(window.limit) {
-		if isFirst {
+	if isDue || !isFull {
+		if isFirst || isFull && waiter != nil {
 			window.floor.credit = max(window.floor.credit-1, 0)
 		}
 		window.pendingCount++
@@ -119,6 +120,13 @@ func (window *window) recordAnswer() {
 func (window *window) updateFloor(answerCount float64) {
 	now := time.Now()
 	window.floor.recordAnswers(answerCount, window.waiters.Len() > 0 || now.Sub(window.decreasedAt) < slowStartDelay, now)
+}
+
+// isExceeded reports that attempts have started although the window was full, and that calls are waiting.
+func (window *window) isExceeded() bool {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	return window.pendingCount > int(window.limit) && window.waiters.Len() > 0
 }
 
 func (window *window) getBaseLatency() time.Duration {

@@ -9,7 +9,7 @@ import (
 const (
 	// maxImpairedCount bounds the requests in progress on a node that loses requests to many peers. A flooded
 	// node thus sends its clients elsewhere at once, and does not pass the flood on, multiplied by hedges.
-	maxImpairedCount = 6
+	maxImpairedCount = 4
 	// While reads exceed a target latency, a node admits minCongestedCount requests, plus as many as it has lately
 	// completed in that time. By Little's law, more would only wait in the queues of the network and of its peers.
 	minCongestedCount = 12

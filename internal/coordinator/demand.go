@@ -11,7 +11,7 @@ import (
 const (
 	// A shard is hot when its client reads exceed hotRatePerMember a second for each member of its group.
 	// That is a little more than a node receives from its own clients at the design load.
-	hotRatePerMember = 45
+	hotRatePerMember = 52
 	// slotRequestRate is the rate of requests that one member should take during its slot. Above it a slot
 	// has several members, because one process would fall behind within the slot.
 	slotRequestRate = 1500
