@@ -1,17 +1,49 @@
-# The full-scale run
+# The full-scale runs
 
-**It failed, and the target is not shown.** One attempt at load, with 4,096 node processes on 148 virtual machines of 8 cores
-behind a userspace overlay network. It was aborted before the attack, so no history was checked.
+**The target is not met.** 4,096 nodes held the rates for ten minutes with 409 blocked, and gave no wrong answer. They missed A1, A3,
+A6 and the memory limit, and a flood saturated the machines. [docs/performance.md](../docs/performance.md#scale) has the figures.
 
-| Step | Result |
-|---|---|
-| Start | All 4,096 nodes in 5.9 s |
-| Import | 70,000 to 85,000 keys/s. 3 million keys took 43 s. An attempt at 20 million did not finish in the 160 s that it had. |
-| The attacker's snapshot | Would have disabled 7 of 256 shards |
-| Memory | 58 to 76 MiB a node |
-| 150,000 reads/s | The overlay's tunnel process reached 99% of a core, and goodput collapsed |
+## First attempt: collapse before the attack
 
-The load started at its full rate, with no connection open. Whether a ramp would have passed is not known. The collapse
-looks like that of `journal/overload.md`, so the next attempt should follow the patch there, and ramp its load.
+148 virtual machines of 8 cores, with 28 nodes each, behind a userspace overlay network. The load started at 150,000 reads/s with no
+connection open, the overlay's tunnel process reached 99% of a core, and goodput collapsed. `journal/overload.md` has the cause.
 
-The maintenance traffic of A6 is therefore only simulated and calculated (`journal/maintenance-bytes.md`).
+## Sizing the second
+
+The overlay costs as much CPU as the nodes do, and has one thread on each machine, so more and smaller machines are better.
+
+| Rehearsal, 16 nodes a machine | Cores in use, of | Result |
+|---|---|---|
+| 256 nodes | 2.3 of 3 | At the limit under the normal load |
+| 1,024 nodes | 2.5 of 4; 2.8 blocked; 3.2 flooded | No miss while blocked. 75 at the onset of the flood. |
+| 256 nodes | 2.5 of 5; 2.9 flooded | No miss, with a power loss |
+
+I chose 228 machines of 5 cores, with 18 nodes each, and expected 3.8 cores in use under the flood. **That was too few.** The
+median machine used 3.5 under the block already, and the busiest 4.3. A sampled machine lost 9% of its time to its host.
+
+The first start imported 270 keys/s a shard, which would not have finished in its phase, so I started again with a longer one. The
+second imported 20 million keys in about 4.5 minutes.
+
+## Second attempt, at `c29bf39`
+
+| What broke | Evidence | Since then |
+|---|---|---|
+| A1 | Up to the end of the block, 36,342 reads ended in an error. 34,839 came from one load generator, which also missed before the attack, and 1,033 from two of the twelve busiest machines. The other 470 were on 41 keys, most of them among those whose copies the attacker knew. | The client's window dropped calls whenever a cluster was slow. It now has a rate floor. Whether that explains the one generator is not known. |
+| A3: 4.95 | The median 1 s ratio was 4.3, and 4.6 in a second before the attack. With Zipf writes the hottest key takes about 280 writes/s (calculated), and each is a request to all 37 members, against a mean of about 300 requests/s a node. | Not changed. Relays spread a hot key's reads, and nothing spreads its writes. |
+| A6: 333 KB/s at the busiest node, against a mean of 44 | Such nodes received 10 to 20 MB/s of maintenance for several seconds, for a state of 1 to 2 MB. A slow snapshot was hedged every 400 ms, discarded at the seal, and then sent again by the leader every 2 s. | `7906a5b` backs off all three. On 64 starved nodes the busiest fell from 230 to 127 KB/s, in one run each. |
+| Memory: 243 MiB, and 521 nodes over 128 | The median node peaked at 113 MiB, of which about 29 are the harness's program file. The two highest peaks coincide with those snapshots. | In a heap profile of a smaller cluster, Pebble's flush and compaction held three to four copies of a snapshot. Storing it in pieces should remove that, and changes the disk format. Not built. |
+| The flood | Goodput fell to 46,000 to 117,000 reads/s. A few nodes sent up to 80 MB/s and reached 1.2 GiB, and their requests were 42 times the mean. I stopped the run after two minutes, so it has no recovery and no final read. | `7906a5b` also bounds what a blocked barrier fetches, which is the probable cause. A small cluster did not reproduce the storm, so that is unconfirmed. The 25,000 requests a second at those nodes are unexplained. |
+
+That flood was also weaker than specified: the attacker used the client's congestion window, which `d096a18` turns off for it.
+
+## What the next run needs
+
+- At least 8 cores for 16 nodes, and load generators on machines of their own.
+- Snapshots stored in pieces, and an answer for a key that takes 6% of all writes. The leader could merge consecutive
+  unconditional writes of one key into one entry.
+- A rehearsal that lasts long enough for the states to grow. Mine had three minutes of load, and showed none of the last four rows.
+
+## Checking
+
+Each machine split its history into 16 partitions, and 16 machines checked one each: 145 million operations in about 35 s,
+including the transfer. The clock error between machines was 457 ms, so operations closer than that count as concurrent.
