@@ -3,6 +3,7 @@
 The method and the final figures are in [docs/performance.md](../docs/performance.md). Figures here are operations for each
 server CPU-second at 3 nodes. Single changes were measured once, mostly with three clusters side by side on separate cores.
 Two such clusters with the same write path gave 1,932 and 2,359, so **a difference under 20% is not established.**
+[The second round](#the-second-round) is at the end.
 
 ## Roofline
 
@@ -58,7 +59,7 @@ Counted on one node at 1,000 reads/s, which does not depend on the machine's loa
 | Segmented LRU (chosen) | 0.49 | 11.3 KB |
 
 I expected single records to halve the disk reads, because the pages alone exceed the cache. They did not, and each miss reads and
-hashes a whole page. The timed figures were taken with the second row. Uniform reads, at 0.63 times etcd, are now the worst gap:
+hashes a whole page. The timed figures were taken with the second row. Uniform reads, at 0.63 times etcd, were then the worst gap:
 they need two Pebble gets and a 16 KB digest, where etcd follows a pointer into a mapped file.
 
 ## 1 KB values inside the record
@@ -90,3 +91,73 @@ before these changes. Starvation is the likely cause, and was not tested again.
 | A 1 MiB put had no answer in 20 s | No error, and at most 407 ms with 16 in progress. Each put cost 90 ms of CPU, and a hedge repeats that. |
 | Writes fell to 277/s, with 2.49 requests each | 13,800 to 19,200/s, at most 1.01 requests each, no error |
 | A read took 2.8 s with the leader paused | 46 ms at 10,000 operations a second |
+
+## The second round
+
+Old and new ran alternately on a quiet machine, both under the new commit's load generator.
+
+| Operations a CPU-second | `46bfb58` | `38f1c0e` | Cost now | Floor |
+|---|---|---|---|---|
+| Reads | 15,644; 15,815; 15,976 | 19,033; 19,746; 19,761 | 51 µs | 30 µs |
+| Writes | 2,042; 2,069; 2,130 | 3,137; 3,179; 3,373 | 315 µs | 120 µs |
+| Uniform reads | 7,209; 7,484; 7,257 | 12,449; 12,138; 11,695 | 82 µs | 46 µs, with one Pebble get |
+| 64 nodes, 1,536 reads in progress | 3,873; 3,917; 3,815 | 5,166; 5,448; 5,407 | 185 µs | See below |
+
+The range also includes [new pacing](pacing.md). At 64 nodes the throughput fell from 71,000 to 63,000 reads/s, and I did
+not separate the pacing's share of that from the relay's.
+
+**The old code already met the read target in this measurement**, at 2.4 times etcd. The earlier 1.75 came from another machine
+and a warm-up of 1 s. A profile of writes had 11% in Pebble gets, which led to one cause: 5 s after its start, a node of a small
+cluster reads all of its copies, and that pass overlapped the measurement. It stays, because a first start looks the same as an
+old disk image. The warm-up is now 10 s, which also brings the first deletions of superseded values into the cost of a write.
+
+### Each change alone
+
+Each figure is one pair of clusters, side by side on seven cores each, at a load average of 30 to 230.
+
+| Change | Alone | Cost | Kept |
+|---|---|---|---|
+| A default cache of 32 MiB in a small cluster | Reads 13,034 to 15,907; uniform 7,101 to 10,346; writes 1,859 to 1,937 | 127 to 219 MiB under reads | Yes |
+| Table writes of 128 KiB instead of 4 KiB | Writes 1,788 to 2,109 | One buffer for each open table | Yes |
+| Seeds that start with the time, and tables of 1 MiB | Writes 1,860 to 2,223 | A seed has 112 random bits, not 128. More files. | Yes |
+| Timer slack of 500 µs | Writes at saturation +12%, +24%, -4% and +10%. At 600 to 2,000 operations/s, +14 to +21%. Reads at saturation and 64 nodes, +1 to +4%. | A Linux-only file. With `GOMAXPROCS=1` and the two rows above, the median read went from 1.3 to 1.7 ms. | Yes |
+| Replicas of all 8 shards, and a coordinator as its own relay | In the simulator, 0.85 to 0.46 peer requests a read | Every node follows every hot shard | Own relay up to 64 nodes |
+| Ordered seeds with the old table sizes | Write amplification 5.3 to 4.4; writes -5% and +12% | | No |
+| Separate key ranges for pages and values | Writes 3,036 to 2,716 | | No |
+| Profile-guided optimization | Reads 16,709 to 15,750; writes 2,247 to 2,209 | | No |
+| Single-level table indexes | Uniform reads 10,473 to 10,138 | | No |
+| 4 ms between busy syncs | Writes 3,157 to 2,799 | | No |
+| Yielding before a batch, so that more requests share it | Reads 15,306 to 15,397; writes 2,624 to 2,719 | | No: a patch in commit `8fcfbec` |
+| Raw `preadv2` with `RWF_NOWAIT` | Uniform reads 9,413 to 9,280; 64 nodes 3,137 to 3,296 | | No: the same patch |
+
+I expected ordered keys alone to turn compactions into moves. They did little, because a large table also holds log entries or
+tombstones, and so overlaps everything. Over 40 s of writes, the amplification including the log was 6.0 with random seeds, 3.7
+with ordered seeds and 1 MiB tables, and 3.2 to 3.5 with 512 KiB. The last two cost the same CPU time. The size of the base level
+differed between those runs.
+
+Go's profiler does not show sysmon. `perf` put it at 9% of a write. I also expected the digest of a page to matter, but all digests
+were 2% of a read, and 1.4% of a uniform read once the pages fitted the cache.
+
+With an 8 MiB cache and 8 nodes, the storage changes and the slack added 0.5 and 0.9 MiB to the mean node in two pairs of runs.
+Two later runs of each change alone showed no difference beyond their noise of 1 MiB. It was not measured at 256 nodes.
+
+### What remains
+
+A write's profile is flat: compactions 11%, flushes 7%, the log 11%, datagram system calls 12%, TCP 8%, the protocol on the
+event loop 23%, and background garbage collection 5%. Of a uniform read, 30% is the Pebble get and 19% TCP. A 1 MiB put, at
+0.8 times etcd in one run, is now the worst gap. It was not profiled.
+
+### 64 nodes again
+
+At saturation all 8 shards are hot, but a relay replicated at most 4, and forwarded the other reads one key at a time. Datagram
+system calls were 24% of the profile, the scheduler 9%, TCP 10% and Pebble gets 8%. Choosing a slot's member by node ID made no
+measurable difference: I tried that before I saw that reads went through relays.
+
+The target is met at 128,000 reads/s (127 µs) and missed at 63,000 (185 µs, against etcd's 155). An estimate for the lower rate: a
+node has 123 reads a second for each shard, so a batch of 15 ms has about 2, and a read costs 0.5 round trips for its batch.
+Cache misses and barriers add about 0.35. No node is busy, so most datagrams wake a process, and such a round trip costs about
+140 µs. With a TCP exchange that is 140 µs before any other work. A batch of 30 ms gave 5,857 and 6,548, against 6,066, so it stayed at 15.
+
+Without the own relay, all three runs with 4,096 reads in progress on the quiet machine ended at the generator's limit of 20,000
+open files, and with it none of six. On a starved machine it still happened at 2,048. The Go client limits its connections
+to each node, but not their total.
