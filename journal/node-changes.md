@@ -54,7 +54,8 @@ new congestion window had never sent those reads. Clients then ran side by side,
 | c29bf39 | 196 | 0 | 1 with a minimum of 250 calls/s times the p90 latency |
 | c29bf39, no tokens, 4,200 reads | 2 | 0 | 0 with the same |
 
-This is open. The last minimum turns the window off for a client under 250 calls/s, and was not measured under overload.
+The last minimum turns the window off for a client under 250 calls/s. `d096a18` adds a rate floor instead (`journal/overload.md`). With
+it the same run missed 1 of 7,392 reads, and the client without a window 0 of 7,264.
 
 ## Under attack
 

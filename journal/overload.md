@@ -87,6 +87,14 @@ Three details matter for A1:
   misses. Starvation of the oldest waiters is the probable cause, so they now go in order until one has waited 1 s. That run was
   not repeated.
 
+The window then caused misses of its own. A cluster that was slow because it was growing made a light client drop 196 of 4,604 reads
+unsent. A **rate floor** lets a client keep its usual rate while it still gets answers. Its first version also forced every retry,
+and held the goodput of a burst at 10,000 to 14,000 reads/s for 5 s. With retries inside the floor the dip lasts 1 to 2 s. It is still
+below 80% of the peak.
+
+Waiting calls poll the window's mutex. With one client and 10,000 waiters, letting them sleep until a slot is free raised the answered
+share from about 30% to 56%, in one run each. That is not adopted, because it has not been run under attack.
+
 **Limit.** A window helps only a client with many calls in progress. Millions of reader apps with one read each keep their ten
 attempts, and only the nodes' refusals restrain them. That case has not been run at saturation.
 

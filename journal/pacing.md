@@ -38,7 +38,7 @@ found an idle member and got a barrier alone, and its last readers needed one mo
 | Appends every 90 ms instead of 48 | 5,500 Raft messages a second each way before, and 4,500 after |
 | A member that has received a wake notice sends none for 300 ms | Up to 17,000 notices a second in a collapse before. Not measured alone. |
 
-The cost is about 10 ms of median latency.
+The median read of the insider scenario takes 23 ms, against 20 to 21 in the first version.
 
 ## Hedges that share barriers
 
@@ -59,3 +59,16 @@ for a barrier alone.
 
 Not tried: choosing the member by key instead of by time slot. It would raise the members' cache hit rate, and undo the
 sharing of barriers.
+
+Choosing the slot 36 ms ahead was worse, at 3.15. On real processes the chosen code costs 3.6 to 4.0 requests a read under that
+attack, which is still 1.56 to 1.76 times normal: the normal cost fell too. A third of the reads also get a client's hedge.
+
+## What the insider scenario still costs
+
+A read costs 1,106 µs, 65% of the first version's, against a target of a third. It needs 8.4 datagrams, a TCP exchange and about one
+sync. At the saturated cost of each (11, 20 and about 50 µs), the roofline is about 160 µs, so the scenario is at 7 times that.
+
+The gap is wake-ups. A node receives 300 datagrams a second, so almost none shares one. In a profile of 256 nodes at the normal rates,
+75% of their time was in the kernel. The largest symbol, with 18%, is the unlock at which a wake-up's interrupt is charged. `sendmmsg`
+took 15%, which overlaps with it, `fdatasync` 7% and `epoll_wait` 6%. Barriers are now about a quarter of the datagrams, so even
+without them the target would be missed.

@@ -102,6 +102,8 @@ concern the client's window (`95eb37e`), and were open at `7906a5b`. The numbers
 | A write that has waited for a slot is not sent with under 500 ms left. | Of 100 concurrent writes with that timeout, those saved by nodes that answer in 5 ms | 100 | 32 |
 | Reads of a shard that is down hold slots until the breakers open. | Of 1,200 reads of other shards, those over 200 ms, with a quarter of the keys down | 0 | 34 to 37 |
 
+`d096a18` fixes the first three. The fourth is open.
+
 These parts were read without a finding:
 
 - Table files flush before `Sync`, `SyncData`, `SyncTo` and `Close`, which covers Pebble's `syncingFile` and `fileBufferedWritable`.

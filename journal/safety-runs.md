@@ -4,6 +4,7 @@
 |---|---|---|
 | Simulator | `dc5c9a7` | 100,640 seeds and 36.4 million operations, with no failure |
 | `chaos.yaml`: 64 processes on 4 machines for 30 minutes | `e269c22` | No violation. 98.21% of 2,742,812 operations succeeded, through 6,153 rotations, 816 kills, 12 kills of all nodes, 1,028 pauses, 92 wipes and 113 old disks. |
+| The same | `b204d5c` | No violation. 97.71% of 2,738,303 operations succeeded, through 5,873 rotations. |
 | `power-loss.yaml`: 3 of 8 machines, then all of them twice | `f3cf5ad` | No violation in 112,230 writes. All 10,000 keys were read back. |
 | The same, after the changes to syncing and storage | `0fe5ada` | No violation in 111,369 writes. All 10,000 keys were read back. Latency was not yet normal 19 s after the fault phase. |
 
