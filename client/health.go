@@ -40,8 +40,8 @@ func (health *health) recordFailure(now time.Time) {
 
 func (health *health) extendAvoidance(previous *time.Time, now time.Time) bool {
 	doublings := health.failureCount.Load()
-	factor := time.Duration(min(max(health.endpointCount.Load()/endpointsPerAvoidFactor, 1), maxAvoidFactor))
-	until := now.Add(addJitter(factor * minAvoidDuration << doublings))
+	factor := min(max(health.endpointCount.Load()/endpointsPerAvoidFactor, 1), maxAvoidFactor)
+	until := now.Add(addJitter(time.Duration(factor) * minAvoidDuration << doublings))
 	if !health.avoidUntil.CompareAndSwap(previous, &until) {
 		return false
 	}

@@ -59,8 +59,8 @@ func (d *detector) recordLoss(peer wire.NodeID, sentAt time.Duration) {
 		return
 	}
 	state.lossScore = min(state.lossScore+repliesPerLoss, maxLossScore)
-	factor := time.Duration(min(max(d.nodeCount/nodesPerSuspicionUnit, 1), maxSuspicionFactor))
-	state.until = sentAt + factor*suspicionUnit<<(state.lossScore/repliesPerLoss)
+	factor := min(max(d.nodeCount/nodesPerSuspicionUnit, 1), maxSuspicionFactor)
+	state.until = sentAt + time.Duration(factor)*suspicionUnit<<(state.lossScore/repliesPerLoss)
 	if state.nextLossAt = state.until; state.lossScore < confirmedLossScore {
 		state.nextLossAt = sentAt + minLossTimeout
 	}
