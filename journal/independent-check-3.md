@@ -49,21 +49,27 @@ values were right. Another passed 31 of 31 checks of TLS, tokens, limits and exi
 
 ## Findings
 
-| | Severity | Finding | State at c29bf39 |
+| | Severity | Finding | State |
 |---|---|---|---|
 | 1 | High | A node whose clock was 1 h ahead served one `rotate`, and stored a cutoff that nothing could lower. With every clock right again, `offboard` failed, and `rotate` and `node remove` timed out. | Fixed by d92d0bc: all three complete |
 | 2 | High | `offboard` exited with 0 and left 10,570 of 11,198 values in place, when the node that served it was 10 minutes behind. With every clock right, it left 1,590 of 11,137, after one node had been 1 h ahead during a relocation. | Fixed by d92d0bc: none is left in either case |
 | 3 | Medium | Repeating a same-address `node replace` after a key replacement restored the retired key, and the node could not join. With another address, the repetition was refused. | Fixed by 43802aa; the same-address case was rechecked |
 | 4 | Low | One node whose clock was 1 h behind made imports fail with an explicit error. | Fixed by d92d0bc: an import failed only while all clocks were behind |
-| 5 | Medium | Two of 5 nodes missed a key replacement, and then all lost power. No group could recover, and `cluster export`, the documented repair, failed: a restarted node authorizes no administrator without the system shard. Copying another node's `cluster.yaml` restored service, with nothing lost. | Open |
-| 6 | Low | Over TLS, a request whose body never arrived got a TLS error instead of 408 in 3 of 4 attempts. | Not rechecked |
+| 5 | Medium | Two of 5 nodes missed a key replacement, and then all lost power. No group could recover, and `cluster export`, the documented repair, failed: a restarted node authorizes no administrator without the system shard. Copying another node's `cluster.yaml` restored service, with nothing lost. | 9746baa documents the copy. `cluster export` still fails without a quorum. |
+| 6 | Low | Over TLS, a request whose body never arrived got a TLS error instead of 408 in 3 of 4 attempts. | Fixed by 5ae57d6; not rechecked by this check |
 
 The second case of finding 2 at first did not reproduce. With 1,200 values and 5 s epochs, often-read pages move within seconds anyway.
 It needed 10,000 values that nobody reads. One guess was wrong: a node that was blocked through a whole key replacement, without a restart, rejoined unaided.
 
+## Repeat on 16 machines
+
+The product's author ran the same workload and checker at 2490bef on 16 virtual machines, with 34 faults. All 2,816 keys passed: 509,114
+requests, 46,894 saved writes, and 175 of 175 planted violations detected. One import, one offboarding and one token command exited with 1.
+The last missed read started at most 4.4 s after a fault ended.
+
 ## Not tested
 
-- Real machines, a real loss of power, and a step of the kernel's clock.
+- A physical loss of power, and a step of the kernel's clock.
 - An informed attacker, floods, packet loss, and A3 to A6. With one host cut off from its peers for 10 s, no hedged read missed 2 s.
 - A7 as a measurement. The runs shared six cores. In three runs of 16 nodes, the last missed read started at most 2.5 s after a fault ended.
   Beside more clusters, misses continued for up to 33 s, and one read missed after 122 s.
