@@ -41,9 +41,11 @@ func (r *runner) runAttackPhase(ctx context.Context, events []faultplan.Event, a
 		}
 	}
 	r.signalNodes(r.Scenario.Cluster.ProfiledNodeCount, labnode.SignalToggleProfile)
+	// The first directory is read before an attack can block its source. Without one, every disk fault is skipped.
+	bound := r.startDiskFaultBound(ctx, processEvents)
 	var timelines sync.WaitGroup
 	timelines.Go(func() { r.runNetworkEvents(ctx, networkEvents, attackStart) })
-	timelines.Go(func() { r.runProcessEvents(ctx, processEvents, attackStart) })
+	timelines.Go(func() { r.runProcessEvents(ctx, processEvents, bound, attackStart) })
 	if r.hasIntruder() {
 		timelines.Go(func() { r.runIntruder(ctx, attackStart) })
 	}
@@ -61,11 +63,10 @@ func (r *runner) selectLocalNodes(nodes []wire.NodeID) []wire.NodeID {
 
 // runProcessEvents decides on disk faults in the order of the plan, so that of two simultaneous ones on
 // different machines, the second always counts the first.
-func (r *runner) runProcessEvents(ctx context.Context, events []faultplan.Event, attackStart time.Time) {
+func (r *runner) runProcessEvents(ctx context.Context, events []faultplan.Event, bound *faultplan.DiskFaultBound, attackStart time.Time) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	joinedAt := time.Since(attackStart)
-	bound := r.startDiskFaultBound(ctx, events)
 	backups := r.scheduleBackups(ctx, events, attackStart, &tasks)
 	for index, event := range events {
 		if !timing.SleepUntil(ctx, attackStart.Add(event.Start)) {
