@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/placement"
 	"github.com/jorvik-press/shiftkv/internal/rpc"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
@@ -131,7 +132,7 @@ func (s *Store) setClusterTime(origin wire.Timestamp) {
 // correct clock, so the true time is at least the latest time that a majority has reached, and at most the earliest
 // that a majority has not passed. There is a result if those bounds are within maxClockSpread.
 func findMajorityTime(clocks []wire.Timestamp, nodeCount int) (_ wire.Timestamp, exists bool) {
-	majority := nodeCount/2 + 1
+	majority := placement.GetMajority(nodeCount)
 	if len(clocks) < majority {
 		return 0, false
 	}
