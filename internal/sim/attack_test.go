@@ -8,6 +8,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/api"
 	"github.com/jorvik-press/shiftkv/internal/history"
 	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/tstore"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -57,6 +58,52 @@ func (f *fixture) runReads(nodes []wire.NodeID, rate int, duration time.Duration
 	}
 	f.waitUntil("the last read", func() bool { return load.readCount == totalCount })
 	return load
+}
+
+func (f *fixture) countPeerReadRequests() (count int) {
+	for _, node := range f.ListNodes() {
+		count += int(f.GetNode(node).GetNodeStatus().Counters.PeerReadRequests)
+	}
+	return count
+}
+
+// The blocked tenth changes in every slot, too fast for the failure detector, so only hedges avoid it.
+func TestFastMovingBlockStaysWithinPeerRequestRatio(t *testing.T) {
+	const readRate, duration = 9400, 2 * time.Second
+	config := newConfig()
+	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 256, 16, 1<<20, 27
+	f := startFixture(t, config)
+	isBlocked := map[wire.NodeID]bool{}
+	dropMessages(f, func(sent message, _ wire.Value) bool { return isBlocked[sent.to] || isBlocked[sent.from] })
+	countRequests := func() int {
+		before := f.countPeerReadRequests()
+		f.runReads(f.ListNodes(), readRate, duration, func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(50_000)) })
+		return f.countPeerReadRequests() - before
+	}
+	// Members start to share barriers, and later to ask more spares, only after their first slots.
+	countSettledRequests := func() int {
+		for range 2 {
+			countRequests()
+		}
+		return countRequests()
+	}
+	normalCount := countSettledRequests()
+	isAttacking := true
+	var moveBlock func()
+	moveBlock = func() {
+		if clear(isBlocked); isAttacking {
+			for _, node := range f.Random.Perm(config.NodeCount)[:config.NodeCount/10] {
+				isBlocked[wire.NodeID(node)] = true
+			}
+			f.Schedule(tstore.SlotDuration, moveBlock)
+		}
+	}
+	moveBlock()
+	ratio := float64(countSettledRequests()) / float64(normalCount)
+	isAttacking = false
+	f.RunFor(tstore.SlotDuration)
+	t.Logf("ratio = %.2f", ratio)
+	f.require(ratio <= 1.5, "the attack multiplied the peer requests by %.2f, expected at most 1.5", ratio)
 }
 
 // foundationdb#1045: a third of all reads go to one key, present or absent, while the holders of its old
@@ -151,10 +198,7 @@ func TestHotShardGetsReadReplicas(t *testing.T) { runHotShardReads(t, 2000) }
 // At 300 reads a second for each node, a round trip to another relay would cost one request for each read.
 func TestBusyCoordinatorIsItsOwnRelay(t *testing.T) {
 	f, load := runHotShardReads(t, 7200)
-	requestCount := 0
-	for _, node := range f.ListNodes() {
-		requestCount += int(f.GetNode(node).GetNodeStatus().Counters.PeerReadRequests)
-	}
+	requestCount := f.countPeerReadRequests()
 	t.Logf("%d reads cost %d peer requests", load.readCount, requestCount)
 	f.require(requestCount < load.readCount/2, "the reads cost at least half a peer request each")
 }

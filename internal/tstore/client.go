@@ -158,33 +158,27 @@ func (call *memberCall) runRound(round int) {
 	if round >= 3 {
 		c.directory.Refresh()
 	}
-	// After two silent nodes, two attempts at once keep a third silent one from costing another delay.
-	candidates, attemptCount := call.listCandidates(group), 1
-	if round == 2 && !c.endpoint.IsImpaired() {
-		attemptCount = min(2, len(candidates))
-	}
-	call.tried = append(call.tried, candidates[:attemptCount]...)
-	for _, node := range candidates[:attemptCount] {
-		call.sendAttempt(node, group, false)
-	}
+	member := call.selectMember(group)
+	call.tried = append(call.tried, member)
+	call.sendAttempt(member, group, false)
 }
 
-// listCandidates returns the untried members, at least one, in the order of the present slot. A hedge in a later
-// slot thus shares the barriers of that slot's member.
-func (call *memberCall) listCandidates(group wire.GroupAddress) (candidates []wire.NodeID) {
+// selectMember returns the first untried member in the order of the present slot. A hedge in a later slot thus
+// shares the barriers of that slot's member. Any other member would run a barrier for this read alone
+// (journal/pacing.md).
+func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 	c, members := call.client, call.client.directory.GetMembers(call.Shard)
 	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
 	if group != call.group || len(call.tried) >= len(members) || c.endpoint.IsImpaired() {
 		call.group, call.tried = group, call.tried[:0]
 	}
+	var candidates []wire.NodeID
 	if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
 		candidates = c.endpoint.OrderCandidates(members, local)
-	} else if first := c.selectSlotMember(len(members), group.ID, call.SlotWidth); len(call.tried) == 0 {
-		candidates = c.endpoint.OrderSharedCandidates(members, first)
 	} else {
-		candidates = c.endpoint.OrderCandidates(members, first)
+		candidates = c.endpoint.OrderSharedCandidates(members, c.selectSlotMember(len(members), group.ID, call.SlotWidth))
 	}
-	return slices.DeleteFunc(candidates, func(node wire.NodeID) bool { return slices.Contains(call.tried, node) })
+	return candidates[max(slices.IndexFunc(candidates, func(node wire.NodeID) bool { return !slices.Contains(call.tried, node) }), 0)]
 }
 
 func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, isForRelay bool) {
