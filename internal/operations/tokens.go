@@ -177,26 +177,26 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 
 // planCreation never overwrites a token. One that an earlier attempt has stored replaces its element of tokens.
 func planCreation(catalog api.Catalog, tokens []wire.Token) (update api.CatalogUpdate, err error) {
-	storedTokens := make(map[wire.Digest]wire.Token, len(tokens))
-	isRequested := make(map[wire.Digest]bool, len(tokens))
+	// storedTokens has an entry for each requested hash, which is nil until a token with that hash is found.
+	storedTokens := make(map[wire.Digest]*wire.Token, len(tokens))
 	for _, token := range tokens {
-		isRequested[token.Hash] = true
+		storedTokens[token.Hash] = nil
 	}
 	for token := range catalog.Tokens {
-		if isRequested[token.Hash] {
-			storedTokens[token.Hash] = token
+		if _, isRequested := storedTokens[token.Hash]; isRequested {
+			storedTokens[token.Hash] = new(token)
 		}
 	}
 	for index, token := range tokens {
-		stored, exists := storedTokens[token.Hash]
-		if !exists {
-			update.PutTokens, storedTokens[token.Hash] = append(update.PutTokens, token), token
+		stored := storedTokens[token.Hash]
+		if stored == nil {
+			update.PutTokens, storedTokens[token.Hash] = append(update.PutTokens, token), new(token)
 			continue
 		}
-		if token.CreatedAt, token.ExpiresAt = stored.CreatedAt, stored.ExpiresAt; token != stored {
+		if token.CreatedAt, token.ExpiresAt = stored.CreatedAt, stored.ExpiresAt; token != *stored {
 			return update, adminapi.ErrRefused.WithDetail("a different token has the hash of token %s", GetTokenID(token.Hash))
 		}
-		tokens[index] = stored
+		tokens[index] = *stored
 	}
 	return update, nil
 }

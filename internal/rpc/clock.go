@@ -6,8 +6,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// MaxClockError is the largest difference from the measured cluster time at which a node uses its own wall clock.
-const MaxClockError = 500 * time.Millisecond
+// maxClockError is the largest difference from the measured cluster time at which a node uses its own wall clock.
+const maxClockError = 500 * time.Millisecond
 
 // clusterClock is the last measurement of the cluster time: the time of a majority of the nodes' wall clocks.
 type clusterClock struct {
@@ -32,7 +32,7 @@ func (e *Endpoint) GetLocalTimestamp() wire.Timestamp {
 // GetTimestamp returns the cluster time, or the wall clock while HasClusterTime is false.
 func (e *Endpoint) GetTimestamp() wire.Timestamp {
 	local := e.GetLocalTimestamp()
-	if clockError := e.computeClockError(local); clockError.Abs() > MaxClockError {
+	if e.exceedsClockError(local) {
 		return e.clusterClock.origin.Add(e.Clock.Now())
 	}
 	return local
@@ -54,6 +54,13 @@ func (e *Endpoint) GetPlacementTime(notBefore wire.Timestamp) wire.Timestamp {
 
 // GetClockError returns how far the wall clock is ahead of the cluster time, or zero while HasClusterTime is false.
 func (e *Endpoint) GetClockError() time.Duration { return e.computeClockError(e.GetLocalTimestamp()) }
+
+// IsClockWrong reports whether GetTimestamp currently replaces the wall clock.
+func (e *Endpoint) IsClockWrong() bool { return e.exceedsClockError(e.GetLocalTimestamp()) }
+
+func (e *Endpoint) exceedsClockError(local wire.Timestamp) bool {
+	return e.computeClockError(local).Abs() > maxClockError
+}
 
 func (e *Endpoint) computeClockError(local wire.Timestamp) time.Duration {
 	if !e.HasClusterTime() {

@@ -36,7 +36,7 @@ func (s *Store) StartClockMeasurements() {
 		var measureIfDue func()
 		measureIfDue = func() {
 			age := clock.Now() - finishedAt
-			if !s.endpoint.HasClusterTime() || age >= interval || age >= wrongClockInterval && s.isClockWrong() {
+			if !s.endpoint.HasClusterTime() || age >= interval || age >= wrongClockInterval && s.endpoint.IsClockWrong() {
 				s.StartClockMeasurements()
 			} else {
 				clock.RunAfter(clockCheckInterval, measureIfDue)
@@ -45,8 +45,6 @@ func (s *Store) StartClockMeasurements() {
 		clock.RunAfter(clockCheckInterval, measureIfDue)
 	})
 }
-
-func (s *Store) isClockWrong() bool { return s.endpoint.GetClockError().Abs() > rpc.MaxClockError }
 
 // MeasureClusterTime implements api.Operations. It falls back to the system shard's members, so that nodes
 // can still be removed after most of the roster was lost.
