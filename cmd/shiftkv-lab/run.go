@@ -86,7 +86,7 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 	}
 	options.Progress = command.ErrOrStderr()
 	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
-	restoreRuntime := tuneRuntimeForLoad()
+	restoreRuntime := tuneRuntimeForLoad(options.Scenario.Cluster.UsesTLS)
 	err = runner.Run(ctx, options)
 	restoreRuntime()
 	stop()
@@ -100,9 +100,10 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 	return checkRun([]recording.Directory{options.Output}, nil, string(options.Output), command.OutOrStdout())
 }
 
-func tuneRuntimeForLoad() (restore func()) {
+// tuneRuntimeForLoad keeps every core if usesTLS is set: a read with a handshake costs the generator over 1 ms.
+func tuneRuntimeForLoad(usesTLS bool) (restore func()) {
 	previousGCPercent, previousThreadCount := debug.SetGCPercent(loadGCPercent), runtime.GOMAXPROCS(0)
-	if os.Getenv("GOMAXPROCS") == "" {
+	if os.Getenv("GOMAXPROCS") == "" && !usesTLS {
 		runtime.GOMAXPROCS(min(previousThreadCount, maxLoadThreadCount))
 	}
 	return func() {

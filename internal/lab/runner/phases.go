@@ -150,7 +150,7 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	}
 	if timing.SleepUntil(ctx, attackStart) {
 		r.logger.Printf("attack phase started: %d fault events in %v", len(events), s.Duration)
-		r.runAttackPhase(ctx, events, attackStart)
+		r.reportProblem(r.measureCPU(func() { r.runAttackPhase(ctx, events, attackStart) }))
 	}
 	if ctx.Err() == nil {
 		r.logger.Printf("attack phase ended; the load continues for %v", s.Schedule.Recovery)

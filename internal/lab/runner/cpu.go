@@ -1,0 +1,45 @@
+package runner
+
+import (
+	"errors"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// measureCPU records how the machine spent its processors during run. That tells a saturated machine or load
+// generator from a slow cluster.
+func (r *runner) measureCPU(run func()) error {
+	startedAt := time.Now()
+	before, beforeErr := readCPUSeconds(startedAt)
+	run()
+	after, afterErr := readCPUSeconds(startedAt)
+	if err := errors.Join(beforeErr, afterErr); err != nil {
+		return err
+	}
+	for name, seconds := range after {
+		r.record.AddCount("CPU seconds in the attack phase: "+name, int(seconds-before[name]))
+	}
+	return nil
+}
+
+// readCPUSeconds returns cumulative counters by name.
+func readCPUSeconds(origin time.Time) (map[string]float64, error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	machine, machineErr := fileSystem.Stat()
+	var usage syscall.Rusage
+	usageErr := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	elapsed := time.Since(origin).Seconds()
+	return map[string]float64{
+		"available":              elapsed * float64(len(machine.CPU)),
+		"idle":                   machine.CPUTotal.Idle + machine.CPUTotal.Iowait,
+		"stolen by the host":     machine.CPUTotal.Steal,
+		"load generator":         time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		"load generator's limit": elapsed * float64(runtime.GOMAXPROCS(0)),
+	}, errors.Join(machineErr, usageErr)
+}
