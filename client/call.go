@@ -121,7 +121,9 @@ func (call *call) acceptReply(reply *reply) *reply {
 
 // tryAttempt starts an attempt if the window, an endpoint and the budget allow it, and sets the time of the next try.
 func (call *call) tryAttempt(now time.Time) {
-	if isDue := !now.Before(call.latestAt); call.acquireSlot(now, isDue) {
+	isDue := !now.Before(call.latestAt)
+	hasSlot := call.acquireSlot(now, isDue)
+	if hasSlot {
 		if endpoint := call.selectEndpoint(now, isDue); endpoint != nil && (isDue || len(call.attempts) == 0 || call.class.spendRetryBudget()) {
 			call.advanceLatestTime(now, isDue)
 			call.startAttempt(endpoint, now)
@@ -130,6 +132,10 @@ func (call *call) tryAttempt(now time.Time) {
 		}
 	}
 	earlyDelay := call.class.getEarlyDelay(call.tryCount) + call.request.getUploadDelay()
+	if !hasSlot && len(call.attempts) == 0 {
+		// A free slot wakes this call. Thousands of waiters that polled often would starve the attempts in progress.
+		earlyDelay = max(earlyDelay, min(call.timeout, call.class.schedule.referenceTimeout)/2)
+	}
 	call.tryCount++
 	call.earlyAt = now.Add(addJitter(earlyDelay))
 	if call.latestAt.After(now) && call.latestAt.Before(call.earlyAt) {
@@ -172,8 +178,8 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 	latestDelay := schedule.getLatestDelay(attemptIndex, call.timeout)
 	if attemptIndex == 0 {
 		call.latestAt, call.tryCount = now, 0
-		// A distant cluster would otherwise receive a duplicate of every other read.
-		latestDelay = min(max(latestDelay, 2*call.class.window.getBaseLatency()), 2*latestDelay)
+		// A distant or congested cluster would otherwise receive a duplicate of every other read.
+		latestDelay = min(max(latestDelay, 2*call.class.window.getMedianLatency()), 2*latestDelay)
 	} else if isDue && !call.isLate {
 		// A call that is still unanswered counts now, so the client notices an overload before any timeout.
 		call.isLate = true

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// sampleCount is the number of random draws for one attempt. It is also the greatest factor by which
 	// avoiding other endpoints can raise an endpoint's share of first attempts.
 	sampleCount = 8
+	// choiceCount is the number of busy endpoints of which an attempt takes the least busy. A purely random choice
+	// would grow each endpoint's pool to its largest coincidence of attempts.
+	choiceCount = 3
 )
 
 // health is what a client remembers about one endpoint. It is advisory, so its fields change separately.
@@ -60,9 +64,11 @@ func (health *health) recordSuccess() {
 	}
 }
 
-// admitAttempt reports whether the endpoint is not suspected. Once a period of avoidance has ended, it
-// admits one attempt as a probe and starts the next period, which a prompt reply ends.
-func (health *health) admitAttempt(now time.Time) bool {
+func (health *health) isSuspected() bool { return health.avoidUntil.Load() != nil }
+
+// admitProbe admits one attempt once a period of avoidance has ended, and starts the next period, which a prompt
+// reply ends.
+func (health *health) admitProbe(now time.Time) bool {
 	until := health.avoidUntil.Load()
 	return until == nil || (!now.Before(*until) && health.extendAvoidance(until, now))
 }
@@ -79,19 +85,27 @@ func isPending(instant *atomic.Pointer[time.Time], now time.Time) bool {
 	return until != nil && now.Before(*until)
 }
 
-// pickEndpoint returns a random eligible endpoint, preferably one that is not suspected, or nil.
+// pickEndpoint returns a random eligible endpoint, preferably one that is neither suspected nor busy, or nil.
 func pickEndpoint(endpoints []*endpoint, now time.Time, isEligible func(*endpoint) bool) *endpoint {
-	var suspected *endpoint
-	for range sampleCount {
-		if candidate := endpoints[rand.IntN(len(endpoints))]; isEligible(candidate) {
-			if candidate.admitAttempt(now) {
+	var suspected, leastBusy *endpoint
+	for drawCount, busyCount := 0, 0; drawCount < sampleCount && busyCount < choiceCount; drawCount++ {
+		switch candidate := endpoints[rand.IntN(len(endpoints))]; {
+		case !isEligible(candidate):
+		case candidate.isSuspected():
+			if candidate.admitProbe(now) {
 				return candidate
 			}
 			suspected = candidate
+		case candidate.pool.PendingRequests() == 0:
+			return candidate
+		default:
+			if busyCount++; leastBusy == nil || candidate.pool.PendingRequests() < leastBusy.pool.PendingRequests() {
+				leastBusy = candidate
+			}
 		}
 	}
-	if suspected != nil {
-		return suspected
+	if selected := cmp.Or(leastBusy, suspected); selected != nil {
+		return selected
 	}
 	offset := rand.IntN(len(endpoints))
 	for index := range endpoints {

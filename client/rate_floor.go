@@ -10,6 +10,8 @@ const (
 	// recentRateFactor times those of late, and at least minFloorRate.
 	usualRateFactor, recentRateFactor = 1.2, 2
 	minFloorRate                      = 10
+	// minFloorAttempts may be in progress at any latency. That few cannot prolong an overload.
+	minFloorAttempts = 256
 	// The time constants of those two rates.
 	usualRateWindow, recentRateWindow = 10 * time.Second, 3 * time.Second
 )
@@ -32,6 +34,12 @@ func (rate *decayingRate) addEvents(count float64, elapsed, window time.Duration
 }
 
 func (rate *decayingRate) getRate() float64 { return rate.count / max(rate.seconds, 1) }
+
+// admitsCall reports whether a call may start beside pendingCount attempts. By Little's law, it refuses once
+// attempts take maxLatency: the capacity is then below the floor, and a longer queue would only end in timeouts.
+func (floor *rateFloor) admitsCall(pendingCount int, maxLatency time.Duration) bool {
+	return floor.credit >= 1 && float64(pendingCount) < max(floor.recent.getRate()*maxLatency.Seconds(), minFloorAttempts)
+}
 
 // recordAnswers advances the time to now, and counts answerCount answered calls.
 func (floor *rateFloor) recordAnswers(answerCount float64, isCongested bool, now time.Time) {

@@ -39,9 +39,9 @@ type window struct {
 	waiters list.List
 	floor   rateFloor
 
-	// baseLatency is the least recent median latency, or zero before the first.
-	baseLatency             time.Duration
-	adjustedAt, decreasedAt time.Time
+	// medianLatency is that of the last samples, and baseLatency the least recent one. Both are zero at first.
+	medianLatency, baseLatency time.Duration
+	adjustedAt, decreasedAt    time.Time
 	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
 	isCongested bool
 	// peakCount is the greatest pendingCount since adjustedAt.
@@ -68,7 +68,7 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	isFull := window.pendingCount >= int(window.limit)
 	if isFull && isDue && waiter != nil {
 		window.updateFloor(0)
-		isDue = window.floor.credit >= 1
+		isDue = window.floor.admitsCall(window.pendingCount, window.schedule.latestDelays[0])
 	}
 	if isDue || !isFull {
 		if isFirst || isFull && waiter != nil {
@@ -129,10 +129,10 @@ func (window *window) isExceeded() bool {
 	return window.pendingCount > int(window.limit) && window.waiters.Len() > 0
 }
 
-func (window *window) getBaseLatency() time.Duration {
+func (window *window) getMedianLatency() time.Duration {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	return window.baseLatency
+	return window.medianLatency
 }
 
 func (window *window) getTargetLatency() time.Duration {
@@ -145,14 +145,16 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	latency := max(reply.latency-reply.request.getUploadDelay(), 1)
-	isPrompt := !reply.isOverloaded() && (latency <= window.getTargetLatency() || window.baseLatency == 0)
+	// A dial that fails at once, as it does without a free file descriptor, is no sign of spare capacity.
+	isRefused := reply.isOverloaded() || reply.isUnsent && latency <= window.getTargetLatency()
+	isPrompt := !isRefused && (latency <= window.getTargetLatency() || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
 	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {
 		window.limit++
 	}
 	switch {
 	case reply.startedAt.Before(window.decreasedAt) || window.countSamples() == maxWindowSamples:
-	case reply.isOverloaded():
+	case isRefused:
 		window.refusedCount++
 	default:
 		window.latencies = append(window.latencies, latency)
@@ -175,13 +177,13 @@ func (window *window) adjustLimit(now time.Time) {
 	}
 	if len(window.latencies) > 0 {
 		slices.Sort(window.latencies)
-		median := window.latencies[len(window.latencies)/2]
+		window.medianLatency = window.latencies[len(window.latencies)/2]
 		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
 			base := answers[len(answers)/2]
 			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+now.Sub(window.adjustedAt)/baseDriftDivisor)
 		}
-		if target := window.getTargetLatency(); median > target {
-			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
+		if target := window.getTargetLatency(); window.medianLatency > target {
+			factor = max(windowDecrease*float64(target)/float64(window.medianLatency), maxWindowDecrease)
 		}
 	}
 	wasCongested := window.isCongested

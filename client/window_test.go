@@ -2,20 +2,21 @@ package client
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// startQueueingNetwork serves one request each serviceTime, over all nodes and in order of arrival. Like a
+// startQueueingNetwork serves one request each getServiceTime(), over all nodes and in order of arrival. Like a
 // saturated link, it also serves the requests whose clients have given up.
-func startQueueingNetwork(t *testing.T, serviceTime time.Duration) *fakeNetwork {
+func startQueueingNetwork(t *testing.T, getServiceTime func() time.Duration) *fakeNetwork {
 	var mutex sync.Mutex
 	var idleAt time.Time
 	return startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
 		mutex.Lock()
 		defer mutex.Unlock()
-		idleAt = request.receivedAt.Add(max(idleAt.Sub(request.receivedAt), 0) + serviceTime)
+		idleAt = request.receivedAt.Add(max(idleAt.Sub(request.receivedAt), 0) + getServiceTime())
 		return respondAfter(time.Until(idleAt)+10*millisecond, sendValue)
 	})
 }
@@ -23,7 +24,7 @@ func startQueueingNetwork(t *testing.T, serviceTime time.Duration) *fakeNetwork 
 func TestGoodputSurvivesFourTimesTheCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const serviceTime, duration = 2 * millisecond, 10 * time.Second
-		network := startQueueingNetwork(t, serviceTime)
+		network := startQueueingNetwork(t, func() time.Duration { return serviceTime })
 		if answered, capacity := len(network.runReads(int(4*duration/serviceTime), serviceTime/4)), int(duration/serviceTime); answered < capacity*9/10 {
 			t.Errorf("%d reads were answered, expected at least 90%% of %d", answered, capacity)
 		}
@@ -32,6 +33,45 @@ func TestGoodputSurvivesFourTimesTheCapacity(t *testing.T) {
 		}
 		if window := &network.client.reads.window; window.pendingCount != 0 || window.waiters.Len() != 0 {
 			t.Errorf("an idle client holds %d slots and %d waiters", window.pendingCount, window.waiters.Len())
+		}
+	})
+}
+
+// The client's rate never changes, so all of its calls are within the rate floor.
+func TestGoodputSurvivesACapacityBelowTheUsualRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readRate, normalCapacity, reducedCapacity, seconds = 2000, 2500, 1500, 6
+		var capacity atomic.Int64
+		capacity.Store(normalCapacity)
+		time.AfterFunc(seconds*time.Second, func() { capacity.Store(reducedCapacity) })
+		time.AfterFunc(2*seconds*time.Second, func() { capacity.Store(normalCapacity) })
+		network := startQueueingNetwork(t, func() time.Duration { return time.Second / time.Duration(capacity.Load()) })
+		missCount := 3*seconds*readRate - len(network.runReads(3*seconds*readRate, time.Second/readRate))
+		if excessCount := (readRate - reducedCapacity) * seconds; missCount > excessCount {
+			t.Errorf("%d reads missed, expected at most the %d beyond the capacity", missCount, excessCount)
+		}
+	})
+}
+
+// A process without free file descriptors fails each dial at once.
+func TestFailedDialsShrinkTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 40, func(receivedRequest) behaviour { return sendValue })
+		network.dialError = errRefused
+		network.runReads(2000, millisecond)
+		if limit := network.client.reads.window.limit; limit != minWindow {
+			t.Errorf("the window is %.0f, expected %d", limit, minWindow)
+		}
+	})
+}
+
+func TestBusyClientOpensFewMoreConnectionsThanItUses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, latency = 100, 100 * millisecond
+		network := startFakeNetwork(t, nodeCount, func(receivedRequest) behaviour { return respondAfter(latency, sendValue) })
+		network.runReads(10_000, latency/nodeCount)
+		if network.dialCount > 4*nodeCount {
+			t.Errorf("%d reads in progress opened %d connections, expected at most %d", nodeCount, network.dialCount, 4*nodeCount)
 		}
 	})
 }
