@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"strconv"
 	"syscall"
@@ -22,13 +21,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
 )
 
-const (
-	// loadGCPercent trades memory for fewer collections in the load generator, which show as client latency.
-	loadGCPercent = 400
-	// maxLoadThreadCount limits the generator's GOMAXPROCS. More threads cost the nodes on the same machine
-	// CPU time in wake-ups (journal/harness.md). Set GOMAXPROCS to override it for very high rates.
-	maxLoadThreadCount = 8
-)
+// loadGCPercent trades memory for fewer collections in the load generator, which show as client latency.
+const loadGCPercent = 400
 
 var stopSignals = []os.Signal{syscall.SIGINT, syscall.SIGTERM}
 
@@ -86,9 +80,9 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 	}
 	options.Progress = command.ErrOrStderr()
 	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
-	restoreRuntime := tuneRuntimeForLoad(options.Scenario.Cluster.UsesTLS)
+	previousGCPercent := debug.SetGCPercent(loadGCPercent)
 	err = runner.Run(ctx, options)
-	restoreRuntime()
+	debug.SetGCPercent(previousGCPercent)
 	stop()
 	if err != nil {
 		return err
@@ -98,18 +92,6 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 		return nil
 	}
 	return checkRun([]recording.Directory{options.Output}, nil, string(options.Output), command.OutOrStdout())
-}
-
-// tuneRuntimeForLoad keeps every core if usesTLS is set: a read with a handshake costs the generator over 1 ms.
-func tuneRuntimeForLoad(usesTLS bool) (restore func()) {
-	previousGCPercent, previousThreadCount := debug.SetGCPercent(loadGCPercent), runtime.GOMAXPROCS(0)
-	if os.Getenv("GOMAXPROCS") == "" && !usesTLS {
-		runtime.GOMAXPROCS(min(previousThreadCount, maxLoadThreadCount))
-	}
-	return func() {
-		debug.SetGCPercent(previousGCPercent)
-		runtime.GOMAXPROCS(previousThreadCount)
-	}
 }
 
 func runInNamespace() error {

@@ -2,7 +2,6 @@ package runner
 
 import (
 	"errors"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -36,10 +35,9 @@ func readCPUSeconds(origin time.Time) (map[string]float64, error) {
 	usageErr := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	elapsed := time.Since(origin).Seconds()
 	return map[string]float64{
-		"available":              elapsed * float64(len(machine.CPU)),
-		"idle":                   machine.CPUTotal.Idle + machine.CPUTotal.Iowait,
-		"stolen by the host":     machine.CPUTotal.Steal,
-		"load generator":         time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
-		"load generator's limit": elapsed * float64(runtime.GOMAXPROCS(0)),
+		"available":          elapsed * float64(len(machine.CPU)),
+		"idle":               machine.CPUTotal.Idle + machine.CPUTotal.Iowait,
+		"stolen by the host": machine.CPUTotal.Steal,
+		"load generator":     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 	}, errors.Join(machineErr, usageErr)
 }

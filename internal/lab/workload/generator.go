@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,7 +103,7 @@ func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(ma
 
 // GetClientCounters returns the sums over the long-lived legitimate clients.
 func (g *Generator) GetClientCounters() (total client.Counters) {
-	for _, member := range g.clients.legitimate {
+	for _, member := range append(slices.Clip(g.clients.legitimate), g.clients.reconnecting) {
 		counters := member.GetCounters()
 		total.Hedges += counters.Hedges
 		total.Retries += counters.Retries
