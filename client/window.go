@@ -139,6 +139,12 @@ func (window *window) getTargetLatency() time.Duration {
 	return min(window.baseLatency*5/4+window.schedule.maxQueueDelay, window.schedule.referenceTimeout/2)
 }
 
+// permitsGrowth reports whether latency has less than half of the tolerated queue delay. A window that grew up to
+// the target would overshoot it, because the samples lag by a round trip.
+func (window *window) permitsGrowth(latency time.Duration) bool {
+	return latency <= window.getTargetLatency()-window.schedule.maxQueueDelay/2
+}
+
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
 
 func (window *window) recordReply(reply *reply, now time.Time) {
@@ -147,7 +153,7 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	latency := max(reply.latency-reply.request.getUploadDelay(), 1)
 	// A dial that fails at once, as it does without a free file descriptor, is no sign of spare capacity.
 	isRefused := reply.isOverloaded() || reply.isUnsent && latency <= window.getTargetLatency()
-	isPrompt := !isRefused && (latency <= window.getTargetLatency() || window.baseLatency == 0)
+	isPrompt := !isRefused && (window.permitsGrowth(max(latency, window.medianLatency)) || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
 	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {
 		window.limit++
@@ -184,6 +190,8 @@ func (window *window) adjustLimit(now time.Time) {
 		}
 		if target := window.getTargetLatency(); window.medianLatency > target {
 			factor = max(windowDecrease*float64(target)/float64(window.medianLatency), maxWindowDecrease)
+		} else if !window.permitsGrowth(window.medianLatency) {
+			factor = min(factor, 1)
 		}
 	}
 	wasCongested := window.isCongested
