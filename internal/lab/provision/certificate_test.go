@@ -32,7 +32,7 @@ func TestOnlyMachinesOfTheSameRunTrustANodeCertificate(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: clientConfig.RootCAs, DNSName: cluster.Topology.Nodes[0].Public.Addr().String()})
+		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: clientConfig.RootCAs, DNSName: clientConfig.ServerName})
 		if (err == nil) != isTrustExpected {
 			t.Errorf("verification in run %q returned %v, expected trust to be %t", runID, err, isTrustExpected)
 		}
