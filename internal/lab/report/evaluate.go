@@ -101,7 +101,7 @@ func (e *evaluation) buildTimeline() Timeline {
 		SecondCount: e.schedule.secondCount,
 		ReadP50:     traffic.AllReads.listPercentiles(50), ReadP99: traffic.AllReads.listPercentiles(99),
 		ReadP999: traffic.AllReads.listPercentiles(99.9), WriteP99: traffic.Writes.listPercentiles(99),
-		Reads: traffic.AllReads.Counts, Writes: traffic.Writes.Counts,
+		Reads: traffic.AllReads.Counts, Writes: traffic.Writes.Counts, Goodput: traffic.Goodput,
 		PostCutoffMisses: traffic.PostCutoff.Misses, PreCutoffMisses: traffic.PreCutoff.Misses,
 		AbsentMisses: traffic.Absent.Misses, WriteMisses: traffic.Writes.Misses,
 		FaultedNodes: e.countFaultedNodes(), LoadRatio: e.load.listRatios(), HeatMap: e.load.buildHeatMap(),

@@ -43,6 +43,13 @@ func overloadNode(node, start, end int, peerRequests uint64) changeRates {
 	}
 }
 
+func failReadsInBurst(start, end float64) func(*Input) {
+	return func(input *Input) {
+		editSomeReads(0, keyCount, start, end, setError)(input)
+		input.Gates, input.Bursts = nil, []Interval{getInterval(14, 18)}
+	}
+}
+
 func editControl(edit func(*Input)) func(*Input) {
 	return func(input *Input) {
 		convertToControl(input)
@@ -114,7 +121,12 @@ func TestEachGateCanFail(t *testing.T) {
 
 		{name: "success share", edit: func(input *Input) { editSomeReads(0, keyCount, 10, 21, setError)(input); input.Gates = nil }, failed: []string{"success"}},
 		{name: "memory", rates: func(_, second int, rates *Sample) { rates.ResidentBytes += uint64(second) * mebibyte }, failed: []string{"memory"}},
-		{name: "extra gate", edit: func(input *Input) { input.ExtraGates = []Gate{{ID: "goodput", Status: StatusFailed}} }, failed: []string{"goodput"}},
+		{name: "goodput of 85% in one second", edit: failReadsInBurst(15, 15.15)},
+		{name: "goodput of 75% in one second", edit: failReadsInBurst(15, 15.25), failed: []string{"goodput"}},
+		{name: "no goodput in the whole burst", edit: failReadsInBurst(14, 18), failed: []string{"goodput"}},
+		{name: "no goodput after the burst", edit: failReadsInBurst(18, 19)},
+		{name: "short burst", edit: func(input *Input) { input.Bursts = []Interval{getInterval(14.5, 16)} }, inconclusive: []string{"goodput"}},
+		{name: "extra gate", edit: func(input *Input) { input.ExtraGates = []Gate{{ID: "extra", Status: StatusFailed}} }, failed: []string{"extra"}},
 		{name: "no rotation", rates: func(_, _ int, rates *Sample) { rates.Counters.Rotations = 0 }, inconclusive: []string{"run"}},
 		{name: "no write", edit: func(input *Input) {
 			editWrites(0, runEnd, func(write *history.Operation) { write.Phase = history.PhasePreload })(input)

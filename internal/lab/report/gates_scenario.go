@@ -13,7 +13,9 @@ const (
 	minTargetErrorShare = 0.5
 	// minUntargetedShare is the share of the other reads that must be answered in time.
 	minUntargetedShare = 0.99
-	mebibyte           = 1 << 20
+	// minGoodputShare is the least goodput in one second of a burst, over that of the run's best second.
+	minGoodputShare = 0.8
+	mebibyte        = 1 << 20
 )
 
 type readCounts struct{ count, failureCount int }
@@ -86,7 +88,7 @@ func (e *evaluation) evaluateControlGates() []Gate {
 	return []Gate{targeted, untargeted}
 }
 
-// evaluateScenarioGates covers Input.MinSuccessShare and Input.MaxResidentBytes.
+// evaluateScenarioGates covers Input.MinSuccessShare, Input.MaxResidentBytes and Input.Bursts.
 func (e *evaluation) evaluateScenarioGates() []Gate {
 	var gates []Gate
 	if limit := e.input.MinSuccessShare; limit > 0 {
@@ -103,5 +105,20 @@ func (e *evaluation) evaluateScenarioGates() []Gate {
 		}
 		gates = append(gates, gate)
 	}
+	for _, burst := range e.input.Bursts {
+		gates = append(gates, e.evaluateGoodput(burst))
+	}
 	return gates
+}
+
+func (e *evaluation) evaluateGoodput(burst Interval) Gate {
+	gate := Gate{ID: "goodput", Description: "Reads answered in time in the worst second of a burst", Limit: "80% of the run's best second"}
+	seconds := e.schedule.getContainedSeconds(burst)
+	if seconds.countSeconds() < 2 {
+		return gate.setInconclusive("the burst contains fewer than 2 whole seconds")
+	}
+	counts := e.traffic.Goodput[seconds.first:seconds.end]
+	worst, best := slices.Min(counts), slices.Max(e.traffic.Goodput)
+	share := divide(worst, best)
+	return gate.setVerdict(share >= minGoodputShare, share, "%.0f%% (%.0f of %.0f reads/s)", 100*share, worst, best)
 }

@@ -26,6 +26,8 @@ type Input struct {
 	MinSuccessShare float64 `json:"min_success_share,omitempty"`
 	// MaxResidentBytes, unless zero, limits the resident memory of every node.
 	MaxResidentBytes uint64 `json:"max_resident_bytes,omitempty"`
+	// Bursts holds the windows of raised load, in which the goodput must stay near its peak.
+	Bursts []Interval `json:"bursts,omitempty"`
 
 	// Operations holds every operation of the run, from history.ReadFiles.
 	Operations []history.Operation `json:"-"`

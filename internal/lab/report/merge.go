@@ -60,6 +60,7 @@ func (i *Input) mergeObservations(other Input) {
 	i.Faults = appendDistinct(i.Faults, other.Faults, func(a, b Fault) bool {
 		return a.Kind == b.Kind && a.Interval == b.Interval && slices.Equal(a.Nodes, b.Nodes)
 	})
+	i.Bursts = appendDistinct(i.Bursts, other.Bursts, func(a, b Interval) bool { return a == b })
 	i.Measurements = appendDistinct(i.Measurements, other.Measurements, func(a, b Measurement) bool { return a == b })
 	i.ExtraGates = appendDistinct(i.ExtraGates, other.ExtraGates, func(a, b Gate) bool {
 		return a.ID == b.ID && a.Measured == b.Measured && a.Status == b.Status

@@ -43,6 +43,7 @@ func (c *trafficCounts) mergeCounts(other *trafficCounts) {
 		(*series).mergeSeries(*other.listSeries()[index])
 	}
 	addElements(c.FloodReads, other.FloodReads)
+	addElements(c.Goodput, other.Goodput)
 	for outcome, count := range other.Outcomes {
 		c.Outcomes[outcome] += count
 	}

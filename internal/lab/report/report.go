@@ -148,7 +148,9 @@ type Timeline struct {
 	PostCutoffMisses []float64 `json:"post_cutoff_misses"`
 	PreCutoffMisses  []float64 `json:"pre_cutoff_misses"`
 	AbsentMisses     []float64 `json:"absent_misses"`
-	WriteMisses      []float64 `json:"write_misses"`
+	// Goodput counts the reads that met their deadline, by the second of their answer.
+	Goodput     []float64 `json:"goodput"`
+	WriteMisses []float64 `json:"write_misses"`
 
 	// FaultedNodes counts the nodes under each kind of fault.
 	FaultedNodes map[FaultKind][]float64 `json:"faulted_nodes"`

@@ -38,6 +38,8 @@ type trafficCounts struct {
 	AllReads, PostCutoff, PreCutoff, Absent, AfterExposure, Writes *latencySeries
 	// FloodReads counts the attacker's reads that were answered, by second.
 	FloodReads []float64
+	// Goodput counts the legitimate reads that met their deadline, by the second of their answer.
+	Goodput []float64
 	// Outcomes counts the operations of every phase, by outcome.
 	Outcomes map[string]int
 	// These count legitimate operations.
@@ -54,7 +56,8 @@ func (c *trafficCounts) listSeries() []**latencySeries {
 
 func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 	counts := &trafficCounts{
-		FloodReads: make([]float64, schedule.secondCount), Outcomes: map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
+		FloodReads: make([]float64, schedule.secondCount), Goodput: make([]float64, schedule.secondCount),
+		Outcomes: map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
 	}
 	for _, series := range counts.listSeries() {
 		*series = newLatencySeries(schedule.secondCount)
@@ -65,7 +68,11 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 		operation := &input.Operations[index]
 		outcomeCounts[operation.Outcome]++
 		if isLegitimate(operation) {
-			counts.addOperation(input, operation, measureOperation(operation, schedule), writesByKey[operation.Key])
+			measured := measureOperation(operation, schedule)
+			counts.addOperation(input, operation, measured, writesByKey[operation.Key])
+			if !operation.IsWrite() && !measured.isMiss && schedule.span.Contains(operation.Return) {
+				counts.Goodput[schedule.getSecond(operation.Return)]++
+			}
 		} else if scheduled := getScheduledTime(operation); operation.Phase == history.PhaseFlood &&
 			!operation.IsWrite() && operation.IsSuccessful() && schedule.span.Contains(scheduled) {
 			counts.FloodReads[schedule.getSecond(scheduled)]++

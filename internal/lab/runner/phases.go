@@ -142,6 +142,10 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		record.Input.Baseline = newInterval(r.phaseEnd, attackStart)
 		record.Input.Attack = newInterval(attackStart, attackEnd)
 		record.Input.Recovery = newInterval(attackEnd, recoveryEnd)
+		record.Input.Bursts = make([]report.Interval, len(s.Workload.Bursts))
+		for index, burst := range s.Workload.Bursts {
+			record.Input.Bursts[index] = newInterval(attackStart.Add(burst.Start), attackStart.Add(burst.GetEnd(s.Duration)))
+		}
 	})
 	r.phaseEnd = recoveryEnd
 	if r.generator != nil {
