@@ -70,7 +70,9 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 		window.updateFloor(0)
 		isDue = window.floor.admitsCall(window.pendingCount, window.schedule.latestDelays[0])
 	}
-	if isDue || !isFull {
+	// While most attempts wait in queues, a slow one is no sign of a silent node, and its hedge only adds load.
+	isUselessHedge := waiter == nil && !window.permitsGrowth(window.medianLatency)
+	if isDue || !isFull && !isUselessHedge {
 		if isFirst || isFull && waiter != nil {
 			window.floor.credit = max(window.floor.credit-1, 0)
 		}
