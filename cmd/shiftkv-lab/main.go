@@ -46,12 +46,15 @@ func main() {
 }
 
 func newNodeCommand() *cobra.Command {
-	return &cobra.Command{
+	var cores []int
+	command := &cobra.Command{
 		Use:    "node CONFIG_FILE SAMPLE_FILE PROFILE_FILE",
 		Hidden: true,
 		Args:   cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return labnode.Run(command.Context(), labnode.Options{ConfigPath: paths[0], SamplePath: paths[1], ProfilePath: paths[2]})
+			return labnode.Run(command.Context(), labnode.Options{ConfigPath: paths[0], SamplePath: paths[1], ProfilePath: paths[2], Cores: cores})
 		},
 	}
+	command.Flags().IntSliceVar(&cores, "core", nil, "a core that the node may use (default: the inherited ones)")
+	return command
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/runner"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/scheduling"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
 )
 
@@ -30,7 +31,7 @@ type runFlags struct {
 	overrides                      scenario.Overrides
 	outputDirectory, dataDirectory string
 	nodeMachines, loadMachines     []string
-	machineIndex                   int
+	machineIndex, loadCoreCount    int
 	startTime                      string
 }
 
@@ -57,6 +58,7 @@ func newRunCommand() *cobra.Command {
 	set.DurationVar(&flags.overrides.Duration, "duration", 0, "length of the attack phase (default: the scenario's)")
 	set.StringVar(&flags.outputDirectory, "output-dir", "", "directory for the history, logs and report (default: lab-output/NAME)")
 	set.StringVar(&flags.dataDirectory, "data-dir", "", "parent directory of the nodes' data (default: the output directory)")
+	set.IntVar(&flags.loadCoreCount, "load-cores", 0, "cores for the load generator alone; the nodes get the others (default: all are shared)")
 	set.StringSliceVar(&flags.nodeMachines, "machines", nil, "host names or IPv4 addresses of the machines that run nodes")
 	set.StringSliceVar(&flags.loadMachines, "load-machines", nil, "further machines that send all of the load and run no nodes")
 	set.IntVar(&flags.machineIndex, "machine-index", 0, "index of this machine in --machines followed by --load-machines")
@@ -78,6 +80,11 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 			return err
 		}
 	}
+	if flags.loadCoreCount != 0 {
+		if err := reserveLoadCores(flags.loadCoreCount, &options); err != nil {
+			return fmt.Errorf("--load-cores: %w", err)
+		}
+	}
 	options.Progress = command.ErrOrStderr()
 	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
 	previousGCPercent := debug.SetGCPercent(loadGCPercent)
@@ -92,6 +99,19 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 		return nil
 	}
 	return checkRun([]recording.Directory{options.Output}, nil, string(options.Output), command.OutOrStdout())
+}
+
+// reserveLoadCores separates the generator from the nodes. On a saturated machine that raises the goodput by a
+// fifth or more (journal/tls-connections.md). It is off because the right count depends on the scenario.
+func reserveLoadCores(count int, options *runner.Options) error {
+	loadCores, nodeCores, err := scheduling.SplitCores(count)
+	if err != nil {
+		return err
+	}
+	for _, core := range nodeCores {
+		options.NodeCommand = append(options.NodeCommand, "--core", strconv.Itoa(core))
+	}
+	return scheduling.SetCores(loadCores)
 }
 
 func runInNamespace() error {

@@ -20,6 +20,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
+	"github.com/jorvik-press/shiftkv/internal/lab/scheduling"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/node"
 	"github.com/jorvik-press/shiftkv/internal/transport"
@@ -32,9 +33,15 @@ const (
 	SignalToggleProfile = syscall.SIGUSR2
 )
 
-// Options names the files of a node.
+// nodeNiceness lets the load generator, which stands for clients on other machines, keep its schedule among
+// hundreds of nodes.
+const nodeNiceness = 10
+
+// Options names the files and the cores of a node.
 type Options struct {
 	ConfigPath, SamplePath, ProfilePath string
+	// Cores, unless empty, replaces the cores that the node inherits.
+	Cores []int
 }
 
 // Run serves until the node fails. The harness ends a node with SIGKILL.
@@ -43,7 +50,7 @@ func Run(ctx context.Context, options Options) error {
 	signal.Ignore(syscall.SIGINT)
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, SignalFreezeLayout, SignalToggleProfile)
-	if err := lowerPriority(); err != nil {
+	if err := errors.Join(scheduling.LowerPriority(nodeNiceness), scheduling.SetCores(options.Cores)); err != nil {
 		return err
 	}
 	if err := unmapProgramPages(); err != nil {
@@ -63,18 +70,6 @@ func Run(ctx context.Context, options Options) error {
 	go func() { failures <- writeSamples(ctx, server, options.SamplePath) }()
 	go func() { failures <- handleSignals(signals, server, options.ProfilePath) }()
 	return <-failures
-}
-
-// lowerPriority lets the load generator, which stands for clients on other machines, keep its schedule
-// among hundreds of nodes. Linux keeps a priority for each thread, and new threads inherit it.
-func lowerPriority() error {
-	const nodeNiceness = 10
-	threads, err := procfs.AllThreads(os.Getpid())
-	for _, thread := range threads {
-		// This fails only for a thread that has exited, or whose priority is lower already.
-		_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread.PID, nodeNiceness)
-	}
-	return err
 }
 
 // unmapProgramPages drops the read-only pages of this program from the resident set. Initialization has

@@ -1,0 +1,69 @@
+// Package scheduling sets the priority and the cores of this process. Linux keeps both for each thread.
+package scheduling
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// SplitCores divides the cores that this process may use into the first firstCount and the others.
+func SplitCores(firstCount int) (first, others []int, err error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, nil, err
+	}
+	if firstCount < 1 || firstCount >= allowed.Count() {
+		return nil, nil, fmt.Errorf("the core count is %d, expected at least 1 and fewer than the %d available", firstCount, allowed.Count())
+	}
+	var cores []int
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores[:firstCount], cores[firstCount:], nil
+}
+
+// SetCores restricts this process to cores, unless that is empty.
+func SetCores(cores []int) error {
+	if len(cores) == 0 {
+		return nil
+	}
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return updateThreads(func(threadID int) error { return unix.SchedSetaffinity(threadID, &set) })
+}
+
+// LowerPriority sets the niceness of this process, unless that needs a privilege because it is greater already.
+func LowerPriority(niceness int) error {
+	err := updateThreads(func(threadID int) error { return unix.Setpriority(unix.PRIO_PROCESS, threadID, niceness) })
+	if errors.Is(err, unix.EACCES) {
+		return nil
+	}
+	return err
+}
+
+// updateThreads repeats until it finds no new thread, because one may have inherited the previous setting.
+func updateThreads(update func(threadID int) error) error {
+	isUpdated := map[int]bool{}
+	for previousCount := -1; previousCount < len(isUpdated); {
+		previousCount = len(isUpdated)
+		threads, err := procfs.AllThreads(os.Getpid())
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			if err := update(thread.PID); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+			isUpdated[thread.PID] = true
+		}
+	}
+	return nil
+}
