@@ -199,7 +199,8 @@ func (window *window) adjustLimit(now time.Time) {
 	wasCongested := window.isCongested
 	if window.isCongested = factor < 1; !window.isCongested {
 		window.limit = min(window.limit*factor, float64(2*window.peakCount+windowHeadroom))
-	} else if wasCongested {
+	} else if wasCongested && float64(window.pendingCount) <= 2*window.limit {
+		// While most attempts bypass the window, a further decrease has no effect but to slow the recovery.
 		window.limit, window.decreasedAt = max(min(window.limit, float64(window.peakCount))*factor, minWindow), now
 	}
 }
