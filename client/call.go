@@ -159,9 +159,12 @@ func (call *call) acquireSlot(now time.Time, isDue bool) bool {
 		// This is the latest time of the first attempt, unless that starts now.
 		call.latestAt = now.Add(call.class.schedule.getLatestDelay(0, call.timeout) / 2)
 		return window.acquireSlot(true, false, &call.waiter)
-	default:
+	case call.deadline.Sub(now) < min(2*call.class.getEarlyDelay(0), call.timeout/2):
 		// An attempt that would probably time out wastes its work and closes its connection.
-		return call.deadline.Sub(now) >= min(2*call.class.getEarlyDelay(0), call.timeout/2) && window.acquireSlot(true, isDue, &call.waiter)
+		call.releaseSlots(0)
+		return false
+	default:
+		return window.acquireSlot(true, isDue, &call.waiter)
 	}
 }
 
@@ -178,8 +181,7 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 	latestDelay := schedule.getLatestDelay(attemptIndex, call.timeout)
 	if attemptIndex == 0 {
 		call.latestAt, call.tryCount = now, 0
-		// A distant or congested cluster would otherwise receive a duplicate of every other read.
-		latestDelay = min(max(latestDelay, 2*call.class.window.getMedianLatency()), 2*latestDelay)
+		latestDelay = call.class.window.extendHedgeDelay(latestDelay)
 	} else if isDue && !call.isLate {
 		// A call that is still unanswered counts now, so the client notices an overload before any timeout.
 		call.isLate = true
@@ -188,10 +190,11 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 	if call.class.isClusterOverloaded() {
 		latestDelay = max(latestDelay, min(call.timeout, schedule.referenceTimeout)/sparseAttemptCount)
 	}
-	if attemptIndex >= len(schedule.latestDelays)-1 || now.Sub(call.latestAt) > latestDelay {
+	latestDelay = addJitter(latestDelay)
+	if attemptIndex >= len(schedule.latestDelays)-1 || now.Sub(call.latestAt) >= latestDelay {
 		call.latestAt = now
 	}
-	call.latestAt = call.latestAt.Add(addJitter(latestDelay))
+	call.latestAt = call.latestAt.Add(latestDelay)
 }
 
 // selectEndpoint prefers an endpoint that the call has not tried. Only a first attempt may go to one that

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
@@ -63,6 +64,12 @@ func (reply *reply) isShardUnavailable() bool {
 
 func (reply *reply) isOverloaded() bool {
 	return reply.problem != nil && reply.problem.Type == protocol.ErrOverloaded.Type
+}
+
+// isOutOfSockets reports that this process or its host had no free file descriptor or port.
+func (reply *reply) isOutOfSockets() bool {
+	err := reply.networkError
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
 func (reply *reply) isShardFull() bool {

@@ -16,6 +16,7 @@ const (
 	// The window is adjusted once it has minWindowSamples, and at most once each windowInterval.
 	minWindowSamples, maxWindowSamples = 12, 256
 	windowInterval                     = 100 * time.Millisecond
+	maxSampleAge                       = time.Second
 	// maxRefusedShare is twice what a flood of a tenth of the nodes can cause.
 	maxRefusedShare = 0.2
 	// The factors by which one adjustment multiplies the window.
@@ -39,9 +40,9 @@ type window struct {
 	waiters list.List
 	floor   rateFloor
 
-	// medianLatency is that of the last samples, and baseLatency the least recent one. Both are zero at first.
-	medianLatency, baseLatency time.Duration
-	adjustedAt, decreasedAt    time.Time
+	// sampledLatency is the median of the last samples, and baseLatency the least recent one. Both are zero at first.
+	sampledLatency, baseLatency time.Duration
+	adjustedAt, decreasedAt     time.Time
 	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
 	isCongested bool
 	// peakCount is the greatest pendingCount since adjustedAt.
@@ -68,10 +69,10 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	isFull := window.pendingCount >= int(window.limit)
 	if isFull && isDue && waiter != nil {
 		window.updateFloor(0)
-		isDue = window.floor.admitsCall(window.pendingCount, window.schedule.latestDelays[0])
+		isDue = window.floor.admitsCall(window.pendingCount, window.schedule.referenceTimeout/2)
 	}
 	// While most attempts wait in queues, a slow one is no sign of a silent node, and its hedge only adds load.
-	isUselessHedge := waiter == nil && !window.permitsGrowth(window.medianLatency)
+	isUselessHedge := waiter == nil && window.hasQueueDelay()
 	if isDue || !isFull && !isUselessHedge {
 		if isFirst || isFull && waiter != nil {
 			window.floor.credit = max(window.floor.credit-1, 0)
@@ -88,13 +89,14 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	return false
 }
 
-// releaseSlots frees count slots, and ends the wait of their call.
+// releaseSlots frees count slots, and ends the wait of their call. With a count of zero it passes on a wake-up
+// that the call did not use.
 func (window *window) releaseSlots(count int, waiter *slotWaiter) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	window.pendingCount -= count
 	window.removeWaiter(waiter)
-	for range min(int(window.limit)-window.pendingCount, 2*count, window.waiters.Len()) {
+	for range min(int(window.limit)-window.pendingCount, max(2*count, 1), window.waiters.Len()) {
 		// After a short burst every waiter is served in time. In an overload some cannot be, and the newest
 		// is the least likely to time out.
 		next := window.waiters.Front().Value.(*slotWaiter)
@@ -131,20 +133,31 @@ func (window *window) isExceeded() bool {
 	return window.pendingCount > int(window.limit) && window.waiters.Len() > 0
 }
 
-func (window *window) getMedianLatency() time.Duration {
+// extendHedgeDelay lengthens the delay of a first hedge for a distant or congested cluster, which would otherwise
+// receive a duplicate of most calls.
+func (window *window) extendHedgeDelay(delay time.Duration) time.Duration {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	return window.medianLatency
+	latency := window.getCurrentLatency()
+	return max(delay, min(2*latency, 2*delay), (latency-window.baseLatency)*7/4)
 }
 
 func (window *window) getTargetLatency() time.Duration {
 	return min(window.baseLatency*5/4+window.schedule.maxQueueDelay, window.schedule.referenceTimeout/2)
 }
 
-// permitsGrowth reports whether latency has less than half of the tolerated queue delay. A window that grew up to
-// the target would overshoot it, because the samples lag by a round trip.
-func (window *window) permitsGrowth(latency time.Duration) bool {
-	return latency <= window.getTargetLatency()-window.schedule.maxQueueDelay/2
+// getCurrentLatency returns sampledLatency, or baseLatency once the samples are too old to describe the cluster.
+func (window *window) getCurrentLatency() time.Duration {
+	if time.Since(window.adjustedAt) > maxSampleAge {
+		return window.baseLatency
+	}
+	return window.sampledLatency
+}
+
+// hasQueueDelay reports that attempts have over half of the tolerated queue delay. A window that grew up to the
+// target would overshoot it, because the samples lag by a round trip.
+func (window *window) hasQueueDelay() bool {
+	return window.getCurrentLatency() > window.baseLatency*5/4+window.schedule.maxQueueDelay/2
 }
 
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
@@ -153,9 +166,8 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	latency := max(reply.latency-reply.request.getUploadDelay(), 1)
-	// A dial that fails at once, as it does without a free file descriptor, is no sign of spare capacity.
-	isRefused := reply.isOverloaded() || reply.isUnsent && latency <= window.getTargetLatency()
-	isPrompt := !isRefused && (window.permitsGrowth(max(latency, window.medianLatency)) || window.baseLatency == 0)
+	isRefused := reply.isOverloaded() || reply.isOutOfSockets()
+	isPrompt := !isRefused && (latency <= window.getTargetLatency() && !window.hasQueueDelay() || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
 	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {
 		window.limit++
@@ -173,26 +185,27 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	if window.countSamples() >= minWindowSamples && now.Sub(window.adjustedAt) >= windowInterval {
 		window.adjustLimit(now)
 		window.latencies, window.refusedCount, window.failedCount = window.latencies[:0], 0, 0
-		window.adjustedAt, window.peakCount = now, window.pendingCount
+		window.peakCount = window.pendingCount
 	}
 }
 
 // adjustLimit keeps the median latency below the target, and the refusals below maxRefusedShare.
 func (window *window) adjustLimit(now time.Time) {
-	factor := windowIncrease
+	factor, elapsed := windowIncrease, now.Sub(window.adjustedAt)
+	window.adjustedAt = now
 	if float64(window.refusedCount) > maxRefusedShare*float64(window.countSamples()) {
 		factor = windowDecrease
 	}
 	if len(window.latencies) > 0 {
 		slices.Sort(window.latencies)
-		window.medianLatency = window.latencies[len(window.latencies)/2]
+		window.sampledLatency = window.latencies[len(window.latencies)/2]
 		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
 			base := answers[len(answers)/2]
-			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+now.Sub(window.adjustedAt)/baseDriftDivisor)
+			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+elapsed/baseDriftDivisor)
 		}
-		if target := window.getTargetLatency(); window.medianLatency > target {
-			factor = max(windowDecrease*float64(target)/float64(window.medianLatency), maxWindowDecrease)
-		} else if !window.permitsGrowth(window.medianLatency) {
+		if target := window.getTargetLatency(); window.sampledLatency > target {
+			factor = max(windowDecrease*float64(target)/float64(window.sampledLatency), maxWindowDecrease)
+		} else if window.hasQueueDelay() {
 			factor = min(factor, 1)
 		}
 	}

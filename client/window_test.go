@@ -3,6 +3,7 @@ package client
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,11 +54,10 @@ func TestGoodputSurvivesACapacityBelowTheUsualRate(t *testing.T) {
 	})
 }
 
-// A process without free file descriptors fails each dial at once.
-func TestFailedDialsShrinkTheWindow(t *testing.T) {
+func TestLackOfFileDescriptorsShrinksTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startFakeNetwork(t, 40, func(receivedRequest) behaviour { return sendValue })
-		network.dialError = errRefused
+		network.dialError = syscall.EMFILE
 		network.runReads(2000, millisecond)
 		if limit := network.client.reads.window.limit; limit != minWindow {
 			t.Errorf("the window is %.0f, expected %d", limit, minWindow)

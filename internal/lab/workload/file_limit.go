@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"syscall"
 )
@@ -10,7 +11,7 @@ import (
 // reservedFileCount is the number of file descriptors that the clients leave to the rest of the harness.
 const reservedFileCount = 1024
 
-var errTooManyConnections = errors.New("the load generator has reached its limit on open files")
+var errTooManyConnections = fmt.Errorf("the load generator has reached its limit: %w", syscall.EMFILE)
 
 // dialWithinFileLimit fails before the process runs out of file descriptors, so that an overloaded cluster
 // shows as missed reads and the run is still recorded. The kernel assigns the lowest free descriptor.
