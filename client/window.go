@@ -69,7 +69,7 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	isFull := window.pendingCount >= int(window.limit)
 	if isFull && isDue && waiter != nil {
 		window.updateFloor(0)
-		isDue = window.floor.admitsCall(window.pendingCount, window.schedule.referenceTimeout/2)
+		isDue = window.floor.admitsCall(window.pendingCount, window.baseLatency+window.schedule.referenceTimeout/2)
 	}
 	// While most attempts wait in queues, a slow one is no sign of a silent node, and its hedge only adds load.
 	isUselessHedge := waiter == nil && window.hasQueueDelay()
@@ -157,7 +157,7 @@ func (window *window) getCurrentLatency() time.Duration {
 // hasQueueDelay reports that attempts have over half of the tolerated queue delay. A window that grew up to the
 // target would overshoot it, because the samples lag by a round trip.
 func (window *window) hasQueueDelay() bool {
-	return window.getCurrentLatency() > window.baseLatency*5/4+window.schedule.maxQueueDelay/2
+	return window.getCurrentLatency() > window.baseLatency*3/2+window.schedule.maxQueueDelay/2
 }
 
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
