@@ -9,9 +9,6 @@ const (
 	minBarrierInterval     = 200 * time.Microsecond
 	// maxBarrierInterval lets three barriers serve a slot whose reads arrive a few milliseconds late.
 	maxBarrierInterval = SlotDuration * 36 / 100
-	// hedgedBarrierInterval lets two barriers serve a slot. With the further spares of a member that has had to
-	// hedge, they cost as much as three.
-	hedgedBarrierInterval = SlotDuration * 52 / 100
 	// maxCongestedBarrierInterval lets one barrier serve a slot.
 	maxCongestedBarrierInterval = SlotDuration * 3 / 2
 	maxRunningBarriers          = 6
@@ -33,9 +30,6 @@ func (g *group) paceBarriers() {
 	batcher.Interval = min(max(time.Duration(g.majority-2+g.reads.spareCount)*barrierIntervalPerPeer, minBarrierInterval), maxBarrierInterval)
 	if len(g.nodes) <= maxLocalGroupSize {
 		return
-	}
-	if batcher.Interval == maxBarrierInterval && g.reads.spareCount > len(g.nodes)/spareDivisor {
-		batcher.Interval = hedgedBarrierInterval
 	}
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read.
 	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-roundTrip.GetBase()), maxCongestedBarrierInterval))
