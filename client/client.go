@@ -167,6 +167,7 @@ func (client *Client) setEndpoints(urls []string) error {
 			endpoint = newEndpoint(client.lifetime, base, &client.config)
 		}
 		endpoint.endpointCount.Store(int64(len(urls)))
+		endpoint.pool.SetMaxConns(min(max(connectionBudget/len(urls), minConnections), maxConnections))
 		delete(removed, url)
 		endpoints = append(endpoints, endpoint)
 	}

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// maxConnections is the limit for each endpoint. It is below a node's own limit.
-	maxConnections = 640
+	// Each endpoint's limit on connections is its share of connectionBudget, within minConnections and
+	// maxConnections. The latter is below a node's own limit.
+	connectionBudget               = 8192
+	minConnections, maxConnections = 8, 640
 	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
 	idleTimeout = 50 * time.Second
 	// dialTimeout allows TCP one retransmission of SYN, and includes the TLS handshake.
@@ -51,7 +53,6 @@ func newEndpoint(lifetime context.Context, base *url.URL, config *Config) *endpo
 	}
 	return &endpoint{url: base.String(), host: base.Host, basePath: base.EscapedPath(), config: config, pool: &fasthttp.HostClient{
 		Addr:                     address,
-		MaxConns:                 maxConnections,
 		MaxIdleConnDuration:      idleTimeout,
 		MaxResponseBodySize:      maxResponseSize,
 		ConnPoolStrategy:         fasthttp.LIFO,

@@ -76,6 +76,17 @@ func TestBusyClientOpensFewMoreConnectionsThanItUses(t *testing.T) {
 	})
 }
 
+func TestConnectionsStayWithinTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 64, func(receivedRequest) behaviour { return staySilent })
+		network.client.config.DisableCongestionControl = true
+		network.runReads(3000, 0)
+		if network.dialCount > connectionBudget {
+			t.Errorf("the client opened %d connections, expected at most %d", network.dialCount, connectionBudget)
+		}
+	})
+}
+
 func TestWindowOpensForABurstToAPromptCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return respondAfter(10*millisecond, sendValue) })
