@@ -168,9 +168,9 @@ func (call *call) acquireSlot(now time.Time, isDue bool) bool {
 	}
 }
 
-// releaseSlots does nothing for a bulk call, which has no traffic class.
+// releaseSlots does nothing for a bulk call, which has no traffic class, or without a slot or a wait to end.
 func (call *call) releaseSlots(count int) {
-	if call.class != nil {
+	if call.class != nil && (count > 0 || call.waiter.wakeUps != nil) {
 		call.class.window.releaseSlots(count, &call.waiter)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -41,8 +42,9 @@ type window struct {
 	floor   rateFloor
 
 	// sampledLatency is the median of the last samples, and baseLatency the least recent one. Both are zero at first.
-	sampledLatency, baseLatency time.Duration
-	adjustedAt, decreasedAt     time.Time
+	sampledLatency          atomic.Int64
+	baseLatency             time.Duration
+	adjustedAt, decreasedAt time.Time
 	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
 	isCongested bool
 	// peakCount is the greatest pendingCount since adjustedAt.
@@ -136,6 +138,10 @@ func (window *window) isExceeded() bool {
 // extendHedgeDelay lengthens the delay of a first hedge for a distant or congested cluster, which would otherwise
 // receive a duplicate of most calls.
 func (window *window) extendHedgeDelay(delay time.Duration) time.Duration {
+	// The usual case avoids the mutex, which limits the rate of a busy client.
+	if 2*time.Duration(window.sampledLatency.Load()) <= delay {
+		return delay
+	}
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	latency := window.getCurrentLatency()
@@ -151,7 +157,7 @@ func (window *window) getCurrentLatency() time.Duration {
 	if time.Since(window.adjustedAt) > maxSampleAge {
 		return window.baseLatency
 	}
-	return window.sampledLatency
+	return time.Duration(window.sampledLatency.Load())
 }
 
 // hasQueueDelay reports that attempts have over half of the tolerated queue delay. A window that grew up to the
@@ -198,13 +204,14 @@ func (window *window) adjustLimit(now time.Time) {
 	}
 	if len(window.latencies) > 0 {
 		slices.Sort(window.latencies)
-		window.sampledLatency = window.latencies[len(window.latencies)/2]
+		median := window.latencies[len(window.latencies)/2]
+		window.sampledLatency.Store(int64(median))
 		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
 			base := answers[len(answers)/2]
 			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+elapsed/baseDriftDivisor)
 		}
-		if target := window.getTargetLatency(); window.sampledLatency > target {
-			factor = max(windowDecrease*float64(target)/float64(window.sampledLatency), maxWindowDecrease)
+		if target := window.getTargetLatency(); median > target {
+			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
 		} else if window.hasQueueDelay() {
 			factor = min(factor, 1)
 		}
