@@ -50,7 +50,7 @@ no unknown write. Three quarters are resolved, and the rest stay unknown.
 | 4 | 1.8, 1.8, 1.8 | 0.4 GB |
 
 At 4, the profile has 31% in socket system calls and 20% in the scheduler, so the harness's own code is not the cost. The generator
-is limited to 8, which leaves room for bursts and floods.
+was limited to 8, until [that made the TLS scenario fail](tls-connections.md).
 
 ## `GOMAXPROCS` of the nodes
 32 real nodes at 36.7 reads/s and 1.2 writes/s each, a 5 s epoch, 3 nodes blocked, alternating runs of 12 s:

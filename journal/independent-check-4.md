@@ -66,6 +66,12 @@ added the delays. The causes of all but finding 3 were tested by changing only t
 
 Finding 1 is a trade-off. Without that rule the simulated misses disappear, but `TestGoodputSurvivesACapacityBelowTheUsualRate` fails with 16,072 misses.
 
+### State
+
+The product's author changed all six rules by `5e46677`, and repeated only the simulated cases. Findings 2 to 5 are fixed, each with a
+test; after an outage at a round trip of 300 ms, 335 of 20,000 reads still missed, against 136. Findings 1 and 6 remain in part. A rise to 500 ms and a
+constant 950 ms cost no miss. A rise to 800 ms costs 2,284 of 20,000, and 475 to 1,425 ms cost 0 to 1,658 of 10,000 in eight runs.
+
 ## Review of the other changes
 
 The review found no fault in member hedging, token creation or the clock refactor. No existing test lost an assertion or got a wider limit.

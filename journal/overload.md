@@ -93,7 +93,7 @@ and held the goodput of a burst at 10,000 to 14,000 reads/s for 5 s. With retrie
 below 80% of the peak.
 
 Waiting calls poll the window's mutex. With one client and 10,000 waiters, letting them sleep until a slot is free raised the answered
-share from about 30% to 56%, in one run each. That is not adopted, because it has not been run under attack.
+share from about 30% to 56%, in one run each. It was [adopted later](#one-machine-collapsed-again).
 
 **Limit.** A window helps only a client with many calls in progress. Millions of reader apps with one read each keep their ten
 attempts, and only the nodes' refusals restrain them. That case has not been run at saturation.
@@ -109,3 +109,33 @@ latency, the least recent mean or median. The same run then had no miss.
 
 One load machine for 9,400 reads/s was at its limit in that network, and three scenarios failed on it before their
 attack began or for that reason alone. With the load spread over all machines they passed unchanged.
+
+## One machine collapsed again
+
+On one 32-core machine, `overload.yaml` had a goodput near zero from the burst's third second until after its end. Single runs of a
+shortened scenario, on a host whose speed varied, with goodput counted by the second of the answer:
+
+| Client | Goodput in the burst |
+|---|---|
+| Before (`f5a579d`) | 0 to 4,400 reads/s |
+| A bound on the rate floor; a first hedge that follows the median; failed dials shrink the window; waiters do not poll; the least busy of three endpoints; a generator without a thread limit | 27,000 to 34,000 |
+| Also: no growth from half of the tolerated queue delay | 34,000 to 45,000 |
+| Also: no early hedge while attempts queue, and no decrease while most bypass the window. The host took up to 12% of the time. | 3,700 to 32,000, in four runs |
+
+Two changes were measured alone, in the test network. With a capacity of 75% of the usual rate for 6 s, the floor's bound took the misses
+from about 16,000 to under 3,000. And 100 reads in progress opened under 400 connections instead of 498. The last row's gain is not established.
+
+The floor's bound is a trade-off, because a client cannot tell a queue from added latency. Misses at 2,000 reads/s:
+
+| Attempts may take | Capacity of 75% | Latency rises to 500 ms | To 800 ms |
+|---|---|---|---|
+| Any time | About 16,000 of 36,000 | 0 of 20,000 | 0 |
+| 400 ms | Under 3,000 | 11,528 | 15,973 |
+| **Chosen:** 1 s | Under 3,000 | 0 | 2,567 |
+| 1.25 s | 5,364 | 0 | 794 |
+
+The `goodput` gate still fails. Traces show three causes, none isolated. A refusal's `Retry-After` of 1 s excludes up to 80% of the
+endpoints, so the rest refuse too. The generator reaches its limit of 20,000 open files. And it stalls while 130,000 waiting calls take 2 GB.
+
+**Cost.** One client with 4,096 reads in progress on 64 nodes reached 76,000 and 84,000 reads/s, against 84,000 to 88,000 before. The
+choice of endpoints is not the cause, and I found no other.

@@ -63,6 +63,19 @@ sharing of barriers.
 Choosing the slot 36 ms ahead was worse, at 3.15. On real processes the chosen code costs 3.6 to 4.0 requests a read under that
 attack, which is still 1.56 to 1.76 times normal: the normal cost fell too. A third of the reads also get a client's hedge.
 
+A later round removed barriers with one reader. The same simulation:
+
+| Variant | Peer requests a read | Barriers/s |
+|---|---|---|
+| Before | 2.95 | 990 |
+| Hedges also need two losses to pass over a member | 2.75 | 903 |
+| The third round sends one attempt, not two | 2.43 | 761 |
+| **Chosen:** both | 2.30 | 700 |
+
+On real processes that gave 1.47 and 1.51 times normal. Two barriers a slot for a member that has had to hedge (commit `13db879`) gave 1.47
+in one short run, with a p99.9 of 346 ms against about 300, and was removed. Clients still hedge 30% of the reads, because their delay equals the
+coordinator's. A longer one was not tried: it would add directly to the tail at an attack's onset.
+
 ## What the insider scenario still costs
 
 A read costs 1,106 µs, 65% of the first version's, against a target of a third. It needs 8.4 datagrams, a TCP exchange and about one

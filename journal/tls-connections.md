@@ -1,0 +1,46 @@
+# A new TLS connection for every read
+
+`tls-connections.yaml` missed 40 to 50% of its reads, also with half of the nodes. There were three causes.
+[docs/performance.md](../docs/performance.md#a-new-tls-connection-for-every-read) has the current figures.
+
+## The load generator had 8 threads
+
+With 128 nodes, half of the machine was idle while the generator used 6 to 6.7 cores. A read with a handshake costs it 1.1 to 1.3 ms.
+The limit is gone, and each report now has the generator's and the machine's CPU time.
+
+## The Go client sustained an overload
+
+Without that limit, 256 nodes had no miss from the 5th to the 160th second, and then collapsed until the end of the run. The client's rate
+floor allowed its usual rate although the capacity had fallen below it. Once attempts took 400 ms, every read also sent a hedge.
+[The overload entry](overload.md#one-machine-collapsed-again) has the fixes.
+
+## The kernel left cores idle
+
+Six of 32 cores were idle while 240 to 300 threads were runnable. I changed the settings of the live processes every 7 s, because the
+host's speed varied by a third between runs. Goodput at 11,750 offered reads/s, in three alternations:
+
+| Cores | Reads/s |
+|---|---|
+| All shared | 8,483; 8,544; 8,278 |
+| Nodes on 23, the generator on all | 8,501; 9,052; 9,267 |
+| **Chosen, as `--load-cores`:** nodes on 22, the generator on the other 10 | 10,112; 10,842; 11,640 |
+
+## The profile
+
+Shares of the saturated machine, with data on tmpfs:
+
+| | Nodes | Generator |
+|---|---|---|
+| Total | 54% | 37% |
+| The handshake | 16% | 20% |
+| Of that, X25519MLKEM768 | 7% | 10% |
+| Of that, the certificate and its signature | 2% | 5% |
+
+| Change | Alone | Kept |
+|---|---|---|
+| A self-signed certificate, so that the generator verifies no chain | 2.8% of the machine. A node's work is unchanged. | Yes |
+| `TCP_DEFER_ACCEPT` | Nodes at 52.3% against 52.2% | No |
+| Nodes at the generator's priority | Four times the misses, in one run | No |
+| `SCHED_BATCH` or `SCHED_IDLE` for the nodes | No change in idle time | No |
+
+Not tried: preferring plain X25519, which would give up post-quantum secrecy for about 6% of a node's time.
