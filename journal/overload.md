@@ -139,3 +139,11 @@ endpoints, so the rest refuse too. The generator reaches its limit of 20,000 ope
 
 **Cost.** One client with 4,096 reads in progress on 64 nodes reached 76,000 and 84,000 reads/s, against 84,000 to 88,000 before. The
 choice of endpoints is not the cause, and I found no other.
+
+## Cold clients collapse on one machine
+
+`cold-clients.yaml` passed on 8 machines, and had never run on one. There it fails before the attack, also at `f5a579d`. The generator reaches its
+limit on open files, and then up to a third of the reads miss, which is the share of the new clients. I did not find what holds those
+files: 1,000 new clients against test servers leaked none. A new Go client hedges after 30 ms, barely above the cluster's median, and has no window to
+restrain it. An initial median of 60 ms delayed the collapse from the first second to the 14th, in one run, and was not kept. In a shortened run
+`f5a579d` lasted 4 s and missed 9% of the protected reads, against 25% in the full run now, so the changes above may have made this case worse.

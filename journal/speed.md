@@ -161,3 +161,9 @@ Cache misses and barriers add about 0.35. No node is busy, so most datagrams wak
 Without the own relay, all three runs with 4,096 reads in progress on the quiet machine ended at the generator's limit of 20,000
 open files, and with it none of six. On a starved machine it still happened at 2,048. The Go client limits its connections
 to each node, but not their total.
+
+## The profile of a 1 MiB put
+
+One pair of runs gave 17 puts a CPU-second against etcd's 24, at 112 MiB resident against 2,788. Writes of table files were 26% of the
+profile, the rest of the flushes 17%, compactions 12% and garbage collection 14%. Each value fills a table of its own, after it was written to
+the log. Nothing was changed.
