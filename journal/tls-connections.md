@@ -25,6 +25,10 @@ host's speed varied by a third between runs. Goodput at 11,750 offered reads/s, 
 | Nodes on 23, the generator on all | 8,501; 9,052; 9,267 |
 | **Chosen, as `--load-cores`:** nodes on 22, the generator on the other 10 | 10,112; 10,842; 11,640 |
 
+With these changes, `d8bea5e` had no miss on three seeds, against 780,896 to 1,068,806 for `f5a579d` in alternate runs. The
+[fourth check](independent-check-4.md) then made me loosen the rate floor, and `5324d19` missed on two seeds, though it recovered. Those runs used
+another instance of the machine, and both were nearly saturated, so I do not know whether the floor or the host made the difference.
+
 ## The profile
 
 Shares of the saturated machine, with data on tmpfs:
