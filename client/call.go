@@ -68,6 +68,11 @@ func (call *call) replaceRequest(request *request) {
 	call.timeout, call.earlyAt, call.latestAt = call.deadline.Sub(now), now, now
 }
 
+// getScheduleTimeout returns the timeout to which delays are proportional. A longer one does not stretch them.
+func (call *call) getScheduleTimeout() time.Duration {
+	return min(call.timeout, call.class.schedule.referenceTimeout)
+}
+
 // stop frees the slots of the losing attempts, which a silent node would hold until their deadline.
 func (call *call) stop() {
 	call.releaseSlots(call.pendingCount)
@@ -134,7 +139,7 @@ func (call *call) tryAttempt(now time.Time) {
 	earlyDelay := call.class.getEarlyDelay(call.tryCount) + call.request.getUploadDelay()
 	if !hasSlot && len(call.attempts) == 0 {
 		// A free slot wakes this call. Thousands of waiters that polled often would starve the attempts in progress.
-		earlyDelay = max(earlyDelay, min(call.timeout, call.class.schedule.referenceTimeout)/2)
+		earlyDelay = max(earlyDelay, call.getScheduleTimeout()/2)
 	}
 	call.tryCount++
 	call.earlyAt = now.Add(addJitter(earlyDelay))
@@ -188,7 +193,7 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 		call.class.recordLatency(call.timeout)
 	}
 	if call.class.isClusterOverloaded() {
-		latestDelay = max(latestDelay, min(call.timeout, schedule.referenceTimeout)/sparseAttemptCount)
+		latestDelay = max(latestDelay, call.getScheduleTimeout()/sparseAttemptCount)
 	}
 	latestDelay = addJitter(latestDelay)
 	if attemptIndex >= len(schedule.latestDelays)-1 || now.Sub(call.latestAt) >= latestDelay {
@@ -266,7 +271,7 @@ func (call *call) recordFailure(failure *reply) {
 	if failure.isShardFull() {
 		call.earlyAt = time.Now().Add(failure.retryAfter)
 	} else if failure.isShardUnavailable() && call.unavailableCount > 1 {
-		call.earlyAt = time.Now().Add(addJitter(min(call.timeout, call.class.schedule.referenceTimeout) / sparseAttemptCount))
+		call.earlyAt = time.Now().Add(addJitter(call.getScheduleTimeout() / sparseAttemptCount))
 		call.latestAt = call.earlyAt
 	} else if len(call.attempts) < min(len(*call.client.endpoints.Load()), len(call.class.schedule.latestDelays)) {
 		call.earlyAt = time.Time{}

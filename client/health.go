@@ -56,7 +56,7 @@ func (health *health) extendAvoidance(previous *time.Time, now time.Time) bool {
 // recordSuccess ends the suspicion. The failure count only decays, so an endpoint that loses most of its
 // packets is avoided for longer than one that failed once.
 func (health *health) recordSuccess() {
-	if health.avoidUntil.Load() != nil {
+	if health.isSuspected() {
 		health.avoidUntil.Store(nil)
 	}
 	if count := health.failureCount.Load(); count > 0 {

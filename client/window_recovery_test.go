@@ -53,20 +53,6 @@ func TestNetworkErrorsDoNotLowerBaseLatency(t *testing.T) {
 	})
 }
 
-func TestBusyClientKeepsItsRateWhenLatencyRisesWithoutAQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
-			if request.index < 3000 {
-				return respondAfter(5*millisecond, sendValue)
-			}
-			return respondAfter(500*millisecond, sendValue)
-		})
-		if answeredCount := len(network.runReads(9000, millisecond)); answeredCount != 9000 {
-			t.Errorf("%d of 9000 reads were answered", answeredCount)
-		}
-	})
-}
-
 func TestOldSamplesDoNotDelayAHedge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var latency atomic.Int64

@@ -107,15 +107,29 @@ func TestWindowDoesNotMistakeDistanceForCongestion(t *testing.T) {
 }
 
 func TestClientKeepsItsUsualRateWhileTheClusterIsSlowForOtherReasons(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour {
-			if request.index < 500 {
-				return respondAfter(10*millisecond, sendValue)
+	for name, test := range map[string]struct {
+		nodeCount, promptCount, readCount    int
+		interval, promptLatency, slowLatency time.Duration
+	}{
+		"light client": {
+			nodeCount: 20, promptCount: 500, readCount: 2500,
+			interval: 10 * millisecond, promptLatency: 10 * millisecond, slowLatency: 800 * millisecond,
+		},
+		"busy client": {
+			nodeCount: 40, promptCount: 3000, readCount: 9000,
+			interval: millisecond, promptLatency: 5 * millisecond, slowLatency: 500 * millisecond,
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := startFakeNetwork(t, test.nodeCount, func(request receivedRequest) behaviour {
+				if request.index < test.promptCount {
+					return respondAfter(test.promptLatency, sendValue)
+				}
+				return respondAfter(test.slowLatency, sendValue)
+			})
+			if answeredCount := len(network.runReads(test.readCount, test.interval)); answeredCount != test.readCount {
+				t.Errorf("%s: %d of %d reads were answered", name, answeredCount, test.readCount)
 			}
-			return respondAfter(800*millisecond, sendValue)
 		})
-		if answeredCount := len(network.runReads(2500, 10*millisecond)); answeredCount != 2500 {
-			t.Errorf("%d of 2500 reads were answered", answeredCount)
-		}
-	})
+	}
 }

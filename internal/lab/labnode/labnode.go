@@ -133,8 +133,7 @@ func takeSample(ctx context.Context, server *node.Node) (recording.Sample, error
 	status, statusErr := api.Call(ctx, server, func(operations api.Operations, done func(api.NodeStatus, error)) {
 		done(operations.GetNodeStatus(), nil)
 	})
-	var usage syscall.Rusage
-	usageErr := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	cpuTime, usageErr := timing.GetCPUTime()
 	memory, memoryErr := readProcessStatus()
 	traffic := server.GetTransportCounters()
 	sample := recording.Sample{
@@ -143,7 +142,7 @@ func takeSample(ctx context.Context, server *node.Node) (recording.Sample, error
 			ClientRequests: server.GetClientRequestCount(),
 			Packets:        traffic.PacketsIn + traffic.PacketsOut,
 			Bytes:          traffic.BytesIn + traffic.BytesOut,
-			CPUTime:        time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+			CPUTime:        cpuTime,
 			ResidentBytes:  memory.VmRSS,
 		},
 		PeakBytes: memory.VmHWM,

@@ -2,10 +2,11 @@ package runner
 
 import (
 	"errors"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 )
 
 // measureCPU records how the machine spent its processors during run. That tells a saturated machine or load
@@ -31,13 +32,12 @@ func readCPUSeconds(origin time.Time) (map[string]float64, error) {
 		return nil, err
 	}
 	machine, machineErr := fileSystem.Stat()
-	var usage syscall.Rusage
-	usageErr := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	cpuTime, usageErr := timing.GetCPUTime()
 	elapsed := time.Since(origin).Seconds()
 	return map[string]float64{
 		"available":          elapsed * float64(len(machine.CPU)),
 		"idle":               machine.CPUTotal.Idle + machine.CPUTotal.Iowait,
 		"stolen by the host": machine.CPUTotal.Steal,
-		"load generator":     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		"load generator":     cpuTime.Seconds(),
 	}, errors.Join(machineErr, usageErr)
 }
