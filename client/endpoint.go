@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -54,13 +55,11 @@ func newEndpoint(lifetime context.Context, base *url.URL, config *Config) *endpo
 	return &endpoint{url: base.String(), host: base.Host, basePath: base.EscapedPath(), config: config, pool: &fasthttp.HostClient{
 		Addr:                     address,
 		MaxIdleConnDuration:      idleTimeout,
-		MaxResponseBodySize:      maxResponseSize,
 		ConnPoolStrategy:         fasthttp.LIFO,
 		NoDefaultUserAgentHeader: true,
 		DisablePathNormalizing:   true,
 		SecureErrorLogMessage:    true,
-		// A resend inside the library would hide an attempt that may have been delivered.
-		MaxIdemponentCallAttempts: 1,
+		Transport:                sharedBufferTransport{},
 		DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(lifetime, min(timeout, dialTimeout))
 			defer cancel()
@@ -119,13 +118,17 @@ func (endpoint *endpoint) send(reply *reply, timeout time.Duration) {
 	if err != nil {
 		_, isDialError := errors.AsType[dialError](err)
 		reply.networkError, reply.isUnsent = err, isDialError || errors.Is(err, fasthttp.ErrNoFreeConns)
-		if !reply.isUnsent && !errors.Is(err, fasthttp.ErrTimeout) {
+		if !reply.isUnsent && !isTimeout(err) {
 			// If the node has restarted, each idle connection would waste one more attempt.
 			endpoint.pool.CloseIdleConnections()
 		}
 		return
 	}
 	decodeResponse(httpResponse, reply)
+}
+
+func isTimeout(err error) bool {
+	return errors.Is(err, fasthttp.ErrTimeout) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.Request) {

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"net"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// sharedBuffers sends no request. It only lends its pools of buffers to every endpoint of the process.
+var sharedBuffers fasthttp.HostClient
+
+// sharedBufferTransport replaces fasthttp's default transport, which has two sync.Pools for each endpoint. A pool
+// takes one global mutex at its first use after each garbage collection, so with thousands of them the attempts
+// queue there, holding their connections. See journal/overload.md.
+type sharedBufferTransport struct{}
+
+// RoundTrip implements fasthttp.RoundTripper. It never asks for a retry: a resend inside the library would hide an
+// attempt that may have been delivered.
+func (sharedBufferTransport) RoundTrip(pool *fasthttp.HostClient, request *fasthttp.Request, response *fasthttp.Response) (bool, error) {
+	deadline := time.Now().Add(request.GetTimeOut())
+	connection, err := pool.AcquireConn(request.GetTimeOut(), request.ConnectionClose())
+	if err != nil {
+		return false, err
+	}
+	err = exchangeMessages(connection.Conn(), request, response, deadline)
+	if err != nil || request.ConnectionClose() || response.ConnectionClose() || response.StatusCode() == fasthttp.StatusSwitchingProtocols {
+		pool.CloseConn(connection)
+	} else {
+		pool.ReleaseConn(connection)
+	}
+	return false, err
+}
+
+func exchangeMessages(connection net.Conn, request *fasthttp.Request, response *fasthttp.Response, deadline time.Time) error {
+	if err := connection.SetDeadline(deadline); err != nil {
+		return err
+	}
+	writer := sharedBuffers.AcquireWriter(connection)
+	err := request.Write(writer)
+	if err == nil {
+		err = writer.Flush()
+	}
+	if sharedBuffers.ReleaseWriter(writer); err != nil {
+		return err
+	}
+	reader := sharedBuffers.AcquireReader(connection)
+	defer sharedBuffers.ReleaseReader(reader)
+	response.SkipBody = request.Header.IsHead()
+	return response.ReadLimitBody(reader, maxResponseSize)
+}
