@@ -16,6 +16,10 @@ const (
 	// sparseAttemptCount is the number of attempts in a reference timeout once the cluster is overloaded or
 	// the shard is down. The whole schedule would multiply an overload by ten.
 	sparseAttemptCount = 4
+	// firstBackoffDivisor divides the timeout into the first backoff: 100 ms for a read.
+	firstBackoffDivisor = 20
+	// maxEarlyAttempts may be in progress before their latest times, which is enough for p99.9 with 10% silent nodes.
+	maxEarlyAttempts = 4
 	// promptReplyFactor times the first hedge delay is the longest latency that ends a suspicion. For
 	// reads in a data center, that excludes a reply that needed TCP's retransmission timeout of 200 ms.
 	promptReplyFactor = 4
@@ -126,6 +130,10 @@ func (call *call) acceptReply(reply *reply) *reply {
 
 // tryAttempt starts an attempt if the window, an endpoint and the budget allow it, and sets the time of the next try.
 func (call *call) tryAttempt(now time.Time) {
+	if until := call.getBackoffEnd(); now.Before(until) {
+		call.earlyAt = until
+		return
+	}
 	isDue := !now.Before(call.latestAt)
 	hasSlot := call.acquireSlot(now, isDue)
 	if hasSlot {
@@ -148,11 +156,26 @@ func (call *call) tryAttempt(now time.Time) {
 	}
 }
 
+// getBackoffEnd postpones the hedge of an attempt whose node has just completed a handshake. Each such attempt that
+// is unanswered makes a slow cluster more likely than an attacked node. This is the only congestion control of a
+// client with one call at a time. A read makes 5 such attempts in 2 s, and silent nodes do not use them up.
+func (call *call) getBackoffEnd() time.Time {
+	reachedCount, end := 0, time.Time{}
+	for _, attempt := range call.attempts {
+		if end = (time.Time{}); !attempt.isAccepted && attempt.hasHandshake.Load() {
+			reachedCount++
+			divisor := max(firstBackoffDivisor/(reachedCount*reachedCount), sparseAttemptCount)
+			end = attempt.startedAt.Add(call.getScheduleTimeout() / time.Duration(divisor))
+		}
+	}
+	return end
+}
+
 // acquireSlot never delays a later attempt beyond its latest time, so a call that has started keeps its schedule.
 func (call *call) acquireSlot(now time.Time, isDue bool) bool {
 	window := &call.class.window
 	switch {
-	case call.pendingCount == maxPendingAttempts:
+	case call.pendingCount == maxPendingAttempts, call.pendingCount >= maxEarlyAttempts && !isDue:
 		return false
 	case call.client.config.DisableCongestionControl:
 		return window.acquireSlot(false, true, nil)

@@ -111,6 +111,7 @@ func (endpoint *endpoint) send(reply *reply, timeout time.Duration) {
 	defer fasthttp.ReleaseRequest(httpRequest)
 	defer fasthttp.ReleaseResponse(httpResponse)
 	endpoint.encodeRequest(reply.request, httpRequest)
+	httpRequest.SetUserValue(attemptKey{}, reply)
 	err := endpoint.pool.DoTimeout(httpRequest, httpResponse, timeout)
 	if endpoint.isClosed.Load() {
 		endpoint.pool.CloseIdleConnections()

@@ -36,6 +36,8 @@ type reply struct {
 	// isAccepted belongs to the call's goroutine.
 	isAccepted bool
 	isComplete atomic.Bool
+	// hasHandshake is set once the attempt has opened a connection, so its node is not silent.
+	hasHandshake atomic.Bool
 
 	latency time.Duration
 	// networkError is set if no response arrived. isUnsent adds that no byte of the request was sent.

@@ -15,6 +15,9 @@ var sharedBuffers fasthttp.HostClient
 // queue there, holding their connections. See journal/overload.md.
 type sharedBufferTransport struct{}
 
+// attemptKey is the key of a request's *reply among its user values.
+type attemptKey struct{}
+
 // RoundTrip implements fasthttp.RoundTripper. It never asks for a retry: a resend inside the library would hide an
 // attempt that may have been delivered.
 func (sharedBufferTransport) RoundTrip(pool *fasthttp.HostClient, request *fasthttp.Request, response *fasthttp.Response) (bool, error) {
@@ -22,6 +25,9 @@ func (sharedBufferTransport) RoundTrip(pool *fasthttp.HostClient, request *fasth
 	connection, err := pool.AcquireConn(request.GetTimeOut(), request.ConnectionClose())
 	if err != nil {
 		return false, err
+	}
+	if attempt, isAttempt := request.UserValue(attemptKey{}).(*reply); isAttempt && connection.LastUseTime().IsZero() {
+		attempt.hasHandshake.Store(true)
 	}
 	err = exchangeMessages(connection.Conn(), request, response, deadline)
 	if err != nil || request.ConnectionClose() || response.ConnectionClose() || response.StatusCode() == fasthttp.StatusSwitchingProtocols {
