@@ -18,6 +18,9 @@ const (
 	maxSlotWidth    = 16
 	// adviceDuration is how long a coordinator follows a member's advice on relays and on the slot width.
 	adviceDuration = 3 * time.Second
+	// Each reply that calls a shard hot outweighs hotReplyWeight others, up to maxHotScore. A shard slightly above
+	// the threshold thus sends only about twice its excess through relays, each read of which costs an extra hop.
+	hotReplyWeight, maxHotScore = 2, 256
 )
 
 // demand measures the reads of one shard that reach this node as a member. Only members can: a coordinator
@@ -33,6 +36,7 @@ type demand struct {
 // advice is what the members of a shard have told this node as a coordinator.
 type advice struct {
 	hotUntil   time.Duration
+	hotScore   int
 	slotWidth  uint8
 	widthUntil time.Duration
 }
@@ -72,7 +76,9 @@ func (c *Coordinator) adviseSlotWidth(request *wire.ReadRequest) uint8 {
 func (c *Coordinator) followAdvice(shard wire.ShardID, reply *wire.ReadReply) {
 	a := &c.shards[shard].advice
 	if reply.IsHot {
-		a.hotUntil = c.getDeadline(adviceDuration)
+		a.hotUntil, a.hotScore = c.getDeadline(adviceDuration), min(a.hotScore+hotReplyWeight, maxHotScore)
+	} else if a.hotScore--; a.hotScore <= 0 || !c.isShardHot(shard) {
+		a.hotUntil, a.hotScore = 0, 0
 	}
 	if reply.SlotWidth != 0 {
 		a.slotWidth, a.widthUntil = reply.SlotWidth, c.getDeadline(adviceDuration)

@@ -72,7 +72,7 @@ func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadReque
 	lookup.SlotWidth = c.getSlotWidth(operation.Shard)
 	c.groups.CallMember(tstore.MemberCall{
 		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, UsesRelays: usesRelays, SlotWidth: lookup.SlotWidth,
-		IsOwnRelay: usesRelays && c.shouldRelayLocally(operation.Shard),
+		IsOwnRelay: usesRelays && c.shouldRelayLocally(operation.Shard), SkipsHedge: c.hasAdmittedFlood,
 		BuildRequest: func(group wire.GroupAddress, isForRelay bool) wire.Value {
 			request := lookup
 			request.Group, request.IsForRelay = group, isForRelay
