@@ -13,8 +13,9 @@ const (
 	// That is a little more than a node receives from its own clients at the design load.
 	hotRatePerMember = 52
 	// slotRequestRate is the rate of requests that one member should take during its slot. Above it a slot
-	// has several members, because one process would fall behind within the slot.
-	slotRequestRate = 1500
+	// has several members, because one process would fall behind within the slot. Each of them runs its own
+	// barriers, so the rate is well above that of a shard that is not hot.
+	slotRequestRate = 2500
 	maxSlotWidth    = 16
 	// adviceDuration is how long a coordinator follows a member's advice on relays and on the slot width.
 	adviceDuration = 3 * time.Second
@@ -65,7 +66,10 @@ func (c *Coordinator) CountDemand(shard wire.ShardID, weight uint32) bool {
 // adviseSlotWidth counts a request after CountDemand. It returns zero while the window is too short to tell.
 func (c *Coordinator) adviseSlotWidth(request *wire.ReadRequest) uint8 {
 	d := &c.shards[request.Group.Shard].demand
-	d.shardRequestCount += float64(max(1, request.SlotWidth))
+	// Hedges have no weight. They arrive in the one slot after a silent member's, but advice lasts for many slots.
+	if request.Weight > 0 {
+		d.shardRequestCount += float64(max(1, request.SlotWidth))
+	}
 	elapsed := c.endpoint.Clock.Now() - d.windowStart
 	if elapsed < tstore.SlotDuration/2 {
 		return 0
