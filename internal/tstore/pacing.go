@@ -22,9 +22,9 @@ const (
 
 // paceBarriers sets the start of the barrier that the next reader joins.
 func (g *group) paceBarriers() {
-	batcher, roundTrip, isImpaired := &g.reads.batcher, &g.endpoint.RoundTrip, g.endpoint.IsImpaired()
+	batcher, roundTrip := &g.reads.batcher, &g.endpoint.RoundTrip
 	// The barriers of an impaired member mostly time out, after asking every member several times.
-	if batcher.MaxRunning = maxRunningBarriers; isImpaired {
+	if batcher.MaxRunning = maxRunningBarriers; g.endpoint.IsImpaired() {
 		batcher.MaxRunning = 1
 	}
 	batcher.Interval = min(max(time.Duration(g.majority-2+g.reads.spareCount)*barrierIntervalPerPeer, minBarrierInterval), maxBarrierInterval)
@@ -33,10 +33,7 @@ func (g *group) paceBarriers() {
 	}
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read.
 	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-roundTrip.GetBase()), maxCongestedBarrierInterval))
-	if isImpaired {
-		batcher.Interval = maxCongestedBarrierInterval
-	}
-	if isImpaired || g.reads.meanBatchSize >= busyBatchSize {
+	if g.reads.meanBatchSize >= busyBatchSize {
 		batcher.DelayIfIdle()
 	}
 }
