@@ -15,7 +15,7 @@ const (
 	minCongestedCount = 12
 	// The target is maxLocalReadLatency, which is several times the mean under attack in one data center, plus the
 	// round trips to the member, for the barrier, for the page and for the value.
-	maxLocalReadLatency = 100 * time.Millisecond
+	maxLocalReadLatency = 200 * time.Millisecond
 	roundTripsPerRead   = 4
 )
 
