@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -16,10 +15,9 @@ const (
 	// sparseAttemptCount is the number of attempts in a reference timeout once the cluster is overloaded or
 	// the shard is down. The whole schedule would multiply an overload by ten.
 	sparseAttemptCount = 4
-	// firstBackoffDivisor divides the timeout into the first backoff: 100 ms for a read.
-	firstBackoffDivisor = 20
-	// maxEarlyAttempts may be in progress before their latest times, which is enough for p99.9 with 10% silent nodes.
-	maxEarlyAttempts = 4
+	// maxBusySkips is the number of draws that a first attempt repeats because of Retry-After. If many nodes refuse,
+	// more would concentrate the load on the others, which would then refuse too.
+	maxBusySkips = 2
 	// promptReplyFactor times the first hedge delay is the longest latency that ends a suspicion. For
 	// reads in a data center, that excludes a reply that needed TCP's retransmission timeout of 200 ms.
 	promptReplyFactor = 4
@@ -130,11 +128,11 @@ func (call *call) acceptReply(reply *reply) *reply {
 
 // tryAttempt starts an attempt if the window, an endpoint and the budget allow it, and sets the time of the next try.
 func (call *call) tryAttempt(now time.Time) {
-	if until := call.getBackoffEnd(); now.Before(until) {
-		call.earlyAt = until
+	isDue := !now.Before(call.latestAt)
+	if end := call.getBackoffEnd(); now.Before(end) && (!isDue || call.class.window.isSaturated()) {
+		call.scheduleTry(end, now)
 		return
 	}
-	isDue := !now.Before(call.latestAt)
 	hasSlot := call.acquireSlot(now, isDue)
 	if hasSlot {
 		if endpoint := call.selectEndpoint(now, isDue); endpoint != nil && (isDue || len(call.attempts) == 0 || call.class.spendRetryBudget()) {
@@ -150,32 +148,20 @@ func (call *call) tryAttempt(now time.Time) {
 		earlyDelay = max(earlyDelay, call.getScheduleTimeout()/2)
 	}
 	call.tryCount++
-	call.earlyAt = now.Add(addJitter(earlyDelay))
-	if call.latestAt.After(now) && call.latestAt.Before(call.earlyAt) {
-		call.earlyAt = call.latestAt
-	}
+	call.scheduleTry(now.Add(addJitter(earlyDelay)), now)
 }
 
-// getBackoffEnd postpones the hedge of an attempt whose node has just completed a handshake. Each such attempt that
-// is unanswered makes a slow cluster more likely than an attacked node. This is the only congestion control of a
-// client with one call at a time. A read makes 5 such attempts in 2 s, and silent nodes do not use them up.
-func (call *call) getBackoffEnd() time.Time {
-	reachedCount, end := 0, time.Time{}
-	for _, attempt := range call.attempts {
-		if end = (time.Time{}); !attempt.isAccepted && attempt.hasHandshake.Load() {
-			reachedCount++
-			divisor := max(firstBackoffDivisor/(reachedCount*reachedCount), sparseAttemptCount)
-			end = attempt.startedAt.Add(call.getScheduleTimeout() / time.Duration(divisor))
-		}
+func (call *call) scheduleTry(earlyAt, now time.Time) {
+	if call.earlyAt = earlyAt; call.latestAt.After(now) && call.latestAt.Before(earlyAt) {
+		call.earlyAt = call.latestAt
 	}
-	return end
 }
 
 // acquireSlot never delays a later attempt beyond its latest time, so a call that has started keeps its schedule.
 func (call *call) acquireSlot(now time.Time, isDue bool) bool {
 	window := &call.class.window
 	switch {
-	case call.pendingCount == maxPendingAttempts, call.pendingCount >= maxEarlyAttempts && !isDue:
+	case call.pendingCount == maxPendingAttempts:
 		return false
 	case call.client.config.DisableCongestionControl:
 		return window.acquireSlot(false, true, nil)
@@ -226,27 +212,32 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 }
 
 // selectEndpoint prefers an endpoint that the call has not tried. Only a first attempt may go to one that
-// is within its Retry-After, and only if all are: the client then neither multiplies the load on an
-// overloaded cluster nor leaves it idle.
+// is within its Retry-After: the client then neither multiplies the load on an overloaded cluster nor leaves it idle.
 func (call *call) selectEndpoint(now time.Time, isDue bool) *endpoint {
 	endpoints := *call.client.endpoints.Load()
 	isBusy := func(candidate *endpoint) bool { return isPending(candidate.getBusyUntil(call.request), now) }
+	if len(call.attempts) == 0 {
+		busyCount := 0
+		return pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+			if !isBusy(candidate) {
+				return true
+			}
+			busyCount++
+			return busyCount > maxBusySkips
+		})
+	}
 	selected := pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
 		return !isBusy(candidate) && !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return attempt.endpoint == candidate })
 	})
-	switch {
-	case selected != nil:
+	if selected != nil {
 		return selected
-	case len(call.attempts) == 0:
-		return endpoints[rand.IntN(len(endpoints))]
-	default:
-		// A second connection to a node that has not replied helps only if the first one is broken.
-		return pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
-			return !isBusy(candidate) && (isDue || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool {
-				return attempt.endpoint == candidate && !attempt.isAccepted
-			}))
-		})
 	}
+	// A second connection to a node that has not replied helps only if the first one is broken.
+	return pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+		return !isBusy(candidate) && (isDue || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool {
+			return attempt.endpoint == candidate && !attempt.isAccepted
+		}))
+	})
 }
 
 func (call *call) startAttempt(endpoint *endpoint, now time.Time) {

@@ -23,6 +23,8 @@ type fakeNetwork struct {
 	closed   chan struct{}
 	// dialError, unless nil, fails every dial.
 	dialError error
+	// droppedDialCount dials get no reply, as if their nodes were blocked.
+	droppedDialCount int
 
 	mutex     sync.Mutex
 	requests  []receivedRequest
@@ -69,13 +71,18 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 	return network
 }
 
-func (network *fakeNetwork) dial(context.Context, string, string) (net.Conn, error) {
+func (network *fakeNetwork) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	if network.dialError != nil {
 		return nil, network.dialError
 	}
 	network.mutex.Lock()
 	network.dialCount++
+	isDropped := network.dialCount <= network.droppedDialCount
 	network.mutex.Unlock()
+	if isDropped {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	clientSide, serverSide := net.Pipe()
 	select {
 	case network.accepted <- serverSide:
@@ -105,6 +112,17 @@ func (network *fakeNetwork) getRequests() []receivedRequest {
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
 	return slices.Clone(network.requests)
+}
+
+// openConnections leaves one idle connection to each node.
+func (network *fakeNetwork) openConnections(t *testing.T) {
+	for _, endpoint := range *network.client.endpoints.Load() {
+		connection, err := endpoint.pool.AcquireConn(time.Second, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		endpoint.pool.ReleaseConn(connection)
+	}
 }
 
 // runReads starts reads at a fixed interval, each with a timeout of 2 s, and returns the sorted latencies

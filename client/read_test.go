@@ -21,6 +21,7 @@ func TestReadReachesTenDistinctNodesWithAndWithoutBudget(t *testing.T) {
 				}
 				return sendValue
 			})
+			network.openConnections(t)
 			network.client.reads.retryDebt.Store(retryDebt)
 			latencies := network.runReads(1, 0)
 			nodes := make(map[int]bool)
@@ -117,6 +118,21 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 	})
 }
 
+func TestRefusalsOfMostNodesDoNotConcentrateFirstAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, busyCount, readCount = 20, 18, 2000
+		network := startFakeNetwork(t, nodeCount, func(receivedRequest) behaviour { return sendValue })
+		for _, endpoint := range (*network.client.endpoints.Load())[:busyCount] {
+			endpoint.readsBusyUntil.Store(new(time.Now().Add(time.Minute)))
+		}
+		network.runReads(readCount, millisecond)
+		others := slices.DeleteFunc(network.getRequests(), func(request receivedRequest) bool { return request.node < busyCount })
+		if evenCount := readCount * (nodeCount - busyCount) / nodeCount; len(others) < 2*evenCount || len(others) > 4*evenCount {
+			t.Errorf("the nodes without Retry-After received %d reads, expected 2 to 4 times %d", len(others), evenCount)
+		}
+	})
+}
+
 func TestHedgeDelayAdaptsToDistantNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return respondAfter(150*millisecond, sendValue) })
@@ -137,6 +153,7 @@ func TestLosingAttemptKeepsItsConnection(t *testing.T) {
 			}
 			return sendValue
 		})
+		network.openConnections(t)
 		network.runReads(40, 200*millisecond)
 		if hedges := network.client.GetCounters().Hedges; hedges != 1 || network.dialCount != 2 {
 			t.Errorf("%d hedges and %d connections", hedges, network.dialCount)

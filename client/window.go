@@ -135,6 +135,13 @@ func (window *window) isExceeded() bool {
 	return window.pendingCount > int(window.limit) && window.waiters.Len() > 0
 }
 
+// isSaturated reports that attempts wait in queues while calls wait for slots, so a hedge displaces a first attempt.
+func (window *window) isSaturated() bool {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	return window.waiters.Len() > 0 && window.hasQueueDelay()
+}
+
 // extendHedgeDelay lengthens the delay of a first hedge for a distant or congested cluster, which would otherwise
 // receive a duplicate of most calls.
 func (window *window) extendHedgeDelay(delay time.Duration) time.Duration {
@@ -169,10 +176,14 @@ func (window *window) hasQueueDelay() bool {
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
 
 func (window *window) recordReply(reply *reply, now time.Time) {
-	window.mutex.Lock()
-	defer window.mutex.Unlock()
 	latency := max(reply.latency-reply.request.getUploadDelay(), 1)
 	isRefused := reply.isOverloaded() || reply.isOutOfSockets()
+	// An attempt that failed quickly and unsent passed no queue. Many such samples would hide an overload.
+	if reply.isUnsent && !isRefused && latency < window.schedule.maxQueueDelay {
+		return
+	}
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
 	isPrompt := !isRefused && (latency <= window.getTargetLatency() && !window.hasQueueDelay() || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
 	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {

@@ -106,6 +106,19 @@ func TestRefusedConnectionsDoNotShrinkTheWindow(t *testing.T) {
 	})
 }
 
+func TestUnsentAttemptsDoNotHideQueueDelay(t *testing.T) {
+	now, class := time.Now(), newTrafficClass(&readSchedule)
+	for range minWindowSamples {
+		class.window.recordReply(&reply{request: &request{}, latency: 500 * millisecond}, now)
+		for range 3 {
+			class.window.recordReply(&reply{request: &request{}, networkError: errRefused, isUnsent: true}, now)
+		}
+	}
+	if median := time.Duration(class.window.sampledLatency.Load()); median != 500*millisecond {
+		t.Errorf("the median latency is %v, expected 500ms", median)
+	}
+}
+
 // A latest time in the past would start no timer, so the call could sleep until its deadline.
 func TestLatestTimeAfterALateAttemptIsInTheFuture(t *testing.T) {
 	now := time.Now()
