@@ -157,7 +157,7 @@ func (call *call) scheduleTry(earlyAt, now time.Time) {
 	}
 }
 
-// acquireSlot never delays a later attempt beyond its latest time, so a call that has started keeps its schedule.
+// acquireSlot never refuses a hedge that is due, so a full window does not starve a call that has started.
 func (call *call) acquireSlot(now time.Time, isDue bool) bool {
 	window := &call.class.window
 	switch {

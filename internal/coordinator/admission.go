@@ -13,8 +13,8 @@ const (
 	// While reads exceed a target latency, a node admits minCongestedCount requests, plus as many as it has lately
 	// completed in that time. By Little's law, more would only wait in the queues of the network and of its peers.
 	minCongestedCount = 12
-	// The target is maxLocalReadLatency, which is several times the mean under attack in one data center, plus the
-	// round trips to the member, for the barrier, for the page and for the value.
+	// The target is maxLocalReadLatency, plus the round trips to the member, for the barrier, for the page and for the
+	// value. It is above the target of the Go client's window, which sheds load at less cost than a refusal.
 	maxLocalReadLatency = 200 * time.Millisecond
 	roundTripsPerRead   = 4
 )
