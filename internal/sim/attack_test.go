@@ -283,3 +283,35 @@ func TestBarrierFetchIsAnsweredWithFewEntriesAndNoSnapshot(t *testing.T) {
 		f.require(fetched.Snapshot == nil && len(fetched.Entries) <= maxFetchCount, "a reply has a snapshot, or %d entries", len(fetched.Entries))
 	}
 }
+
+// The group of 13 is hot from 676 reads a second.
+func TestSlightlyHotShardRelaysAMinorityOfItsReads(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 64, 8, 1<<20, 13
+	f := startFixture(t, config)
+	key := f.FindKey(dataShard, 0)
+	load := f.runReads(f.ListNodes(), 750, 5*time.Second, func() history.KeyIndex { return key })
+	relayedCount := int(f.GetCounters().RelayedReads)
+	f.require(relayedCount > 0 && relayedCount < load.readCount/3, "%d of %d reads were relayed, expected some and under a third", relayedCount, load.readCount)
+}
+
+func TestImpairedNodeStopsHedgingTheFloodThatItAdmitted(t *testing.T) {
+	const floodCount = 200
+	config := newConfig()
+	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 64, 32, 1<<20, 13
+	f := startFixture(t, config)
+	flooded, requestCount := f.ListNodes()[0], 0
+	dropMessages(f, func(sent message, body wire.Value) bool {
+		if _, isRead := body.(*wire.ReadRequest); isRead && sent.from == flooded {
+			requestCount++
+		}
+		return sent.to == flooded
+	})
+	for key := range history.KeyIndex(floodCount) {
+		f.StartGet(flooded, key, api.ReadRequest{}, func(api.ReadResult, error) {})
+	}
+	f.RunFor(750 * time.Millisecond)
+	earlyCount := requestCount
+	f.RunFor(time.Second)
+	f.require(earlyCount > floodCount/2 && requestCount == earlyCount, "the node sent %d requests in 750 ms and %d later, expected none later", earlyCount, requestCount-earlyCount)
+}
