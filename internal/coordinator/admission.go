@@ -39,8 +39,8 @@ func (a *admission) tryAdmit(c *Coordinator) bool {
 	return true
 }
 
-// hasAdmittedFlood reports that this node admitted many reads before it noticed that it is impaired. Their hedges
-// would pass the flood on, and their clients have long asked other nodes.
+// hasAdmittedFlood reports that this node admitted many reads before it noticed that it is impaired. It refuses the
+// excess at their next hedges, which would pass the flood on.
 func (c *Coordinator) hasAdmittedFlood() bool {
 	return c.reads.runningCount > minCongestedCount && c.endpoint.IsImpaired()
 }

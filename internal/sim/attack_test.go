@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -295,23 +296,20 @@ func TestSlightlyHotShardRelaysAMinorityOfItsReads(t *testing.T) {
 	f.require(relayedCount > 0 && relayedCount < load.readCount/3, "%d of %d reads were relayed, expected some and under a third", relayedCount, load.readCount)
 }
 
-func TestImpairedNodeStopsHedgingTheFloodThatItAdmitted(t *testing.T) {
+func TestImpairedNodeRefusesTheFloodThatItAdmitted(t *testing.T) {
 	const floodCount = 200
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 64, 32, 1<<20, 13
 	f := startFixture(t, config)
-	flooded, requestCount := f.ListNodes()[0], 0
-	dropMessages(f, func(sent message, body wire.Value) bool {
-		if _, isRead := body.(*wire.ReadRequest); isRead && sent.from == flooded {
-			requestCount++
-		}
-		return sent.to == flooded
-	})
+	flooded, refusedCount := f.ListNodes()[0], 0
+	dropMessages(f, func(sent message, _ wire.Value) bool { return sent.to == flooded })
 	for key := range history.KeyIndex(floodCount) {
-		f.StartGet(flooded, key, api.ReadRequest{}, func(api.ReadResult, error) {})
+		f.StartGet(flooded, key, api.ReadRequest{}, func(_ api.ReadResult, err error) {
+			if errors.Is(err, api.ErrOverloaded) {
+				refusedCount++
+			}
+		})
 	}
-	f.RunFor(750 * time.Millisecond)
-	earlyCount := requestCount
 	f.RunFor(time.Second)
-	f.require(earlyCount > floodCount/2 && requestCount == earlyCount, "the node sent %d requests in 750 ms and %d later, expected none later", earlyCount, requestCount-earlyCount)
+	f.require(refusedCount >= floodCount*9/10 && refusedCount < floodCount, "%d of %d reads were refused within 1 s, expected nearly all", refusedCount, floodCount)
 }

@@ -73,8 +73,6 @@ type MemberCall struct {
 	IsOwnRelay bool
 	// SlotWidth, if above 1, is the number of consecutive members that share each time slot.
 	SlotWidth uint8
-	// SkipsHedge, unless nil, reports that the call should only wait for the attempts that it has sent.
-	SkipsHedge func() bool
 	// BuildRequest returns the request for one attempt, or nil to give up.
 	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
 	// Done receives the first reply that is not a refusal, or nil.
@@ -147,9 +145,6 @@ func (c *Client) selectSlotMember(memberCount int, group wire.GroupID, slotWidth
 }
 
 func (call *memberCall) runRound(round int) {
-	if round > 0 && call.SkipsHedge != nil && call.SkipsHedge() {
-		return
-	}
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
 	if region := c.directory.Catalog.Roster.RelayRegion; call.UsesRelays && round < min(relayRoundCount, len(region)) {
