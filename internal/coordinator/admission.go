@@ -39,12 +39,6 @@ func (a *admission) tryAdmit(c *Coordinator) bool {
 	return true
 }
 
-// hasAdmittedFlood reports that this node admitted many reads before it noticed that it is impaired. It refuses the
-// excess at their next hedges, which would pass the flood on.
-func (c *Coordinator) hasAdmittedFlood() bool {
-	return c.reads.runningCount > minCongestedCount && c.endpoint.IsImpaired()
-}
-
 func (a *admission) release(c *Coordinator, isSuccess bool) {
 	if a.runningCount--; isSuccess {
 		a.successRate.Add(c.endpoint.Clock.Now(), 1)

@@ -37,10 +37,6 @@ func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, er
 func (c *Coordinator) readValue(operation pstore.Operation, request api.ReadRequest, restartCount int, done func(api.ReadResult, error)) {
 	lookup := wire.ReadRequest{Key: request.Key, OmitValue: request.OmitValue, KnownVersion: request.KnownVersion, Weight: 1}
 	c.sendRead(operation, lookup, c.isShardHot(operation.Shard), func(reply *wire.ReadReply) {
-		if reply == nil && c.hasAdmittedFlood() {
-			done(api.ReadResult{}, api.ErrOverloaded)
-			return
-		}
 		if reply == nil {
 			done(api.ReadResult{}, api.ErrUnavailable)
 			return
@@ -78,9 +74,6 @@ func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadReque
 		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, UsesRelays: usesRelays, SlotWidth: lookup.SlotWidth,
 		IsOwnRelay: usesRelays && c.shouldRelayLocally(operation.Shard),
 		BuildRequest: func(group wire.GroupAddress, isForRelay bool) wire.Value {
-			if c.hasAdmittedFlood() {
-				return nil
-			}
 			request := lookup
 			request.Group, request.IsForRelay = group, isForRelay
 			// A hedge is no further demand. Counting it would move a shard to relays whenever a member is silent.

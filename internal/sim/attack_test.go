@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -294,22 +293,4 @@ func TestSlightlyHotShardRelaysAMinorityOfItsReads(t *testing.T) {
 	load := f.runReads(f.ListNodes(), 750, 5*time.Second, func() history.KeyIndex { return key })
 	relayedCount := int(f.GetCounters().RelayedReads)
 	f.require(relayedCount > 0 && relayedCount < load.readCount/3, "%d of %d reads were relayed, expected some and under a third", relayedCount, load.readCount)
-}
-
-func TestImpairedNodeRefusesTheFloodThatItAdmitted(t *testing.T) {
-	const floodCount = 200
-	config := newConfig()
-	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 64, 32, 1<<20, 13
-	f := startFixture(t, config)
-	flooded, refusedCount := f.ListNodes()[0], 0
-	dropMessages(f, func(sent message, _ wire.Value) bool { return sent.to == flooded })
-	for key := range history.KeyIndex(floodCount) {
-		f.StartGet(flooded, key, api.ReadRequest{}, func(_ api.ReadResult, err error) {
-			if errors.Is(err, api.ErrOverloaded) {
-				refusedCount++
-			}
-		})
-	}
-	f.RunFor(time.Second)
-	f.require(refusedCount >= floodCount*9/10 && refusedCount < floodCount, "%d of %d reads were refused within 1 s, expected nearly all", refusedCount, floodCount)
 }
