@@ -7,7 +7,7 @@ import (
 )
 
 func TestNewClientSendsFewAttemptsToASlowCluster(t *testing.T) {
-	for latency, expectedCount := range map[time.Duration]int{90 * millisecond: 1, 450 * millisecond: 2, 700 * millisecond: 3} {
+	for latency, expectedCount := range map[time.Duration]int{90 * millisecond: 1, 190 * millisecond: 2, 550 * millisecond: 3, 850 * millisecond: 4} {
 		synctest.Test(t, func(t *testing.T) {
 			network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return respondAfter(latency, sendValue) })
 			network.runReads(1, 0)

@@ -36,7 +36,7 @@ type reply struct {
 	// isAccepted belongs to the call's goroutine.
 	isAccepted bool
 	isComplete atomic.Bool
-	// hasHandshake is set once the attempt has opened a connection, so its node is not silent.
+	// hasHandshake is set once the attempt has opened a connection, so its node is reachable.
 	hasHandshake atomic.Bool
 
 	latency time.Duration
