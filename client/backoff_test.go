@@ -53,7 +53,7 @@ func TestSaturatedClientWithNewConnectionsRarelyHedges(t *testing.T) {
 			if request.index < promptCount {
 				return respondAfter(10*millisecond, sendValue)
 			}
-			return respondAfter([]time.Duration{200, 200, 550}[request.index%3]*millisecond, sendValue)
+			return respondAfter([]time.Duration{200 * millisecond, 200 * millisecond, 550 * millisecond}[request.index%3], sendValue)
 		})
 		network.client.config.DisableKeepAlives = true
 		answeredCount := len(network.runReads(readCount, millisecond))

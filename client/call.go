@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -217,14 +219,14 @@ func (call *call) selectEndpoint(now time.Time, isDue bool) *endpoint {
 	endpoints := *call.client.endpoints.Load()
 	isBusy := func(candidate *endpoint) bool { return isPending(candidate.getBusyUntil(call.request), now) }
 	if len(call.attempts) == 0 {
-		busyCount := 0
-		return pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
-			if !isBusy(candidate) {
-				return true
+		drawn := endpoints[rand.IntN(len(endpoints))]
+		for skipCount := 0; isBusy(drawn); skipCount++ {
+			if skipCount == maxBusySkips {
+				return drawn
 			}
-			busyCount++
-			return busyCount > maxBusySkips
-		})
+			drawn = endpoints[rand.IntN(len(endpoints))]
+		}
+		return cmp.Or(pickEndpoint(endpoints, now, func(candidate *endpoint) bool { return !isBusy(candidate) }), drawn)
 	}
 	selected := pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
 		return !isBusy(candidate) && !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return attempt.endpoint == candidate })
