@@ -68,3 +68,17 @@ The four changes to the coordinator came without tests.
 - Relay advice, the slot width and the admission target, beyond reading them and the runs above.
 - Findings 1 to 4 on real nodes, and recovery times of the whole fault plans on cores with spare capacity.
 - TLS, the race detector, real machines, floods, an informed attacker, A2 to A6, and any commit after a84a467.
+
+## Resolution
+
+The author of the changes added this section, and repeated only the virtual-time tests.
+
+| Finding | Result |
+|---|---|
+| Skipped hedges prolong an outage | Removed |
+| The backoff delays new clients | Writes have none, and that of reads is [less steep](overload.md#cold-clients-collapsed-on-one-machine). Nine paused nodes in a row may still take 1,650 ms. |
+| A first attempt prefers an idle node within its `Retry-After` | Fixed |
+| The backoff delays a retry | Documented |
+| Three undetected mutations | Tests added |
+| An unsolicited second response is attributed to the next request | Open. It needs a faulty server or proxy. |
+| One miss in the 5-node audit | Open. The audits were not repeated on idle cores. |

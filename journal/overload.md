@@ -140,10 +140,48 @@ endpoints, so the rest refuse too. The generator reaches its limit of 20,000 ope
 **Cost.** One client with 4,096 reads in progress on 64 nodes reached 76,000 and 84,000 reads/s, against 84,000 to 88,000 before. The
 choice of endpoints is not the cause, and I found no other.
 
-## Cold clients collapse on one machine
+## Cold clients collapsed on one machine
 
-`cold-clients.yaml` passed on 8 machines, and had never run on one. There it fails before the attack, also at `f5a579d`. The generator reaches its
-limit on open files, and then up to a third of the reads miss, which is the share of the new clients. I did not find what holds those
-files: 1,000 new clients against test servers leaked none. A new Go client hedges after 30 ms, barely above the cluster's median, and has no window to
-restrain it. An initial median of 60 ms delayed the collapse from the first second to the 14th, in one run, and was not kept. In a shortened run
-`f5a579d` lasted 4 s and missed 9% of the protected reads, against 25% in the full run now, so the changes above may have made this case worse.
+`cold-clients.yaml` passed on 8 machines. On one it failed before the attack, with the generator at its limit of open files. I first looked
+for a leak, and for a better initial median, and found neither. A goroutine dump showed the cause at once: 16,820 attempts held a connection
+while they waited for the global mutex of `sync.Pool`. fasthttp has two pools for each endpoint, and every new client registered more.
+
+That fix exposed a fault that real reader apps would have too. A new client has a full retry budget and no window, so a slow cluster got up to
+13 connections for each read. Single runs of a shortened scenario:
+
+| Client | Misses of the protected reads |
+|---|---|
+| Before (`57138cc`), with a ramp of 8 s | 121,573 of 196,883 |
+| One pool of buffers for the process, without a ramp | 124,977 of 177,092; the generator fell from 7.0 to 2.3 GB |
+| Also: a completed handshake postpones the hedge | 0 of 171,547, on a saturated machine |
+
+The backoff went through three forms:
+
+| Form | Why not |
+|---|---|
+| It also postpones the latest times | A paused node completes handshakes, and a read had only 5 attempts against such nodes. |
+| 100 ms times n², for reads and writes | With a tenth of the nodes paused, a new client's p99.9 was 510 ms ([check 5](independent-check-5.md)). |
+| **Chosen:** 100, 100, 400 and 750 ms, for reads | That p99.9 is 210 ms, against 66 without a backoff. If the other nodes take 1.5 s, 3 of 4,000 reads miss, against none. |
+
+In alternate full runs on three seeds, `57138cc` missed 388,580, 305,308 and 301,921 reads, and `e401393` none. The JavaScript client cannot
+observe a handshake, so it has no such rule.
+
+## Why the goodput still dips
+
+Single runs of a shortened `overload.yaml`. The gate is the worst second over the best, at 80%.
+
+| Variant | Reads/s in the worst and the best second | Share |
+|---|---|---|
+| Before | 12,390; 31,749 | 39% |
+| Experiment: a client refuses a call while 400 wait | 23,833; 41,147 | 58% |
+| A first attempt skips at most two endpoints for `Retry-After` | 18,985; 45,086 | 42% |
+| **Chosen:** also, nodes refuse from 200 ms of latency instead of 100 | 9,215; 40,045 | 23% |
+| That, and the experiment | 36,277; 50,427 | 72% |
+| That, and instead a generator that touches 4 GB of heap beforehand (two runs) | 26,072; 44,861 and 26,700; 47,457 | 58%, 56% |
+
+- Nodes refused at a latency below the client's target. A client then excluded 125 to 200 of its 256 endpoints, and the rest refused too.
+  With both changes it excluded at most 49. The gain of the 200 ms alone is not established: that run's worst second was the lowest.
+- The dips that remain follow the generator. Its 16 clients share one heap, which about 100,000 waiting calls grow from 0.2 to over 2 GB.
+  In a traced run, the worst second had a collection of 400 ms. With a warm heap the dip at the onset nearly disappears.
+- The limit on waiting calls was not adopted. As a default it fails the calls of a batch job that would all have been served, and it does not reach the gate.
+- Four generators in their own network namespaces, with two threads each, gave 39%, while the host took 12% of the time.

@@ -76,6 +76,25 @@ On real processes that gave 1.47 and 1.51 times normal. Two barriers a slot for 
 in one short run, with a p99.9 of 346 ms against about 300, and was removed. Clients still hedge 30% of the reads, because their delay equals the
 coordinator's. A longer one was not tried: it would add directly to the tail at an attack's onset.
 
+## Advice that an attack triggered
+
+`flooded-leader.yaml` cost 1.60 to 1.65 times the normal peer requests, and `probing.yaml` about 1.5. Wrong guess: hedges to a second member.
+Counting requests by kind showed that 1,500 *first* attempts a second left their slot's member. The hottest shard runs just below the thresholds
+for a wider slot and for relays. Hedges pushed it over both, and each piece of advice lasts for 30 slots. Single shortened runs, each on top of the last:
+
+| Change | A5 of `flooded-leader` | Of `probing` |
+|---|---|---|
+| Before | 1.60 | |
+| Relay advice follows the share of hot replies; an impaired node skips hedges, and starts a barrier every 150 ms | 1.48 | 1.56 |
+| Hedges do not count toward the slot width, whose threshold rises from 1,500 to 2,500 | 1.29 | 1.41, with a p99.9 of 545 ms |
+| The 150 ms removed: probing makes a tenth of the nodes judge themselves impaired | 1.30 | 1.28, with 277 ms |
+
+In the simulator, the relay change alone took a shard at 1.1 times the threshold from 87% relayed reads to under a third.
+
+The skipped hedges were removed too. After a 1.5 s outage of the whole network they raised the misses from 302–581 to 1,389–1,608
+([check 5](independent-check-5.md)), and refusing those reads instead gave 1,218–1,295. One run of `hot-shard.yaml` with them, at `c64b84a`, missed
+19,944 reads while other tests saturated four cores. Shortened runs with 4 or 7 cores taken did not reproduce that, so the cause is not established.
+
 ## What the insider scenario still costs
 
 A read costs 1,106 µs, 65% of the first version's, against a target of a third. It needs 8.4 datagrams, a TCP exchange and about one

@@ -29,6 +29,20 @@ With these changes, `d8bea5e` had no miss on three seeds, against 780,896 to 1,0
 [fourth check](independent-check-4.md) then made me loosen the rate floor, and `5324d19` missed on two seeds, though it recovered. Those runs used
 another instance of the machine, and both were nearly saturated, so I do not know whether the floor or the host made the difference.
 
+## Hedges took the spare capacity
+
+A trace of the window showed two more faults. Single shortened runs, with about 440,000 reads:
+
+| Client | Misses | Hedges |
+|---|---|---|
+| Attempts that found no free connection counted as latencies of zero. The median fell to 0, and the window grew to 15,000. | 83,231 | 252,405 |
+| They do not count, and the backoff after a handshake follows the median | 51,467 | 76,105 |
+| Also: while calls wait and attempts queue, that backoff postpones a latest time | 97 | 20,481 |
+
+In alternate full runs, `57138cc` missed 527,319, 2 and 0 reads, and `e401393` missed 0, 0 and 128,478. Each version failed in the one run in
+which the host took over 3% of the time, so the host, and not the rate floor, is the probable cause of the earlier difference. In the other runs
+hedges fell from about 300,000 to 30,000, and the median from 77–99 to 45–54 ms. The machine has no reserve: the generator takes 10 of its 32 cores.
+
 ## The profile
 
 Shares of the saturated machine, with data on tmpfs:
