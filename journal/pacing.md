@@ -95,6 +95,12 @@ The skipped hedges were removed too. After a 1.5 s outage of the whole network t
 ([check 5](independent-check-5.md)), and refusing those reads instead gave 1,218–1,295. One run of `hot-shard.yaml` with them, at `c64b84a`, missed
 19,944 reads while other tests saturated four cores. Shortened runs with 4 or 7 cores taken did not reproduce that, so the cause is not established.
 
+In alternate full runs on three seeds, A5 of `flooded-leader` was 1.61, 1.59 and 1.65 at `57138cc`, and 1.36, 1.40 and 1.41 at `e401393`. With the
+skipped hedges it had been 1.31 to 1.33. For `probing` it was 1.51, 1.08 and 1.49, against 1.28, 1.31 and 1.33.
+
+The run with 1.08 failed A1, A3, A4 and A7, with 113,352 misses. Reads with a 2 s deadline returned after up to 10 s, and the attacker lost 11 s of
+observations, which suggests a pause of the generator or of the whole machine. Its records were not kept, so that is not established either.
+
 ## What the insider scenario still costs
 
 A read costs 1,106 µs, 65% of the first version's, against a target of a third. It needs 8.4 datagrams, a TCP exchange and about one
