@@ -109,7 +109,7 @@ func (call *call) startBulkAttempt(bulk bulkRequest) error {
 		return err
 	}
 	endpoints, now := *call.client.endpoints.Load(), time.Now()
-	attempt := &reply{request: request, startedAt: now, endpoint: pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+	attempt := &reply{request: request, startedAt: now, endpoint: pickEndpoint(endpoints, request, now, func(candidate *endpoint) bool {
 		return previous == nil || len(endpoints) == 1 || candidate != previous.endpoint
 	})}
 	call.attempts = append(call.attempts, attempt)

@@ -1,10 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -17,9 +15,6 @@ const (
 	// sparseAttemptCount is the number of attempts in a reference timeout once the cluster is overloaded or
 	// the shard is down. The whole schedule would multiply an overload by ten.
 	sparseAttemptCount = 4
-	// maxBusySkips is the number of draws that a first attempt repeats because of Retry-After. If many nodes refuse,
-	// more would concentrate the load on the others, which would then refuse too.
-	maxBusySkips = 2
 	// promptReplyFactor times the first hedge delay is the longest latency that ends a suspicion. For
 	// reads in a data center, that excludes a reply that needed TCP's retransmission timeout of 200 ms.
 	promptReplyFactor = 4
@@ -217,25 +212,18 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 // is within its Retry-After: the client then neither multiplies the load on an overloaded cluster nor leaves it idle.
 func (call *call) selectEndpoint(now time.Time, isDue bool) *endpoint {
 	endpoints := *call.client.endpoints.Load()
-	isBusy := func(candidate *endpoint) bool { return isPending(candidate.getBusyUntil(call.request), now) }
 	if len(call.attempts) == 0 {
-		drawn := endpoints[rand.IntN(len(endpoints))]
-		for skipCount := 0; isBusy(drawn); skipCount++ {
-			if skipCount == maxBusySkips {
-				return drawn
-			}
-			drawn = endpoints[rand.IntN(len(endpoints))]
-		}
-		return cmp.Or(pickEndpoint(endpoints, now, func(candidate *endpoint) bool { return !isBusy(candidate) }), drawn)
+		return pickEndpoint(endpoints, call.request, now, func(*endpoint) bool { return true })
 	}
-	selected := pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+	isBusy := func(candidate *endpoint) bool { return isPending(candidate.getBusyUntil(call.request), now) }
+	selected := pickEndpoint(endpoints, call.request, now, func(candidate *endpoint) bool {
 		return !isBusy(candidate) && !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return attempt.endpoint == candidate })
 	})
 	if selected != nil {
 		return selected
 	}
 	// A second connection to a node that has not replied helps only if the first one is broken.
-	return pickEndpoint(endpoints, now, func(candidate *endpoint) bool {
+	return pickEndpoint(endpoints, call.request, now, func(candidate *endpoint) bool {
 		return !isBusy(candidate) && (isDue || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool {
 			return attempt.endpoint == candidate && !attempt.isAccepted
 		}))

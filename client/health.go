@@ -19,9 +19,12 @@ const (
 	// sampleCount is the number of random draws for one attempt. It is also the greatest factor by which
 	// avoiding other endpoints can raise an endpoint's share of first attempts.
 	sampleCount = 8
-	// choiceCount is the number of busy endpoints of which an attempt takes the least busy. A purely random choice
+	// choiceCount is the number of loaded endpoints of which an attempt takes the least loaded. A purely random choice
 	// would grow each endpoint's pool to its largest coincidence of attempts.
 	choiceCount = 3
+	// retryAfterLoad is the number of attempts as which a Retry-After counts in that choice. If many nodes refuse,
+	// their exclusion would concentrate the first attempts on the others, which would then refuse too.
+	retryAfterLoad = 2
 )
 
 // health is what a client remembers about one endpoint. It is advisory, so its fields change separately.
@@ -85,26 +88,34 @@ func isPending(instant *atomic.Pointer[time.Time], now time.Time) bool {
 	return until != nil && now.Before(*until)
 }
 
-// pickEndpoint returns a random eligible endpoint, preferably one that is neither suspected nor busy, or nil.
-func pickEndpoint(endpoints []*endpoint, now time.Time, isEligible func(*endpoint) bool) *endpoint {
-	var suspected, leastBusy *endpoint
-	for drawCount, busyCount := 0, 0; drawCount < sampleCount && busyCount < choiceCount; drawCount++ {
+// getLoad returns the endpoint's attempts in progress, plus retryAfterLoad within its Retry-After.
+func (endpoint *endpoint) getLoad(request *request, now time.Time) int {
+	if isPending(endpoint.getBusyUntil(request), now) {
+		return endpoint.pool.PendingRequests() + retryAfterLoad
+	}
+	return endpoint.pool.PendingRequests()
+}
+
+// pickEndpoint returns a random eligible endpoint, preferably one that is neither suspected nor loaded, or nil.
+func pickEndpoint(endpoints []*endpoint, request *request, now time.Time, isEligible func(*endpoint) bool) *endpoint {
+	var suspected, leastLoaded *endpoint
+	for drawCount, loadedCount := 0, 0; drawCount < sampleCount && loadedCount < choiceCount; drawCount++ {
 		switch candidate := endpoints[rand.IntN(len(endpoints))]; {
 		case !isEligible(candidate):
 		case candidate.isSuspected():
-			if candidate.admitProbe(now) {
+			if !isPending(candidate.getBusyUntil(request), now) && candidate.admitProbe(now) {
 				return candidate
 			}
 			suspected = candidate
-		case candidate.pool.PendingRequests() == 0:
+		case candidate.getLoad(request, now) == 0:
 			return candidate
 		default:
-			if busyCount++; leastBusy == nil || candidate.pool.PendingRequests() < leastBusy.pool.PendingRequests() {
-				leastBusy = candidate
+			if loadedCount++; leastLoaded == nil || candidate.getLoad(request, now) < leastLoaded.getLoad(request, now) {
+				leastLoaded = candidate
 			}
 		}
 	}
-	if selected := cmp.Or(leastBusy, suspected); selected != nil {
+	if selected := cmp.Or(leastLoaded, suspected); selected != nil {
 		return selected
 	}
 	offset := rand.IntN(len(endpoints))

@@ -38,7 +38,7 @@ var (
 		defaultTimeout:   5 * time.Second,
 		minHedgeDelay:    30 * millisecond,
 		referenceTimeout: 2 * time.Second,
-		maxQueueDelay:    150 * millisecond,
+		maxQueueDelay:    100 * millisecond,
 		latestDelays: []time.Duration{
 			400 * millisecond, 300 * millisecond, 200 * millisecond, 200 * millisecond, 150 * millisecond,
 			100 * millisecond, 100 * millisecond, 100 * millisecond, 100 * millisecond, 500 * millisecond,
@@ -85,8 +85,8 @@ func (class *trafficClass) recordCall() {
 // isClusterOverloaded reports that the budget or the window is spent, and that the nodes that do answer are
 // slow. Silent nodes alone leave the median latency low.
 func (class *trafficClass) isClusterOverloaded() bool {
-	return (class.retryDebt.Load() >= maxRetryDebt-2*earlyAttemptCost || class.window.isExceeded()) &&
-		time.Duration(class.medianLatency.Load()) > class.schedule.latestDelays[0]/2
+	return time.Duration(class.medianLatency.Load()) > class.schedule.latestDelays[0]/2 &&
+		(class.retryDebt.Load() >= maxRetryDebt-2*earlyAttemptCost || class.window.isExceeded())
 }
 
 // spendRetryBudget reports whether the budget pays for one early attempt.

@@ -21,11 +21,13 @@ const (
 	// maxRefusedShare is twice what a flood of a tenth of the nodes can cause.
 	maxRefusedShare = 0.2
 	// The factors by which one adjustment multiplies the window.
-	windowIncrease, windowDecrease, maxWindowDecrease = 1.125, 0.85, 0.4
+	windowIncrease, windowDrain, windowDecrease, maxWindowDecrease = 1.125, 0.97, 0.85, 0.4
 	// slowStartDelay is the time after a decrease from which a full window doubles in each round trip again.
 	slowStartDelay = 2 * time.Second
 	// The base latency rises by at most 1 ms in baseDriftDivisor ms, so that it follows a change of route.
 	baseDriftDivisor = 200
+	// A delay that outlasts maxDrainDuration, in which windowDrain halves the window, is not this window's queue.
+	maxDrainDuration = 2 * time.Second
 )
 
 // window is the congestion control of a traffic class: a limit on its attempts in progress. Without it, slow
@@ -42,9 +44,11 @@ type window struct {
 	floor   rateFloor
 
 	// sampledLatency is the median of the last samples, and baseLatency the least recent one. Both are zero at first.
-	sampledLatency          atomic.Int64
-	baseLatency             time.Duration
-	adjustedAt, decreasedAt time.Time
+	sampledLatency                       atomic.Int64
+	baseLatency                          time.Duration
+	adjustedAt, decreasedAt, slowStartAt time.Time
+	// drainedAt is the last time at which the samples had no queue delay.
+	drainedAt time.Time
 	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
 	isCongested bool
 	// peakCount is the greatest pendingCount since adjustedAt.
@@ -61,13 +65,19 @@ type slotWaiter struct {
 	element  *list.Element
 	wakeUps  chan struct{}
 	queuedAt time.Time
+	// hasSlot is set from when the window passes a slot to the call until the call uses or returns it.
+	hasSlot bool
 }
 
-// acquireSlot takes a slot, which the caller must release. If none is free, waiter, unless it is nil, is woken when
-// one may be. An attempt that is due takes a slot regardless, but a waiter's only within the rate floor.
+// acquireSlot takes a slot, which the caller must release. If none is free, waiter, unless it is nil, is woken once
+// it has one. An attempt that is due takes a slot regardless, but a waiter's only within the rate floor.
 func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
+	if waiter != nil && waiter.hasSlot {
+		waiter.hasSlot = false
+		return true
+	}
 	isFull := window.pendingCount >= int(window.limit)
 	if isFull && isDue && waiter != nil {
 		window.updateFloor(0)
@@ -76,12 +86,7 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	// While most attempts wait in queues, a slow one is no sign of a silent node, and its hedge only adds load.
 	isUselessHedge := waiter == nil && window.hasQueueDelay()
 	if isDue || !isFull && !isUselessHedge {
-		if isFirst || isFull && waiter != nil {
-			window.floor.credit = max(window.floor.credit-1, 0)
-		}
-		window.pendingCount++
-		window.peakCount = max(window.peakCount, window.pendingCount)
-		window.removeWaiter(waiter)
+		window.occupySlot(isFirst || isFull && waiter != nil, waiter)
 		return true
 	}
 	if waiter != nil && waiter.element == nil {
@@ -91,23 +96,44 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	return false
 }
 
-// releaseSlots frees count slots, and ends the wait of their call. With a count of zero it passes on a wake-up
-// that the call did not use.
+func (window *window) occupySlot(spendsCredit bool, waiter *slotWaiter) {
+	if spendsCredit {
+		window.floor.credit = max(window.floor.credit-1, 0)
+	}
+	window.pendingCount++
+	window.peakCount = max(window.peakCount, window.pendingCount)
+	window.removeWaiter(waiter)
+}
+
+// releaseSlots frees count slots, and one that waiter has not used, and ends its wait.
 func (window *window) releaseSlots(count int, waiter *slotWaiter) {
+	// A wake-up can take a system call, for which the mutex must not be held.
+	for _, wakeUps := range window.reassignSlots(count, waiter) {
+		wakeUps <- struct{}{}
+	}
+}
+
+// reassignSlots passes the free slots to waiters. If those had to compete with new calls, most would wake in vain.
+func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []chan struct{}) {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
+	if waiter != nil && waiter.hasSlot {
+		waiter.hasSlot = false
+		count++
+	}
 	window.pendingCount -= count
 	window.removeWaiter(waiter)
-	for range min(int(window.limit)-window.pendingCount, max(2*count, 1), window.waiters.Len()) {
+	for range min(int(window.limit)-window.pendingCount, window.waiters.Len()) {
 		// After a short burst every waiter is served in time. In an overload some cannot be, and the newest
 		// is the least likely to time out.
 		next := window.waiters.Front().Value.(*slotWaiter)
 		if time.Since(next.queuedAt) > window.schedule.referenceTimeout/2 {
 			next = window.waiters.Back().Value.(*slotWaiter)
 		}
-		window.removeWaiter(next)
-		next.wakeUps <- struct{}{}
+		window.occupySlot(true, next)
+		next.hasSlot, wakeUps = true, append(wakeUps, next.wakeUps)
 	}
+	return wakeUps
 }
 
 func (window *window) removeWaiter(waiter *slotWaiter) {
@@ -125,7 +151,7 @@ func (window *window) recordAnswer() {
 
 func (window *window) updateFloor(answerCount float64) {
 	now := time.Now()
-	window.floor.recordAnswers(answerCount, window.waiters.Len() > 0 || now.Sub(window.decreasedAt) < slowStartDelay, now)
+	window.floor.recordAnswers(answerCount, window.waiters.Len() > 0 || now.Before(window.slowStartAt), now)
 }
 
 // isExceeded reports that attempts have started although the window was full, and that calls are waiting.
@@ -167,10 +193,14 @@ func (window *window) getCurrentLatency() time.Duration {
 	return time.Duration(window.sampledLatency.Load())
 }
 
-// hasQueueDelay reports that attempts have over half of the tolerated queue delay. A window that grew up to the
+// getQueueThreshold returns the latency with half of the tolerated queue delay. A window that grew up to the
 // target would overshoot it, because the samples lag by a round trip.
+func (window *window) getQueueThreshold() time.Duration {
+	return window.baseLatency*3/2 + window.schedule.maxQueueDelay/2
+}
+
 func (window *window) hasQueueDelay() bool {
-	return window.getCurrentLatency() > window.baseLatency*3/2+window.schedule.maxQueueDelay/2
+	return window.getCurrentLatency() > window.getQueueThreshold()
 }
 
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
@@ -184,9 +214,9 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	}
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	isPrompt := !isRefused && (latency <= window.getTargetLatency() && !window.hasQueueDelay() || window.baseLatency == 0)
+	isPrompt := !isRefused && (latency <= window.getQueueThreshold() && !window.hasQueueDelay() || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
-	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {
+	if isPrompt && isInUse && !now.Before(window.slowStartAt) {
 		window.limit++
 	}
 	switch {
@@ -214,17 +244,17 @@ func (window *window) adjustLimit(now time.Time) {
 		factor = windowDecrease
 	}
 	if len(window.latencies) > 0 {
-		slices.Sort(window.latencies)
-		median := window.latencies[len(window.latencies)/2]
-		window.sampledLatency.Store(int64(median))
-		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
-			base := answers[len(answers)/2]
-			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+elapsed/baseDriftDivisor)
-		}
-		if target := window.getTargetLatency(); median > target {
+		median := window.updateLatencies(elapsed, now)
+		switch target := window.getTargetLatency(); {
+		case median > target:
 			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
-		} else if window.hasQueueDelay() {
+		case window.hasQueueDelay():
 			factor = min(factor, 1)
+			if window.waiters.Len() > 0 {
+				window.limit, window.slowStartAt = max(window.limit*windowDrain, minWindow), now.Add(slowStartDelay)
+			}
+		default:
+			window.drainedAt = now
 		}
 	}
 	wasCongested := window.isCongested
@@ -232,6 +262,24 @@ func (window *window) adjustLimit(now time.Time) {
 		window.limit = min(window.limit*factor, float64(2*window.peakCount+windowHeadroom))
 	} else if wasCongested && float64(window.pendingCount) <= 2*window.limit {
 		// While most attempts bypass the window, a further decrease has no effect but to slow the recovery.
-		window.limit, window.decreasedAt = max(min(window.limit, float64(window.peakCount))*factor, minWindow), now
+		window.limit = max(min(window.limit, float64(window.peakCount))*factor, minWindow)
+		window.decreasedAt, window.slowStartAt = now, now.Add(slowStartDelay)
 	}
+}
+
+// updateLatencies sets sampledLatency, which it returns, and baseLatency. elapsed is the time since the last update.
+func (window *window) updateLatencies(elapsed time.Duration, now time.Time) time.Duration {
+	slices.Sort(window.latencies)
+	median := window.latencies[len(window.latencies)/2]
+	window.sampledLatency.Store(int64(median))
+	drift := elapsed / baseDriftDivisor
+	if window.waiters.Len() > 0 && now.Sub(window.drainedAt) < maxDrainDuration {
+		// The delay is a queue that this window maintains. A base that followed it would raise the target without end.
+		drift = 0
+	}
+	if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
+		base := answers[len(answers)/2]
+		window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+drift)
+	}
+	return median
 }
