@@ -79,10 +79,13 @@ func (c *Coordinator) adviseSlotWidth(request *wire.ReadRequest) uint8 {
 
 func (c *Coordinator) followAdvice(shard wire.ShardID, reply *wire.ReadReply) {
 	a := &c.shards[shard].advice
+	if !c.isShardHot(shard) {
+		a.hotScore = 0
+	}
 	if reply.IsHot {
 		a.hotUntil, a.hotScore = c.getDeadline(adviceDuration), min(a.hotScore+hotReplyWeight, maxHotScore)
-	} else if a.hotScore--; a.hotScore <= 0 || !c.isShardHot(shard) {
-		a.hotUntil, a.hotScore = 0, 0
+	} else if a.hotScore--; a.hotScore <= 0 {
+		a.hotUntil = 0
 	}
 	if reply.SlotWidth != 0 {
 		a.slotWidth, a.widthUntil = reply.SlotWidth, c.getDeadline(adviceDuration)
