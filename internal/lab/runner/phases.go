@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
+	"github.com/jorvik-press/shiftkv/internal/lab/workload"
 )
 
 const (
@@ -120,6 +121,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	s, events := r.Scenario, faultplan.Build(r.Scenario, snapshot)
 	r.startExposureMonitor(ctx, snapshot.Cutoff)
 	if r.generator != nil {
+		if err := r.generator.ReserveBurstMemory(); err != nil {
+			return err
+		}
 		load.Go(func() { r.generator.RunLoad(ctx) })
 		load.Go(func() { r.generator.RunShardFlood(ctx, snapshot.GetShardCount()) })
 	}
@@ -151,6 +155,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	if r.generator != nil {
 		r.generator.SetAttackStart(attackStart)
 		load.Go(func() { r.runSweep(ctx, attackStart) })
+		for _, burst := range s.Workload.Bursts {
+			load.Go(func() { workload.CollectGarbageBefore(ctx, burst, attackStart) })
+		}
 	}
 	if timing.SleepUntil(ctx, attackStart) {
 		r.logger.Printf("attack phase started: %d fault events in %v", len(events), s.Duration)
