@@ -22,9 +22,9 @@ const (
 	// choiceCount is the number of loaded endpoints of which an attempt takes the least loaded. A purely random choice
 	// would grow each endpoint's pool to its largest coincidence of attempts.
 	choiceCount = 3
-	// retryAfterLoad is the number of attempts as which a Retry-After counts in that choice. If many nodes refuse,
-	// their exclusion would concentrate the first attempts on the others, which would then refuse too.
-	retryAfterLoad = 2
+	// retryAfterLoad ranks an endpoint within its Retry-After last in that choice. If many nodes refuse, their
+	// exclusion would concentrate the first attempts on the others, which would then refuse too.
+	retryAfterLoad = maxConnections
 )
 
 // health is what a client remembers about one endpoint. It is advisory, so its fields change separately.

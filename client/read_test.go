@@ -133,6 +133,41 @@ func TestRefusalsOfMostNodesDoNotConcentrateFirstAttempts(t *testing.T) {
 	})
 }
 
+func TestRefusalsDoNotDirectFirstAttemptsToSuspectedNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, suspectedCount, busyCount, readCount = 20, 2, 16, 2000
+		network := startFakeNetwork(t, nodeCount, func(receivedRequest) behaviour { return sendValue })
+		endpoints, until := *network.client.endpoints.Load(), time.Now().Add(time.Minute)
+		for _, endpoint := range endpoints[:suspectedCount] {
+			endpoint.avoidUntil.Store(&until)
+		}
+		for _, endpoint := range endpoints[suspectedCount:][:busyCount] {
+			endpoint.readsBusyUntil.Store(&until)
+		}
+		network.runReads(readCount, millisecond)
+		if slices.ContainsFunc(network.getRequests(), func(request receivedRequest) bool { return request.node < suspectedCount }) {
+			t.Error("a suspected node received a read")
+		}
+	})
+}
+
+// A node that refuses at once has the fewest attempts in progress.
+func TestBusyClientAvoidsARefusingNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 5000
+		network := startFakeNetwork(t, 10, func(request receivedRequest) behaviour {
+			if request.node == 0 {
+				return sendProblem(protocol.ErrOverloaded, "")
+			}
+			return respondAfter(100*millisecond, sendValue)
+		})
+		answeredCount := len(network.runReads(readCount, millisecond))
+		if retryCount := network.client.GetCounters().Retries; answeredCount != readCount || retryCount > readCount/100 {
+			t.Errorf("%d of %d reads were answered with %d retries, expected all with at most 1%%", answeredCount, readCount, retryCount)
+		}
+	})
+}
+
 func TestHedgeDelayAdaptsToDistantNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return respondAfter(150*millisecond, sendValue) })

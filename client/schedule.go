@@ -20,6 +20,8 @@ type schedule struct {
 	referenceTimeout time.Duration
 	// maxQueueDelay is the rise of the median latency from which the window shrinks.
 	maxQueueDelay time.Duration
+	// The bounds of the backoff after a handshake, as shares of the timeout. Zero disables it.
+	minBackoffShare, maxBackoffShare float64
 }
 
 const (
@@ -39,6 +41,8 @@ var (
 		minHedgeDelay:    30 * millisecond,
 		referenceTimeout: 2 * time.Second,
 		maxQueueDelay:    100 * millisecond,
+		minBackoffShare:  0.05,
+		maxBackoffShare:  0.375,
 		latestDelays: []time.Duration{
 			400 * millisecond, 300 * millisecond, 200 * millisecond, 200 * millisecond, 150 * millisecond,
 			100 * millisecond, 100 * millisecond, 100 * millisecond, 100 * millisecond, 500 * millisecond,

@@ -127,13 +127,19 @@ func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []ch
 		// After a short burst every waiter is served in time. In an overload some cannot be, and the newest
 		// is the least likely to time out.
 		next := window.waiters.Front().Value.(*slotWaiter)
-		if time.Since(next.queuedAt) > window.schedule.referenceTimeout/2 {
+		if window.hasBacklog() {
 			next = window.waiters.Back().Value.(*slotWaiter)
 		}
 		window.occupySlot(true, next)
 		next.hasSlot, wakeUps = true, append(wakeUps, next.wakeUps)
 	}
 	return wakeUps
+}
+
+// hasBacklog reports that a call has waited for half of its timeout, so the demand exceeds the window and the rate floor.
+func (window *window) hasBacklog() bool {
+	oldest := window.waiters.Front()
+	return oldest != nil && time.Since(oldest.Value.(*slotWaiter).queuedAt) > window.schedule.referenceTimeout/2
 }
 
 func (window *window) removeWaiter(waiter *slotWaiter) {
@@ -250,7 +256,7 @@ func (window *window) adjustLimit(now time.Time) {
 			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
 		case window.hasQueueDelay():
 			factor = min(factor, 1)
-			if window.waiters.Len() > 0 {
+			if window.hasBacklog() {
 				window.limit, window.slowStartAt = max(window.limit*windowDrain, minWindow), now.Add(slowStartDelay)
 			}
 		default:
@@ -273,7 +279,7 @@ func (window *window) updateLatencies(elapsed time.Duration, now time.Time) time
 	median := window.latencies[len(window.latencies)/2]
 	window.sampledLatency.Store(int64(median))
 	drift := elapsed / baseDriftDivisor
-	if window.waiters.Len() > 0 && now.Sub(window.drainedAt) < maxDrainDuration {
+	if window.hasBacklog() && now.Sub(window.drainedAt) < maxDrainDuration {
 		// The delay is a queue that this window maintains. A base that followed it would raise the target without end.
 		drift = 0
 	}

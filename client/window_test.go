@@ -38,6 +38,35 @@ func TestGoodputSurvivesFourTimesTheCapacity(t *testing.T) {
 	})
 }
 
+// A base latency that followed the client's own queue would add 5 ms to it in each second.
+func TestQueueDoesNotGrowDuringALongOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime, duration = 4 * millisecond, time.Minute
+		network := startQueueingNetwork(t, func() time.Duration { return serviceTime })
+		var median atomic.Int64
+		time.AfterFunc(duration, func() { median.Store(network.client.reads.window.sampledLatency.Load()) })
+		answered, capacity := len(network.runReads(int(2*duration/serviceTime), serviceTime/2)), int(duration/serviceTime)
+		if latency := time.Duration(median.Load()); latency == 0 || latency > 150*millisecond || answered < capacity*95/100 {
+			t.Errorf("%d reads were answered, at a final latency of %v; expected 95%% of %d, at 150ms or less", answered, latency, capacity)
+		}
+	})
+}
+
+func TestFreeSlotGoesToAWaiterAndReturnsIfUnused(t *testing.T) {
+	window := &window{schedule: &readSchedule, limit: 1}
+	var first, second, third slotWaiter
+	window.acquireSlot(true, false, &first)
+	window.acquireSlot(true, false, &second)
+	window.releaseSlots(1, &first)
+	if window.acquireSlot(true, false, &third) {
+		t.Fatal("a new call took the slot of a waiter")
+	}
+	window.releaseSlots(0, &second)
+	if len(third.wakeUps) != 1 || !window.acquireSlot(true, false, &third) || window.pendingCount != 1 {
+		t.Errorf("the slot of a cancelled waiter did not pass to the next; %d slots are in use", window.pendingCount)
+	}
+}
+
 // The client's rate never changes, so all of its calls are within the rate floor.
 func TestGoodputSurvivesACapacityBelowTheUsualRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
