@@ -22,9 +22,6 @@ const (
 	// choiceCount is the number of loaded endpoints of which an attempt takes the least loaded. A purely random choice
 	// would grow each endpoint's pool to its largest coincidence of attempts.
 	choiceCount = 3
-	// retryAfterLoad ranks an endpoint within its Retry-After last in that choice. If many nodes refuse, their
-	// exclusion would concentrate the first attempts on the others, which would then refuse too.
-	retryAfterLoad = maxConnections
 )
 
 // health is what a client remembers about one endpoint. It is advisory, so its fields change separately.
@@ -88,17 +85,23 @@ func isPending(instant *atomic.Pointer[time.Time], now time.Time) bool {
 	return until != nil && now.Before(*until)
 }
 
-// getLoad returns the endpoint's attempts in progress, plus retryAfterLoad within its Retry-After.
+// getLoad ranks an endpoint by its Retry-After, then by its need of a further connection, and then by its attempts
+// in progress. Retry-After does not exclude it: if many nodes refuse, that would overload the others too.
 func (endpoint *endpoint) getLoad(request *request, now time.Time) int {
-	if isPending(endpoint.getBusyUntil(request), now) {
-		return endpoint.pool.PendingRequests() + retryAfterLoad
+	load := endpoint.pool.PendingRequests()
+	if load > 0 && load >= endpoint.pool.ConnsCount() {
+		load += maxConnections
 	}
-	return endpoint.pool.PendingRequests()
+	if isPending(endpoint.getBusyUntil(request), now) {
+		load += 2 * maxConnections
+	}
+	return load
 }
 
 // pickEndpoint returns a random eligible endpoint, preferably one that is neither suspected nor loaded, or nil.
 func pickEndpoint(endpoints []*endpoint, request *request, now time.Time, isEligible func(*endpoint) bool) *endpoint {
 	var suspected, leastLoaded *endpoint
+	var leastLoad int
 	for drawCount, loadedCount := 0, 0; drawCount < sampleCount && loadedCount < choiceCount; drawCount++ {
 		switch candidate := endpoints[rand.IntN(len(endpoints))]; {
 		case !isEligible(candidate):
@@ -107,11 +110,13 @@ func pickEndpoint(endpoints []*endpoint, request *request, now time.Time, isElig
 				return candidate
 			}
 			suspected = candidate
-		case candidate.getLoad(request, now) == 0:
-			return candidate
 		default:
-			if loadedCount++; leastLoaded == nil || candidate.getLoad(request, now) < leastLoaded.getLoad(request, now) {
-				leastLoaded = candidate
+			load := candidate.getLoad(request, now)
+			if load == 0 {
+				return candidate
+			}
+			if loadedCount++; leastLoaded == nil || load < leastLoad {
+				leastLoaded, leastLoad = candidate, load
 			}
 		}
 	}

@@ -127,7 +127,7 @@ func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []ch
 		// After a short burst every waiter is served in time. In an overload some cannot be, and the newest
 		// is the least likely to time out.
 		next := window.waiters.Front().Value.(*slotWaiter)
-		if window.hasBacklog() {
+		if time.Since(next.queuedAt) > window.schedule.referenceTimeout/2 {
 			next = window.waiters.Back().Value.(*slotWaiter)
 		}
 		window.occupySlot(true, next)
@@ -136,10 +136,10 @@ func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []ch
 	return wakeUps
 }
 
-// hasBacklog reports that a call has waited for half of its timeout, so the demand exceeds the window and the rate floor.
+// hasBacklog reports that a call has waited twice as long as the rate floor lets one wait, so the demand exceeds that floor.
 func (window *window) hasBacklog() bool {
 	oldest := window.waiters.Front()
-	return oldest != nil && time.Since(oldest.Value.(*slotWaiter).queuedAt) > window.schedule.referenceTimeout/2
+	return oldest != nil && time.Since(oldest.Value.(*slotWaiter).queuedAt) > window.schedule.latestDelays[0]
 }
 
 func (window *window) removeWaiter(waiter *slotWaiter) {
