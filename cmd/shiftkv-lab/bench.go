@@ -13,7 +13,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/lab/bench"
-	"github.com/jorvik-press/shiftkv/internal/lab/workload"
 )
 
 type benchFlags struct {
@@ -81,7 +80,7 @@ func runBenchmark(command *cobra.Command, values benchFlags) error {
 		return err
 	}
 	defer store.Close()
-	defer debug.SetGCPercent(debug.SetGCPercent(workload.GCPercent))
+	defer debug.SetGCPercent(debug.SetGCPercent(loadGCPercent))
 	// A signal must not end the process while the leader is paused.
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	defer stop()

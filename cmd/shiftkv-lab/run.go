@@ -20,8 +20,10 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/scheduling"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
-	"github.com/jorvik-press/shiftkv/internal/lab/workload"
 )
+
+// loadGCPercent trades memory for fewer collections in the load generator, which show as client latency.
+const loadGCPercent = 400
 
 var stopSignals = []os.Signal{syscall.SIGINT, syscall.SIGTERM}
 
@@ -85,7 +87,7 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 	}
 	options.Progress = command.ErrOrStderr()
 	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
-	previousGCPercent := debug.SetGCPercent(workload.GCPercent)
+	previousGCPercent := debug.SetGCPercent(loadGCPercent)
 	err = runner.Run(ctx, options)
 	debug.SetGCPercent(previousGCPercent)
 	stop()

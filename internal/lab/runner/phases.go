@@ -120,10 +120,15 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	defer stopLoad()
 	s, events := r.Scenario, faultplan.Build(r.Scenario, snapshot)
 	r.startExposureMonitor(ctx, snapshot.Cutoff)
-	if r.generator != nil {
-		if err := r.generator.ReserveBurstMemory(); err != nil {
+	var heapReserve *workload.HeapReserve
+	if r.generator != nil && len(s.Workload.Bursts) > 0 {
+		var err error
+		if heapReserve, err = r.generator.ReserveHeap(); err != nil {
 			return err
 		}
+		defer heapReserve.Release()
+	}
+	if r.generator != nil {
 		load.Go(func() { r.generator.RunLoad(ctx) })
 		load.Go(func() { r.generator.RunShardFlood(ctx, snapshot.GetShardCount()) })
 	}
@@ -156,7 +161,7 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		r.generator.SetAttackStart(attackStart)
 		load.Go(func() { r.runSweep(ctx, attackStart) })
 		for _, burst := range s.Workload.Bursts {
-			load.Go(func() { workload.CollectGarbageBefore(ctx, burst, attackStart) })
+			load.Go(func() { heapReserve.RefillBefore(ctx, attackStart.Add(burst.Start)) })
 		}
 	}
 	if timing.SleepUntil(ctx, attackStart) {

@@ -21,9 +21,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
-// GCPercent trades memory for fewer collections in a process that generates load, which show as client latency.
-const GCPercent = 400
-
 // readTimeout is the promised deadline of a read.
 const readTimeout = 2 * time.Second
 
@@ -56,8 +53,6 @@ type Generator struct {
 	keys     keyspace.Keyspace
 	ranking  keyspace.Zipf
 	clients  *clientPool
-	// ballast is never written, so it raises the collector's goal and takes no physical memory.
-	ballast []byte
 
 	// attackStart is nil until it is known.
 	attackStart    atomic.Pointer[time.Time]
