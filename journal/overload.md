@@ -185,3 +185,11 @@ Single runs of a shortened `overload.yaml`. The gate is the worst second over th
   In a traced run, the worst second had a collection of 400 ms. With a warm heap the dip at the onset nearly disappears.
 - The limit on waiting calls was not adopted. As a default it fails the calls of a batch job that would all have been served, and it does not reach the gate.
 - Four generators in their own network namespaces, with two threads each, gave 39%, while the host took 12% of the time.
+
+## The gate needs a constant capacity
+
+The gate compares seconds of a saturated machine, so it also measures the host. In alternate runs, `e401393` reached 0, 0 and 49%, and `ab6283f`
+38, 79.7 and 74%, while the host took up to 12.7, 4.9 and 2.0 cores in a second of the latter's bursts.
+
+The rule for further runs was fixed before they started: for each of seeds 1 to 3, the first run in which the host takes at most 0.5 cores in every
+second of the burst counts, whatever its verdict. Every other run is reported too.
