@@ -85,15 +85,15 @@ func isPending(instant *atomic.Pointer[time.Time], now time.Time) bool {
 	return until != nil && now.Before(*until)
 }
 
-// getLoad ranks an endpoint by its Retry-After, then by its need of a further connection, and then by its attempts
-// in progress. Retry-After does not exclude it: if many nodes refuse, that would overload the others too.
+// getLoad ranks an endpoint by its Retry-After, and then by its attempts in progress, to which the need of a
+// further connection adds one. Retry-After does not exclude it: if many nodes refuse, that would overload the others too.
 func (endpoint *endpoint) getLoad(request *request, now time.Time) int {
 	load := endpoint.pool.PendingRequests()
 	if load > 0 && load >= endpoint.pool.ConnsCount() {
-		load += maxConnections
+		load++
 	}
 	if isPending(endpoint.getBusyUntil(request), now) {
-		load += 2 * maxConnections
+		load += maxConnections
 	}
 	return load
 }

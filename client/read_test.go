@@ -168,6 +168,20 @@ func TestBusyClientAvoidsARefusingNode(t *testing.T) {
 	})
 }
 
+func TestEndpointWithAnIdleConnectionHasLessLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 1, func(receivedRequest) behaviour { return respondAfter(10*millisecond, sendValue) })
+		endpoint := (*network.client.endpoints.Load())[0]
+		go network.runReads(1, 0)
+		synctest.Wait()
+		loadBefore := endpoint.getLoad(&request{}, time.Now())
+		network.openConnections(t)
+		if load := endpoint.getLoad(&request{}, time.Now()); load >= loadBefore {
+			t.Errorf("the load is %d with an idle connection, and %d without", load, loadBefore)
+		}
+	})
+}
+
 func TestHedgeDelayAdaptsToDistantNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return respondAfter(150*millisecond, sendValue) })

@@ -40,7 +40,7 @@ var (
 		defaultTimeout:   5 * time.Second,
 		minHedgeDelay:    30 * millisecond,
 		referenceTimeout: 2 * time.Second,
-		maxQueueDelay:    100 * millisecond,
+		maxQueueDelay:    150 * millisecond,
 		minBackoffShare:  0.05,
 		maxBackoffShare:  0.375,
 		latestDelays: []time.Duration{

@@ -21,13 +21,11 @@ const (
 	// maxRefusedShare is twice what a flood of a tenth of the nodes can cause.
 	maxRefusedShare = 0.2
 	// The factors by which one adjustment multiplies the window.
-	windowIncrease, windowDrain, windowDecrease, maxWindowDecrease = 1.125, 0.97, 0.85, 0.4
+	windowIncrease, windowDecrease, maxWindowDecrease = 1.125, 0.85, 0.4
 	// slowStartDelay is the time after a decrease from which a full window doubles in each round trip again.
 	slowStartDelay = 2 * time.Second
 	// The base latency rises by at most 1 ms in baseDriftDivisor ms, so that it follows a change of route.
 	baseDriftDivisor = 200
-	// A delay that outlasts maxDrainDuration, in which windowDrain halves the window, is not this window's queue.
-	maxDrainDuration = 2 * time.Second
 )
 
 // window is the congestion control of a traffic class: a limit on its attempts in progress. Without it, slow
@@ -44,11 +42,9 @@ type window struct {
 	floor   rateFloor
 
 	// sampledLatency is the median of the last samples, and baseLatency the least recent one. Both are zero at first.
-	sampledLatency                       atomic.Int64
-	baseLatency                          time.Duration
-	adjustedAt, decreasedAt, slowStartAt time.Time
-	// drainedAt is the last time at which the samples had no queue delay.
-	drainedAt time.Time
+	sampledLatency          atomic.Int64
+	baseLatency             time.Duration
+	adjustedAt, decreasedAt time.Time
 	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
 	isCongested bool
 	// peakCount is the greatest pendingCount since adjustedAt.
@@ -92,6 +88,10 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	if waiter != nil && waiter.element == nil {
 		waiter.element, waiter.wakeUps = window.waiters.PushBack(waiter), make(chan struct{}, 1)
 		waiter.queuedAt = time.Now()
+		// A retry has already waited for its turn.
+		if !isFirst {
+			window.waiters.MoveToFront(waiter.element)
+		}
 	}
 	return false
 }
@@ -136,12 +136,6 @@ func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []ch
 	return wakeUps
 }
 
-// hasBacklog reports that a call has waited twice as long as the rate floor lets one wait, so the demand exceeds that floor.
-func (window *window) hasBacklog() bool {
-	oldest := window.waiters.Front()
-	return oldest != nil && time.Since(oldest.Value.(*slotWaiter).queuedAt) > window.schedule.latestDelays[0]
-}
-
 func (window *window) removeWaiter(waiter *slotWaiter) {
 	if waiter != nil && waiter.element != nil {
 		window.waiters.Remove(waiter.element)
@@ -157,7 +151,7 @@ func (window *window) recordAnswer() {
 
 func (window *window) updateFloor(answerCount float64) {
 	now := time.Now()
-	window.floor.recordAnswers(answerCount, window.waiters.Len() > 0 || now.Before(window.slowStartAt), now)
+	window.floor.recordAnswers(answerCount, window.waiters.Len() > 0 || now.Sub(window.decreasedAt) < slowStartDelay, now)
 }
 
 // isExceeded reports that attempts have started although the window was full, and that calls are waiting.
@@ -199,14 +193,10 @@ func (window *window) getCurrentLatency() time.Duration {
 	return time.Duration(window.sampledLatency.Load())
 }
 
-// getQueueThreshold returns the latency with half of the tolerated queue delay. A window that grew up to the
+// hasQueueDelay reports that attempts have over half of the tolerated queue delay. A window that grew up to the
 // target would overshoot it, because the samples lag by a round trip.
-func (window *window) getQueueThreshold() time.Duration {
-	return window.baseLatency*3/2 + window.schedule.maxQueueDelay/2
-}
-
 func (window *window) hasQueueDelay() bool {
-	return window.getCurrentLatency() > window.getQueueThreshold()
+	return window.getCurrentLatency() > window.baseLatency*3/2+window.schedule.maxQueueDelay/2
 }
 
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
@@ -220,9 +210,9 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	}
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
-	isPrompt := !isRefused && (latency <= window.getQueueThreshold() && !window.hasQueueDelay() || window.baseLatency == 0)
+	isPrompt := !isRefused && (latency <= window.getTargetLatency() && !window.hasQueueDelay() || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
-	if isPrompt && isInUse && !now.Before(window.slowStartAt) {
+	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {
 		window.limit++
 	}
 	switch {
@@ -250,17 +240,17 @@ func (window *window) adjustLimit(now time.Time) {
 		factor = windowDecrease
 	}
 	if len(window.latencies) > 0 {
-		median := window.updateLatencies(elapsed, now)
-		switch target := window.getTargetLatency(); {
-		case median > target:
+		slices.Sort(window.latencies)
+		median := window.latencies[len(window.latencies)/2]
+		window.sampledLatency.Store(int64(median))
+		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
+			base := answers[len(answers)/2]
+			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+elapsed/baseDriftDivisor)
+		}
+		if target := window.getTargetLatency(); median > target {
 			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
-		case window.hasQueueDelay():
+		} else if window.hasQueueDelay() {
 			factor = min(factor, 1)
-			if window.hasBacklog() {
-				window.limit, window.slowStartAt = max(window.limit*windowDrain, minWindow), now.Add(slowStartDelay)
-			}
-		default:
-			window.drainedAt = now
 		}
 	}
 	wasCongested := window.isCongested
@@ -268,24 +258,6 @@ func (window *window) adjustLimit(now time.Time) {
 		window.limit = min(window.limit*factor, float64(2*window.peakCount+windowHeadroom))
 	} else if wasCongested && float64(window.pendingCount) <= 2*window.limit {
 		// While most attempts bypass the window, a further decrease has no effect but to slow the recovery.
-		window.limit = max(min(window.limit, float64(window.peakCount))*factor, minWindow)
-		window.decreasedAt, window.slowStartAt = now, now.Add(slowStartDelay)
+		window.limit, window.decreasedAt = max(min(window.limit, float64(window.peakCount))*factor, minWindow), now
 	}
-}
-
-// updateLatencies sets sampledLatency, which it returns, and baseLatency. elapsed is the time since the last update.
-func (window *window) updateLatencies(elapsed time.Duration, now time.Time) time.Duration {
-	slices.Sort(window.latencies)
-	median := window.latencies[len(window.latencies)/2]
-	window.sampledLatency.Store(int64(median))
-	drift := elapsed / baseDriftDivisor
-	if window.hasBacklog() && now.Sub(window.drainedAt) < maxDrainDuration {
-		// The delay is a queue that this window maintains. A base that followed it would raise the target without end.
-		drift = 0
-	}
-	if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
-		base := answers[len(answers)/2]
-		window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+drift)
-	}
-	return median
 }

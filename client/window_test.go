@@ -38,16 +38,27 @@ func TestGoodputSurvivesFourTimesTheCapacity(t *testing.T) {
 	})
 }
 
-// A base latency that followed the client's own queue would add 5 ms to it in each second.
-func TestQueueDoesNotGrowDuringALongOverload(t *testing.T) {
+func TestRiseOfLatencyAndDemandCausesNoMiss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const serviceTime, duration = 4 * millisecond, time.Minute
-		network := startQueueingNetwork(t, func() time.Duration { return serviceTime })
-		var median atomic.Int64
-		time.AfterFunc(duration, func() { median.Store(network.client.reads.window.sampledLatency.Load()) })
-		answered, capacity := len(network.runReads(int(2*duration/serviceTime), serviceTime/2)), int(duration/serviceTime)
-		if latency := time.Duration(median.Load()); latency == 0 || latency > 150*millisecond || answered < capacity*95/100 {
-			t.Errorf("%d reads were answered, at a final latency of %v; expected 95%% of %d, at 150ms or less", answered, latency, capacity)
+		const promptCount, batchSize = 800, 5000
+		network := startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
+			if request.index < promptCount {
+				return respondAfter(5*millisecond, sendValue)
+			}
+			return respondAfter(100*millisecond, sendValue)
+		})
+		network.runReads(promptCount, 5*millisecond)
+		var missCount atomic.Int64
+		var readers sync.WaitGroup
+		for range batchSize {
+			readers.Go(func() {
+				if _, err := network.client.Get(t.Context(), "key"); err != nil {
+					missCount.Add(1)
+				}
+			})
+		}
+		if readers.Wait(); missCount.Load() != 0 {
+			t.Errorf("%d of %d reads missed the default timeout", missCount.Load(), batchSize)
 		}
 	})
 }
@@ -64,6 +75,16 @@ func TestFreeSlotGoesToAWaiterAndReturnsIfUnused(t *testing.T) {
 	window.releaseSlots(0, &second)
 	if len(third.wakeUps) != 1 || !window.acquireSlot(true, false, &third) || window.pendingCount != 1 {
 		t.Errorf("the slot of a cancelled waiter did not pass to the next; %d slots are in use", window.pendingCount)
+	}
+}
+
+func TestRetryGetsASlotBeforeFirstAttempts(t *testing.T) {
+	window := &window{schedule: &readSchedule, limit: 1, pendingCount: 1}
+	var first, retry slotWaiter
+	window.acquireSlot(true, false, &first)
+	window.acquireSlot(false, false, &retry)
+	if window.releaseSlots(1, nil); first.hasSlot || !retry.hasSlot {
+		t.Errorf("hasSlot is %t for the first attempt and %t for the retry", first.hasSlot, retry.hasSlot)
 	}
 }
 
