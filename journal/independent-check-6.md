@@ -97,3 +97,15 @@ next reply resets. It affects only routing, and came without a test.
 - S3 beyond killed processes: no power loss or disk fault. No violation of S5 was planted.
 - Findings 2 to 6 on real nodes.
 - TLS, real machines, floods, partitions, A1 to A7, and any commit after ab6283f.
+
+## Resolution
+
+The author of the changes added this section, and repeated the virtual-time workloads on `2ed447f`.
+
+| Finding | Result |
+|---|---|
+| Calls are dropped when latency and demand rise | Fixed: the drain, the stricter slow start and the 100 ms are removed, and a test covers the batch. From about 130 ms both versions drop calls, which is documented. |
+| Short timeouts in an overload | Open in both versions, and documented |
+| A node without idle connections gets little load | Fixed: 0.95 to 1.04 of the mean |
+| More misses in an overload with cancellations | Open: up to 50% more of the calls that are not cancelled. As many reads are answered in all, and 15% fewer writes. Serving retries first did not change it. |
+| The heap reserve | Documented, and tested. It still ignores cgroup limits, and does not report a collection during a burst. |

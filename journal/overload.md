@@ -186,6 +186,38 @@ Single runs of a shortened `overload.yaml`. The gate is the worst second over th
 - The limit on waiting calls was not adopted. As a default it fails the calls of a batch job that would all have been served, and it does not reach the gate.
 - Four generators in their own network namespaces, with two threads each, gave 39%, while the host took 12% of the time.
 
+## Three faults of the client, and a reserve for the generator
+
+A trace of all 16 windows, four times a second, showed these:
+
+- Once most endpoints were within `Retry-After`, the blocked ones were most of the rest, so first attempts went to them. In one trace the
+  goodput fell by a third for 0.5 s. `Retry-After` is now a rank among three unsuspected endpoints.
+- A free slot woke two waiters, and a new call usually took it first. The loser went to the back of the queue. The wake-ups ran under the window's
+  mutex, for which about 600 goroutines waited on average. A slot now passes to one waiter.
+- The base latency follows the client's own queue: from 25 to 77 ms in 10 s. The windows grow with it, until the generator has no free file descriptor. **This is open.**
+
+Single runs of a shortened scenario. The rows are cumulative. The host's share varied, so differences of under ten points mean little.
+
+| Variant | Worst second over best |
+|---|---|
+| `e401393` | 42% |
+| The generator has 8 GB of mapped heap, and never collects | 68%, 75% |
+| `Retry-After` as a rank, and a tolerated queue delay of 70 ms, not 150 | 77% |
+| Slots pass to waiters. While calls wait, the window drains the queue and the base does not rise. With 150 ms, and with 100 ms | 82%; 94%, 76% |
+| The latter without the mapped heap | 17% |
+| `ab6283f`: that only under a backlog, a rank for idle connections, and `HeapReserve` | 84%, 91%, 80% |
+| **Chosen, nearly `2ed447f`:** no drain, the base rises, and 150 ms again | 65% with up to 4 cores stolen, 83% |
+
+`ab6283f` kept 11,000 connections and a median of 100 ms, against 18,500 and 200 ms. But [the sixth check](independent-check-6.md) found that it dropped
+70% of the reads when latency and demand rose together, with capacity to spare. Missed reads matter more than this gate. Not tried: draining only
+while the fastest samples stay near the base, which added latency does not allow.
+
+The reserve took three forms, because Go returns free pages beyond the heap that was in use at its last collection. With a ballast, and then with a
+memory limit alone, 55,000 page faults a second resumed in mid-burst. Filling the heap before the last collection left about 1,000.
+
+**The reserve is a large part of the gain, and is no fix of the product.** The cluster gets the same load, but the gate no longer covers what 100,000
+waiting calls cost one client process. The sixth check judged it as strict for the cluster, and less strict for the Go client.
+
 ## The gate needs a constant capacity
 
 The gate compares seconds of a saturated machine, so it also measures the host. In alternate runs, `e401393` reached 0, 0 and 49%, and `ab6283f`
@@ -193,3 +225,8 @@ The gate compares seconds of a saturated machine, so it also measures the host. 
 
 The rule for further runs was fixed before they started: for each of seeds 1 to 3, the first run in which the host takes at most 0.5 cores in every
 second of the burst counts, whatever its verdict. Every other run is reported too.
+
+The next three runs, of `2ed447f`, all counted: 82, **76** and 84%, against 0, 41 and 18% for `e401393`. So the gate still fails, and not only because of
+stolen time. The best second of `e401393` was higher, at up to 60,542 reads against 51,101, for a cause that I did not find. The intermediate `79f2682`
+had 78, 80 and 87% on a quiet host, and 74% on a busy one. In all four full runs in which the host took about 3 cores or more in a second, the goodput of `e401393` fell to
+nearly zero. That of `ab6283f` stayed above 10,000 with up to 12.7 cores taken.

@@ -26,9 +26,8 @@ const (
 	refillChunkSize, refillWorkerCount = 16 << 20, 4
 )
 
-// HeapReserve is mapped, free heap for a burst. A generator represents many client processes. Their page faults and
-// garbage collections do not coincide, but its own stall all of its clients at once, and the goodput would show
-// those stalls. See journal/overload.md.
+// HeapReserve is mapped, free heap for a burst. The generator's page faults and garbage collections stall all of its
+// clients at once, and the goodput would then measure the generator instead of the cluster. See journal/overload.md.
 type HeapReserve struct {
 	size, previousMemoryLimit int64
 	previousGCPercent         int
