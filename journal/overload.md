@@ -230,3 +230,13 @@ The next three runs, of `2ed447f`, all counted: 82, **76** and 84%, against 0, 4
 stolen time. The best second of `e401393` was higher, at up to 60,542 reads against 51,101, for a cause that I did not find. The intermediate `79f2682`
 had 78, 80 and 87% on a quiet host, and 74% on a busy one. In all four full runs in which the host took about 3 cores or more in a second, the goodput of `e401393` fell to
 nearly zero. That of `ab6283f` stayed above 10,000 with up to 12.7 cores taken.
+
+## Two checks of `2ed447f` for side effects
+
+**Reads of 3 nodes at saturation.** In alternate runs on a busy host it served 72,000, 78,000 and 91,000 a second, against 93,000, 94,000 and 112,000 for `e401393`.
+Shorter alternate runs on another machine, with 20,000 keys and one server binary, did not repeat that: 95,000 to 99,000 against 92,000 to 100,000. It is unresolved.
+With 4,096 reads in progress on 64 nodes, the ranges were 74,000 to 104,000 and 42,000 to 105,000.
+
+**`share-sweep.yaml` at 30%.** Both runs missed 13,000 to 15,000 reads, where four earlier ones missed at most 137. Late in that step, 5.7 and 6.4% of the keys failed
+every read and the others none, and writes failed too. So one of the 16 groups had probably lost its majority, which no client causes. I did not confirm that from
+the groups' members. For the first 3 s the median of all reads was over 600 ms, so a lost shard still harms the others at its onset.

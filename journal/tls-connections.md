@@ -44,7 +44,7 @@ which the host took over 3% of the time, so the host, and not the rate floor, is
 hedges fell from about 300,000 to 30,000, and the median from 77–99 to 45–54 ms. The machine has no reserve: the generator takes 10 of its 32 cores.
 
 Six more alternate runs fell on a busy host. `e401393` missed 1,118,617, 605,537 and 1,275,411 reads, while the host took 31, 10 and 26% of the attack
-phase. `2ed447f` missed 803,037, 148,929 and none, at 17, 1 and 0.1%. Its second run missed most of them outside that phase, and lost 3% over its
+phase. `2ed447f` missed 803,037, 148,929 and none, at 17, 1 and 0.1%. Its second run had 95,772 of them outside that phase, and lost 3% over its
 whole length. The conditions differed too much to compare the commits. The scenario needs a machine with a reserve.
 
 ## The profile
