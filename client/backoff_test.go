@@ -49,12 +49,7 @@ func TestNewClientReachesTenNodes(t *testing.T) {
 func TestSaturatedClientWithNewConnectionsRarelyHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const promptCount, readCount = 2000, 8000
-		network := startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
-			if request.index < promptCount {
-				return respondAfter(10*millisecond, sendValue)
-			}
-			return respondAfter([]time.Duration{200 * millisecond, 200 * millisecond, 550 * millisecond}[request.index%3], sendValue)
-		})
+		network := startSlowingNetwork(t, 40, promptCount, 10*millisecond, 200*millisecond, 200*millisecond, 550*millisecond)
 		network.client.config.DisableKeepAlives = true
 		answeredCount := len(network.runReads(readCount, millisecond))
 		if hedgeCount := network.client.GetCounters().Hedges; answeredCount != readCount || hedgeCount > readCount/20 {

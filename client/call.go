@@ -215,16 +215,15 @@ func (call *call) selectEndpoint(now time.Time, isDue bool) *endpoint {
 	if len(call.attempts) == 0 {
 		return pickEndpoint(endpoints, call.request, now, func(*endpoint) bool { return true })
 	}
-	isBusy := func(candidate *endpoint) bool { return isPending(candidate.getBusyUntil(call.request), now) }
 	selected := pickEndpoint(endpoints, call.request, now, func(candidate *endpoint) bool {
-		return !isBusy(candidate) && !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return attempt.endpoint == candidate })
+		return !candidate.isBusy(call.request, now) && !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return attempt.endpoint == candidate })
 	})
 	if selected != nil {
 		return selected
 	}
 	// A second connection to a node that has not replied helps only if the first one is broken.
 	return pickEndpoint(endpoints, call.request, now, func(candidate *endpoint) bool {
-		return !isBusy(candidate) && (isDue || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool {
+		return !candidate.isBusy(call.request, now) && (isDue || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool {
 			return attempt.endpoint == candidate && !attempt.isAccepted
 		}))
 	})

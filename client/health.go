@@ -80,6 +80,11 @@ func (health *health) getBusyUntil(request *request) *atomic.Pointer[time.Time] 
 	return &health.readsBusyUntil
 }
 
+// isBusy reports that the endpoint is within a Retry-After that applies to request.
+func (health *health) isBusy(request *request, now time.Time) bool {
+	return isPending(health.getBusyUntil(request), now)
+}
+
 func isPending(instant *atomic.Pointer[time.Time], now time.Time) bool {
 	until := instant.Load()
 	return until != nil && now.Before(*until)
@@ -92,7 +97,7 @@ func (endpoint *endpoint) getLoad(request *request, now time.Time) int {
 	if load > 0 && load >= endpoint.pool.ConnsCount() {
 		load++
 	}
-	if isPending(endpoint.getBusyUntil(request), now) {
+	if endpoint.isBusy(request, now) {
 		load += maxConnections
 	}
 	return load
@@ -106,7 +111,7 @@ func pickEndpoint(endpoints []*endpoint, request *request, now time.Time, isElig
 		switch candidate := endpoints[rand.IntN(len(endpoints))]; {
 		case !isEligible(candidate):
 		case candidate.isSuspected():
-			if !isPending(candidate.getBusyUntil(request), now) && candidate.admitProbe(now) {
+			if !candidate.isBusy(request, now) && candidate.admitProbe(now) {
 				return candidate
 			}
 			suspected = candidate

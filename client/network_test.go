@@ -71,6 +71,16 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 	return network
 }
 
+// startSlowingNetwork answers promptCount requests after promptLatency, and the others after each of slowLatencies in turn.
+func startSlowingNetwork(t *testing.T, nodeCount, promptCount int, promptLatency time.Duration, slowLatencies ...time.Duration) *fakeNetwork {
+	return startFakeNetwork(t, nodeCount, func(request receivedRequest) behaviour {
+		if request.index < promptCount {
+			return respondAfter(promptLatency, sendValue)
+		}
+		return respondAfter(slowLatencies[request.index%len(slowLatencies)], sendValue)
+	})
+}
+
 func (network *fakeNetwork) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	if network.dialError != nil {
 		return nil, network.dialError

@@ -41,12 +41,7 @@ func TestGoodputSurvivesFourTimesTheCapacity(t *testing.T) {
 func TestRiseOfLatencyAndDemandCausesNoMiss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const promptCount, batchSize = 800, 5000
-		network := startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
-			if request.index < promptCount {
-				return respondAfter(5*millisecond, sendValue)
-			}
-			return respondAfter(100*millisecond, sendValue)
-		})
+		network := startSlowingNetwork(t, 40, promptCount, 5*millisecond, 100*millisecond)
 		network.runReads(promptCount, 5*millisecond)
 		var missCount atomic.Int64
 		var readers sync.WaitGroup
@@ -171,12 +166,7 @@ func TestClientKeepsItsUsualRateWhileTheClusterIsSlowForOtherReasons(t *testing.
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			network := startFakeNetwork(t, test.nodeCount, func(request receivedRequest) behaviour {
-				if request.index < test.promptCount {
-					return respondAfter(test.promptLatency, sendValue)
-				}
-				return respondAfter(test.slowLatency, sendValue)
-			})
+			network := startSlowingNetwork(t, test.nodeCount, test.promptCount, test.promptLatency, test.slowLatency)
 			if answeredCount := len(network.runReads(test.readCount, test.interval)); answeredCount != test.readCount {
 				t.Errorf("%s: %d of %d reads were answered", name, answeredCount, test.readCount)
 			}
