@@ -26,6 +26,9 @@ const (
 // idleInterval is how often a stream whose rate is zero evaluates its rate again.
 const idleInterval = 10 * time.Millisecond
 
+// maxStartBatchSize is the number of overdue requests that one goroutine starts.
+const maxStartBatchSize = 32
+
 // rankingShiftStep is the golden ratio: its multiples modulo 1 never come close to a recent one.
 const rankingShiftStep = math.Phi - 1
 
@@ -38,20 +41,40 @@ func runOpenLoop(ctx context.Context, random *rand.Rand, getRate func(time.Time)
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	requestContext := context.WithoutCancel(ctx)
+	var dueRequests []request
 	for scheduled := time.Now(); ; {
 		rate, delay := getRate(scheduled), idleInterval
 		if rate > 0 {
 			delay = time.Duration(min(random.ExpFloat64()/rate, 1e9) * float64(time.Second))
 		}
-		if scheduled = scheduled.Add(delay); !timing.SleepUntil(ctx, scheduled) {
+		scheduled = scheduled.Add(delay)
+		if len(dueRequests) == maxStartBatchSize || time.Until(scheduled) > 0 {
+			startRequests(requestContext, &requests, dueRequests)
+			dueRequests = nil
+		}
+		if len(dueRequests) == 0 && !timing.SleepUntil(ctx, scheduled) {
 			return
 		}
 		if rate > 0 {
 			if send := drawRequest(scheduled); send != nil {
-				requests.Go(func() { send(requestContext) })
+				dueRequests = append(dueRequests, send)
 			}
 		}
 	}
+}
+
+// startRequests costs its caller one goroutine start. A loop that started each request itself would fall seconds
+// behind its schedule on a saturated machine, and the requests would expire before they were sent.
+func startRequests(ctx context.Context, group *sync.WaitGroup, requests []request) {
+	if len(requests) == 0 {
+		return
+	}
+	group.Go(func() {
+		for _, send := range requests[1:] {
+			group.Go(func() { send(ctx) })
+		}
+		requests[0](ctx)
+	})
 }
 
 // RunLoad sends the scenario's load until ctx ends, and then waits for the operations in progress.
