@@ -1,13 +1,22 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// getBackoffEnd returns the time until which a read's last attempt needs no hedge, because its node has just
-// completed a handshake. Each such attempt that is unanswered makes a slow cluster more likely than an
-// attacked node. This is the only congestion control of a client with one call at a time. See journal/overload.md.
+// needsBackoff reports that a hedge would displace a waiting call, or that the last attempt's node has just completed
+// a handshake. The latter is the only congestion control of a client with one call at a time. See journal/overload.md.
+func (call *call) needsBackoff(now time.Time, isDue bool) bool {
+	window := &call.class.window
+	return window.hasBacklog(now) || call.attempts[len(call.attempts)-1].isPendingAfterHandshake() && (!isDue || window.isSaturated())
+}
+
+// getBackoffEnd returns the time until which a backoff postpones a read's hedge. Each unanswered attempt that has
+// completed a handshake makes a slow cluster more likely than an attacked node.
 func (call *call) getBackoffEnd() time.Time {
 	schedule := call.class.schedule
-	if schedule.maxBackoffShare == 0 || len(call.attempts) == 0 || !call.attempts[len(call.attempts)-1].isPendingAfterHandshake() {
+	if schedule.maxBackoffShare == 0 || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return !attempt.isAccepted }) {
 		return time.Time{}
 	}
 	handshakeCount := 0.0

@@ -126,7 +126,7 @@ func (call *call) acceptReply(reply *reply) *reply {
 // tryAttempt starts an attempt if the window, an endpoint and the budget allow it, and sets the time of the next try.
 func (call *call) tryAttempt(now time.Time) {
 	isDue := !now.Before(call.latestAt)
-	if end := call.getBackoffEnd(); now.Before(end) && (!isDue || call.class.window.isSaturated()) {
+	if end := call.getBackoffEnd(); now.Before(end) && call.needsBackoff(now, isDue) {
 		call.scheduleTry(end, now)
 		return
 	}
@@ -198,6 +198,9 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 		call.isLate = true
 		call.class.recordLatency(call.timeout)
 	}
+	// A short timeout must not start attempts faster than the cluster answers them.
+	unscaledDelay := schedule.getLatestDelay(attemptIndex, schedule.referenceTimeout)
+	latestDelay = max(latestDelay, min(unscaledDelay, time.Duration(call.class.window.sampledLatency.Load())))
 	if call.class.isClusterOverloaded() {
 		latestDelay = max(latestDelay, call.getScheduleTimeout()/sparseAttemptCount)
 	}
@@ -239,7 +242,7 @@ func (call *call) startAttempt(endpoint *endpoint, now time.Time) {
 	reply := &reply{request: call.request, endpoint: endpoint, startedAt: now}
 	call.attempts = append(call.attempts, reply)
 	call.pendingCount++
-	timeout := min(call.deadline.Sub(now), maxAttemptDuration)
+	timeout := min(max(call.deadline.Sub(now), call.class.schedule.minAttemptTimeout), maxAttemptDuration)
 	promptLatency := promptReplyFactor * call.class.getEarlyDelay(0)
 	go func() {
 		endpoint.send(reply, timeout)

@@ -18,6 +18,9 @@ type schedule struct {
 	latestDelays []time.Duration
 	// referenceTimeout is the timeout for which latestDelays is designed. A shorter one scales them down.
 	referenceTimeout time.Duration
+	// minAttemptTimeout lets an attempt outlast its call. One that ended with a short deadline would close a healthy
+	// connection, suspect its endpoint, and hide its latency from the window.
+	minAttemptTimeout time.Duration
 	// maxQueueDelay is the rise of the median latency from which the window shrinks.
 	maxQueueDelay time.Duration
 	// The bounds of the backoff after a handshake, as shares of the timeout. Zero disables it.
@@ -37,12 +40,13 @@ const (
 // The tenth attempt of a read starts within 1.65 s, and the eighth attempt of a write within 3.8 s.
 var (
 	readSchedule = schedule{
-		defaultTimeout:   5 * time.Second,
-		minHedgeDelay:    30 * millisecond,
-		referenceTimeout: 2 * time.Second,
-		maxQueueDelay:    150 * millisecond,
-		minBackoffShare:  0.05,
-		maxBackoffShare:  0.375,
+		defaultTimeout:    5 * time.Second,
+		minHedgeDelay:     30 * millisecond,
+		referenceTimeout:  2 * time.Second,
+		minAttemptTimeout: time.Second,
+		maxQueueDelay:     150 * millisecond,
+		minBackoffShare:   0.05,
+		maxBackoffShare:   0.375,
 		latestDelays: []time.Duration{
 			400 * millisecond, 300 * millisecond, 200 * millisecond, 200 * millisecond, 150 * millisecond,
 			100 * millisecond, 100 * millisecond, 100 * millisecond, 100 * millisecond, 500 * millisecond,

@@ -20,6 +20,7 @@ const (
 	maxSampleAge                       = time.Second
 	// maxRefusedShare is twice what a flood of a tenth of the nodes can cause.
 	maxRefusedShare = 0.2
+	maxRefusalAge   = 5 * time.Second
 	// The factors by which one adjustment multiplies the window.
 	windowIncrease, windowDecrease, maxWindowDecrease = 1.125, 0.85, 0.4
 	// slowStartDelay is the time after a decrease from which a full window doubles in each round trip again.
@@ -42,9 +43,9 @@ type window struct {
 	floor   rateFloor
 
 	// sampledLatency is the median of the last samples, and baseLatency the least recent one. Both are zero at first.
-	sampledLatency          atomic.Int64
-	baseLatency             time.Duration
-	adjustedAt, decreasedAt time.Time
+	sampledLatency                     atomic.Int64
+	baseLatency                        time.Duration
+	adjustedAt, decreasedAt, refusedAt time.Time
 	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
 	isCongested bool
 	// peakCount is the greatest pendingCount since adjustedAt.
@@ -136,6 +137,18 @@ func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []ch
 	return wakeUps
 }
 
+// hasBacklog reports that a call has waited twice as long as the rate floor lets one wait, so the demand exceeds that floor.
+func (window *window) hasBacklog(now time.Time) bool {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	return window.hasBacklogLocked(now)
+}
+
+func (window *window) hasBacklogLocked(now time.Time) bool {
+	oldest := window.waiters.Front()
+	return oldest != nil && now.Sub(oldest.Value.(*slotWaiter).queuedAt) > window.schedule.latestDelays[0]
+}
+
 func (window *window) removeWaiter(waiter *slotWaiter) {
 	if waiter != nil && waiter.element != nil {
 		window.waiters.Remove(waiter.element)
@@ -199,6 +212,11 @@ func (window *window) hasQueueDelay() bool {
 	return window.getCurrentLatency() > window.baseLatency*3/2+window.schedule.maxQueueDelay/2
 }
 
+// isOverloaded reports a backlog that a refusal has lately confirmed. Added latency alone causes no refusal.
+func (window *window) isOverloaded(now time.Time) bool {
+	return now.Sub(window.refusedAt) < maxRefusalAge && window.hasBacklogLocked(now)
+}
+
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
 
 func (window *window) recordReply(reply *reply, now time.Time) {
@@ -210,9 +228,12 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	}
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
+	if isRefused {
+		window.refusedAt = now
+	}
 	isPrompt := !isRefused && (latency <= window.getTargetLatency() && !window.hasQueueDelay() || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
-	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay {
+	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay && !window.isOverloaded(now) {
 		window.limit++
 	}
 	switch {
@@ -236,6 +257,11 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 func (window *window) adjustLimit(now time.Time) {
 	factor, elapsed := windowIncrease, now.Sub(window.adjustedAt)
 	window.adjustedAt = now
+	drift := elapsed / baseDriftDivisor
+	if window.isOverloaded(now) {
+		// A base that followed this window's own queue would raise the target without end.
+		drift = 0
+	}
 	if float64(window.refusedCount) > maxRefusedShare*float64(window.countSamples()) {
 		factor = windowDecrease
 	}
@@ -245,7 +271,7 @@ func (window *window) adjustLimit(now time.Time) {
 		window.sampledLatency.Store(int64(median))
 		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
 			base := answers[len(answers)/2]
-			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+elapsed/baseDriftDivisor)
+			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+drift)
 		}
 		if target := window.getTargetLatency(); median > target {
 			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
