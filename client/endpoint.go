@@ -7,9 +7,11 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -137,6 +139,7 @@ func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.
 	header.SetMethod(request.method)
 	header.SetHost(endpoint.host)
 	header.SetRequestURI(endpoint.basePath + request.target)
+	header.Set(protocol.RequestIDHeader, strconv.FormatUint(rand.Uint64(), 32))
 	if endpoint.config.DisableKeepAlives {
 		header.SetConnectionClose()
 	}

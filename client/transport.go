@@ -1,11 +1,17 @@
 package client
 
 import (
+	"bytes"
+	"errors"
 	"net"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 )
+
+var errMismatchedResponse = errors.New("the response has the " + protocol.RequestIDHeader + " of another request: a proxy may have cached or repeated it")
 
 // sharedBuffers sends no request. It only lends its pools of buffers to every endpoint of the process.
 var sharedBuffers fasthttp.HostClient
@@ -53,5 +59,12 @@ func exchangeMessages(connection net.Conn, request *fasthttp.Request, response *
 	reader := sharedBuffers.AcquireReader(connection)
 	defer sharedBuffers.ReleaseReader(reader)
 	response.SkipBody = request.Header.IsHead()
-	return response.ReadLimitBody(reader, maxResponseSize)
+	if err := response.ReadLimitBody(reader, maxResponseSize); err != nil {
+		return err
+	}
+	// A response has no ID if a proxy wrote it, or if the node did not read the request.
+	if requestID := response.Header.Peek(protocol.RequestIDHeader); len(requestID) > 0 && !bytes.Equal(requestID, request.Header.Peek(protocol.RequestIDHeader)) {
+		return errMismatchedResponse
+	}
+	return nil
 }

@@ -1,10 +1,14 @@
 package client
 
 import (
+	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 )
 
 func TestOnlyACompleteExchangeKeepsItsConnection(t *testing.T) {
@@ -28,4 +32,27 @@ func TestOnlyACompleteExchangeKeepsItsConnection(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestResponseToAnotherRequestIsNoAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var firstID atomic.Pointer[string]
+		network := startFakeNetwork(t, 1, func(receivedRequest) behaviour {
+			return func(writer http.ResponseWriter, request *http.Request) {
+				firstID.CompareAndSwap(nil, new(request.Header.Get(protocol.RequestIDHeader)))
+				writer.Header().Set(protocol.RequestIDHeader, *firstID.Load())
+				writer.Header().Set("ETag", `"7"`)
+				sendOutcome(protocol.OutcomeSaved)(writer, request)
+			}
+		})
+		if _, err := network.client.Get(t.Context(), "first"); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := network.client.Get(t.Context(), "second"); !errors.Is(err, errMismatchedResponse) {
+			t.Errorf("Get returned %v, expected %v", err, errMismatchedResponse)
+		}
+		if result, _ := network.client.Put(t.Context(), "third", nil); result.Outcome != OutcomeUnknown {
+			t.Errorf("Put returned %q, expected %q", result.Outcome, OutcomeUnknown)
+		}
+	})
 }

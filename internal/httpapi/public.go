@@ -42,6 +42,9 @@ func (handler *publicHandler) serveRequest(request *request) response {
 		handler.metrics.requestCount.Add(1)
 	}
 	operation, result := handler.routeRequest(request)
+	if requestID, isPresent := request.headers.getHeader(protocol.RequestIDHeader); isPresent {
+		result.extraHeaders = append(result.extraHeaders, header{protocol.RequestIDHeader, string(requestID)})
+	}
 	if result.status != http.StatusContinue {
 		handler.metrics.recordResponse(operation, result.status, time.Since(startedAt))
 	}

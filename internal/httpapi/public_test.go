@@ -36,6 +36,16 @@ func TestPutGetHeadDelete(t *testing.T) {
 	})
 }
 
+func TestResponseRepeatsTheRequestID(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		const name = protocol.RequestIDHeader
+		f.send("GET", "/v1/kv/a", "", name+": first").expectStatus(404).expectHeader(name, "first")
+		f.send("PUT", "/v1/kv/a", "v", adminAuthorization, name+": second").expectStatus(200).expectHeader(name, "second")
+		f.send("GET", "/v1/kv/a", "", name+": third").expectBody("v").expectHeader(name, "third")
+		f.send("GET", "/v1/kv/a", "").expectBody("v").expectHeader(name, "")
+	})
+}
+
 func TestKeysRoundTrip(t *testing.T) {
 	runOnEveryAdapter(t, func(f *fixture) {
 		keys := []string{"https://a.example//b/../c?d=e&f#g", "100%", "a+b c", ".", "..", "/", "新闻", "\x00\xff\r\n", strings.Repeat("\xfe", 1024)}

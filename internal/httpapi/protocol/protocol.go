@@ -29,6 +29,8 @@ const (
 	WriteIDHeader = "Idempotency-Key"
 	// ProblemHeader repeats the type of a problem, because a response to HEAD has no body.
 	ProblemHeader = "Shiftkv-Problem"
+	// RequestIDHeader is repeated in the response, so a client can detect one that belongs to another request.
+	RequestIDHeader = "Shiftkv-Request-Id"
 )
 
 // The outcomes of a write, as they appear in JSON.
