@@ -57,6 +57,7 @@ func (client *Client) startCall(ctx context.Context, class *trafficClass, reques
 	}
 	call := &call{client: client, ctx: ctx, class: class, deadline: deadline, replies: make(chan *reply, maxPendingAttempts)}
 	call.replaceRequest(request)
+	call.waiter.timeout = call.getScheduleTimeout()
 	return call
 }
 
@@ -200,7 +201,7 @@ func (call *call) advanceLatestTime(now time.Time, isDue bool) {
 	}
 	// A short timeout must not start attempts faster than the cluster answers them.
 	unscaledDelay := schedule.getLatestDelay(attemptIndex, schedule.referenceTimeout)
-	latestDelay = max(latestDelay, min(unscaledDelay, time.Duration(call.class.window.sampledLatency.Load())))
+	latestDelay = max(latestDelay, min(unscaledDelay, 2*time.Duration(call.class.window.sampledLatency.Load())))
 	if call.class.isClusterOverloaded() {
 		latestDelay = max(latestDelay, call.getScheduleTimeout()/sparseAttemptCount)
 	}

@@ -25,6 +25,7 @@ type fakeNetwork struct {
 	dialError error
 	// droppedDialCount dials get no reply, as if their nodes were blocked.
 	droppedDialCount int
+	readTimeout      time.Duration
 
 	mutex     sync.Mutex
 	requests  []receivedRequest
@@ -42,7 +43,7 @@ type receivedRequest struct {
 type behaviour func(http.ResponseWriter, *http.Request)
 
 func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) behaviour) *fakeNetwork {
-	network := &fakeNetwork{accepted: make(chan net.Conn), closed: make(chan struct{})}
+	network := &fakeNetwork{accepted: make(chan net.Conn), closed: make(chan struct{}), readTimeout: 2 * time.Second}
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		received := receivedRequest{method: request.Method, writeID: request.Header.Get(protocol.WriteIDHeader), receivedAt: time.Now()}
@@ -135,14 +136,14 @@ func (network *fakeNetwork) openConnections(t *testing.T) {
 	}
 }
 
-// runReads starts reads at a fixed interval, each with a timeout of 2 s, and returns the sorted latencies
+// runReads starts reads at a fixed interval, each with readTimeout, and returns the sorted latencies
 // of those that succeeded.
 func (network *fakeNetwork) runReads(count int, interval time.Duration) []time.Duration {
 	results := make([]time.Duration, count)
 	var readers sync.WaitGroup
 	for index := range count {
 		readers.Go(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+			ctx, cancel := context.WithTimeout(context.Background(), network.readTimeout)
 			defer cancel()
 			startedAt := time.Now()
 			_, err := network.client.Get(ctx, "key")

@@ -62,6 +62,8 @@ type slotWaiter struct {
 	element  *list.Element
 	wakeUps  chan struct{}
 	queuedAt time.Time
+	// timeout is the call's, up to the reference timeout.
+	timeout time.Duration
 	// hasSlot is set from when the window passes a slot to the call until the call uses or returns it.
 	hasSlot bool
 }
@@ -128,7 +130,7 @@ func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []ch
 		// After a short burst every waiter is served in time. In an overload some cannot be, and the newest
 		// is the least likely to time out.
 		next := window.waiters.Front().Value.(*slotWaiter)
-		if time.Since(next.queuedAt) > window.schedule.referenceTimeout/2 {
+		if time.Since(next.queuedAt) > min(next.timeout/2, next.timeout-2*window.getCurrentLatency()) {
 			next = window.waiters.Back().Value.(*slotWaiter)
 		}
 		window.occupySlot(true, next)
@@ -145,8 +147,11 @@ func (window *window) hasBacklog(now time.Time) bool {
 }
 
 func (window *window) hasBacklogLocked(now time.Time) bool {
-	oldest := window.waiters.Front()
-	return oldest != nil && now.Sub(oldest.Value.(*slotWaiter).queuedAt) > window.schedule.latestDelays[0]
+	if window.waiters.Len() == 0 {
+		return false
+	}
+	oldest := window.waiters.Front().Value.(*slotWaiter)
+	return now.Sub(oldest.queuedAt) > window.schedule.getLatestDelay(0, oldest.timeout)
 }
 
 func (window *window) removeWaiter(waiter *slotWaiter) {

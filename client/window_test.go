@@ -75,7 +75,7 @@ func TestFreeSlotGoesToAWaiterAndReturnsIfUnused(t *testing.T) {
 
 func TestRetryGetsASlotBeforeFirstAttempts(t *testing.T) {
 	window := &window{schedule: &readSchedule, limit: 1, pendingCount: 1}
-	var first, retry slotWaiter
+	first, retry := slotWaiter{timeout: time.Hour}, slotWaiter{timeout: time.Hour}
 	window.acquireSlot(true, false, &first)
 	window.acquireSlot(false, false, &retry)
 	if window.releaseSlots(1, nil); first.hasSlot || !retry.hasSlot {

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+)
+
+func TestNearlyExpiredReadsHarmNoEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 1000
+		network := startSlowingNetwork(t, 20, 0, 0, 20*millisecond)
+		network.runReads(readCount, millisecond)
+		dialCount := network.dialCount
+		network.readTimeout = 5 * millisecond
+		network.runReads(readCount, millisecond)
+		time.Sleep(time.Second)
+		if hedgeCount := network.client.GetCounters().Hedges; hedgeCount > 0 || network.dialCount > 2*dialCount {
+			t.Errorf("the reads caused %d hedges, and the dials rose from %d to %d", hedgeCount, dialCount, network.dialCount)
+		}
+		if slices.ContainsFunc(*network.client.endpoints.Load(), (*endpoint).isSuspected) {
+			t.Error("an endpoint that answered every request is suspected")
+		}
+	})
+}
+
+func TestGoodputSurvivesAnOverloadWithShortTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const serviceTime, capacity = 2 * millisecond, 2500
+		network := startQueueingNetwork(t, func() time.Duration { return serviceTime })
+		network.readTimeout = 300 * millisecond
+		if answeredCount := len(network.runReads(3*capacity, serviceTime/3)); answeredCount < capacity*3/4 {
+			t.Errorf("%d reads were answered, expected at least 75%% of %d", answeredCount, capacity)
+		}
+	})
+}
+
+func addWaiter(window *window, queuedAt time.Time) {
+	window.waiters.PushBack(&slotWaiter{queuedAt: queuedAt, timeout: readSchedule.referenceTimeout})
+}
+
+func TestBaseLatencyStaysOnlyInAnOverload(t *testing.T) {
+	for _, test := range []struct{ hasBacklog, hasRefusal bool }{{true, true}, {true, false}, {false, true}} {
+		const baseLatency = 20 * millisecond
+		now := time.Now()
+		window := &window{schedule: &readSchedule, limit: initialWindow, baseLatency: baseLatency, adjustedAt: now}
+		if test.hasBacklog {
+			addWaiter(window, now)
+		}
+		if test.hasRefusal {
+			window.recordReply(&reply{request: &request{}, problem: protocol.ErrOverloaded}, now)
+		}
+		for range minWindowSamples {
+			window.recordReply(&reply{request: &request{}, latency: 150 * millisecond}, now.Add(time.Second))
+		}
+		if isUnchanged := window.baseLatency == baseLatency; isUnchanged != (test.hasBacklog && test.hasRefusal) {
+			t.Errorf("%+v: the base latency went from %v to %v", test, baseLatency, window.baseLatency)
+		}
+	}
+}
+
+func TestBacklogPostponesAHedge(t *testing.T) {
+	for waitDuration, expected := range map[time.Duration]bool{100 * millisecond: false, time.Second: true} {
+		now := time.Now()
+		read := call{class: new(newTrafficClass(&readSchedule)), attempts: []*reply{{startedAt: now}}}
+		addWaiter(&read.class.window, now.Add(-waitDuration))
+		if read.needsBackoff(now, true) != expected {
+			t.Errorf("while a call has waited %v, needsBackoff is not %t", waitDuration, expected)
+		}
+	}
+}
