@@ -45,6 +45,8 @@ type Coordinator struct {
 	shards        []shardState
 	reads, writes admission
 	refresher     refresher
+	// hotReadRate is the sum of the shards' rates of that name.
+	hotReadRate rpc.Rate
 }
 
 // shardState is what this node has observed of one shard's read traffic.

@@ -36,7 +36,7 @@ func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, er
 
 func (c *Coordinator) readValue(operation pstore.Operation, request api.ReadRequest, restartCount int, done func(api.ReadResult, error)) {
 	lookup := wire.ReadRequest{Key: request.Key, OmitValue: request.OmitValue, KnownVersion: request.KnownVersion, Weight: 1}
-	c.sendRead(operation, lookup, c.isShardHot(operation.Shard), func(reply *wire.ReadReply) {
+	c.sendRead(operation, lookup, c.selectRoute(operation.Shard), func(reply *wire.ReadReply) {
 		if reply == nil {
 			done(api.ReadResult{}, api.ErrUnavailable)
 			return
@@ -68,11 +68,10 @@ func needsValue(request *wire.ReadRequest, version wire.Version) bool {
 }
 
 // sendRead sends lookup to a member or a relay. done receives nil if none answered.
-func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadRequest, usesRelays bool, done func(*wire.ReadReply)) {
+func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadRequest, route tstore.Route, done func(*wire.ReadReply)) {
 	lookup.SlotWidth = c.getSlotWidth(operation.Shard)
 	c.groups.CallMember(tstore.MemberCall{
-		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, UsesRelays: usesRelays, SlotWidth: lookup.SlotWidth,
-		IsOwnRelay: usesRelays && c.shouldRelayLocally(operation.Shard),
+		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, Route: route, SlotWidth: lookup.SlotWidth,
 		BuildRequest: func(group wire.GroupAddress, isForRelay bool) wire.Value {
 			request := lookup
 			request.Group, request.IsForRelay = group, isForRelay
@@ -93,7 +92,7 @@ func (c *Coordinator) sendRead(operation pstore.Operation, lookup wire.ReadReque
 // CheckShard reports whether shard answers a read.
 func (c *Coordinator) CheckShard(shard wire.ShardID, done func(bool)) {
 	operation := pstore.Operation{Shard: shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(ReadTimeout)}
-	c.sendRead(operation, wire.ReadRequest{OmitValue: true}, false, func(reply *wire.ReadReply) { done(reply != nil) })
+	c.sendRead(operation, wire.ReadRequest{OmitValue: true}, tstore.RouteMember, func(reply *wire.ReadReply) { done(reply != nil) })
 }
 
 // handleRead serves a read as a relay, or as a member: barrier, then recent or the page, then the value.

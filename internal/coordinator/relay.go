@@ -6,6 +6,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/index"
 	"github.com/jorvik-press/shiftkv/internal/pstore"
 	"github.com/jorvik-press/shiftkv/internal/rpc"
+	"github.com/jorvik-press/shiftkv/internal/tstore"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -23,6 +24,8 @@ const (
 	maxFullyReplicatedShards = 8
 	// maxLocalRelayNodes bounds the batches that a member receives when every node is its own relay.
 	maxLocalRelayNodes = 64
+	// A hot shard uses relays from minRelayedLoadRatio: its share of the hot reads over its group's share of the nodes.
+	minRelayedLoadRatio = 1.5
 	// replicaSyncTimeout leaves the time to forward the reads instead.
 	replicaSyncTimeout = 700 * time.Millisecond
 )
@@ -103,7 +106,7 @@ func (c *Coordinator) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 				}
 			}
 			if state == nil {
-				c.sendRead(operation, read.request, false, answer)
+				c.sendRead(operation, read.request, tstore.RouteMember, answer)
 				continue
 			}
 			c.endpoint.Counters.ReplicaReads += uint64(len(read.callers))
@@ -135,11 +138,23 @@ func (c *Coordinator) shouldReplicate(r *relay, keyCount int) bool {
 	return now < r.replicaUntil
 }
 
-// shouldRelayLocally counts a read of a hot shard, and reports whether this node's own reads fill a batch in
-// each relayInterval. One request for the batch then replaces a round trip to another relay for each read.
-func (c *Coordinator) shouldRelayLocally(shard wire.ShardID) bool {
-	return len(c.directory.Catalog.Roster.Order) <= maxLocalRelayNodes && c.mayReplicateAllShards() &&
-		c.shards[shard].hotReadRate.Add(c.endpoint.Clock.Now(), 1)*relayInterval.Seconds() > 1
+// selectRoute counts a client's read of shard, and chooses where its first attempts go.
+func (c *Coordinator) selectRoute(shard wire.ShardID) tstore.Route {
+	if !c.isShardHot(shard) {
+		return tstore.RouteMember
+	}
+	now, roster := c.endpoint.Clock.Now(), c.directory.Catalog.Roster
+	shardRate, totalRate := c.shards[shard].hotReadRate.Add(now, 1), c.hotReadRate.Add(now, 1)
+	switch {
+	case len(roster.Order) <= maxLocalRelayNodes && c.mayReplicateAllShards() && shardRate*relayInterval.Seconds() > 1:
+		// This node's own reads fill a batch, so one request replaces a round trip to another relay for each read.
+		return tstore.RouteOwnRelay
+	case c.config.HotShardRate == 0 && shardRate/totalRate < minRelayedLoadRatio*float64(roster.GroupSize)/float64(len(roster.Order)):
+		// The hot shards' groups already spread their reads over the cluster, so a relay would only add a hop.
+		return tstore.RouteMember
+	default:
+		return tstore.RouteRelay
+	}
 }
 
 func (c *Coordinator) mayReplicateAllShards() bool {

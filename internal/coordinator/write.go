@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/api"
 	"github.com/jorvik-press/shiftkv/internal/pstore"
+	"github.com/jorvik-press/shiftkv/internal/tstore"
 	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
@@ -117,7 +118,7 @@ func (w *write) lookUpVersion() {
 		w.propose()
 		return
 	}
-	w.coordinator.sendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, false, func(reply *wire.ReadReply) {
+	w.coordinator.sendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, tstore.RouteMember, func(reply *wire.ReadReply) {
 		if reply == nil {
 			w.abort(api.ErrUnavailable)
 			return

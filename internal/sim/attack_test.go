@@ -294,3 +294,13 @@ func TestSlightlyHotShardRelaysAMinorityOfItsReads(t *testing.T) {
 	relayedCount := int(f.GetCounters().RelayedReads)
 	f.require(relayedCount > 0 && relayedCount < load.readCount/3, "%d of %d reads were relayed, expected some and under a third", relayedCount, load.readCount)
 }
+
+// Each shard has twice the rate from which its group of 9 is hot.
+func TestEvenLoadOnHotShardsUsesFewRelays(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 32, 8, 1<<20, 9
+	f := startFixture(t, config)
+	load := f.runReads(f.ListNodes(), 7500, 2*time.Second, func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(50_000)) })
+	relayedCount := int(f.GetCounters().RelayedReads)
+	f.require(load.errorCount == 0 && relayedCount < load.readCount/10, "%d of %d reads were relayed, and %d failed", relayedCount, load.readCount, load.errorCount)
+}

@@ -62,15 +62,24 @@ func NewClient(store *Store) *Client {
 	}
 }
 
+// Route says where the first attempts of a MemberCall go.
+type Route uint8
+
+const (
+	// RouteMember uses no relay.
+	RouteMember Route = iota
+	// RouteRelay uses the relays in this node's region of the roster.
+	RouteRelay
+	// RouteOwnRelay is RouteRelay with this node as the first relay.
+	RouteOwnRelay
+)
+
 // MemberCall is a request that any member can serve.
 type MemberCall struct {
 	Shard    wire.ShardID
 	Class    wire.Class
 	Deadline time.Duration
-	// UsesRelays sends the first attempts to relays in this node's region of the roster.
-	UsesRelays bool
-	// IsOwnRelay, together with UsesRelays, makes this node the relay of the first attempt.
-	IsOwnRelay bool
+	Route    Route
 	// SlotWidth, if above 1, is the number of consecutive members that share each time slot.
 	SlotWidth uint8
 	// BuildRequest returns the request for one attempt, or nil to give up.
@@ -147,9 +156,9 @@ func (c *Client) selectSlotMember(memberCount int, group wire.GroupID, slotWidth
 func (call *memberCall) runRound(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
-	if region := c.directory.Catalog.Roster.RelayRegion; call.UsesRelays && round < min(relayRoundCount, len(region)) {
+	if region := c.directory.Catalog.Roster.RelayRegion; call.Route != RouteMember && round < min(relayRoundCount, len(region)) {
 		relay := c.endpoint.Self
-		if round > 0 || !call.IsOwnRelay {
+		if round > 0 || call.Route != RouteOwnRelay {
 			relay = c.orderRelays(region, call.Shard)[round]
 		}
 		call.sendAttempt(relay, group, true)
