@@ -7,9 +7,12 @@ import (
 
 // needsBackoff reports that a hedge would displace a waiting call, or that the last attempt's node has just completed
 // a handshake. The latter is the only congestion control of a client with one call at a time. See journal/overload.md.
-func (call *call) needsBackoff(now time.Time, isDue bool) bool {
+func (call *call) needsBackoff(isDue bool) bool {
 	window := &call.class.window
-	return window.hasBacklog(now) || call.attempts[len(call.attempts)-1].isPendingAfterHandshake() && (!isDue || window.isSaturated())
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	isSaturated := window.waiters.Len() > 0 && window.hasQueueDelay()
+	return window.hasBacklog() || call.attempts[len(call.attempts)-1].isPendingAfterHandshake() && (!isDue || isSaturated)
 }
 
 // getBackoffEnd returns the time until which a backoff postpones a read's hedge. Each unanswered attempt that has

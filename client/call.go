@@ -127,7 +127,7 @@ func (call *call) acceptReply(reply *reply) *reply {
 // tryAttempt starts an attempt if the window, an endpoint and the budget allow it, and sets the time of the next try.
 func (call *call) tryAttempt(now time.Time) {
 	isDue := !now.Before(call.latestAt)
-	if end := call.getBackoffEnd(); now.Before(end) && call.needsBackoff(now, isDue) {
+	if end := call.getBackoffEnd(); now.Before(end) && call.needsBackoff(isDue) {
 		call.scheduleTry(end, now)
 		return
 	}

@@ -38,17 +38,13 @@ func TestGoodputSurvivesAnOverloadWithShortTimeouts(t *testing.T) {
 	})
 }
 
-func addWaiter(window *window, queuedAt time.Time) {
-	window.waiters.PushBack(&slotWaiter{queuedAt: queuedAt, timeout: readSchedule.referenceTimeout})
-}
-
 func TestBaseLatencyStaysOnlyInAnOverload(t *testing.T) {
 	for _, test := range []struct{ hasBacklog, hasRefusal bool }{{true, true}, {true, false}, {false, true}} {
 		const baseLatency = 20 * millisecond
 		now := time.Now()
 		window := &window{schedule: &readSchedule, limit: initialWindow, baseLatency: baseLatency, adjustedAt: now}
 		if test.hasBacklog {
-			addWaiter(window, now)
+			window.waiters.PushBack(&slotWaiter{})
 		}
 		if test.hasRefusal {
 			window.recordReply(&reply{request: &request{}, problem: protocol.ErrOverloaded}, now)
@@ -63,12 +59,28 @@ func TestBaseLatencyStaysOnlyInAnOverload(t *testing.T) {
 }
 
 func TestBacklogPostponesAHedge(t *testing.T) {
-	for waitDuration, expected := range map[time.Duration]bool{100 * millisecond: false, time.Second: true} {
-		now := time.Now()
-		read := call{class: new(newTrafficClass(&readSchedule)), attempts: []*reply{{startedAt: now}}}
-		addWaiter(&read.class.window, now.Add(-waitDuration))
-		if read.needsBackoff(now, true) != expected {
-			t.Errorf("while a call has waited %v, needsBackoff is not %t", waitDuration, expected)
+	read := call{class: new(newTrafficClass(&readSchedule)), attempts: []*reply{{}}}
+	read.class.window.pendingCount = 1
+	for index, expected := range []bool{false, false, true} {
+		if read.class.window.waiters.PushBack(&slotWaiter{}); read.needsBackoff(true) != expected {
+			t.Errorf("with %d waiting calls, needsBackoff is not %t", index+1, expected)
 		}
+	}
+}
+
+func TestOverloadTightensTheRateFloor(t *testing.T) {
+	for refusalAge, expected := range map[time.Duration]bool{0: false, time.Hour: true} {
+		synctest.Test(t, func(t *testing.T) {
+			const answerRate, pendingCount = 1000, 500
+			rate := decayingRate{count: answerRate, seconds: 1}
+			window := &window{schedule: &readSchedule, limit: minWindow, pendingCount: pendingCount, refusedAt: time.Now().Add(-refusalAge)}
+			window.floor = rateFloor{usual: rate, recent: rate, credit: answerRate}
+			for range 3 * pendingCount {
+				window.waiters.PushBack(&slotWaiter{})
+			}
+			if window.acquireSlot(true, true, &slotWaiter{}) != expected {
+				t.Errorf("%v after a refusal, acquireSlot is not %t", refusalAge, expected)
+			}
+		})
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// maxRefusedShare is twice what a flood of a tenth of the nodes can cause.
 	maxRefusedShare = 0.2
 	maxRefusalAge   = 5 * time.Second
+	// A backlog is over backlogFactor waiting calls for each attempt in progress.
+	backlogFactor = 2
 	// The factors by which one adjustment multiplies the window.
 	windowIncrease, windowDecrease, maxWindowDecrease = 1.125, 0.85, 0.4
 	// slowStartDelay is the time after a decrease from which a full window doubles in each round trip again.
@@ -80,7 +82,11 @@ func (window *window) acquireSlot(isFirst, isDue bool, waiter *slotWaiter) bool 
 	isFull := window.pendingCount >= int(window.limit)
 	if isFull && isDue && waiter != nil {
 		window.updateFloor(0)
-		isDue = window.floor.admitsCall(window.pendingCount, window.baseLatency+window.schedule.referenceTimeout/2)
+		maxLatency := window.baseLatency + window.schedule.referenceTimeout/2
+		if window.isOverloaded(time.Now()) {
+			maxLatency = min(maxLatency, 2*window.getTargetLatency())
+		}
+		isDue = window.floor.admitsCall(window.pendingCount, maxLatency)
 	}
 	// While most attempts wait in queues, a slow one is no sign of a silent node, and its hedge only adds load.
 	isUselessHedge := waiter == nil && window.hasQueueDelay()
@@ -139,19 +145,9 @@ func (window *window) reassignSlots(count int, waiter *slotWaiter) (wakeUps []ch
 	return wakeUps
 }
 
-// hasBacklog reports that a call has waited twice as long as the rate floor lets one wait, so the demand exceeds that floor.
-func (window *window) hasBacklog(now time.Time) bool {
-	window.mutex.Lock()
-	defer window.mutex.Unlock()
-	return window.hasBacklogLocked(now)
-}
-
-func (window *window) hasBacklogLocked(now time.Time) bool {
-	if window.waiters.Len() == 0 {
-		return false
-	}
-	oldest := window.waiters.Front().Value.(*slotWaiter)
-	return now.Sub(oldest.queuedAt) > window.schedule.getLatestDelay(0, oldest.timeout)
+// hasBacklog reports that more calls wait than the rate floor explains, so the demand far exceeds what is served.
+func (window *window) hasBacklog() bool {
+	return window.waiters.Len() > backlogFactor*window.pendingCount
 }
 
 func (window *window) removeWaiter(waiter *slotWaiter) {
@@ -177,13 +173,6 @@ func (window *window) isExceeded() bool {
 	window.mutex.Lock()
 	defer window.mutex.Unlock()
 	return window.pendingCount > int(window.limit) && window.waiters.Len() > 0
-}
-
-// isSaturated reports that attempts wait in queues while calls wait for slots, so a hedge displaces a first attempt.
-func (window *window) isSaturated() bool {
-	window.mutex.Lock()
-	defer window.mutex.Unlock()
-	return window.waiters.Len() > 0 && window.hasQueueDelay()
 }
 
 // extendHedgeDelay lengthens the delay of a first hedge for a distant or congested cluster, which would otherwise
@@ -219,7 +208,7 @@ func (window *window) hasQueueDelay() bool {
 
 // isOverloaded reports a backlog that a refusal has lately confirmed. Added latency alone causes no refusal.
 func (window *window) isOverloaded(now time.Time) bool {
-	return now.Sub(window.refusedAt) < maxRefusalAge && window.hasBacklogLocked(now)
+	return now.Sub(window.refusedAt) < maxRefusalAge && window.hasBacklog()
 }
 
 func (window *window) countSamples() int { return len(window.latencies) + window.refusedCount }
