@@ -52,6 +52,7 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 		received.index = len(network.requests)
 		network.requests = append(network.requests, received)
 		network.mutex.Unlock()
+		writer.Header().Set(protocol.RequestIDHeader, request.Header.Get(protocol.RequestIDHeader))
 		script(received)(writer, request)
 	})}
 	go func() { _ = server.Serve(network) }()

@@ -84,3 +84,19 @@ func TestOverloadTightensTheRateFloor(t *testing.T) {
 		})
 	}
 }
+
+func TestWindowOpensForABatchAlthoughSomeNodesRefuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchSize = 2000
+		network := startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
+			if request.node < 4 {
+				return sendProblem(protocol.ErrOverloaded, "")
+			}
+			return respondAfter(100*millisecond, sendValue)
+		})
+		network.runReads(400, 10*millisecond)
+		if answeredCount := len(network.runReads(batchSize, 0)); answeredCount != batchSize {
+			t.Errorf("%d of %d reads were answered", answeredCount, batchSize)
+		}
+	})
+}

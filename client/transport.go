@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
 )
 
-var errMismatchedResponse = errors.New("the response has the " + protocol.RequestIDHeader + " of another request: a proxy may have cached or repeated it")
+var errMismatchedResponse = errors.New("the response lacks the request's " + protocol.RequestIDHeader + ": a proxy may have removed the header or repeated a response")
 
 // sharedBuffers sends no request. It only lends its pools of buffers to every endpoint of the process.
 var sharedBuffers fasthttp.HostClient
@@ -62,9 +63,21 @@ func exchangeMessages(connection net.Conn, request *fasthttp.Request, response *
 	if err := response.ReadLimitBody(reader, maxResponseSize); err != nil {
 		return err
 	}
-	// A response has no ID if a proxy wrote it, or if the node did not read the request.
-	if requestID := response.Header.Peek(protocol.RequestIDHeader); len(requestID) > 0 && !bytes.Equal(requestID, request.Header.Peek(protocol.RequestIDHeader)) {
-		return errMismatchedResponse
+	return checkRequestID(request, response)
+}
+
+// checkRequestID lets a response without the request's ID say nothing about a key or about a write's outcome.
+func checkRequestID(request *fasthttp.Request, response *fasthttp.Response) error {
+	if bytes.Equal(response.Header.Peek(protocol.RequestIDHeader), request.Header.Peek(protocol.RequestIDHeader)) {
+		return nil
 	}
-	return nil
+	switch string(response.Header.Peek(protocol.ProblemHeader)) {
+	// A proxy sends the first, and a node sends the others if it has not read the request.
+	case "", protocol.ErrOverloaded.Type, protocol.ErrHeaderTooLarge.Type, protocol.ErrMalformedRequest.Type:
+		if response.StatusCode() >= fasthttp.StatusBadRequest {
+			response.ResetBody()
+			return nil
+		}
+	}
+	return fmt.Errorf("HTTP status %d: %w", response.StatusCode(), errMismatchedResponse)
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,25 +33,27 @@ func TestOnlyACompleteExchangeKeepsItsConnection(t *testing.T) {
 	}
 }
 
-func TestResponseToAnotherRequestIsNoAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var firstID atomic.Pointer[string]
-		network := startFakeNetwork(t, 1, func(receivedRequest) behaviour {
-			return func(writer http.ResponseWriter, request *http.Request) {
-				firstID.CompareAndSwap(nil, new(request.Header.Get(protocol.RequestIDHeader)))
-				writer.Header().Set(protocol.RequestIDHeader, *firstID.Load())
-				writer.Header().Set("ETag", `"7"`)
-				sendOutcome(protocol.OutcomeSaved)(writer, request)
-			}
-		})
-		if _, err := network.client.Get(t.Context(), "first"); err != nil {
-			t.Fatal(err)
+func TestResponseWithoutTheRequestIDIsNoAnswer(t *testing.T) {
+	for name, respond := range map[string]behaviour{
+		"value":         sendValue,
+		"absence":       sendProblem(protocol.ErrKeyNotFound, ""),
+		"saved write":   sendOutcome(protocol.OutcomeSaved),
+		"failed write":  sendProblem(protocol.ErrPreconditionFailed, protocol.OutcomeFailed),
+		"refused write": sendProblem(protocol.ErrOverloaded, protocol.OutcomeNotAttempted),
+	} {
+		for _, requestIDs := range [][]string{nil, {"other"}} {
+			synctest.Test(t, func(t *testing.T) {
+				network := startFakeNetwork(t, 1, func(receivedRequest) behaviour {
+					return func(writer http.ResponseWriter, request *http.Request) {
+						writer.Header()[protocol.RequestIDHeader] = requestIDs
+						respond(writer, request)
+					}
+				})
+				_, err := network.client.Get(t.Context(), "key")
+				if result, _ := network.client.Put(t.Context(), "key", nil); !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrNotFound) || result.Outcome != OutcomeUnknown {
+					t.Errorf("%s with the IDs %q: Get returned %v, and Put %q", name, requestIDs, err, result.Outcome)
+				}
+			})
 		}
-		if _, err := network.client.Get(t.Context(), "second"); !errors.Is(err, errMismatchedResponse) {
-			t.Errorf("Get returned %v, expected %v", err, errMismatchedResponse)
-		}
-		if result, _ := network.client.Put(t.Context(), "third", nil); result.Outcome != OutcomeUnknown {
-			t.Errorf("Put returned %q, expected %q", result.Outcome, OutcomeUnknown)
-		}
-	})
+	}
 }

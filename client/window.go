@@ -25,7 +25,8 @@ const (
 	backlogFactor = 2
 	// The factors by which one adjustment multiplies the window.
 	windowIncrease, windowDecrease, maxWindowDecrease = 1.125, 0.85, 0.4
-	// slowStartDelay is the time after a decrease from which a full window doubles in each round trip again.
+	// slowStartDelay is the time after a decrease, or after queue delay in an overload, from which a full window
+	// doubles in each round trip again.
 	slowStartDelay = 2 * time.Second
 	// The base latency rises by at most 1 ms in baseDriftDivisor ms, so that it follows a change of route.
 	baseDriftDivisor = 200
@@ -45,9 +46,9 @@ type window struct {
 	floor   rateFloor
 
 	// sampledLatency is the median of the last samples, and baseLatency the least recent one. Both are zero at first.
-	sampledLatency                     atomic.Int64
-	baseLatency                        time.Duration
-	adjustedAt, decreasedAt, refusedAt time.Time
+	sampledLatency                                  atomic.Int64
+	baseLatency                                     time.Duration
+	adjustedAt, decreasedAt, refusedAt, slowStartAt time.Time
 	// isCongested describes the last samples. One such set may come from a pause of this process, so it takes two.
 	isCongested bool
 	// peakCount is the greatest pendingCount since adjustedAt.
@@ -227,7 +228,7 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 	}
 	isPrompt := !isRefused && (latency <= window.getTargetLatency() && !window.hasQueueDelay() || window.baseLatency == 0)
 	isInUse := window.waiters.Len() > 0 || 2*window.pendingCount >= int(window.limit)
-	if isPrompt && isInUse && now.Sub(window.decreasedAt) >= slowStartDelay && !window.isOverloaded(now) {
+	if isPrompt && isInUse && !now.Before(window.slowStartAt) {
 		window.limit++
 	}
 	switch {
@@ -270,7 +271,9 @@ func (window *window) adjustLimit(now time.Time) {
 		if target := window.getTargetLatency(); median > target {
 			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
 		} else if window.hasQueueDelay() {
-			factor = min(factor, 1)
+			if factor = min(factor, 1); window.isOverloaded(now) {
+				window.slowStartAt = now.Add(slowStartDelay)
+			}
 		}
 	}
 	wasCongested := window.isCongested
@@ -279,5 +282,6 @@ func (window *window) adjustLimit(now time.Time) {
 	} else if wasCongested && float64(window.pendingCount) <= 2*window.limit {
 		// While most attempts bypass the window, a further decrease has no effect but to slow the recovery.
 		window.limit, window.decreasedAt = max(min(window.limit, float64(window.peakCount))*factor, minWindow), now
+		window.slowStartAt = now.Add(slowStartDelay)
 	}
 }

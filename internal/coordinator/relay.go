@@ -24,8 +24,6 @@ const (
 	maxFullyReplicatedShards = 8
 	// maxLocalRelayNodes bounds the batches that a member receives when every node is its own relay.
 	maxLocalRelayNodes = 64
-	// A hot shard uses relays from minRelayedLoadRatio: its share of the hot reads over its group's share of the nodes.
-	minRelayedLoadRatio = 1.5
 	// replicaSyncTimeout leaves the time to forward the reads instead.
 	replicaSyncTimeout = 700 * time.Millisecond
 )
@@ -149,7 +147,7 @@ func (c *Coordinator) selectRoute(shard wire.ShardID) tstore.Route {
 	case len(roster.Order) <= maxLocalRelayNodes && c.mayReplicateAllShards() && shardRate*relayInterval.Seconds() > 1:
 		// This node's own reads fill a batch, so one request replaces a round trip to another relay for each read.
 		return tstore.RouteOwnRelay
-	case c.config.HotShardRate == 0 && shardRate/totalRate < minRelayedLoadRatio*float64(roster.GroupSize)/float64(len(roster.Order)):
+	case c.config.HotShardRate == 0 && shardRate/totalRate < float64(roster.GroupSize)/float64(len(roster.Order)):
 		// The hot shards' groups already spread their reads over the cluster, so a relay would only add a hop.
 		return tstore.RouteMember
 	default:
