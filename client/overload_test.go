@@ -38,11 +38,10 @@ func TestGoodputSurvivesAnOverloadWithShortTimeouts(t *testing.T) {
 	})
 }
 
-func TestBaseLatencyStaysOnlyInAnOverload(t *testing.T) {
+func TestQueueDelayStopsTheSlowStartOnlyInAnOverload(t *testing.T) {
 	for _, test := range []struct{ hasBacklog, hasRefusal bool }{{true, true}, {true, false}, {false, true}} {
-		const baseLatency = 20 * millisecond
 		now := time.Now()
-		window := &window{schedule: &readSchedule, limit: initialWindow, baseLatency: baseLatency, adjustedAt: now}
+		window := &window{schedule: &readSchedule, limit: initialWindow, baseLatency: 20 * millisecond, adjustedAt: now}
 		if test.hasBacklog {
 			window.waiters.PushBack(&slotWaiter{})
 		}
@@ -52,8 +51,8 @@ func TestBaseLatencyStaysOnlyInAnOverload(t *testing.T) {
 		for range minWindowSamples {
 			window.recordReply(&reply{request: &request{}, latency: 150 * millisecond}, now.Add(time.Second))
 		}
-		if isUnchanged := window.baseLatency == baseLatency; isUnchanged != (test.hasBacklog && test.hasRefusal) {
-			t.Errorf("%+v: the base latency went from %v to %v", test, baseLatency, window.baseLatency)
+		if isStopped := window.slowStartAt.After(now); isStopped != (test.hasBacklog && test.hasRefusal) {
+			t.Errorf("%+v: slowStartAt is %v", test, window.slowStartAt)
 		}
 	}
 }

@@ -252,11 +252,6 @@ func (window *window) recordReply(reply *reply, now time.Time) {
 func (window *window) adjustLimit(now time.Time) {
 	factor, elapsed := windowIncrease, now.Sub(window.adjustedAt)
 	window.adjustedAt = now
-	drift := elapsed / baseDriftDivisor
-	if window.isOverloaded(now) {
-		// A base that followed this window's own queue would raise the target without end.
-		drift = 0
-	}
 	if float64(window.refusedCount) > maxRefusedShare*float64(window.countSamples()) {
 		factor = windowDecrease
 	}
@@ -266,7 +261,7 @@ func (window *window) adjustLimit(now time.Time) {
 		window.sampledLatency.Store(int64(median))
 		if answers := window.latencies[window.failedCount:]; len(answers) > 0 {
 			base := answers[len(answers)/2]
-			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+drift)
+			window.baseLatency = min(base, cmp.Or(window.baseLatency, base)+elapsed/baseDriftDivisor)
 		}
 		if target := window.getTargetLatency(); median > target {
 			factor = max(windowDecrease*float64(target)/float64(median), maxWindowDecrease)
