@@ -55,3 +55,18 @@ mutations were detected. No client test fails without the condition of finding 1
 - Any scenario file, and so what the changes gain in `overload.yaml`. Findings 1, 4 and 5 on real nodes.
 - S3 beyond killed processes. No violation of S5 was planted, and the simulations' histories were not checked.
 - Odd request IDs over HTTP/2, the JavaScript client, TLS, real machines, partitions, and any commit after 4c038ad.
+
+## Resolution
+
+The author of the changes added this section, and repeated the histories, the proxies and the virtual-time workloads on `a9d375b`. With new seeds, the histories had no violation.
+
+| Finding | Result |
+|---|---|
+| A refusal stops the slow start | Fixed, with a test. The repetition found [a second fault of that kind](overload.md#relays-made-an-even-overload-dearer), which `a5847a2` fixes. |
+| Misses with one of three nodes killed | Not a regression: on contended cores, b7e6ef3 missed 212, 5,319 and 1,592 reads, and `a9d375b` 581, 1,432 and 89. It was not repeated on idle cores. |
+| An answer without a request ID | Fixed in the Go client: no proxy caused a wrong result. The JavaScript client still trusts its proxies. |
+| A3 with a few equally hot keys | Open, and documented |
+| The relay bypass uses up A3's margin | Fixed: 2.54 and 3.60 for the two mixes, and at most 2.75 with 10 or 11 hot shards |
+
+The HTTP audits of the [fifth check](independent-check-5.md) were repeated on `fbe70ad`, with new seeds. Both passed, with no A1 miss: 458,802 requests to 5 nodes and 481,386 to 16.
+Each detected its 175 planted violations. Porcupine timed out on 10 and 12 of the 2,816 keys.

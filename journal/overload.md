@@ -240,3 +240,46 @@ With 4,096 reads in progress on 64 nodes, the ranges were 74,000 to 104,000 and 
 **`share-sweep.yaml` at 30%.** Both runs missed 13,000 to 15,000 reads, where four earlier ones missed at most 137. Late in that step, 5.7 and 6.4% of the keys failed
 every read and the others none, and writes failed too. So one of the 16 groups had probably lost its majority, which no client causes. I did not confirm that from
 the groups' members. For the first 3 s the median of all reads was over 600 ms, so a lost shard still harms the others at its onset.
+
+A later alternate comparison, on a quiet host, settled the reads of 3 nodes: 88,000 to 90,000 a second at `4c038ad`, against 90,000 to 92,000 at `e401393`.
+Reads for each CPU-second fell by 1 to 5%, probably for the request ID. The longest read with a paused leader was 136 to 176 ms, where `5e46677` had 71 to 85 ms
+in other runs. I did not look for the cause.
+
+## Relays made an even overload dearer
+
+I had looked only at the client. The nodes' counters showed that four fifths of a burst's reads went through relays, at 2.25 read requests each. Every shard was
+hot, so the relays spread nothing. A coordinator now compares a shard's share of its hot reads with the group's share of the nodes. One hot shard has a share
+of 100% from its first read, so its relays start as promptly as before.
+
+Alone, in three alternate shortened runs, relayed reads fell from about 33,000 to between 6,000 and 11,000 a second. In the one pair on a quiet host, the goodput rose from
+about 42,000 to 54,000, and its share from 72 to 92%. That version bypassed up to 1.5 times the group's share, which [cost A3's margin](independent-check-7.md). It is now 1.
+
+Alternate full runs on seeds 1 to 3, with the changes of the next section:
+
+| Commit | Share | Share of `b7e6ef3` | Worst second | That of `b7e6ef3` |
+|---|---|---|---|---|
+| `4c038ad` | 79.9% with up to 2 cores stolen; 83%; 84% | 74%; 76%; 65% | 40,000 to 49,000 | 36,000 to 41,000 |
+| `a9d375b` | 90%; 86%; 88% | 79.8%; 83%; 87% | 45,000 to 51,000 | 34,000 to 39,000 |
+| **Chosen:** `a5847a2` | 89%; 81%; 82% | 83%; 79.8%; 75% | 44,000 to 51,000 | 38,000 to 47,000 |
+
+The first two held the base latency during a backlog with refusals. But a flooded node refuses too. With 4 of 40 nodes refusing, latency rising to 90 ms and demand fivefold,
+4 of 18 virtual-time runs missed about 1,200 reads, against none without the rule. So it is removed, and the base latency still follows the client's own queue.
+
+## A late caller destroyed its own connections
+
+With 6 to 9 cores stolen, the goodput stayed near zero for 8 s. The generator's one loop could not start 75,000 goroutines a second, so it fell 2 s behind, and each
+read began with a few milliseconds left. The client then sent its attempts within that time, closed their connections and suspected all 255 endpoints.
+Wrong guesses: a leak of file descriptors, and a limit in the node's listener.
+
+The generator now starts overdue requests in batches. Answered reads in virtual time, with timeouts of 300 ms, at three times a capacity of 7,000:
+
+| Client | Answered |
+|---|---|
+| Before | 36 |
+| An attempt lasts at least 1 s; latest times are a median apart | About 3,100 |
+| **Chosen:** two medians apart, and the queue's rules follow the call's timeout | About 5,700 |
+
+Hedges also wait during a backlog. With those changes a shortened run had 19,000 to 23,000 hedges, against 39,000 to 43,000. The first test for a backlog was the age of the queue's
+front, which a retry resets, so it is now a count. The tighter rate floor in an overload was not measured alone.
+
+No gain: pinning each node to one or two cores, and `--load-cores 10` for this scenario, which deepened the dip at the onset (36 to 67%, against 71 to 82%).
