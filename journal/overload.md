@@ -283,3 +283,14 @@ Hedges also wait during a backlog. With those changes a shortened run had 19,000
 front, which a retry resets, so it is now a count. The tighter rate floor in an overload was not measured alone.
 
 No gain: pinning each node to one or two cores, and `--load-cores 10` for this scenario, which deepened the dip at the onset (36 to 67%, against 71 to 82%).
+
+The higher capacity means that 8 times the normal rate is no longer twice the saturation rate. One run at 113,000 reads/s reached 29%: 12,323 of 42,706. The generator then holds
+over 150,000 waiting calls. In a profile of a similar state on a busy host, it had 5,000 to 15,000 runnable goroutines and got 6 cores. I did not profile this run.
+
+## Three failures on a busy host
+
+At `a9d375b`, `flooded-leader` on seed 1 missed 4,922 reads, `hot-shard` on seed 2 missed 93, and `shifting-ranking` on seed 2 had a raised latency at the end of its recovery.
+The host took 11, 7 and 11% of their attack phases. During the last two, I also ran tests on four cores, which was a mistake. The other 15 runs of that commit passed.
+
+In the alternate runs of `flooded-leader`, `b7e6ef3` failed on all three seeds: 52,891 misses with 35% taken, and an A5 of 1.51 and 1.54. `a9d375b` had 1.40 to 1.47. So a lack
+of processor time is more likely than a regression. These seeds were not repeated.

@@ -47,6 +47,8 @@ Six more alternate runs fell on a busy host. `e401393` missed 1,118,617, 605,537
 phase. `2ed447f` missed 803,037, 148,929 and none, at 17, 1 and 0.1%. Its second run had 95,772 of them outside that phase, and lost 3% over its
 whole length. The conditions differed too much to compare the commits. The scenario needs a machine with a reserve.
 
+On a quiet host, in alternate runs, `b7e6ef3` missed 12,725, 1 and 0 reads, and `a5847a2` none. The 12,725 were outside the attack phase.
+
 ## The profile
 
 Shares of the saturated machine, with data on tmpfs:
