@@ -1,9 +1,6 @@
 package client
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // needsBackoff reports that a hedge would displace a waiting call, or that the last attempt's node has just completed
 // a handshake. The latter is the only congestion control of a client with one call at a time. See journal/overload.md.
@@ -19,7 +16,7 @@ func (call *call) needsBackoff(isDue bool) bool {
 // completed a handshake makes a slow cluster more likely than an attacked node.
 func (call *call) getBackoffEnd() time.Time {
 	schedule := call.class.schedule
-	if schedule.maxBackoffShare == 0 || !slices.ContainsFunc(call.attempts, func(attempt *reply) bool { return !attempt.isAccepted }) {
+	if schedule.maxBackoffShare == 0 || call.pendingCount == 0 {
 		return time.Time{}
 	}
 	handshakeCount := 0.0

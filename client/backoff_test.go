@@ -64,7 +64,7 @@ func TestBackoffLeavesTimeForFurtherAttempts(t *testing.T) {
 	for startOffset, expected := range map[time.Duration]time.Duration{0: 750 * millisecond, 600 * millisecond: time.Second} {
 		attempt := &reply{startedAt: now.Add(startOffset)}
 		attempt.hasHandshake.Store(true)
-		read := call{client: client, class: &client.reads, timeout: 2 * time.Second, deadline: now.Add(2 * time.Second), attempts: []*reply{attempt}}
+		read := call{client: client, class: &client.reads, timeout: 2 * time.Second, deadline: now.Add(2 * time.Second), attempts: []*reply{attempt}, pendingCount: 1}
 		if end := read.getBackoffEnd().Sub(now); end != expected {
 			t.Errorf("the backoff of an attempt at %v ends at %v, expected %v", startOffset, end, expected)
 		}
