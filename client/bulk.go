@@ -9,7 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const (
@@ -38,8 +38,8 @@ func (sharding Sharding) GetShard(key string) int {
 
 // GetSharding needs a token with the role write, admin or backup.
 func (client *Client) GetSharding(ctx context.Context) (Sharding, error) {
-	var document protocol.ShardsResponse
-	err := client.sendQuery(ctx, http.MethodGet, protocol.ShardsPath, nil, func(body []byte) bool {
+	var document publicapi.ShardsResponse
+	err := client.sendQuery(ctx, http.MethodGet, publicapi.ShardsPath, nil, func(body []byte) bool {
 		return json.Unmarshal(body, &document) == nil && document.ShardCount > 0
 	})
 	return Sharding{ClusterID: document.ClusterID, ShardCount: document.ShardCount, TokenPrefix: string(document.TokenPrefix)}, err

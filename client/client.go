@@ -15,7 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // Limits on what a cluster stores, in bytes.
@@ -126,8 +126,8 @@ func (client *Client) GetEndpoints() []string {
 // RefreshEndpoints replaces the endpoints with the list that a node reports. After an error they are
 // unchanged.
 func (client *Client) RefreshEndpoints(ctx context.Context) error {
-	var list protocol.EndpointsResponse
-	_, err := client.read(ctx, &request{method: http.MethodGet, target: protocol.EndpointsPath}, func(reply *reply) bool {
+	var list publicapi.EndpointsResponse
+	_, err := client.read(ctx, &request{method: http.MethodGet, target: publicapi.EndpointsPath}, func(reply *reply) bool {
 		return reply.status == http.StatusOK && json.Unmarshal(reply.body, &list) == nil
 	})
 	if err != nil {
@@ -150,9 +150,9 @@ func (client *Client) setEndpoints(urls []string) error {
 	var endpoints []*endpoint
 	isListed := make(map[string]bool)
 	for _, text := range urls {
-		base, err := protocol.ParseBaseURL(text)
+		base, err := publicapi.ParseBaseURL(text)
 		if err == nil && client.config.Token != "" && !client.config.AllowPlaintextTokens {
-			err = protocol.CheckTokenTransport(base)
+			err = publicapi.CheckTokenTransport(base)
 		}
 		if err != nil {
 			return fmt.Errorf("invalid endpoint: %w", err)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/fakebackend"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
 )
 
 func TestOperationsAgainstTheServer(t *testing.T) {

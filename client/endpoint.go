@@ -17,7 +17,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const (
@@ -139,7 +139,7 @@ func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.
 	header.SetMethod(request.method)
 	header.SetHost(endpoint.host)
 	header.SetRequestURI(endpoint.basePath + request.target)
-	header.Set(protocol.RequestIDHeader, strconv.FormatUint(rand.Uint64(), 32))
+	header.Set(publicapi.RequestIDHeader, strconv.FormatUint(rand.Uint64(), 32))
 	if endpoint.config.DisableKeepAlives {
 		header.SetConnectionClose()
 	}
@@ -147,7 +147,7 @@ func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.
 		header.Set(fasthttp.HeaderAuthorization, "Bearer "+endpoint.config.Token)
 	}
 	if request.writeID != "" {
-		header.Set(protocol.WriteIDHeader, request.writeID)
+		header.Set(publicapi.WriteIDHeader, request.writeID)
 	}
 	if request.ifMatch != nil {
 		header.SetBytesV(fasthttp.HeaderIfMatch, request.ifMatch)
@@ -165,18 +165,18 @@ func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
 	header := &httpResponse.Header
 	reply.status, reply.contentLength = header.StatusCode(), header.ContentLength()
 	if reply.status < fasthttp.StatusBadRequest {
-		reply.version = protocol.ParseETag(header.Peek(fasthttp.HeaderETag))
+		reply.version = publicapi.ParseETag(header.Peek(fasthttp.HeaderETag))
 		reply.body = bytes.Clone(httpResponse.Body())
 		return
 	}
 	if seconds, err := fasthttp.ParseUint(header.Peek(fasthttp.HeaderRetryAfter)); err == nil {
 		reply.retryAfter = time.Duration(min(seconds, int(maxRetryAfter/time.Second))) * time.Second
 	}
-	problemType := string(header.Peek(protocol.ProblemHeader))
+	problemType := string(header.Peek(publicapi.ProblemHeader))
 	switch problemType {
 	case "":
-	case protocol.ErrKeyNotFound.Type:
-		reply.problem = protocol.ErrKeyNotFound
+	case publicapi.ErrKeyNotFound.Type:
+		reply.problem = publicapi.ErrKeyNotFound
 	default:
 		reply.problem = new(Problem)
 		if json.Unmarshal(httpResponse.Body(), reply.problem) != nil {

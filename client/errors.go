@@ -3,32 +3,32 @@ package client
 import (
 	"errors"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // Problem is an error response of a node. Its Type is stable. Use errors.As to obtain it.
-type Problem = protocol.Problem
+type Problem = publicapi.Problem
 
 // Errors that a node reports. Test for them with errors.Is.
 var (
 	// ErrNotFound means that the cluster has proved the key absent.
-	ErrNotFound error = protocol.ErrKeyNotFound
+	ErrNotFound error = publicapi.ErrKeyNotFound
 	// ErrConflict means that the key's version did not satisfy IfVersion or IfAbsent.
-	ErrConflict error = protocol.ErrPreconditionFailed
+	ErrConflict error = publicapi.ErrPreconditionFailed
 	// ErrUnauthenticated means that the token is missing, unknown, revoked or expired.
-	ErrUnauthenticated error = protocol.ErrUnauthenticated
+	ErrUnauthenticated error = publicapi.ErrUnauthenticated
 	// ErrForbidden means that the token's roles or key prefix do not allow the request.
-	ErrForbidden error = protocol.ErrForbidden
+	ErrForbidden error = publicapi.ErrForbidden
 	// ErrInvalidKey means that the key is empty or longer than MaxKeySize.
-	ErrInvalidKey error = protocol.ErrInvalidKey
+	ErrInvalidKey error = publicapi.ErrInvalidKey
 	// ErrValueTooLarge means that the value is longer than MaxValueSize.
-	ErrValueTooLarge error = protocol.ErrBodyTooLarge
+	ErrValueTooLarge error = publicapi.ErrBodyTooLarge
 	// ErrWriteCancelled means that the write ID was resolved as failed before the write took effect.
-	ErrWriteCancelled error = protocol.ErrWriteCancelled
+	ErrWriteCancelled error = publicapi.ErrWriteCancelled
 	// ErrWriteIDReused means that the write ID was used for a different request on the same key.
-	ErrWriteIDReused error = protocol.ErrWriteIDReused
+	ErrWriteIDReused error = publicapi.ErrWriteIDReused
 	// ErrWriteIDExpired means that the write can no longer take effect. Whether it once did is not known.
-	ErrWriteIDExpired error = protocol.ErrWriteIDExpired
+	ErrWriteIDExpired error = publicapi.ErrWriteIDExpired
 )
 
 // Errors that the client itself reports.

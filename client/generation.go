@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // GetGeneration returns the high 24 bits of a shard's version counter. It needs the role backup or admin.
@@ -28,8 +28,8 @@ func (client *Client) StartGeneration(ctx context.Context, shard int, generation
 }
 
 func (client *Client) sendGenerationRequest(ctx context.Context, method string, query url.Values) (uint64, error) {
-	var document protocol.GenerationResponse
-	err := client.sendQuery(ctx, method, protocol.GenerationPath, query, func(body []byte) bool {
+	var document publicapi.GenerationResponse
+	err := client.sendQuery(ctx, method, publicapi.GenerationPath, query, func(body []byte) bool {
 		return json.Unmarshal(body, &document) == nil && document.Generation != nil
 	})
 	if err != nil {

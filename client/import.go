@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/entrycodec"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // Entry is one key and its value.
@@ -64,7 +64,7 @@ func (client *Client) Import(ctx context.Context, entries []Entry, options Impor
 func countFittingEntries(entries []Entry) int {
 	size := 0
 	for index, entry := range entries {
-		if size += entry.GetSize(); index == protocol.MaxImportEntries || size > protocol.MaxImportBodySize {
+		if size += entry.GetSize(); index == publicapi.MaxImportEntries || size > publicapi.MaxImportBodySize {
 			return index
 		}
 	}
@@ -86,19 +86,19 @@ func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) err
 	defer cancel()
 	body := entrycodec.Append(nil, batch.entries...)
 	var attemptID string
-	var result protocol.ImportResponse
+	var result publicapi.ImportResponse
 	err := client.sendBulk(ctx, bulkRequest{
 		buildAttempt: func(previous *reply) (*request, error) {
 			if previous != nil && !previous.isUnsent && (previous.problem == nil || previous.retryAfter == 0) {
-				if batch.cancelIDs = append(batch.cancelIDs, attemptID); len(batch.cancelIDs) > protocol.MaxCancelIDs {
+				if batch.cancelIDs = append(batch.cancelIDs, attemptID); len(batch.cancelIDs) > publicapi.MaxCancelIDs {
 					return nil, fmt.Errorf("%w in %d attempts; last failure: %w", ErrUnavailable, len(batch.cancelIDs), previous.getError())
 				}
 			}
-			attemptID = protocol.NewWriteID().String()
+			attemptID = publicapi.NewWriteID().String()
 			query := url.Values{"id": {attemptID}, "cancel": {strings.Join(batch.cancelIDs, ",")}, "if_absent": {strconv.FormatBool(batch.options.IfAbsent)}}
 			return &request{
-				method: http.MethodPost, target: protocol.ImportPath + "?" + query.Encode(),
-				body: body, contentType: protocol.EntriesContentType, needsToken: true,
+				method: http.MethodPost, target: publicapi.ImportPath + "?" + query.Encode(),
+				body: body, contentType: publicapi.EntriesContentType, needsToken: true,
 			}, nil
 		},
 		decode: func(body []byte) bool {

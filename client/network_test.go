@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // fakeNetwork runs scripted nodes over in-memory connections, inside a synctest bubble.
@@ -46,13 +46,13 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 	network := &fakeNetwork{accepted: make(chan net.Conn), closed: make(chan struct{}), readTimeout: 2 * time.Second}
 	server := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
-		received := receivedRequest{method: request.Method, writeID: request.Header.Get(protocol.WriteIDHeader), receivedAt: time.Now()}
+		received := receivedRequest{method: request.Method, writeID: request.Header.Get(publicapi.WriteIDHeader), receivedAt: time.Now()}
 		_, _ = fmt.Sscanf(request.Host, "node%d", &received.node)
 		network.mutex.Lock()
 		received.index = len(network.requests)
 		network.requests = append(network.requests, received)
 		network.mutex.Unlock()
-		writer.Header().Set(protocol.RequestIDHeader, request.Header.Get(protocol.RequestIDHeader))
+		writer.Header().Set(publicapi.RequestIDHeader, request.Header.Get(publicapi.RequestIDHeader))
 		script(received)(writer, request)
 	})}
 	go func() { _ = server.Serve(network) }()
@@ -183,18 +183,18 @@ func sendStatus(status int) behaviour {
 
 func sendOutcome(outcome string) behaviour {
 	return func(writer http.ResponseWriter, _ *http.Request) {
-		response := protocol.WriteResponse{Outcome: outcome}
-		if outcome == protocol.OutcomeSaved {
+		response := publicapi.WriteResponse{Outcome: outcome}
+		if outcome == publicapi.OutcomeSaved {
 			response.Version = 7
 		}
 		_ = json.NewEncoder(writer).Encode(response)
 	}
 }
 
-func sendProblem(problem *protocol.Problem, outcome string) behaviour {
+func sendProblem(problem *publicapi.Problem, outcome string) behaviour {
 	return func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set(protocol.ProblemHeader, problem.Type)
-		if problem == protocol.ErrOverloaded || problem == protocol.ErrShardFull {
+		writer.Header().Set(publicapi.ProblemHeader, problem.Type)
+		if problem == publicapi.ErrOverloaded || problem == publicapi.ErrShardFull {
 			writer.Header().Set("Retry-After", "1")
 		}
 		writer.WriteHeader(problem.Status)

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 func TestNearlyExpiredReadsHarmNoEndpoint(t *testing.T) {
@@ -46,7 +46,7 @@ func TestQueueDelayStopsTheSlowStartOnlyInAnOverload(t *testing.T) {
 			window.waiters.PushBack(&slotWaiter{})
 		}
 		if test.hasRefusal {
-			window.recordReply(&reply{request: &request{}, problem: protocol.ErrOverloaded}, now)
+			window.recordReply(&reply{request: &request{}, problem: publicapi.ErrOverloaded}, now)
 		}
 		for range minWindowSamples {
 			window.recordReply(&reply{request: &request{}, latency: 150 * millisecond}, now.Add(time.Second))
@@ -89,7 +89,7 @@ func TestWindowOpensForABatchAlthoughSomeNodesRefuse(t *testing.T) {
 		const batchSize = 2000
 		network := startFakeNetwork(t, 40, func(request receivedRequest) behaviour {
 			if request.node < 4 {
-				return sendProblem(protocol.ErrOverloaded, "")
+				return sendProblem(publicapi.ErrOverloaded, "")
 			}
 			return respondAfter(100*millisecond, sendValue)
 		})

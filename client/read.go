@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // Item is the current value of a key.
@@ -30,7 +30,7 @@ func (client *Client) Get(ctx context.Context, key string) (Item, error) {
 func (client *Client) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (Item, error) {
 	request := &request{method: http.MethodGet}
 	if knownVersion != 0 {
-		request.ifNoneMatch = protocol.AppendETag(nil, knownVersion)
+		request.ifNoneMatch = publicapi.AppendETag(nil, knownVersion)
 	}
 	reply, err := client.readKey(ctx, key, request)
 	switch {
@@ -87,12 +87,12 @@ func (client *Client) read(ctx context.Context, request *request, isAnswer func(
 
 func checkKey(key string) error {
 	if len(key) == 0 || len(key) > MaxKeySize {
-		return protocol.ErrInvalidKey.WithDetail("the key has %d bytes, and must have 1 to %d", len(key), MaxKeySize)
+		return publicapi.ErrInvalidKey.WithDetail("the key has %d bytes, and must have 1 to %d", len(key), MaxKeySize)
 	}
 	return nil
 }
 
 // formatKeyTarget puts key in the query, because a proxy may normalize a path.
 func formatKeyTarget(key string) string {
-	return protocol.KeyValuePath + "?key=" + url.QueryEscape(key)
+	return publicapi.KeyValuePath + "?key=" + url.QueryEscape(key)
 }

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 func TestReadReachesTenDistinctNodesWithAndWithoutBudget(t *testing.T) {
@@ -41,7 +41,7 @@ func TestReadReachesTenDistinctNodesWithAndWithoutBudget(t *testing.T) {
 func TestFailuresMoveOnAtOnceAndNeverMeanNotFound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		script := []behaviour{
-			sendProblem(protocol.ErrUnavailable, ""), sendProblem(protocol.ErrOverloaded, ""), sendProblem(protocol.ErrUnknownPath, ""),
+			sendProblem(publicapi.ErrUnavailable, ""), sendProblem(publicapi.ErrOverloaded, ""), sendProblem(publicapi.ErrUnknownPath, ""),
 			sendStatus(404), sendStatus(200), sendStatus(304), dropConnection, sendValue,
 		}
 		network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour { return script[request.index] })
@@ -95,14 +95,14 @@ func TestAttackKeepsTheTailShortAndTheLoadEven(t *testing.T) {
 
 func TestBusyClusterIsNotAmplifiedAndReadsEndByTheirDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return sendProblem(protocol.ErrOverloaded, "") })
+		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return sendProblem(publicapi.ErrOverloaded, "") })
 		startedAt := time.Now()
 		network.runReads(500, 4*millisecond)
 		if attempts := network.client.GetCounters().Attempts; attempts > 600 || time.Since(startedAt) > 4*time.Second {
 			t.Errorf("500 reads made %d attempts in %s", attempts, time.Since(startedAt))
 		}
 		_, err := network.client.Get(t.Context(), "key")
-		if !errors.Is(err, ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, protocol.ErrOverloaded) {
+		if !errors.Is(err, ErrUnavailable) || !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, publicapi.ErrOverloaded) {
 			t.Errorf("unexpected error %v", err)
 		}
 	})
@@ -110,7 +110,7 @@ func TestBusyClusterIsNotAmplifiedAndReadsEndByTheirDeadline(t *testing.T) {
 
 func TestRetryAfterIsHonoured(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		script := []behaviour{sendProblem(protocol.ErrOverloaded, ""), sendValue}
+		script := []behaviour{sendProblem(publicapi.ErrOverloaded, ""), sendValue}
 		network := startFakeNetwork(t, 1, func(request receivedRequest) behaviour { return script[request.index] })
 		if latencies := network.runReads(1, 0); len(latencies) != 1 || latencies[0] < time.Second || latencies[0] > 1400*millisecond {
 			t.Errorf("expected one read of 1s to 1.4s, got %v", latencies)
@@ -157,7 +157,7 @@ func TestBusyClientAvoidsARefusingNode(t *testing.T) {
 		const readCount = 5000
 		network := startFakeNetwork(t, 10, func(request receivedRequest) behaviour {
 			if request.node == 0 {
-				return sendProblem(protocol.ErrOverloaded, "")
+				return sendProblem(publicapi.ErrOverloaded, "")
 			}
 			return respondAfter(100*millisecond, sendValue)
 		})
@@ -241,7 +241,7 @@ func expectSparseAttempts(t *testing.T, requests []receivedRequest, firstIndex i
 
 func TestUnavailableShardSpacesAttemptsAndBlamesNoEndpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return sendProblem(protocol.ErrUnavailable, "") })
+		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return sendProblem(publicapi.ErrUnavailable, "") })
 		network.runReads(1, 0)
 		expectSparseAttempts(t, network.getRequests(), 2)
 		for _, endpoint := range *network.client.endpoints.Load() {

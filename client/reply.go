@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // request is what every attempt of a call sends. It does not change once an attempt has started.
@@ -56,16 +56,16 @@ type reply struct {
 // isRejection reports whether every other node would respond with the same client error.
 func (reply *reply) isRejection() bool {
 	return reply.problem != nil && reply.status/100 == 4 && reply.status != http.StatusRequestTimeout &&
-		reply.status != http.StatusTooManyRequests && !errors.Is(reply.problem, protocol.ErrUnknownPath)
+		reply.status != http.StatusTooManyRequests && !errors.Is(reply.problem, publicapi.ErrUnknownPath)
 }
 
 // isShardUnavailable reports that a node that reaches its peers got no answer for the key.
 func (reply *reply) isShardUnavailable() bool {
-	return reply.problem != nil && reply.problem.Type == protocol.ErrUnavailable.Type
+	return reply.problem != nil && reply.problem.Type == publicapi.ErrUnavailable.Type
 }
 
 func (reply *reply) isOverloaded() bool {
-	return reply.problem != nil && reply.problem.Type == protocol.ErrOverloaded.Type
+	return reply.problem != nil && reply.problem.Type == publicapi.ErrOverloaded.Type
 }
 
 // isOutOfSockets reports that this process or its host had no free file descriptor or port.
@@ -75,7 +75,7 @@ func (reply *reply) isOutOfSockets() bool {
 }
 
 func (reply *reply) isShardFull() bool {
-	return reply.problem != nil && reply.problem.Type == protocol.ErrShardFull.Type
+	return reply.problem != nil && reply.problem.Type == publicapi.ErrShardFull.Type
 }
 
 // getError describes a reply that is not a success.

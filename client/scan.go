@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // ListRequest asks for the keys that start with Prefix and are greater than After.
@@ -38,8 +38,8 @@ func (client *Client) List(ctx context.Context, list ListRequest) (ListPage, err
 		query.Set("limit", strconv.Itoa(list.Limit))
 	}
 	var page ListPage
-	err := client.sendQuery(ctx, http.MethodGet, protocol.KeysPath, query, func(body []byte) bool {
-		var document protocol.KeysResponse
+	err := client.sendQuery(ctx, http.MethodGet, publicapi.KeysPath, query, func(body []byte) bool {
+		var document publicapi.KeysResponse
 		if json.Unmarshal(body, &document) != nil || document.Keys == nil {
 			return false
 		}
@@ -63,7 +63,7 @@ type ScanRequest struct {
 }
 
 // ScanPage may be empty before the end. Its NextStart is ScanRequest.Start of the next page, or empty on the last.
-type ScanPage = protocol.ScanResponse
+type ScanPage = publicapi.ScanResponse
 
 // Scan returns one page of a shard's keys within the token's prefix, in ascending byte order. Each value is
 // at least as new as the start of the call.
@@ -72,8 +72,8 @@ func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, err
 		"shard": {strconv.Itoa(scan.Shard)}, "prefix": {scan.Prefix}, "start": {scan.Start}, "values": {strconv.FormatBool(scan.IncludeValues)},
 	}
 	var page ScanPage
-	err := client.sendQuery(ctx, http.MethodGet, protocol.ScanPath, query, func(body []byte) bool {
-		decoded, err := protocol.DecodeScanResponse(body)
+	err := client.sendQuery(ctx, http.MethodGet, publicapi.ScanPath, query, func(body []byte) bool {
+		decoded, err := publicapi.DecodeScanResponse(body)
 		if err == nil {
 			page = decoded
 		}

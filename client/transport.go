@@ -9,10 +9,10 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-var errMismatchedResponse = errors.New("the response lacks the request's " + protocol.RequestIDHeader + ": a proxy may have removed the header or repeated a response")
+var errMismatchedResponse = errors.New("the response lacks the request's " + publicapi.RequestIDHeader + ": a proxy may have removed the header or repeated a response")
 
 // sharedBuffers sends no request. It only lends its pools of buffers to every endpoint of the process.
 var sharedBuffers fasthttp.HostClient
@@ -68,12 +68,12 @@ func exchangeMessages(connection net.Conn, request *fasthttp.Request, response *
 
 // checkRequestID lets a response without the request's ID say nothing about a key or about a write's outcome.
 func checkRequestID(request *fasthttp.Request, response *fasthttp.Response) error {
-	if bytes.Equal(response.Header.Peek(protocol.RequestIDHeader), request.Header.Peek(protocol.RequestIDHeader)) {
+	if bytes.Equal(response.Header.Peek(publicapi.RequestIDHeader), request.Header.Peek(publicapi.RequestIDHeader)) {
 		return nil
 	}
-	switch string(response.Header.Peek(protocol.ProblemHeader)) {
+	switch string(response.Header.Peek(publicapi.ProblemHeader)) {
 	// A proxy sends the first, and a node sends the others if it has not read the request.
-	case "", protocol.ErrOverloaded.Type, protocol.ErrHeaderTooLarge.Type, protocol.ErrMalformedRequest.Type:
+	case "", publicapi.ErrOverloaded.Type, publicapi.ErrHeaderTooLarge.Type, publicapi.ErrMalformedRequest.Type:
 		if response.StatusCode() >= fasthttp.StatusBadRequest {
 			response.ResetBody()
 			return nil

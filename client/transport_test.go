@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 func TestOnlyACompleteExchangeKeepsItsConnection(t *testing.T) {
@@ -36,16 +36,16 @@ func TestOnlyACompleteExchangeKeepsItsConnection(t *testing.T) {
 func TestResponseWithoutTheRequestIDIsNoAnswer(t *testing.T) {
 	for name, respond := range map[string]behaviour{
 		"value":         sendValue,
-		"absence":       sendProblem(protocol.ErrKeyNotFound, ""),
-		"saved write":   sendOutcome(protocol.OutcomeSaved),
-		"failed write":  sendProblem(protocol.ErrPreconditionFailed, protocol.OutcomeFailed),
-		"refused write": sendProblem(protocol.ErrOverloaded, protocol.OutcomeNotAttempted),
+		"absence":       sendProblem(publicapi.ErrKeyNotFound, ""),
+		"saved write":   sendOutcome(publicapi.OutcomeSaved),
+		"failed write":  sendProblem(publicapi.ErrPreconditionFailed, publicapi.OutcomeFailed),
+		"refused write": sendProblem(publicapi.ErrOverloaded, publicapi.OutcomeNotAttempted),
 	} {
 		for _, requestIDs := range [][]string{nil, {"other"}} {
 			synctest.Test(t, func(t *testing.T) {
 				network := startFakeNetwork(t, 1, func(receivedRequest) behaviour {
 					return func(writer http.ResponseWriter, request *http.Request) {
-						writer.Header()[protocol.RequestIDHeader] = requestIDs
+						writer.Header()[publicapi.RequestIDHeader] = requestIDs
 						respond(writer, request)
 					}
 				})

@@ -8,14 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 func TestQueuedWritesWithShortTimeoutAreSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writeCount = 100
 		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour {
-			return respondAfter(5*millisecond, sendOutcome(protocol.OutcomeSaved))
+			return respondAfter(5*millisecond, sendOutcome(publicapi.OutcomeSaved))
 		})
 		var savedCount atomic.Int64
 		var writers sync.WaitGroup
@@ -79,7 +79,7 @@ func TestWaiterNearItsDeadlinePassesOnItsWakeUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resumeAt := time.Now().Add(500 * millisecond)
 		network := startFakeNetwork(t, 3, func(receivedRequest) behaviour {
-			return respondAfter(max(time.Until(resumeAt), millisecond), sendOutcome(protocol.OutcomeSaved))
+			return respondAfter(max(time.Until(resumeAt), millisecond), sendOutcome(publicapi.OutcomeSaved))
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), 900*millisecond)
 		defer cancel()

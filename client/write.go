@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // Outcome says whether a write took effect.
@@ -18,11 +18,11 @@ type Outcome string
 // The outcomes of a write.
 const (
 	// OutcomeSaved means that the write is durable and visible.
-	OutcomeSaved Outcome = protocol.OutcomeSaved
+	OutcomeSaved Outcome = publicapi.OutcomeSaved
 	// OutcomeFailed means that the write has not taken effect and never will.
-	OutcomeFailed Outcome = protocol.OutcomeFailed
+	OutcomeFailed Outcome = publicapi.OutcomeFailed
 	// OutcomeUnknown means that the write may or may not take effect. Repeat it with WithWriteID, or Resolve it.
-	OutcomeUnknown Outcome = protocol.OutcomeUnknown
+	OutcomeUnknown Outcome = publicapi.OutcomeUnknown
 )
 
 // The last fifth of a write's timeout, but at most maxResolveDuration, is spent on resolving it.
@@ -45,7 +45,7 @@ type WriteOption func(*request)
 
 // IfVersion makes a write fail with ErrConflict unless the key exists and has this version.
 func IfVersion(version uint64) WriteOption {
-	return func(request *request) { request.ifMatch = protocol.AppendETag(nil, version) }
+	return func(request *request) { request.ifMatch = publicapi.AppendETag(nil, version) }
 }
 
 // IfAbsent makes a write fail with ErrConflict if the key exists.
@@ -60,7 +60,7 @@ func WithWriteID(writeID string) WriteOption {
 }
 
 // NewWriteID returns a new UUIDv7 for WithWriteID.
-func NewWriteID() string { return protocol.NewWriteID().String() }
+func NewWriteID() string { return publicapi.NewWriteID().String() }
 
 // Put stores value under key. The error is nil if and only if the outcome is OutcomeSaved. Without a
 // deadline in ctx, the timeout is 15 s.
@@ -191,22 +191,22 @@ func awaitResolution(call *call, writeID string) (WriteResult, error) {
 
 // getWriteResult reports whether reply ends the write: saved, failed at the shard, or expired.
 func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
-	var response protocol.WriteResponse
+	var response publicapi.WriteResponse
 	if reply.problem != nil {
 		response.Outcome = reply.problem.Outcome
-		if reply.problem.Type == protocol.ErrWriteIDReused.Type {
+		if reply.problem.Type == publicapi.ErrWriteIDReused.Type {
 			// Resolving the ID would report the outcome of the other request.
-			response.Outcome = protocol.OutcomeFailed
+			response.Outcome = publicapi.OutcomeFailed
 		}
 	} else if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
 		return WriteResult{}, false
 	}
 	switch response.Outcome {
-	case protocol.OutcomeSaved:
+	case publicapi.OutcomeSaved:
 		return WriteResult{Outcome: OutcomeSaved, Version: response.Version, WriteID: writeID}, response.Version != 0
-	case protocol.OutcomeFailed:
+	case publicapi.OutcomeFailed:
 		return WriteResult{Outcome: OutcomeFailed, WriteID: writeID}, true
-	case protocol.OutcomeExpired:
+	case publicapi.OutcomeExpired:
 		return WriteResult{Outcome: OutcomeUnknown, WriteID: writeID}, true
 	default:
 		return WriteResult{}, false
@@ -215,21 +215,21 @@ func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
 
 // mayTakeEffect reports whether this attempt of a write may have reached the shard, or may yet.
 func (reply *reply) mayTakeEffect() bool {
-	return !reply.isAccepted || (!reply.isUnsent && (reply.problem == nil || reply.problem.Outcome != protocol.OutcomeNotAttempted))
+	return !reply.isAccepted || (!reply.isUnsent && (reply.problem == nil || reply.problem.Outcome != publicapi.OutcomeNotAttempted))
 }
 
 func newResolveRequest(key, writeID string) *request {
 	// Strings and bytes always encode.
-	body, _ := json.Marshal(protocol.ResolveRequest{JSONKey: protocol.NewJSONKey(key), WriteID: writeID})
-	return &request{method: http.MethodPost, target: protocol.ResolvePath, body: body, needsToken: true}
+	body, _ := json.Marshal(publicapi.ResolveRequest{JSONKey: publicapi.NewJSONKey(key), WriteID: writeID})
+	return &request{method: http.MethodPost, target: publicapi.ResolvePath, body: body, needsToken: true}
 }
 
 func checkWrite(key, writeID string, value []byte) error {
-	if _, err := protocol.ParseWriteID(writeID); err != nil {
+	if _, err := publicapi.ParseWriteID(writeID); err != nil {
 		return fmt.Errorf("write ID %q: %w", writeID, err)
 	}
 	if len(value) > MaxValueSize {
-		return protocol.ErrBodyTooLarge.WithDetail("the value has %d bytes, and the limit is %d", len(value), MaxValueSize)
+		return publicapi.ErrBodyTooLarge.WithDetail("the value has %d bytes, and the limit is %d", len(value), MaxValueSize)
 	}
 	return checkKey(key)
 }

@@ -8,15 +8,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 func TestWriteOutcomes(t *testing.T) {
-	saved, failed := sendOutcome(protocol.OutcomeSaved), sendOutcome(protocol.OutcomeFailed)
-	unauthenticated := sendProblem(protocol.ErrUnauthenticated, protocol.OutcomeNotAttempted)
-	unavailable := sendProblem(protocol.ErrUnavailable, protocol.OutcomeNotAttempted)
-	unknown := sendProblem(protocol.ErrOutcomeUnknown, protocol.OutcomeUnknown)
-	conflict := sendProblem(protocol.ErrPreconditionFailed, protocol.OutcomeFailed)
+	saved, failed := sendOutcome(publicapi.OutcomeSaved), sendOutcome(publicapi.OutcomeFailed)
+	unauthenticated := sendProblem(publicapi.ErrUnauthenticated, publicapi.OutcomeNotAttempted)
+	unavailable := sendProblem(publicapi.ErrUnavailable, publicapi.OutcomeNotAttempted)
+	unknown := sendProblem(publicapi.ErrOutcomeUnknown, publicapi.OutcomeUnknown)
+	conflict := sendProblem(publicapi.ErrPreconditionFailed, publicapi.OutcomeFailed)
 	tests := []struct {
 		name string
 		// The first PUT gets first, every later one gets later, and every POST gets resolve.
@@ -42,13 +42,13 @@ func TestWriteOutcomes(t *testing.T) {
 		{name: "lost reply, never attempted again", first: dropConnection, later: unavailable, resolve: unknown, outcome: OutcomeUnknown, err: ErrUnavailable},
 		{name: "timeouts, resolved as failed", first: unknown, later: unknown, resolve: failed, outcome: OutcomeFailed, err: ErrUnavailable},
 		{name: "all silent", first: staySilent, later: staySilent, resolve: staySilent, outcome: OutcomeUnknown, err: ErrUnavailable},
-		{name: "expired", first: sendProblem(protocol.ErrWriteIDExpired, protocol.OutcomeExpired), outcome: OutcomeUnknown, err: ErrWriteIDExpired},
+		{name: "expired", first: sendProblem(publicapi.ErrWriteIDExpired, publicapi.OutcomeExpired), outcome: OutcomeUnknown, err: ErrWriteIDExpired},
 		{name: "caller's ID, rejected", isIDReused: true, first: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "caller's ID, saved by an unknown request", isIDReused: true, first: unauthenticated, later: unauthenticated, resolve: saved, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "caller's ID, saved by this request", isIDReused: true, first: unauthenticated, later: saved, resolve: saved, outcome: OutcomeSaved},
-		{name: "caller's ID, saved by another request", isIDReused: true, first: unauthenticated, later: sendProblem(protocol.ErrWriteIDReused, protocol.OutcomeFailed), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
+		{name: "caller's ID, saved by another request", isIDReused: true, first: unauthenticated, later: sendProblem(publicapi.ErrWriteIDReused, publicapi.OutcomeFailed), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
 		{name: "caller's ID, never connected", isIDReused: true, dialError: errRefused, outcome: OutcomeUnknown, err: errRefused},
-		{name: "caller's ID of another request", isIDReused: true, first: sendProblem(protocol.ErrWriteIDReused, protocol.OutcomeNotAttempted), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
+		{name: "caller's ID of another request", isIDReused: true, first: sendProblem(publicapi.ErrWriteIDReused, publicapi.OutcomeNotAttempted), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -91,7 +91,7 @@ func TestWriteOutcomes(t *testing.T) {
 
 func TestFullShardDelaysOnlyItsOwnWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		script := []behaviour{sendProblem(protocol.ErrShardFull, protocol.OutcomeNotAttempted), sendOutcome(protocol.OutcomeSaved)}
+		script := []behaviour{sendProblem(publicapi.ErrShardFull, publicapi.OutcomeNotAttempted), sendOutcome(publicapi.OutcomeSaved)}
 		network := startFakeNetwork(t, 5, func(request receivedRequest) behaviour { return script[request.index] })
 		startedAt := time.Now()
 		if _, err := network.client.Delete(t.Context(), "key"); err != nil || time.Since(startedAt) != time.Second {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/release"
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
-	"github.com/jorvik-press/shiftkv/internal/release"
 )
 
 // version overrides the module version of the build. Set it with -ldflags "-X main.version=v1.2.3".

@@ -20,9 +20,9 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/devcluster"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
-	"github.com/jorvik-press/shiftkv/internal/jsonlines"
+	"github.com/jorvik-press/shiftkv/internal/cli/devcluster"
+	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // bulkCluster is a local cluster, and a directory for the files of its commands.
@@ -182,7 +182,7 @@ func TestDelayedImportAttemptCannotOverwriteLaterWrite(t *testing.T) {
 	response := httptest.NewRecorder()
 	forwarder.ServeHTTP(response, <-delayed)
 	requireValue(t, nodeURL.String(), "key", "newer")
-	if response.Header().Get(protocol.ProblemHeader) != protocol.ErrWriteCancelled.Type {
+	if response.Header().Get(publicapi.ProblemHeader) != publicapi.ErrWriteCancelled.Type {
 		t.Fatalf("expected the delayed attempt to be cancelled, got %d: %s", response.Code, response.Body)
 	}
 }
@@ -199,7 +199,7 @@ func TestBackupRestoresIntoClusterOfAnotherSize(t *testing.T) {
 		t.Fatal("the backup contains the token")
 	}
 
-	earlierID := protocol.NewWriteID()
+	earlierID := publicapi.NewWriteID()
 	extra, err := target.client.Put(t.Context(), "extra", []byte("kept"))
 	requireNoError(t, err)
 	truncated := target.writeFile("truncated", content[:len(content)-1])
@@ -207,7 +207,7 @@ func TestBackupRestoresIntoClusterOfAnotherSize(t *testing.T) {
 	target.requireRun(1, "nothing was restored", "backup", "restore", truncated, "--delete-extra-keys")
 	target.requireContent(map[string]string{"extra": "kept"})
 
-	clockGeneration := protocol.GetClockGeneration(time.Now())
+	clockGeneration := publicapi.GetClockGeneration(time.Now())
 	target.requireRun(0, "Kept 1 keys", "backup", "restore", file)
 	requireValue(t, target.Nodes[0].URL, "extra", "kept")
 	first, err := target.client.Head(t.Context(), "empty")

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/storage"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
 // A fixture is the zipped directory of a one-node cluster, with these additional files.

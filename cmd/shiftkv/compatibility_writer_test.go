@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/config"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 var shouldWriteFixture = flag.Bool("write-fixture", false, "create the compatibility fixture of the current format in testdata")

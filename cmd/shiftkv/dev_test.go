@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/devcluster"
+	"github.com/jorvik-press/shiftkv/internal/cli/devcluster"
 )
 
 // startDev waits for a cluster.json whose first process is not that of previous.

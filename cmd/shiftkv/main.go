@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/internal/cli/admin"
 	"github.com/jorvik-press/shiftkv/internal/cli/data"
+	"github.com/jorvik-press/shiftkv/internal/cli/manage"
 	"github.com/jorvik-press/shiftkv/internal/cli/setup"
-	"github.com/jorvik-press/shiftkv/internal/release"
+	"github.com/jorvik-press/shiftkv/internal/contract/release"
 )
 
 // version overrides the module version of the build. Set it with -ldflags "-X main.version=v1.2.3".
@@ -48,6 +48,6 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(setup.NewCommands()...)
 	root.AddCommand(data.NewCommands()...)
-	admin.AddCommands(root)
+	manage.AddCommands(root)
 	return root
 }

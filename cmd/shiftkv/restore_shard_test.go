@@ -13,8 +13,8 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // selectLostNodes returns a majority of a data shard's group that leaves every other shard its majority.

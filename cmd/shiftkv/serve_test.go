@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/storage"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
 // singleNode is a cluster of one node that "node init" and "cluster init" have created.

@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // getToleratedDiskCount returns k: how many members of a group may have an old or empty disk. Like the rest

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/core"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func TestBudgetUsesTheSmallestGroupSize(t *testing.T) {

@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/jorvik-press/shiftkv/internal/api"
+import "github.com/jorvik-press/shiftkv/internal/protocol/api"
 
 // Counters sums the fields of api.Counters that show which mechanisms a run exercised.
 type Counters struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // imageInterval is the mean time between two saved images of a disk.

@@ -3,8 +3,8 @@ package sim
 import (
 	"strings"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // ObjectKeyPrefix starts the disk keys of object copies. A key names the same object on every node.

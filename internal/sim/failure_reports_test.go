@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/coordinator"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/coordinator"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // nats-server#4162: a member is blocked during a write, and serves a read as soon as it is unblocked.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // faultActions lists the faults that the injector can start, and the weights that a seed chooses from. A

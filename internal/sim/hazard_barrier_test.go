@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // The responders have applied a write that the asker lacks. Their replies must cover every entry after

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // Every message that installed and ran a group arrives again after the group has retired, while no node

@@ -5,9 +5,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // ShardProgress is the newest state of a shard that any process has reported.

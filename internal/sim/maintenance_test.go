@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 const relocationPeriod = 20 * time.Second

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 func (f *fixture) requireResolution(via wire.NodeID, write *sim.Write, expected api.Outcome) {

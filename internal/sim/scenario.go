@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // The random streams of a seed. Stream 0 belongs to the world.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 // message is a decoded peer message.

@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // The least that the fault phase of a passing seed contains, besides a flush and a relocation.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
-	"github.com/jorvik-press/shiftkv/internal/wire"
 )
 
 const (

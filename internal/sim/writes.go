@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Write is one put or delete, across all attempts with its write ID. It is one operation of the history.

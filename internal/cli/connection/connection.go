@@ -18,8 +18,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const (
@@ -210,7 +210,7 @@ func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, er
 		return clients[0], nil
 	}
 	client, err := selectAdminClient(ctx, clients, adminProbeTimeout)
-	if err != nil && ctx.Err() == nil && !errors.Is(err, protocol.ErrUnauthenticated) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, publicapi.ErrUnauthenticated) {
 		return selectAdminClient(ctx, clients, slowAdminProbeTimeout)
 	}
 	return client, err
@@ -223,11 +223,11 @@ func selectAdminClient(ctx context.Context, clients []*adminapi.Client, probeTim
 		isServing, err := probeNode(ctx, clients[index], probeTimeout)
 		if err == nil {
 			answering = clients[index]
-		} else if _, isRefusal := errors.AsType[*protocol.Problem](lastErr); !isRefusal {
+		} else if _, isRefusal := errors.AsType[*publicapi.Problem](lastErr); !isRefusal {
 			// The refusal of one node says more than the silence of another.
 			lastErr = err
 		}
-		if isServing || ctx.Err() != nil || probeCount >= maxAdminProbes && (answering != nil || errors.Is(lastErr, protocol.ErrUnauthenticated)) {
+		if isServing || ctx.Err() != nil || probeCount >= maxAdminProbes && (answering != nil || errors.Is(lastErr, publicapi.ErrUnauthenticated)) {
 			break
 		}
 	}

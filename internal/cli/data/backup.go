@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/backup"
-	"github.com/jorvik-press/shiftkv/internal/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/backup"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/backup"
-	"github.com/jorvik-press/shiftkv/internal/bulk"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/cli/backup"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // restoreShard resets a lost shard, imports its keys from the backup at path, and then opens it to clients.

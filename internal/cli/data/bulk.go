@@ -14,7 +14,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/internal/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 )
 

@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/httpapi"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/fakebackend"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
 )
 
 func writeFile(t *testing.T, content string) string {

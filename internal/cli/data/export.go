@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/bulk"
-	"github.com/jorvik-press/shiftkv/internal/jsonlines"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 )
 
 func newExportCommand() *cobra.Command {

@@ -15,12 +15,12 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // itemDocument has either Value or ValueBase64.
 type itemDocument struct {
-	protocol.JSONKey
+	publicapi.JSONKey
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	Version     uint64  `json:"version,string"`
@@ -54,7 +54,7 @@ func newGetCommand() *cobra.Command {
 }
 
 func newItemDocument(key string, item client.Item) itemDocument {
-	document := itemDocument{JSONKey: protocol.NewJSONKey(key), Version: item.Version}
+	document := itemDocument{JSONKey: publicapi.NewJSONKey(key), Version: item.Version}
 	if utf8.Valid(item.Value) {
 		document.Value = new(string(item.Value))
 	} else {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/internal/bulk"
-	"github.com/jorvik-press/shiftkv/internal/jsonlines"
-	"github.com/jorvik-press/shiftkv/internal/shardsort"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
+	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 )
 
 type importCommand struct {

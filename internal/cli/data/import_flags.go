@@ -7,8 +7,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/internal/bulk"
-	"github.com/jorvik-press/shiftkv/internal/shardsort"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 )
 
 // The bounds on --sort-memory.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/jorvik-press/shiftkv/internal/jsonlines"
+	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 )
 
 // maxReportedLines limits the rejected lines whose reason is printed.

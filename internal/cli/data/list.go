@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/bulk"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 func newListCommand() *cobra.Command {
@@ -59,7 +59,7 @@ func printKeys(ctx context.Context, cluster bulk.Cluster, request client.ListReq
 		for _, key := range page.Keys {
 			if !isJSON {
 				fmt.Fprintln(buffered, formatKeyLine(key.Key))
-			} else if err := printJSON(buffered, protocol.ListedKey{JSONKey: protocol.NewJSONKey(key.Key), Version: key.Version, Size: key.Size}); err != nil {
+			} else if err := printJSON(buffered, publicapi.ListedKey{JSONKey: publicapi.NewJSONKey(key.Key), Version: key.Version, Size: key.Size}); err != nil {
 				return err
 			}
 		}

@@ -7,9 +7,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/internal/config"
-	"github.com/jorvik-press/shiftkv/internal/plan"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/cli/plan"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 // The default load is that of the full-scale cluster, in proportion to the node count.

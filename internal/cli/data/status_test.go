@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func TestRefillingNodeIsShownAndFailsTheCheck(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const writeExitCodeHelp = `The exit code is 0 if the write is saved, 4 if its precondition does not hold, 5 if it failed for
@@ -137,7 +137,7 @@ func (flags *commonFlags) runWrite(command *cobra.Command, write func(context.Co
 		result, err := write(ctx, cluster)
 		var printErr error
 		if flags.isJSON {
-			document := protocol.WriteResponse{Outcome: string(result.Outcome), Version: result.Version, WriteID: result.WriteID}
+			document := publicapi.WriteResponse{Outcome: string(result.Outcome), Version: result.Version, WriteID: result.WriteID}
 			printErr = printJSON(command.OutOrStdout(), document)
 		} else if err == nil {
 			_, printErr = fmt.Fprintf(command.OutOrStdout(), "saved version %d\n", result.Version)

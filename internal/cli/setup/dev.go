@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/internal/config"
-	"github.com/jorvik-press/shiftkv/internal/devcluster"
+	"github.com/jorvik-press/shiftkv/internal/cli/devcluster"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 func newDevCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/internal/config"
-	"github.com/jorvik-press/shiftkv/internal/node"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/node"
 )
 
 func newServeCommand() *cobra.Command {

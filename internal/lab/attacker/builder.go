@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // maxRankedKeyCount limits the keys that count toward a shard's read share. Later ones spread evenly.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // ChooseNodes returns up to budget of the candidates, which must be sorted by ID. The result is sorted, and

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/placement"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // memoryStore is a linearizable Store, unless alterReply changes its answers.

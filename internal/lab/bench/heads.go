@@ -1,8 +1,8 @@
 package bench
 
 import (
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // resolveHeads gives each successful head the value of its version, so that it is checked like a get.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // maxKeyCount leaves room in a history.KeyIndex for as many absent keys.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 // Result is the outcome of a run. Check covers all phases, and the other figures only the measurement.

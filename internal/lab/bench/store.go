@@ -3,8 +3,8 @@ package bench
 import (
 	"context"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Store is the client of a running cluster whose servers are on this machine. It is safe for concurrent use.

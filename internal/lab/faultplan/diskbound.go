@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/placement"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // DiskFaultBound keeps wipes and old disks within what recovery tolerates: k members of any one group, over

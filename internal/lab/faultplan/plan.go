@@ -10,7 +10,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/attacker"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // randomStream separates the plan's random sequence from the other uses of the seed.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/lab/attacker"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func buildPlan(t *testing.T, faults string) []Event {

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/transport"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/transport"
 )
 
 // streamValueSize is too large for fragments, so the transport needs a stream for it.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/config"
-	"github.com/jorvik-press/shiftkv/internal/transport"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/transport"
 )
 
 // startEchoNode adds a node to genesis that returns each message to its sender.

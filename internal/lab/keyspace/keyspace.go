@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 // keysPerNewsroom is the number of consecutive key indexes that share a prefix.

@@ -15,15 +15,15 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/config"
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/scheduling"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/node"
-	"github.com/jorvik-press/shiftkv/internal/transport"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/node"
+	"github.com/jorvik-press/shiftkv/internal/server/transport"
 )
 
 // The signals that the harness sends to a node.

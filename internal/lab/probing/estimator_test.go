@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // drawLatency models a slot of a group of 27 whose barrier asks 14 members and needs 13.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // memberSearch searches for the member of each slot separately, and uses only the coordinator's hedge. That

@@ -13,8 +13,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/config"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/config"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 func TestOnlyMachinesOfTheSameRunTrustANodeCertificate(t *testing.T) {

@@ -18,13 +18,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/jorvik-press/shiftkv/internal/auth"
-	"github.com/jorvik-press/shiftkv/internal/config"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
-	"github.com/jorvik-press/shiftkv/internal/placement"
-	"github.com/jorvik-press/shiftkv/internal/storage"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
 // Cluster describes the files of one machine.

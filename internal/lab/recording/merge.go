@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // maxListedProblems limits the text of the harness gate. The records have the others.

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // evaluation holds what the gates are computed from.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 func (e *evaluation) evaluateSafetyGates() []Gate {

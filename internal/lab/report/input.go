@@ -4,9 +4,9 @@ package report
 import (
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/api"
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Input is everything that a run observed. All times are on the clock of the operations.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 const (

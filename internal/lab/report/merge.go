@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 // Merge combines the inputs of the machines of one run, which it does not modify. It concatenates what

@@ -1,6 +1,6 @@
 package report
 
-import "github.com/jorvik-press/shiftkv/internal/history"
+import "github.com/jorvik-press/shiftkv/internal/lab/history"
 
 // Status is the verdict on one gate or on a whole run.
 type Status string

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // metric selects one counter of a sample.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 // maxRunDuration bounds the memory of the per-second series against a wrong timestamp.

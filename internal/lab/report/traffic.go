@@ -1,6 +1,6 @@
 package report
 
-import "github.com/jorvik-press/shiftkv/internal/history"
+import "github.com/jorvik-press/shiftkv/internal/lab/history"
 
 // keyWrites is what the saved writes of one key say about the class of its reads.
 type keyWrites struct {

@@ -17,7 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/supervisor"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 var processFaultKinds = map[scenario.FaultKind]report.FaultKind{

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"

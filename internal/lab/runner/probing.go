@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/lab/firewall"
 	"github.com/jorvik-press/shiftkv/internal/lab/probing"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
@@ -16,8 +16,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/lab/workload"
-	"github.com/jorvik-press/shiftkv/internal/placement"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (

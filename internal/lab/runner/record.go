@@ -22,7 +22,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const clockMeasurementInterval = 5 * time.Second

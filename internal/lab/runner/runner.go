@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/firewall"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/provision"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
@@ -22,7 +22,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
 	"github.com/jorvik-press/shiftkv/internal/lab/workload"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Options describes one machine's part of a run.

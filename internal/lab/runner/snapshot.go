@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/lab/attacker"
 	"github.com/jorvik-press/shiftkv/internal/lab/faultplan"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // snapshotKey is where machine 0 stores its snapshot for the other machines.

@@ -13,7 +13,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 // origin anchors history time to the monotonic clock, so a step of the wall clock cannot reorder operations.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 )
 

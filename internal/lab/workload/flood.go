@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Limits on the attacker's reads in progress, over all generators. An arrival beyond a limit is skipped.

@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
-	"github.com/jorvik-press/shiftkv/internal/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // readTimeout is the promised deadline of a read.

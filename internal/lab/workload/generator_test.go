@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/history"
-	"github.com/jorvik-press/shiftkv/internal/httpapi/protocol"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 )
 
@@ -82,7 +82,7 @@ func TestWindowsChangeTheRateAndTheKeys(t *testing.T) {
 func TestMisroutedValueAndLostReplyAreRecorded(t *testing.T) {
 	var putCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set(protocol.RequestIDHeader, request.Header.Get(protocol.RequestIDHeader))
+		writer.Header().Set(publicapi.RequestIDHeader, request.Header.Get(publicapi.RequestIDHeader))
 		writer.Header().Set("ETag", `"5"`)
 		body := history.GenerateValue(1, 9, 100)
 		if request.Method != http.MethodGet {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/env"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // ErrReadFailed is the result of a read that DiskConditions.ReadErrorRate selects.

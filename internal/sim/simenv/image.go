@@ -7,8 +7,8 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/jorvik-press/shiftkv/internal/env"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Image is the content of a disk. Copies share their tree nodes and values until one of them changes.

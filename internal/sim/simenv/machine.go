@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/env"
-	"github.com/jorvik-press/shiftkv/internal/wire"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // Handler receives the messages of one process.

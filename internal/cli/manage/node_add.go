@@ -1,0 +1,213 @@
+package manage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+func addClusterFileFlag(command *cobra.Command) *string {
+	return command.Flags().String("output", config.DefaultClusterFile, "cluster `FILE` to create or update, for the new nodes")
+}
+
+func newClusterExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export",
+		Short: "Print a cluster file with the current roster",
+		Long: `Print a cluster file with the current roster. It holds no secret.
+
+A node needs it to join, and after it was down while its peers replaced their keys.`,
+	}
+	outputPath := command.Flags().String("output", "", "cluster `FILE` to create or update (default: standard output)")
+	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
+		err := s.exportClusterFile(ctx, *outputPath)
+		if isTransient(err) {
+			// A restarted node authorizes no administrator until the system shard answers, because its disk may be old.
+			return fmt.Errorf("%w. While the cluster is down, copy the cluster file of a node that completed the last key replacement instead", err)
+		}
+		return err
+	})
+}
+
+func (s *session) exportClusterFile(ctx context.Context, path string) error {
+	file, err := callAdmin(ctx, s, (*adminapi.Client).ExportClusterFile)
+	if err != nil {
+		return err
+	}
+	genesis, err := config.ParseGenesis("the exported cluster file", []byte(file.Content))
+	if err != nil {
+		return err
+	}
+	if path != "" {
+		return config.UpdateClusterFile(path, genesis)
+	}
+	_, err = fmt.Fprint(s.output, file.Content)
+	return err
+}
+
+func newNodeAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add ROSTER_FILE...",
+		Short: "Add the nodes that \"node init\" has prepared",
+		Long: `Add nodes to the roster, print their IDs, and write the cluster file that they need.
+
+Copy that file to each new node, and start it. A node holds no data and counts in no quorum until
+it is ready. Repeating the command is safe, for example with --wait.`,
+		Example: "  shiftkv node add new-nodes.yaml --output cluster.yaml --wait",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	outputPath := addClusterFileFlag(command)
+	isWaiting := command.Flags().Bool("wait", false, "wait until the nodes have joined, and the groups and the data have their new sizes")
+	return setWaitingRunner(command, func(ctx context.Context, s *session, paths []string) error {
+		nodes, err := loadRosterFiles(paths)
+		if err != nil {
+			return err
+		}
+		ids, err := s.addNodes(ctx, adminapi.AddNodesRequest{Nodes: nodes}, *outputPath)
+		if err != nil || !*isWaiting {
+			return err
+		}
+		if err := s.waitUntilJoined(ctx, ids); err != nil {
+			return err
+		}
+		settings, err := callAdmin(ctx, s, (*adminapi.Client).GetSettings)
+		if err == nil {
+			err = s.waitUntilRotated(ctx, settings.RotateBefore)
+		}
+		if err != nil || settings.RelocatePrefix != "" || settings.IsRelocationPaused {
+			return err
+		}
+		return s.waitUntilHidden(ctx, settings.RelocateBefore)
+	})
+}
+
+func loadRosterFiles(paths []string) ([]adminapi.Node, error) {
+	var nodes []wire.Node
+	for _, path := range paths {
+		entries, err := config.LoadRoster(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			nodes = append(nodes, entry.ToNode(0))
+		}
+	}
+	return admin.DescribeNodes(nodes), nil
+}
+
+func (s *session) addNodes(ctx context.Context, request adminapi.AddNodesRequest, outputPath string) ([]wire.NodeID, error) {
+	added, err := sendAction(ctx, s, adminapi.AddNodes, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(added.IDs) != len(request.Nodes) {
+		return nil, fmt.Errorf("the node returned %d IDs, expected %d", len(added.IDs), len(request.Nodes))
+	}
+	if err := s.exportClusterFile(ctx, outputPath); err != nil {
+		return nil, fmt.Errorf("the nodes are in the roster, but their cluster file is missing, so run the command again: %w", err)
+	}
+	for index, id := range added.IDs {
+		fmt.Fprintf(s.output, "%d\t%s\n", id, request.Nodes[index].Address)
+	}
+	s.reportf("Wrote %s. Copy it to each new node, and start the node.", outputPath)
+	return added.IDs, nil
+}
+
+func (s *session) waitUntilJoined(ctx context.Context, ids []wire.NodeID) error {
+	return s.waitUntil(ctx, func() (bool, string, error) {
+		roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+		pending := selectIDs(roster, func(node adminapi.Node) bool { return node.IsJoining() && slices.Contains(ids, node.ID) })
+		if err == nil {
+			err = checkNodesExist(roster, ids)
+		}
+		progress := fmt.Sprintf("%d of %d nodes have joined", len(ids)-len(pending), len(ids))
+		if len(pending) > 0 {
+			progress += "; waiting for " + summarizeNodeIDs(pending)
+		}
+		return len(pending) == 0, progress, err
+	})
+}
+
+func newNodeReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace ID... --roster FILE",
+		Short: "Add new nodes, and then remove old ones",
+		Long: `Add the nodes of a roster file, wait until they have joined, and then remove the nodes with the given IDs.
+
+While it waits, copy the cluster file that it wrote to each new node, and start the node. A new node
+at the address of an old one takes over that ID at once: use this when a node has lost its key.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	paths := command.Flags().StringArray("roster", nil, "roster `FILE` with the new nodes; repeatable")
+	cobra.CheckErr(command.MarkFlagRequired("roster"))
+	outputPath := addClusterFileFlag(command)
+	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) (err error) {
+		var request adminapi.AddNodesRequest
+		if request.Replaces, err = parseNodeIDs(arguments); err != nil {
+			return err
+		}
+		if request.Nodes, err = loadRosterFiles(*paths); err != nil {
+			return err
+		}
+		return s.replaceNodes(ctx, request, *outputPath)
+	})
+}
+
+func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesRequest, outputPath string) error {
+	if err := s.checkReplacement(ctx, request); err != nil {
+		return err
+	}
+	added, err := s.addNodes(ctx, request, outputPath)
+	if err != nil {
+		return err
+	}
+	if err := s.waitUntilJoined(ctx, added); err != nil {
+		return err
+	}
+	if old := slices.DeleteFunc(request.Replaces, func(id wire.NodeID) bool { return slices.Contains(added, id) }); len(old) > 0 {
+		return s.removeNodes(ctx, old)
+	}
+	// Relocation restores the copies that were on the old disks.
+	settings, err := sendAction(ctx, s, adminapi.RequestMaintenance, adminapi.MaintenanceRequest{Rotate: true, Relocate: true})
+	if err != nil {
+		return err
+	}
+	return s.waitUntilHidden(ctx, settings.RelocateBefore)
+}
+
+// checkReplacement bounds the nodes that are replaced at their own address, which lose their disks undrained.
+func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNodesRequest) error {
+	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+	if err == nil {
+		err = checkNodesExist(roster, request.Replaces)
+	}
+	if err != nil {
+		return err
+	}
+	undrained := selectIDs(roster, func(old adminapi.Node) bool {
+		return slices.Contains(request.Replaces, old.ID) && slices.ContainsFunc(request.Nodes, func(node adminapi.Node) bool {
+			return node.Address == old.Address && !slices.Contains(old.PublicKeys, node.PublicKeys[0])
+		})
+	})
+	if len(undrained) == 0 {
+		return nil
+	}
+	if limit := getUndrainedLimit(len(selectIDs(roster, isActive))); len(undrained) > limit {
+		return fmt.Errorf("%d nodes would lose their disks at once, and the limit in this cluster is %d: replace fewer at a time", len(undrained), limit)
+	}
+	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
+	if err != nil {
+		return err
+	}
+	if err := checkGroupsCanSpare(status, undrained); err != nil {
+		return notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", formatNodeIDs(undrained), err)}
+	}
+	return nil
+}

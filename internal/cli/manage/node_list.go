@@ -1,0 +1,151 @@
+package manage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	readinessTimeout    = 2 * time.Second
+	maxConcurrentProbes = 128
+	maxSummarizedIDs    = 10
+)
+
+// parseNodeIDs accepts IDs and inclusive ranges such as 3-7, also in comma-separated lists.
+func parseNodeIDs(arguments []string) (ids []wire.NodeID, _ error) {
+	for _, argument := range arguments {
+		for text := range strings.SplitSeq(argument, ",") {
+			firstText, lastText, isRange := strings.Cut(text, "-")
+			if !isRange {
+				lastText = firstText
+			}
+			first, firstErr := strconv.ParseUint(firstText, 10, 16)
+			last, lastErr := strconv.ParseUint(lastText, 10, 16)
+			if firstErr != nil || lastErr != nil || first > last {
+				return nil, fmt.Errorf(`invalid node ID %q: expected a number from "shiftkv node list", or a range such as 3-7`, text)
+			}
+			for id := first; id <= last; id++ {
+				ids = append(ids, wire.NodeID(id))
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+// formatNodeIDs returns a list that parseNodeIDs accepts, or a dash for an empty one.
+func formatNodeIDs(ids []wire.NodeID) string {
+	texts := make([]string, len(ids))
+	for index, id := range ids {
+		texts[index] = strconv.Itoa(int(id))
+	}
+	return cmp.Or(strings.Join(texts, ","), "-")
+}
+
+// summarizeNodeIDs is formatNodeIDs for at most maxSummarizedIDs of ids.
+func summarizeNodeIDs(ids []wire.NodeID) string {
+	if len(ids) <= maxSummarizedIDs {
+		return formatNodeIDs(ids)
+	}
+	return fmt.Sprintf("%s and %d more", formatNodeIDs(ids[:maxSummarizedIDs]), len(ids)-maxSummarizedIDs)
+}
+
+func selectIDs(roster adminapi.Roster, isSelected func(adminapi.Node) bool) (ids []wire.NodeID) {
+	for _, node := range roster.Nodes {
+		if isSelected(node) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+func checkNodesExist(roster adminapi.Roster, ids []wire.NodeID) error {
+	for _, id := range ids {
+		if !slices.ContainsFunc(roster.Nodes, func(node adminapi.Node) bool { return node.ID == id }) {
+			return fmt.Errorf("the roster has no node %d", id)
+		}
+	}
+	return nil
+}
+
+type probedNode struct {
+	adminapi.Node
+	IsReady bool `json:"is_ready"`
+	// isRunning also covers a node that reports itself not ready because a third of its peers are down.
+	isRunning bool
+}
+
+// probeNodes requests /readyz at each node's public URL, without a token.
+func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []probedNode {
+	client := &http.Client{Timeout: readinessTimeout, Transport: &http.Transport{TLSClientConfig: s.settings.GetTLSConfig(), DisableKeepAlives: true}}
+	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	nodes := make([]probedNode, len(roster.Nodes))
+	var probes errgroup.Group
+	probes.SetLimit(maxConcurrentProbes)
+	for index, node := range roster.Nodes {
+		nodes[index].Node = node
+		probes.Go(func() error {
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.PublicURL+publicapi.ReadinessPath, nil)
+			if err != nil {
+				return err
+			}
+			response, err := client.Do(request)
+			if err != nil {
+				return err
+			}
+			nodes[index].IsReady = response.StatusCode == http.StatusOK
+			nodes[index].isRunning = nodes[index].IsReady || response.Header.Get(publicapi.ProblemHeader) == publicapi.ErrNotReady.Type
+			return response.Body.Close()
+		})
+	}
+	_ = probes.Wait() // An error means only that a node is not ready.
+	return nodes
+}
+
+func getNodeState(node adminapi.Node) string {
+	state := "active"
+	if node.IsJoining() {
+		state = "joining"
+	} else if node.IsDraining {
+		state = "draining"
+	}
+	if node.HasOldKey() {
+		state += ", old key"
+	}
+	return state
+}
+
+func newNodeListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the nodes, and ask each whether it is ready"}
+	isJSON := addJSONFlag(command)
+	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
+		roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+		if err != nil {
+			return err
+		}
+		nodes := s.probeNodes(ctx, roster)
+		if *isJSON {
+			return s.printJSON(map[string]any{"nodes": nodes})
+		}
+		table := newTable(s.output)
+		fmt.Fprintln(table, "ID\tSTATE\tREADY\tADDRESS\tPUBLIC URL\tHOST\tZONE")
+		for _, node := range nodes {
+			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\t%s\n", node.ID, getNodeState(node.Node), node.IsReady, formatText(node.Address),
+				formatText(node.PublicURL), formatText(node.Host), formatText(cmp.Or(node.Zone, "-")))
+		}
+		return table.Flush()
+	})
+}

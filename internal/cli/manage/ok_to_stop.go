@@ -1,0 +1,100 @@
+package manage
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func newOKToStopCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ok-to-stop ID...",
+		Short: "Check that the cluster can spare these nodes",
+		Long: `Check that each group of these nodes keeps a recovery quorum of active members without them,
+that no other node is refilling a new disk, and that at most 12% of the nodes would be down.
+
+The exit code is 0 if so, 2 if not, and 1 after an error. A member that has restarted is not active
+until its group rotates. The answer is not a lock: stop nodes from one place at a time.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
+	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
+		ids, err := parseNodeIDs(arguments)
+		if err != nil {
+			return err
+		}
+		roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+		if err == nil {
+			err = checkNodesExist(roster, ids)
+		}
+		if err != nil {
+			return err
+		}
+		check := func() (bool, string, error) {
+			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
+			obstacle := checkGroupsCanSpare(status, ids)
+			if obstacle == nil {
+				obstacle = checkDownShare(s.probeNodes(ctx, roster), ids)
+			}
+			if obstacle != nil {
+				return false, obstacle.Error(), err
+			}
+			return true, "it is safe to stop nodes " + formatNodeIDs(ids), err
+		}
+		if *isWaiting {
+			return s.waitUntil(ctx, check)
+		}
+		isSafe, reason, err := check()
+		if err == nil && !isSafe {
+			return notMetError{fmt.Errorf("not safe: %s", reason)}
+		} else if err == nil {
+			s.reportf("OK: %s", reason)
+		}
+		return err
+	})
+}
+
+func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error {
+	for _, id := range status.RefillingNodes {
+		if !slices.Contains(ids, id) {
+			return fmt.Errorf("node %d is still refilling a new disk", id)
+		}
+	}
+	for _, shard := range status.Shards {
+		if !shard.IsAvailable {
+			return fmt.Errorf("shard %d is unavailable", shard.Shard)
+		}
+		remaining := slices.DeleteFunc(slices.Clone(shard.ActiveMembers), func(member wire.NodeID) bool { return slices.Contains(ids, member) })
+		if requiredCount := placement.GetRecoveryQuorum(len(shard.Members)); shard.HasAnyMember(ids) && len(remaining) < requiredCount {
+			return fmt.Errorf("shard %d would have %d of %d members active, and needs %d", shard.Shard, len(remaining), len(shard.Members), requiredCount)
+		}
+	}
+	return nil
+}
+
+// checkDownShare protects the copies. Groups are drawn again from the nodes that answer, so they stay healthy
+// while a rolling restart whose nodes do not come back takes down the holders of an object.
+func checkDownShare(nodes []probedNode, ids []wire.NodeID) error {
+	nodeCount, downCount, stoppedCount := 0, 0, 0
+	for _, node := range nodes {
+		if isActive(node.Node) {
+			nodeCount++
+		}
+		if isActive(node.Node) && !node.IsReady {
+			downCount++
+		} else if node.IsReady && slices.Contains(ids, node.ID) {
+			stoppedCount++
+		}
+	}
+	if limit := int(math.Ceil(float64(nodeCount) * placement.DownShare)); stoppedCount > 0 && downCount+stoppedCount > limit {
+		return fmt.Errorf(`%d of %d nodes would be down, and the limit is %d: see "shiftkv node list"`, downCount+stoppedCount, nodeCount, limit)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package manage
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+var writeDefaults = adminapi.TokenSpecification{Roles: []string{"write"}, RateLimit: 7}
+
+func TestTokenFileIsTheSameInEveryTextForm(t *testing.T) {
+	expected := []adminapi.TokenSpecification{{Roles: []string{"write"}, Holder: "Å, B", Prefix: "a/", LifetimeMilliseconds: 86_400_000, RateLimit: 7}}
+	for _, content := range []string{
+		"holder,prefix,expires\n\"Å, B\",a/,1d",
+		"holder,prefix,expires\r\"Å, B\",a/,1d\r",
+		"\ufeffHolder;Prefix;Expires;Rate Limit\r\n\r\n;;;\r\nÅ, B; a/ ;24h;\r\n",
+		"prefix\tholder\trole\texpires\t\na/\tÅ, B\tWrite\t1d\t\n",
+	} {
+		if actual, err := parseTokenFile("file", []byte(content), writeDefaults); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q: got %+v and error %v", content, actual, err)
+		}
+	}
+}
+
+func TestTokenFileErrorsNameTheirLine(t *testing.T) {
+	for content, message := range map[string]string{
+		"holder,prefx\na,b":                                    `file:1: unknown or repeated column "prefx"`,
+		"holder,prefix\n\na,\n":                                "file:3: the prefix is empty",
+		"holder,prefix\na,b,c\n":                               "file:2: field 3",
+		"holder,prefix\n\xc5,b\n":                              "save the file as UTF-8",
+		"holder,prefix\na,b\nholder,prefix\n":                  "file:3: the header is repeated",
+		"holder,prefix,expires\na,b,90\n":                      "file:2: invalid expiry",
+		"holder,prefix,roles\na,b,read\n":                      "file:2: invalid role",
+		"\xff\xfeh\x00o\x00l\x00d\x00e\x00r\x00\n\x00\xff\xdc": "save the file as UTF-8",
+		"holder,prefix\n":                                      "no tokens",
+	} {
+		if _, err := parseTokenFile("file", []byte(content), writeDefaults); err == nil || !strings.Contains(err.Error(), message) {
+			t.Errorf("%q: got %v, expected %q", content, err, message)
+		}
+	}
+}
+
+func FuzzParseTokenFile(f *testing.F) {
+	f.Add([]byte("holder,prefix,roles,expires,rate_limit\na,b/,\"write,admin\",65535d,10\n"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		tokens, _ := parseTokenFile("file", content, writeDefaults)
+		for _, token := range tokens {
+			if token.Holder == "" || token.Prefix == "" && slices.Contains(token.Roles, "write") || token.LifetimeMilliseconds < 0 {
+				t.Fatalf("accepted %+v", token)
+			}
+		}
+	})
+}
+
+func FuzzParseNodeIDs(f *testing.F) {
+	f.Add("7,3-5,4")
+	f.Add("65534-65535")
+	f.Fuzz(func(t *testing.T, text string) {
+		if ids, err := parseNodeIDs([]string{text}); err == nil {
+			if again, err := parseNodeIDs([]string{formatNodeIDs(ids)}); err != nil || !slices.Equal(ids, again) {
+				t.Fatalf("%v became %v, with error %v", ids, again, err)
+			}
+		}
+	})
+}
+
+func TestRollingRestartStopsWhenNodesStayDown(t *testing.T) {
+	nodes := make([]probedNode, 100)
+	for index := range nodes {
+		nodes[index] = probedNode{Node: adminapi.Node{ID: wire.NodeID(index)}, IsReady: true}
+	}
+	id := wire.NodeID(0)
+	for ; checkDownShare(nodes, []wire.NodeID{id}) == nil; id++ {
+		nodes[id].IsReady = false
+	}
+	if id != 12 || checkDownShare(nodes, []wire.NodeID{0}) != nil {
+		t.Fatalf("stopped %d of 100 nodes, expected 12, and that a node which is down may still be stopped", id)
+	}
+}
+
+func TestObjectDependsOnHalfOfItsHolders(t *testing.T) {
+	draining := []wire.NodeID{2, 3}
+	if dependsOnNodes(nil, draining) || dependsOnNodes([]wire.NodeID{3, 0, 1}, draining) || !dependsOnNodes([]wire.NodeID{3, 0}, draining) {
+		t.Fatal("unexpected threshold")
+	}
+}
+
+func TestOnlyTheRefillingNodeMayStopDuringARefill(t *testing.T) {
+	status := adminapi.ClusterStatus{RefillingNodes: []wire.NodeID{3}}
+	if checkGroupsCanSpare(status, []wire.NodeID{1}) == nil || checkGroupsCanSpare(status, []wire.NodeID{3}) != nil {
+		t.Fatal("expected a refusal for node 1, and none for node 3")
+	}
+}
+
+func TestSummaryTruncatesNoNodeID(t *testing.T) {
+	ids, err := parseNodeIDs([]string{"1000-1019"})
+	expected := "1000,1001,1002,1003,1004,1005,1006,1007,1008,1009 and 10 more"
+	if summary := summarizeNodeIDs(ids); err != nil || summary != expected {
+		t.Errorf("got %q and %v, expected %q", summary, err, expected)
+	}
+}

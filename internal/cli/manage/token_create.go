@@ -1,0 +1,166 @@
+package manage
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+)
+
+// createdToken is the only document that has a secret.
+type createdToken struct {
+	Secret string `json:"token"`
+	adminapi.Token
+}
+
+func newSecret() (secret, hash string) {
+	secret = auth.NewSecret()
+	digest := auth.HashSecret(secret)
+	return secret, hex.EncodeToString(digest[:])
+}
+
+type tokenCreateOptions struct {
+	defaults                       adminapi.TokenSpecification
+	expires, inputPath, outputPath string
+	isDryRun, isJSON               bool
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	var options tokenCreateOptions
+	command := &cobra.Command{
+		Use:   "create",
+		Short: "Create a token, or many from a file",
+		Long: `Create a token and print its secret, which is shown only once. It cannot have more rights than yours.
+
+With --file, create one token for each line of a CSV file, and print each as a line of JSON. The header
+names some of the columns holder, prefix, roles, expires and rate_limit. The flags fill in the rest.`,
+		Example: `  shiftkv token create --role write --prefix example.org/ --holder example.org --expires 90d
+  shiftkv token create --role write --file newsrooms.csv --output tokens.jsonl`,
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&options.defaults.Roles, "role", nil, "write, admin, metrics or backup; repeat it for several")
+	flags.StringVar(&options.defaults.Prefix, "prefix", "", "limit the token to the keys that start with this")
+	flags.StringVar(&options.defaults.Holder, "holder", "", "who receives the token (default: the holder of your token)")
+	flags.StringVar(&options.expires, "expires", "", "lifetime, such as 12h or 90d (default: unlimited)")
+	flags.Uint32Var(&options.defaults.RateLimit, "rate-limit", 0, "writes per second that each node admits (default: unlimited)")
+	flags.StringVar(&options.inputPath, "file", "", "CSV `FILE` with one token a line")
+	flags.StringVar(&options.outputPath, "output", "", "new `FILE` for the secrets, with mode 0600 (default: standard output)")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and list the tokens, but create none")
+	flags.BoolVar(&options.isJSON, "json", false, "print the token with its description, as JSON")
+	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
+		if flags.Changed("expires") {
+			var err error
+			if options.defaults.LifetimeMilliseconds, err = parseLifetime(options.expires); err != nil {
+				return err
+			}
+		}
+		return s.runTokenCreate(ctx, options)
+	})
+}
+
+func (options tokenCreateOptions) loadSpecifications() ([]adminapi.TokenSpecification, error) {
+	if options.inputPath != "" {
+		content, err := os.ReadFile(options.inputPath)
+		if err != nil {
+			return nil, err
+		}
+		return parseTokenFile(options.inputPath, content, options.defaults)
+	}
+	if len(options.defaults.Roles) == 0 {
+		return nil, errors.New("--role is required: write, admin, metrics or backup")
+	}
+	_, err := admin.ParseTokenSpecification(options.defaults, 0)
+	return []adminapi.TokenSpecification{options.defaults}, err
+}
+
+func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions) (err error) {
+	specifications, err := options.loadSpecifications()
+	if err != nil {
+		return err
+	}
+	secrets := make([]string, len(specifications))
+	for index := range specifications {
+		secrets[index], specifications[index].SHA256 = newSecret()
+	}
+	// The node checks every token before the first is created, and before the output file is.
+	if options.isDryRun || options.inputPath != "" || options.outputPath != "" {
+		for batch := range slices.Chunk(specifications, adminapi.MaxTokensPerRequest) {
+			if _, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch, IsDryRun: true}); err != nil {
+				return err
+			}
+		}
+	}
+	if options.isDryRun {
+		return printSpecifications(s.output, specifications)
+	}
+	if options.outputPath != "" {
+		file, openErr := os.OpenFile(options.outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+		s.output = file
+	}
+	return s.createTokens(ctx, specifications, secrets, options.isJSON || options.inputPath != "")
+}
+
+func (s *session) createTokens(ctx context.Context, specifications []adminapi.TokenSpecification, secrets []string, isJSON bool) error {
+	createdCount := 0
+	for batch := range slices.Chunk(specifications, adminapi.MaxTokensPerRequest) {
+		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch})
+		if err == nil && len(created.Tokens) != len(batch) {
+			err = fmt.Errorf("the node returned %d tokens, expected %d", len(created.Tokens), len(batch))
+		}
+		if err != nil && createdCount > 0 {
+			return fmt.Errorf("only the first %d of %d tokens were created and printed: %w", createdCount, len(specifications), err)
+		} else if err != nil {
+			return err
+		}
+		for _, token := range created.Tokens {
+			line := []byte(secrets[createdCount])
+			if isJSON {
+				if line, err = json.Marshal(createdToken{secrets[createdCount], token}); err != nil {
+					return err
+				}
+			}
+			if _, err := s.output.Write(append(line, '\n')); err != nil {
+				return fmt.Errorf("print token %d of %d: %w", createdCount+1, len(specifications), err)
+			}
+			createdCount++
+		}
+		if len(specifications) > 1 {
+			s.reportf("Created %d of %d tokens.", createdCount, len(specifications))
+		}
+	}
+	return nil
+}
+
+func printSpecifications(output io.Writer, specifications []adminapi.TokenSpecification) error {
+	table := newTable(output)
+	fmt.Fprintln(table, "HOLDER\tROLES\tPREFIX\tLIFETIME\tRATE LIMIT")
+	for _, token := range specifications {
+		lifetime := time.Duration(token.LifetimeMilliseconds) * time.Millisecond
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", formatText(token.Holder), strings.Join(token.Roles, ","), formatText(token.Prefix),
+			formatLimit(lifetime), formatLimit(token.RateLimit))
+	}
+	return table.Flush()
+}
+
+func formatLimit[Limit time.Duration | uint32](limit Limit) string {
+	if limit == 0 {
+		return "-"
+	}
+	return fmt.Sprint(limit)
+}

@@ -1,0 +1,151 @@
+package manage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+func newTokenListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the tokens, without their secrets"}
+	holder := command.Flags().String("holder", "", "list only the tokens that this person holds")
+	isJSON := addJSONFlag(command)
+	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
+		list, err := callAdmin(ctx, s, (*adminapi.Client).ListTokens)
+		if err != nil {
+			return err
+		}
+		list.Tokens = slices.DeleteFunc(list.Tokens, func(token adminapi.Token) bool {
+			return *holder != "" && !admin.IsSamePerson(token.Holder, *holder)
+		})
+		if *isJSON {
+			return s.printJSON(list)
+		}
+		return printTokens(s.output, list.Tokens)
+	})
+}
+
+func printTokens(output io.Writer, tokens []adminapi.Token) error {
+	table := newTable(output)
+	fmt.Fprintln(table, "ID\tHOLDER\tROLES\tPREFIX\tEXPIRES\tRATE LIMIT\tISSUERS")
+	for _, token := range tokens {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", formatText(token.ID), formatText(token.Holder), formatText(strings.Join(token.Roles, ",")),
+			formatText(token.Prefix), formatTime(token.ExpiresAt), formatLimit(token.RateLimit), formatText(cmp.Or(strings.Join(token.Issuers, " > "), "-")))
+	}
+	return table.Flush()
+}
+
+// revokeOptions are the flags that "token revoke" and "offboard" share.
+type revokeOptions struct {
+	request      adminapi.RevokeTokensRequest
+	newTokenPath string
+}
+
+func addRevokeFlags(command *cobra.Command) *revokeOptions {
+	options, flags := new(revokeOptions), command.Flags()
+	flags.StringArrayVar(&options.request.Holders, "holder", nil, "revoke every token that this person held or issued, directly or not; repeatable")
+	flags.StringVar(&options.newTokenPath, "new-token-file", "", "replace your own token too, and store its replacement in this new `FILE`")
+	flags.StringVar(&options.request.ReplacementHolder, "new-holder", "", "holder of the token in --new-token-file (default: the holder of your token)")
+	flags.BoolVar(&options.request.IsDryRun, "dry-run", false, "list the tokens to revoke, and change nothing")
+	return options
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke [ID...]",
+		Short: "Revoke tokens, and wait until no shard accepts them",
+		Long: `Revoke tokens, print them, and wait until no shard accepts a write with them.
+
+"shiftkv token list" shows the IDs. After an interruption, --finish completes the revocation.`,
+		Args: cobra.ArbitraryArgs,
+	}
+	options := addRevokeFlags(command)
+	command.Flags().BoolVar(&options.request.Expired, "expired", false, "remove the tokens that have expired")
+	command.Flags().BoolVar(&options.request.IsForced, "force", false, "revoke even the last admin token, which cannot be undone")
+	isFinish := command.Flags().Bool("finish", false, "only complete earlier revocations")
+	isJSON := addJSONFlag(command)
+	return setWaitingRunner(command, func(ctx context.Context, s *session, ids []string) error {
+		options.request.IDs = ids
+		if len(ids)+len(options.request.Holders) == 0 && !options.request.Expired && options.newTokenPath == "" && !*isFinish {
+			return errors.New("name the tokens to revoke: give their IDs, --holder or --expired")
+		}
+		return s.revokeTokens(ctx, *options, *isJSON)
+	})
+}
+
+// revokeTokens prints the revoked tokens, and returns nil once the revocation is complete. If it replaces the
+// caller's token, the session continues with the new one.
+func (s *session) revokeTokens(ctx context.Context, options revokeOptions, isJSON bool) error {
+	if options.request.ReplacementHolder != "" && options.newTokenPath == "" {
+		return errors.New("--new-holder needs --new-token-file")
+	}
+	revocation, err := s.commitRevocation(ctx, options)
+	if err != nil {
+		return err
+	}
+	if isJSON {
+		err = s.printJSON(revocation)
+	} else if len(revocation.Tokens) > 0 {
+		err = printTokens(s.output, revocation.Tokens)
+	}
+	if err != nil || options.request.IsDryRun {
+		s.reportf("Tokens that would be revoked: %d. Nothing has changed.", len(revocation.Tokens))
+		return err
+	}
+	if revocation.PendingShardCount > 0 {
+		err := s.waitUntil(ctx, func() (bool, string, error) {
+			pending, err := sendAction(ctx, s, adminapi.RevokeTokens, adminapi.RevokeTokensRequest{})
+			return pending.PendingShardCount == 0, fmt.Sprintf("shards that have not confirmed the revocation: %d", pending.PendingShardCount), err
+		})
+		if err != nil {
+			return fmt.Errorf(`the revocation is incomplete, so run "shiftkv token revoke --finish": %w`, err)
+		}
+	}
+	s.reportf("Tokens revoked: %d. No shard accepts a revoked token.", len(revocation.Tokens))
+	return nil
+}
+
+func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (adminapi.Revocation, error) {
+	request := options.request
+	var secret string
+	if options.newTokenPath != "" {
+		secret, request.ReplacementSHA256 = newSecret()
+	}
+	if secret == "" || request.IsDryRun {
+		return sendAction(ctx, s, adminapi.RevokeTokens, request)
+	}
+	// The new secret is durable before the old one stops working.
+	if err := config.CreateFile(options.newTokenPath, []byte(secret+"\n"), 0o600); err != nil {
+		return adminapi.Revocation{}, err
+	}
+	attemptCount := 0
+	revocation, err := callAdmin(ctx, s, func(client *adminapi.Client, ctx context.Context) (adminapi.Revocation, error) {
+		attemptCount++
+		return adminapi.RevokeTokens.Send(ctx, client, request)
+	})
+	if problem, isProblem := errors.AsType[*publicapi.Problem](err); err != nil && attemptCount == 0 || attemptCount == 1 && isProblem && !isTransient(problem) {
+		return revocation, errors.Join(err, os.Remove(options.newTokenPath))
+	}
+	s.settings = s.settings.WithToken(secret)
+	if errors.Is(err, publicapi.ErrUnauthenticated) {
+		s.reportf("An attempt whose response was lost may have revoked the tokens. The audit log names them.")
+		revocation, err = sendAction(ctx, s, adminapi.RevokeTokens, adminapi.RevokeTokensRequest{})
+	}
+	if err != nil {
+		return revocation, fmt.Errorf("the outcome is unknown, so keep both your old token and %s: %w", options.newTokenPath, err)
+	}
+	s.reportf("Your token is revoked. From now on, use --token-file %s.", options.newTokenPath)
+	return revocation, nil
+}

@@ -1,0 +1,99 @@
+package plan
+
+import (
+	"math"
+	"strings"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// The assumptions of the model.
+const (
+	// pageFillShare is the mean, since a full page splits in two.
+	pageFillShare = 0.75
+	// copyOverhead is the storage key and the framing of one copy, in bytes.
+	copyOverhead = 48
+	// messageOverhead is the payload of a request and its reply, apart from keys and values, in bytes.
+	messageOverhead = 100
+	// barrierMessagesPerRead is the mean number of peer requests that a read costs beyond its own three.
+	barrierMessagesPerRead = 2
+)
+
+// Resources are means. The byte rates are the payload that one node receives, unless the name says otherwise.
+type Resources struct {
+	KeysPerShard float64 `json:"keys_per_shard"`
+	// ShardStateBytes is what every member keeps in memory, and what a rotation copies to every successor.
+	ShardStateBytes   float64 `json:"shard_state_bytes"`
+	ShardReadRate     float64 `json:"shard_read_rate"`
+	ShardWriteRate    float64 `json:"shard_write_rate"`
+	MaxShardWriteRate float64 `json:"max_shard_write_rate"`
+	// MemberReadRatio is the rate of reads that one group's member serves, over the mean rate of a node.
+	MemberReadRatio float64 `json:"member_read_ratio"`
+	GroupsPerNode   float64 `json:"groups_per_node"`
+
+	DiskBytes                  float64 `json:"disk_bytes"`
+	TotalDiskBytes             float64 `json:"total_disk_bytes"`
+	ReadBytesPerSecond         float64 `json:"read_bytes_per_second"`
+	WriteBytesPerSecond        float64 `json:"write_bytes_per_second"`
+	RotationBytesPerSecond     float64 `json:"rotation_bytes_per_second"`
+	FlushBytesPerSecond        float64 `json:"flush_bytes_per_second"`
+	RelocationBytesPerSecond   float64 `json:"relocation_bytes_per_second"`
+	MaintenanceBytesPerSecond  float64 `json:"maintenance_bytes_per_second"`
+	ClientOutputBytesPerSecond float64 `json:"client_output_bytes_per_second"`
+}
+
+// encodedSizes are in bytes. valueObject is zero for a value that is stored inside its record.
+type encodedSizes struct{ record, pageRow, writeResult, valueObject float64 }
+
+// measureEncodings encodes typical values with the real codec.
+func measureEncodings(input Input, copyCount int) encodedSizes {
+	const typicalVersion, typicalEpoch, typicalTime = 1 << 24, 1 << 16, 1 << 41
+	getSize := func(value wire.Value) float64 { return float64(len(wire.AppendValue(nil, value))) }
+	reference := wire.Reference{Size: index.DefaultPageSize, Holders: wire.NewHolders(make([]wire.NodeID, copyCount)), Epoch: typicalEpoch, PlacedAt: typicalTime}
+	record := wire.Record{Key: strings.Repeat("k", input.KeySize), Version: typicalVersion}
+	// A page starts with a prefix of a key, whose length depends on the keys. The whole key is the upper bound.
+	sizes := encodedSizes{
+		pageRow:     getSize(&wire.Page{Start: record.Key, Object: reference, OldestEpoch: typicalEpoch, OldestPlacedAt: typicalTime}),
+		writeResult: getSize(&wire.WriteRecord{Fingerprint: math.MaxUint64, Version: typicalVersion}),
+	}
+	if input.ValueSize <= index.DefaultInlineValueSize {
+		record.Inline = make([]byte, input.ValueSize)
+	} else {
+		record.Value, sizes.valueObject = &reference, float64(input.ValueSize+copyOverhead)
+	}
+	sizes.record = getSize(&record)
+	return sizes
+}
+
+func calculateResources(input Input, sizes Sizes) Resources {
+	nodeCount, shardCount := float64(sizes.NodeCount), float64(sizes.ShardCount)
+	groupSize, copyCount := float64(sizes.GroupSize), float64(sizes.CopyCount)
+	encoded := measureEncodings(input, sizes.CopyCount)
+	result := Resources{
+		KeysPerShard: float64(input.KeyCount) / shardCount, ShardReadRate: input.ReadRate / shardCount, ShardWriteRate: input.WriteRate / shardCount,
+		MaxShardWriteRate: index.MaxResultCount / index.DefaultResultRetention.Seconds(),
+		MemberReadRatio:   nodeCount / (shardCount * groupSize), GroupsPerNode: shardCount * groupSize / nodeCount,
+	}
+	pageCount := max(1, result.KeysPerShard*encoded.record/(pageFillShare*index.DefaultPageSize))
+	recentSize := index.GetRecentBudget(pageCount)
+	result.ShardStateBytes = pageCount*encoded.pageRow + recentSize + min(result.ShardWriteRate, result.MaxShardWriteRate)*index.DefaultResultRetention.Seconds()*encoded.writeResult
+	dataSize := float64(input.KeyCount) * (encoded.record + encoded.valueObject)
+	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.ShardStateBytes
+	result.DiskBytes = result.TotalDiskBytes / nodeCount
+
+	// A value travels from a holder to a member, and from there to the coordinator.
+	readSize := encoded.valueObject + float64(input.ValueSize+3*input.KeySize) + encoded.record + (3+barrierMessagesPerRead)*messageOverhead
+	result.ReadBytesPerSecond = input.ReadRate * readSize / nodeCount
+	result.ClientOutputBytesPerSecond = input.ReadRate * float64(input.ValueSize) / nodeCount
+	writeSize := float64(input.ValueSize) + copyCount*encoded.valueObject + groupSize*(encoded.record+messageOverhead)
+	result.WriteBytesPerSecond = input.WriteRate * writeSize / nodeCount
+
+	// A page that is flushed at k records holds (k-1)/2 of them on average. See journal/maintenance-bytes.md.
+	recordsPerFlush := 2*recentSize/encoded.record/pageCount + 1
+	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*pageFillShare*index.DefaultPageSize + groupSize*encoded.pageRow) / nodeCount
+	result.RotationBytesPerSecond = result.GroupsPerNode * result.ShardStateBytes / input.EpochDuration.Seconds()
+	result.RelocationBytesPerSecond = dataSize * (copyCount + 1) / input.RelocationPeriod.Seconds() / nodeCount
+	result.MaintenanceBytesPerSecond = result.FlushBytesPerSecond + result.RotationBytesPerSecond + result.RelocationBytesPerSecond
+	return result
+}

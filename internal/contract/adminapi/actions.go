@@ -1,0 +1,202 @@
+package adminapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Action is a POST route with JSON in both directions. The audit log records it, and repeating it is safe.
+type Action[Request, Result any] struct {
+	// Name identifies the action in the audit log.
+	Name, Path string
+}
+
+// Send performs the action on the client's node.
+func (action Action[Request, Result]) Send(ctx context.Context, client *Client, request Request) (Result, error) {
+	return exchangeDocuments[Result](ctx, client, http.MethodPost, action.Path, request)
+}
+
+// The actions.
+var (
+	CreateTokens       = Action[CreateTokensRequest, TokenList]{"token.create", "/v1/tokens/create"}
+	RevokeTokens       = Action[RevokeTokensRequest, Revocation]{"token.revoke", "/v1/tokens/revoke"}
+	AddNodes           = Action[AddNodesRequest, NodeSelection]{"node.add", "/v1/nodes/add"}
+	DrainNodes         = Action[NodeSelection, Settings]{"node.drain", "/v1/nodes/drain"}
+	UndrainNodes       = Action[NodeSelection, NodeSelection]{"node.undrain", "/v1/nodes/undrain"}
+	RemoveNodes        = Action[NodeSelection, NodeSelection]{"node.remove", "/v1/nodes/remove"}
+	ReplaceNodeKeys    = Action[NodeSelection, NodeSelection]{"node.rekey", "/v1/nodes/rekey"}
+	RequestMaintenance = Action[MaintenanceRequest, Settings]{"maintenance.request", "/v1/maintenance"}
+	StartRestore       = Action[ShardRestore, ShardRestore]{"shard.restore.start", "/v1/shards/restore/start"}
+	FinishRestore      = Action[ShardRestore, ShardRestore]{"shard.restore.finish", "/v1/shards/restore/finish"}
+	ExplainKey         = Action[publicapi.JSONKey, Explanation]{"key.explain", "/v1/explain"}
+)
+
+// ErrRefused reports an action that the state of the cluster does not allow. It has changed nothing.
+var ErrRefused = &publicapi.Problem{Type: "urn:shiftkv:problem:refused", Title: "The action is refused", Status: http.StatusConflict}
+
+// Limits on one action.
+const (
+	MaxActionSize       = 8 << 20
+	MaxTokensPerRequest = 1000
+)
+
+// TokenSpecification describes a token to create. The caller generates the secret, and sends only its hash.
+type TokenSpecification struct {
+	SHA256 string   `json:"sha256"`
+	Roles  []string `json:"roles"`
+	Prefix string   `json:"prefix"`
+	// Holder defaults to the holder of the caller's token.
+	Holder string `json:"holder"`
+	// LifetimeMilliseconds is zero for a token that does not expire.
+	LifetimeMilliseconds int64  `json:"lifetime_ms"`
+	RateLimit            uint32 `json:"rate_limit"`
+}
+
+// CreateTokensRequest creates all of Tokens or none.
+type CreateTokensRequest struct {
+	Tokens   []TokenSpecification `json:"tokens"`
+	IsDryRun bool                 `json:"dry_run"`
+}
+
+// Token describes a token without its secret.
+type Token struct {
+	// ID is the first 16 hexadecimal digits of the secret's SHA-256 hash.
+	ID     string   `json:"id"`
+	Roles  []string `json:"roles"`
+	Prefix string   `json:"prefix"`
+	Holder string   `json:"holder"`
+	// Issuers names the holders of the chain of tokens that created this one.
+	Issuers   []string  `json:"issuers"`
+	CreatedAt time.Time `json:"created_at"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	RateLimit uint32    `json:"rate_limit"`
+}
+
+// TokenList is the body of GET /v1/tokens.
+type TokenList struct {
+	Tokens []Token `json:"tokens"`
+}
+
+// RevokeTokensRequest selects the union of its fields. An empty one only completes earlier revocations.
+type RevokeTokensRequest struct {
+	IDs []string `json:"ids"`
+	// Holders selects the tokens that these people held or issued, directly or through other tokens.
+	Holders []string `json:"holders"`
+	// Expired selects the tokens that have expired.
+	Expired bool `json:"expired"`
+	// ReplacementSHA256, unless empty, replaces the caller's token by one with equal rights in the same commit.
+	// ReplacementHolder defaults to the holder of the caller's token.
+	ReplacementSHA256 string `json:"replacement_sha256"`
+	ReplacementHolder string `json:"replacement_holder"`
+	// IsForced permits the revocation of the last unrestricted token.
+	IsForced bool `json:"force"`
+	IsDryRun bool `json:"dry_run"`
+}
+
+// Revocation is complete when PendingShardCount is zero.
+type Revocation struct {
+	Tokens []Token `json:"tokens"`
+	// PendingShardCount counts the shards that may still accept a write with a revoked token.
+	PendingShardCount int `json:"pending_shard_count"`
+}
+
+// AddNodesRequest adds Nodes, each with one public key. Their ID, IsDraining and PendingSteps are ignored.
+type AddNodesRequest struct {
+	Nodes []Node `json:"nodes"`
+	// Replaces lists the nodes whose addresses may be reused. A node at such an address inherits its ID.
+	Replaces []wire.NodeID `json:"replaces"`
+}
+
+// NodeSelection lists nodes.
+type NodeSelection struct {
+	IDs []wire.NodeID `json:"ids"`
+	// LostShards lets DrainNodes and RemoveNodes proceed without these data shards, which may lose their data.
+	LostShards []wire.ShardID `json:"lost_shards,omitempty"`
+}
+
+// ShardRestore names the restore of one data shard. Generation is a lower bound in the request of
+// StartRestore, and otherwise the generation that StartRestore returned.
+type ShardRestore struct {
+	Shard      wire.ShardID    `json:"shard"`
+	Generation wire.Generation `json:"generation"`
+	// AcceptsDataLoss must be set for StartRestore.
+	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
+	// Time is the importer's clock, which both actions check. FinishRestore expires the write IDs before it.
+	Time wire.Timestamp `json:"time,omitempty"`
+}
+
+// MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.
+type MaintenanceRequest struct {
+	Rotate   bool `json:"rotate"`
+	Relocate bool `json:"relocate"`
+	// Prefix limits Relocate, and replaces the prefix of any earlier request.
+	Prefix string `json:"prefix"`
+	// Cutoff selects what was placed before it. The default is now, plus an allowance for clock skew.
+	Cutoff time.Time `json:"cutoff,omitzero"`
+	// Pause, unless nil, pauses or resumes relocation.
+	Pause *bool `json:"pause,omitempty"`
+}
+
+// Settings is the body of GET /v1/settings.
+type Settings struct {
+	EpochSeconds            float64   `json:"epoch_seconds"`
+	RelocationPeriodSeconds float64   `json:"relocation_period_seconds"`
+	IsRelocationPaused      bool      `json:"is_relocation_paused"`
+	RotateBefore            time.Time `json:"rotate_before,omitzero"`
+	RelocateBefore          time.Time `json:"relocate_before,omitzero"`
+	RelocatePrefix          string    `json:"relocate_prefix"`
+}
+
+// Explanation says where a key is.
+type Explanation struct {
+	Shard ShardStatus `json:"shard"`
+	// Entry is nil if the key does not exist, or if EntryError says why it could not be read.
+	Entry      *LayoutEntry `json:"entry"`
+	EntryError string       `json:"entry_error,omitempty"`
+}
+
+// Roster is the body of GET /v1/nodes.
+type Roster struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// ClusterFile is the body of GET /v1/cluster-file.
+type ClusterFile struct {
+	Content string `json:"content"`
+}
+
+// The outcomes of an AuditEntry.
+const (
+	// AuditStarted precedes each action. Without a later entry of the same ID, the outcome is unknown.
+	AuditStarted   = "started"
+	AuditSucceeded = "succeeded"
+	AuditRefused   = "refused"
+	AuditUnknown   = "unknown"
+)
+
+// AuditEntry is one line of a node's audit log.
+type AuditEntry struct {
+	ID      string      `json:"id"`
+	Time    time.Time   `json:"time"`
+	Node    wire.NodeID `json:"node"`
+	Holder  string      `json:"holder"`
+	TokenID string      `json:"token_id"`
+	Address string      `json:"address"`
+	Action  string      `json:"action"`
+	Detail  string      `json:"detail"`
+	Outcome string      `json:"outcome"`
+	// Result summarizes the result or the error.
+	Result string `json:"result,omitempty"`
+}
+
+// AuditPage is the body of GET /v1/audit.
+type AuditPage struct {
+	Entries          []AuditEntry `json:"entries"`
+	DamagedLineCount int          `json:"damaged_line_count"`
+	// NextOffset continues the log. It is zero at its end.
+	NextOffset int64 `json:"next_offset"`
+}

@@ -1,0 +1,187 @@
+// Package adminapi defines the documents of the administration API, and a client for it. Everything here
+// reveals placement.
+package adminapi
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// The paths of the administration listener.
+const (
+	MetricsPath     = "/metrics"
+	StatusPath      = "/v1/status"
+	NodePath        = "/v1/node"
+	LayoutPath      = "/v1/layout"
+	TokensPath      = "/v1/tokens"
+	RosterPath      = "/v1/nodes"
+	SettingsPath    = "/v1/settings"
+	ClusterFilePath = "/v1/cluster-file"
+	AuditPath       = "/v1/audit"
+)
+
+// MaxLayoutLimit is the greatest number of entries in one Layout, whatever limit is requested.
+const MaxLayoutLimit = 10000
+
+// ClusterStatus is the body of GET /v1/status.
+type ClusterStatus struct {
+	ClusterID string `json:"cluster_id"`
+	NodeCount int    `json:"node_count"`
+	// InactiveNodeCount is how many of NodeCount are joining or draining.
+	InactiveNodeCount int `json:"inactive_node_count"`
+	// ShardCount is the number of data shards.
+	ShardCount            int `json:"shard_count"`
+	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// ExposureAgeSeconds is the age of the oldest live placement. It is a lower bound unless every shard
+	// is available.
+	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
+	IsRelocationPaused bool    `json:"relocation_paused"`
+	// RefillingNodes have a new disk, and do not have all of their copies back yet.
+	RefillingNodes []wire.NodeID `json:"refilling_nodes,omitempty"`
+	// Shards is indexed by shard. Index 0 is the system shard.
+	Shards []ShardStatus `json:"shards"`
+}
+
+// GetActiveNodeCount returns the node count from which the group size and the copy count follow, at least 1.
+func (status ClusterStatus) GetActiveNodeCount() int {
+	return max(1, status.NodeCount-status.InactiveNodeCount)
+}
+
+// OmitLostShards returns the status without those of lostShards that are unavailable data shards. Shards is
+// then no longer indexed by shard.
+func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterStatus {
+	shardCount := len(status.Shards)
+	status.Shards = slices.DeleteFunc(slices.Clone(status.Shards), func(shard ShardStatus) bool {
+		return !shard.IsAvailable && shard.Shard != wire.SystemShard && slices.Contains(lostShards, shard.Shard)
+	})
+	status.UnavailableShardCount -= shardCount - len(status.Shards)
+	return status
+}
+
+// DescribeRotationObstacle returns a hint if too few nodes are active to form a new group, and otherwise "".
+func (status ClusterStatus) DescribeRotationObstacle() string {
+	inactive := map[wire.NodeID]bool{}
+	for _, shard := range status.Shards {
+		for _, member := range shard.Members {
+			if shard.IsAvailable && !slices.Contains(shard.ActiveMembers, member) {
+				inactive[member] = true
+			}
+		}
+	}
+	activeCount := max(0, status.NodeCount-len(inactive))
+	requiredCount := placement.GetMinGroupSize(placement.GetGroupSize(max(1, status.NodeCount), max(1, status.ShardCount)))
+	if len(inactive) == 0 || activeCount >= requiredCount {
+		return ""
+	}
+	return fmt.Sprintf(`At most %d nodes are active, and a new group needs %d. If the others are down, no group rotates until you start them or run "shiftkv node remove".`,
+		activeCount, requiredCount)
+}
+
+// ShardStatus is api.ShardStatus in JSON. An unavailable shard has only Shard, Error, and the Members that
+// the node knows. One that is being restored is unavailable, and has IsRestoring and Epoch.
+type ShardStatus struct {
+	Shard                  wire.ShardID  `json:"shard"`
+	IsAvailable            bool          `json:"is_available"`
+	IsRestoring            bool          `json:"is_restoring,omitempty"`
+	Error                  string        `json:"error,omitempty"`
+	Epoch                  wire.Epoch    `json:"epoch"`
+	Members                []wire.NodeID `json:"members"`
+	ActiveMembers          []wire.NodeID `json:"active_members"`
+	Leader                 wire.NodeID   `json:"leader"`
+	HasLeader              bool          `json:"has_leader"`
+	GroupDrawnAt           time.Time     `json:"group_drawn_at,omitzero"`
+	OldestPlacementAt      time.Time     `json:"oldest_placement_at,omitzero"`
+	PendingRelocationCount int           `json:"pending_relocation_count"`
+	PageCount              int           `json:"page_count"`
+	PagedKeyCount          int           `json:"paged_key_count"`
+	RecentCount            int           `json:"recent_count"`
+	ResultCount            int           `json:"result_count"`
+	Watermark              wire.Epoch    `json:"watermark"`
+	Version                wire.Version  `json:"version,string"`
+}
+
+// IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.
+func (shard ShardStatus) IsPlacedSince(cutoff time.Time) bool {
+	return shard.IsAvailable && !shard.OldestPlacementAt.Before(cutoff)
+}
+
+// HasAnyMember reports whether one of ids is in the shard's group.
+func (shard ShardStatus) HasAnyMember(ids []wire.NodeID) bool {
+	return slices.ContainsFunc(shard.Members, func(member wire.NodeID) bool { return slices.Contains(ids, member) })
+}
+
+// NodeStatus is the body of GET /v1/node.
+type NodeStatus struct {
+	ID         wire.NodeID `json:"id"`
+	ClusterID  string      `json:"cluster_id"`
+	ShardCount int         `json:"shard_count"`
+	// FormatVersion must be equal on all nodes of a cluster.
+	FormatVersion  int          `json:"format_version"`
+	IsReady        bool         `json:"is_ready"`
+	CatalogVersion wire.Version `json:"catalog_version,string"`
+	Nodes          []Node       `json:"nodes"`
+	// Directory is indexed by shard. Index 0 is the system shard.
+	Directory  []GroupSummary `json:"directory"`
+	GroupCount int            `json:"group_count"`
+	// ClientRequestCount counts the requests that the public listener has received.
+	ClientRequestCount uint64       `json:"client_request_count"`
+	Counters           api.Counters `json:"counters"`
+}
+
+// Node is one entry of the roster.
+type Node struct {
+	ID         wire.NodeID `json:"id"`
+	Address    string      `json:"address"`
+	PublicURL  string      `json:"public_url"`
+	Host       string      `json:"host"`
+	Zone       string      `json:"zone"`
+	IsDraining bool        `json:"is_draining"`
+	// PublicKeys has one key in hexadecimal, or two during a replacement.
+	PublicKeys   []string `json:"public_keys"`
+	PendingSteps []string `json:"pending_steps,omitempty"`
+}
+
+// The names of wire.NodeSteps.
+const (
+	StepJoin       = "join"
+	StepPublishKey = "publish_key"
+	StepSaveKeys   = "save_keys"
+	StepSwitchKey  = "switch_key"
+)
+
+// IsJoining reports whether the node has been added, and has not been ready yet.
+func (node Node) IsJoining() bool { return slices.Contains(node.PendingSteps, StepJoin) }
+
+// HasOldKey reports whether peers still accept a key that the node was asked to replace.
+func (node Node) HasOldKey() bool { return slices.Contains(node.PendingSteps, StepSwitchKey) }
+
+// GroupSummary is one entry of a node's directory.
+type GroupSummary struct {
+	Epoch   wire.Epoch    `json:"epoch"`
+	Members []wire.NodeID `json:"members"`
+	DrawnAt time.Time     `json:"drawn_at,omitzero"`
+}
+
+// Layout is the body of GET /v1/layout: a run of consecutive keys, which may be empty before the end.
+type Layout struct {
+	Entries []LayoutEntry `json:"entries"`
+	// NextStart continues the scan. It is empty when the scan is complete.
+	NextStart []byte `json:"next_start_base64,omitempty"`
+}
+
+// LayoutEntry says where one key is stored.
+type LayoutEntry struct {
+	Key     []byte       `json:"key_base64"`
+	Version wire.Version `json:"version,string"`
+	Size    int          `json:"size"`
+	// ValueHolders is empty for a value that is stored inside its record.
+	ValueHolders []wire.NodeID `json:"value_holders"`
+	// PageHolders is empty for a record that is not in a page yet.
+	PageHolders []wire.NodeID `json:"page_holders"`
+	PlacedAt    time.Time     `json:"placed_at,omitzero"`
+}

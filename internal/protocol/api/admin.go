@@ -1,0 +1,116 @@
+package api
+
+import (
+	"iter"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Catalog is a snapshot of the system shard.
+type Catalog struct {
+	Version wire.Version
+	// Nodes is sorted by ID. NextNodeID is greater than every ID that was ever in the roster.
+	Nodes      []wire.Node
+	NextNodeID wire.NodeID
+	// Tokens decodes the tokens as of Version at each iteration, which any goroutine may start.
+	Tokens   iter.Seq[wire.Token]
+	Settings wire.Settings
+	// InitialKeys likewise decodes the keys with which nodes entered the roster, in the order of their entry.
+	InitialKeys iter.Seq[InitialKey]
+}
+
+// InitialKey is the key in a node's roster file. It identifies a repeated addition after the node has replaced it.
+type InitialKey struct {
+	Key  wire.PublicKey
+	Node wire.NodeID
+}
+
+// CatalogUpdate changes the catalog.
+type CatalogUpdate struct {
+	// ExpectedVersion, unless zero, fails the update with ErrPreconditionFailed at any other version.
+	ExpectedVersion wire.Version
+	PutNodes        []wire.Node
+	DeleteNodes     []wire.NodeID
+	PutTokens       []wire.Token
+	DeleteTokens    []wire.Digest
+	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.
+	PutInitialKeys    []InitialKey
+	DeleteInitialKeys []wire.PublicKey
+	// StartRefills and FinishRefills change NodeStatus.RefillingNodes.
+	StartRefills  []wire.NodeID
+	FinishRefills []wire.NodeID
+	// ResetGroups replace the groups of their shards. Only Operations.ResetShard may set them.
+	ResetGroups []*wire.Descriptor
+	// Settings, unless nil, replaces the settings.
+	Settings *wire.Settings
+}
+
+// ResetRequest asks to replace the lost state of a data shard by an empty one.
+type ResetRequest struct {
+	Shard wire.ShardID
+	// MinGeneration must exceed the generation of every version that the shard has assigned.
+	MinGeneration wire.Generation
+	// TokenHash names a token with the admin role.
+	TokenHash wire.Digest
+}
+
+// Floors are lower bounds in a shard's state. A zero field has no effect.
+type Floors = wire.Floors
+
+// ShardStatus describes a shard.
+type ShardStatus = wire.ShardStatus
+
+// NodeStatus describes one node. Directory and GroupCount reveal placement.
+type NodeStatus struct {
+	ID         wire.NodeID
+	ClusterID  wire.ClusterID
+	ShardCount int
+	// IsReady reports that the node has read from the shards since it started, and reaches its peers.
+	IsReady        bool
+	CatalogVersion wire.Version
+	// Nodes is the roster, sorted by ID.
+	Nodes              []wire.Node
+	IsRelocationPaused bool
+	// RefillingNodes have a new disk, and do not have all of their copies back yet.
+	RefillingNodes []wire.NodeID
+	// Directory is this node's cache of the groups, indexed by shard. Index 0 is the system shard.
+	Directory  []GroupSummary
+	GroupCount int
+	Counters   Counters
+	// Time is the node's estimate of the cluster time, and ClockError how far its wall clock is ahead of that.
+	Time       wire.Timestamp
+	ClockError time.Duration
+}
+
+// GroupSummary is one entry of the directory.
+type GroupSummary struct {
+	Epoch   wire.Epoch
+	Members []wire.NodeID
+	DrawnAt wire.Timestamp
+}
+
+// Counters count events since the process started.
+type Counters struct {
+	// PeerRequests counts received peer requests, each operation of a batch singly, without heartbeats and
+	// gossip. PeerReadRequests counts those among them that serve a read.
+	PeerRequests     uint64
+	PeerReadRequests uint64
+	// InboundBytes counts the payload of all received messages. MaintenanceBytes counts the part that is
+	// rotation, flush, relocation, collection, gossip and heartbeats.
+	InboundBytes      uint64
+	MaintenanceBytes  uint64
+	MalformedMessages uint64
+	Hedges            uint64
+	Barriers          uint64
+	RelayedReads      uint64
+	ReplicaReads      uint64
+	// Rotations counts the seals that this node committed as leader, and Elections those that it won.
+	Rotations  uint64
+	Elections  uint64
+	Recoveries uint64
+	// Flushes and Relocations count the page swaps that this node committed.
+	Flushes       uint64
+	Relocations   uint64
+	DamagedCopies uint64
+}

@@ -1,0 +1,119 @@
+// Package api defines the operations that a node offers to its HTTP listeners and to the simulator.
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Operations is the asynchronous interface of a node's protocol code. Its methods and callbacks run on
+// the node's event loop. Every operation has its own timeout and calls done exactly once, possibly before
+// it returns. Slices in a result are shared with caches, and must not be modified.
+type Operations interface {
+	// Read returns the current value of a key, or proves that it is absent, or fails with ErrUnavailable.
+	Read(request ReadRequest, done func(ReadResult, error))
+	// Write stores or deletes a key. Its error is nil if and only if the outcome is OutcomeSaved.
+	Write(request WriteRequest, done func(WriteResult, error))
+	// Resolve settles a write ID as OutcomeSaved, OutcomeFailed or OutcomeExpired. Its error is not nil if
+	// and only if it could not.
+	Resolve(request ResolveRequest, done func(WriteResult, error))
+	// Authorize returns the token with the given hash, if it is valid and has one of roles. A token that
+	// this node does not know yet is looked up in the system shard.
+	Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Token, error))
+	// Scan returns one shard's next keys in order. Each key is at least as new as the start of the call.
+	Scan(request ScanRequest, done func(ScanResult, error))
+	// Import stores many keys by rewriting whole pages. After an error, any subset may have been stored.
+	Import(request ImportRequest, done func(ImportResult, error))
+	// GetShardStatus asks a member of the shard's group, behind a read barrier.
+	GetShardStatus(shard wire.ShardID, done func(ShardStatus, error))
+	// GetCatalog returns this node's copy of the catalog. With isLinearizable, it first catches up with
+	// the system shard.
+	GetCatalog(isLinearizable bool, done func(Catalog, error))
+	// UpdateCatalog commits update atomically, and returns the new catalog version.
+	UpdateCatalog(update CatalogUpdate, done func(wire.Version, error))
+	// RaiseFloors commits floors in one data shard.
+	RaiseFloors(shard wire.ShardID, floors Floors, done func(error))
+	// ResetShard discards a data shard's state, and starts an empty one on a new group. It fails with
+	// ErrMembersRemain while the roster has a majority of the old group. The shard then accepts only an
+	// administrator's imports, until RaiseFloors commits the returned generation as RestoredGeneration.
+	ResetShard(request ResetRequest, done func(wire.Generation, error))
+	// MeasureClusterTime returns the time of a majority of the nodes' clocks, or fails with ErrNoClusterTime.
+	MeasureClusterTime(done func(wire.Timestamp, error))
+	// GetNodeStatus describes this node, without contacting any other.
+	GetNodeStatus() NodeStatus
+}
+
+// The errors of Operations. None of them reveals placement.
+var (
+	ErrUnavailable        = errors.New("the shard or the copies did not answer before the timeout")
+	ErrNoClusterTime      = fmt.Errorf("no majority of the nodes reported the same time: %w", ErrUnavailable)
+	ErrOverloaded         = errors.New("the node has too many requests in progress")
+	ErrShardFull          = errors.New("the shard's write buffer is full")
+	ErrUnknownShard       = errors.New("the cluster has no such shard")
+	ErrMembersRemain      = errors.New("a majority of the shard's group is still in the roster")
+	ErrUnauthenticated    = errors.New("the token is unknown, revoked or expired")
+	ErrForbidden          = errors.New("the token's roles or key prefix do not allow this request")
+	ErrPreconditionFailed = errors.New("the current version does not satisfy the precondition")
+	ErrWriteCancelled     = errors.New("the write ID was resolved as failed before the write took effect")
+	ErrWriteIDReused      = errors.New("the write ID was used for a different request on this key")
+	ErrWriteIDExpired     = errors.New("the write ID is older than the results that the shard keeps")
+	ErrWriteIDInFuture    = errors.New("the write ID's timestamp is more than 5 minutes in the future")
+)
+
+// ReadRequest asks for the current value of Key.
+type ReadRequest struct {
+	Key string
+	// OmitValue asks only for the version and the size.
+	OmitValue bool
+	// KnownVersion omits the value if it is still the current version.
+	KnownVersion wire.Version
+}
+
+// ReadResult is the state of a key. Version is zero if the key is absent.
+type ReadResult struct {
+	Version wire.Version
+	Size    int
+	Value   []byte
+}
+
+// WriteRequest stores Value under Key, or deletes Key.
+type WriteRequest struct {
+	ID        wire.WriteID
+	Key       string
+	Value     []byte
+	IsDelete  bool
+	Condition wire.Condition
+	TokenHash wire.Digest
+}
+
+// ResolveRequest asks for the final outcome of the write of Key with the given ID.
+type ResolveRequest struct {
+	ID        wire.WriteID
+	Key       string
+	TokenHash wire.Digest
+}
+
+// Outcome says whether a write took effect.
+type Outcome string
+
+// The outcomes of a write.
+const (
+	// OutcomeSaved means that the write is durable and visible.
+	OutcomeSaved Outcome = "saved"
+	// OutcomeFailed means that no attempt of this request has taken effect or ever will.
+	OutcomeFailed Outcome = "failed"
+	// OutcomeUnknown means that the write may or may not take effect.
+	OutcomeUnknown Outcome = "unknown"
+	// OutcomeNotAttempted means that this attempt has no effect. An earlier one may have succeeded.
+	OutcomeNotAttempted Outcome = "not_attempted"
+	// OutcomeExpired means that the write can no longer take effect. Whether it once did is not known.
+	OutcomeExpired Outcome = "expired"
+)
+
+// WriteResult is the outcome of a write. Version is set if the outcome is OutcomeSaved.
+type WriteResult struct {
+	Outcome Outcome
+	Version wire.Version
+}

@@ -1,0 +1,60 @@
+package api
+
+import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+
+// ScanRequest asks for the keys of Shard that start with Prefix and are not less than Start.
+type ScanRequest struct {
+	Shard  wire.ShardID
+	Prefix string
+	Start  string
+	// Limit is the greatest number of entries to return. It must be positive.
+	Limit         int
+	IncludeValues bool
+}
+
+// ScanResult is a run of consecutive keys. It may be shorter than the limit, or empty, before the end.
+type ScanResult struct {
+	Entries []ScanEntry
+	// NextStart continues the scan. It is empty when the scan is complete.
+	NextStart string
+}
+
+// ScanEntry is a key that exists. Its holders reveal placement, so only administrators may see them.
+type ScanEntry struct {
+	Key     string
+	Version wire.Version
+	Size    int
+	Value   []byte
+	// ValueHolders is empty for a value that is stored inside its record.
+	ValueHolders []wire.NodeID
+	// PageHolders is empty for a record that is not in a page yet.
+	PageHolders []wire.NodeID
+	// PlacedAt is the older of the value's and the page's placement time, or zero if neither exists.
+	PlacedAt wire.Timestamp
+}
+
+// ImportRequest stores Entries, which may belong to any shards. If a key repeats, its last entry counts.
+// Every page that a request touches is rewritten, so a request is cheapest when its keys are a
+// consecutive run of one shard (see wire.GetShard).
+type ImportRequest struct {
+	// ID names this attempt. It stores nothing more once it is cancelled or has expired, as a write ID does.
+	ID wire.WriteID
+	// CancelIDs lists earlier attempts with the same entries. After a success, none of them can take effect.
+	CancelIDs []wire.WriteID
+	Entries   []ImportEntry
+	// IfAbsent skips the keys that exist.
+	IfAbsent  bool
+	TokenHash wire.Digest
+}
+
+// ImportEntry is one key and its value.
+type ImportEntry struct {
+	Key   string
+	Value []byte
+}
+
+// ImportResult counts the distinct keys of an ImportRequest.
+type ImportResult struct {
+	StoredCount  int
+	SkippedCount int
+}

@@ -1,0 +1,208 @@
+package coordinator
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// maxWriteIDLead is how far in the future a write ID's timestamp may be.
+	maxWriteIDLead = 5 * time.Minute
+	// maxWriteRestarts bounds how often a write starts again after a rejection that changed nothing.
+	maxWriteRestarts = 8
+)
+
+// write is one attempt of a client's write: authorize, put the value, look the version up, propose.
+type write struct {
+	coordinator *Coordinator
+	request     api.WriteRequest
+	operation   pstore.Operation
+	command     wire.Write
+	// hasProposed is set once a proposal has left. From then on only a recorded result rules out an effect,
+	// because a duplicate of a rejected proposal may still commit.
+	hasProposed  bool
+	restartCount int
+	done         func(api.WriteResult, error)
+}
+
+// Write implements api.Operations.
+func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult, error)) {
+	if !c.writes.tryAdmit(c) {
+		done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrOverloaded)
+		return
+	}
+	w := &write{
+		coordinator: c, request: request,
+		done: func(result api.WriteResult, err error) {
+			c.writes.release(c, err == nil)
+			done(result, err)
+		},
+		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout)},
+		command: wire.Write{
+			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
+		},
+	}
+	if err := c.CheckWriteIDs(request.ID); err != nil {
+		w.abort(err)
+		return
+	}
+	if c.groups.IsShardDown(w.operation.Shard) {
+		w.abort(api.ErrUnavailable)
+		return
+	}
+	w.authorize()
+}
+
+// CheckWriteIDs refuses an ID that is too far ahead of the cluster time. Until this node has measured that
+// time, its own clock may be the wrong one, so the error lets the client try another node.
+func (c *Coordinator) CheckWriteIDs(ids ...wire.WriteID) error {
+	limit := c.endpoint.GetTimestamp().Add(maxWriteIDLead)
+	switch {
+	case !slices.ContainsFunc(ids, func(id wire.WriteID) bool { return id.GetTimestamp() > limit }):
+		return nil
+	case c.endpoint.HasClusterTime():
+		return api.ErrWriteIDInFuture
+	default:
+		return api.ErrNoClusterTime
+	}
+}
+
+func (w *write) abort(err error) {
+	if w.hasProposed {
+		w.done(api.WriteResult{Outcome: api.OutcomeUnknown}, err)
+	} else {
+		w.done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, err)
+	}
+}
+
+func (w *write) authorize() {
+	w.coordinator.AuthorizeKeys(w.request.TokenHash, []string{w.request.Key}, func(catalogVersion wire.Version, err error) {
+		if w.command.CatalogVersion = catalogVersion; err != nil {
+			w.abort(err)
+		} else {
+			w.storeValue()
+		}
+	})
+}
+
+func (w *write) storeValue() {
+	c, record := w.coordinator, &w.command.Record
+	switch {
+	case w.request.IsDelete || record.Value != nil:
+	case len(w.request.Value) <= c.config.InlineValueSize:
+		record.Inline = w.request.Value
+	default:
+		c.objects.Put(w.operation, record.Key, w.request.Value, func(reference *wire.Reference, err error) {
+			if record.Value = reference; err != nil {
+				w.abort(err)
+			} else {
+				w.lookUpVersion()
+			}
+		})
+		return
+	}
+	w.lookUpVersion()
+}
+
+// lookUpVersion gives a conditional write the key's version in its page, which the state machine cannot
+// read. An unconditional write reads no page, so it succeeds while the key's old copies are blocked.
+func (w *write) lookUpVersion() {
+	if w.request.Condition.IsUnconditional() {
+		w.propose()
+		return
+	}
+	w.coordinator.sendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, tstore.RouteMember, func(reply *wire.ReadReply) {
+		if reply == nil {
+			w.abort(api.ErrUnavailable)
+			return
+		}
+		w.command.PageSeed, w.command.PageVersion = reply.PageSeed, reply.Version
+		w.propose()
+	})
+}
+
+// computeFingerprint hashes what makes two requests for one key the same request.
+func (w *write) computeFingerprint() uint64 {
+	var digest wire.Digest
+	if value := w.command.Record.Value; value != nil {
+		digest = value.Digest
+	} else if !w.request.IsDelete {
+		digest = sha256.Sum256(w.request.Value)
+	}
+	hash := sha256.Sum256(wire.AppendValue(digest[:], &w.request.Condition))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+func (w *write) propose() {
+	c, command := w.coordinator, w.command
+	command.Fingerprint, w.hasProposed = w.computeFingerprint(), true
+	c.groups.Propose(w.operation.Shard, wire.ClassWrite, wire.Command{Write: &command}, w.operation.Deadline, func(result wire.Result, err error) {
+		if w.restartCount++; err != nil || w.restartCount > maxWriteRestarts {
+			w.abort(api.ErrUnavailable)
+			return
+		}
+		switch result.Status {
+		case wire.StatusOutdated:
+			w.lookUpVersion()
+		case wire.StatusBelowWatermark:
+			w.command.Record.Value = nil
+			w.storeValue()
+		case wire.StatusCatalogOutdated:
+			c.RefreshCatalog(func(error) { w.authorize() })
+		default:
+			w.done(getWriteResult(result))
+		}
+	})
+}
+
+func getWriteResult(result wire.Result) (api.WriteResult, error) {
+	switch result.Status {
+	case wire.StatusApplied:
+		return api.WriteResult{Outcome: api.OutcomeSaved, Version: result.Version}, nil
+	case wire.StatusPreconditionFailed:
+		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrPreconditionFailed
+	case wire.StatusCancelled:
+		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrWriteCancelled
+	case wire.StatusIDReused:
+		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrWriteIDReused
+	case wire.StatusIDExpired:
+		return api.WriteResult{Outcome: api.OutcomeExpired}, api.ErrWriteIDExpired
+	case wire.StatusFull:
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrShardFull
+	default:
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrUnavailable
+	}
+}
+
+// Resolve implements api.Operations. It commits a cancellation, which has no effect on an ID with a result.
+func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteResult, error)) {
+	unknown := api.WriteResult{Outcome: api.OutcomeUnknown}
+	if err := c.CheckWriteIDs(request.ID); err != nil {
+		done(unknown, err)
+		return
+	}
+	deadline := c.getDeadline(WriteTimeout)
+	c.AuthorizeKeys(request.TokenHash, []string{request.Key}, func(_ wire.Version, err error) {
+		if err != nil {
+			done(unknown, err)
+			return
+		}
+		command := wire.Command{Cancel: &wire.Cancel{ID: request.ID, Key: request.Key}}
+		c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, command, deadline, func(result wire.Result, err error) {
+			if err != nil {
+				done(unknown, err)
+			} else if settled, err := getWriteResult(result); settled.Outcome == api.OutcomeUnknown {
+				done(unknown, err)
+			} else {
+				done(settled, nil)
+			}
+		})
+	})
+}

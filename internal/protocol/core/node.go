@@ -1,0 +1,160 @@
+// Package core assembles the protocol packages into one node that runs on any env.Env. Production and the
+// simulator both run exactly this code.
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/coordinator"
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/maintenance"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Config describes one node.
+type Config struct {
+	NodeID  wire.NodeID
+	Genesis wire.Genesis
+	// CacheSize bounds the cache of pages and values, in bytes.
+	CacheSize int64
+	Tuning    Tuning
+	Observer  Observer
+}
+
+// Observer lets a test check Raft's invariants across nodes.
+type Observer = tstore.Observer
+
+// Tuning lets a test shrink sizes and durations. A zero field keeps the default.
+type Tuning struct {
+	GroupSize       int
+	CopyCount       int
+	PageSize        int
+	RecentBudget    int
+	InlineValueSize int
+	CompactionBytes int
+	DeletionDelay   time.Duration
+	ResultRetention time.Duration
+	WatermarkWindow int
+	HotShardRate    float64
+}
+
+const (
+	defaultCompactionBytes = 4 << 20
+	defaultDeletionDelay   = 5 * time.Second
+	defaultWatermarkWindow = 16
+)
+
+// Node is one process start of one node.
+type Node struct {
+	*coordinator.Coordinator
+	endpoint   *rpc.Endpoint
+	directory  *directory.Directory
+	store      *tstore.Store
+	maintainer *maintenance.Maintainer
+	clusterID  wire.ClusterID
+	isReady    bool
+	contact    peerContact
+}
+
+var _ api.Operations = (*Node)(nil)
+
+// New starts a node from its disk. It must be called on the event loop. An error means that the disk is
+// unreadable.
+func New(environment env.Env, config Config) (*Node, error) {
+	tuning := config.Tuning
+	endpoint := rpc.NewEndpoint(environment, config.NodeID)
+	shards, err := directory.Load(endpoint, &config.Genesis, directory.Sizes{GroupSize: tuning.GroupSize, CopyCount: tuning.CopyCount})
+	if err != nil {
+		return nil, err
+	}
+	objects := pstore.New(endpoint, shards, pstore.Config{
+		CacheSize: config.CacheSize, DeletionDelay: cmp.Or(tuning.DeletionDelay, defaultDeletionDelay),
+	})
+	store := tstore.New(endpoint, shards, tstore.Config{
+		CompactionBytes: cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
+		ResultRetention: cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
+		WatermarkWindow: cmp.Or(tuning.WatermarkWindow, defaultWatermarkWindow),
+		Observer:        config.Observer,
+	})
+	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
+	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}
+	n.Coordinator = coordinator.New(endpoint, shards, objects, store, groups, coordinator.Config{
+		InlineValueSize: inlineValueSize, HotShardRate: tuning.HotShardRate,
+	})
+	n.maintainer = maintenance.New(endpoint, shards, objects, store, groups, maintenance.Config{
+		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
+	})
+	n.OnPagedRead = n.maintainer.CountPagedRead
+	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: n.CountDemand}
+	if err := store.Start(&config.Genesis); err != nil {
+		return nil, err
+	}
+	shards.StartGossip()
+	store.StartClockMeasurements()
+	return n, n.startRefill(&config.Genesis, n.startReadinessCheck)
+}
+
+// HandleMessage handles a message from an authenticated peer. The node may retain payload.
+func (n *Node) HandleMessage(from wire.NodeID, payload []byte) {
+	n.contact.hasNewMessage = n.contact.hasNewMessage || from != n.endpoint.Self
+	n.endpoint.HandleMessage(from, payload)
+}
+
+// SetLayoutFrozen stops or resumes rotation and relocation, which removes the protection against an
+// insider. It exists for the harness's control, and the production command line has no way to call it.
+func (n *Node) SetLayoutFrozen(isFrozen bool) { n.store.IsLayoutFrozen = isFrozen }
+
+// Import implements api.Operations.
+func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, error)) {
+	keys := make([]string, len(request.Entries))
+	for index, entry := range request.Entries {
+		keys[index] = entry.Key
+	}
+	if err := cmp.Or(n.CheckWriteIDs(request.ID), n.CheckWriteIDs(request.CancelIDs...)); err != nil {
+		done(api.ImportResult{}, err)
+		return
+	}
+	authorize := func(isRetry bool, done func(wire.Version, error)) {
+		if isRetry {
+			n.RefreshCatalog(func(error) { n.AuthorizeKeys(request.TokenHash, keys, done) })
+		} else {
+			n.AuthorizeKeys(request.TokenHash, keys, done)
+		}
+	}
+	authorize(false, func(_ wire.Version, err error) {
+		if err != nil {
+			done(api.ImportResult{}, err)
+		} else {
+			n.maintainer.Import(request, authorize, done)
+		}
+	})
+}
+
+// MeasureClusterTime implements api.Operations.
+func (n *Node) MeasureClusterTime(done func(wire.Timestamp, error)) { n.store.MeasureClusterTime(done) }
+
+// GetNodeStatus implements api.Operations.
+func (n *Node) GetNodeStatus() api.NodeStatus {
+	catalog := n.directory.Catalog
+	status := api.NodeStatus{
+		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected(),
+		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
+		RefillingNodes: catalog.GetRefillingNodes(), IsRelocationPaused: catalog.Settings.IsRelocationPaused,
+		Time: n.endpoint.GetTimestamp(), ClockError: n.endpoint.GetClockError(),
+		Counters: n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),
+	}
+	for index := range status.Directory {
+		descriptor := n.directory.GetDescriptor(wire.ShardID(index))
+		status.Directory[index] = api.GroupSummary{
+			Epoch: descriptor.Group.Epoch, Members: n.directory.GetMembers(wire.ShardID(index)), DrawnAt: descriptor.DrawnAt,
+		}
+	}
+	return status
+}

@@ -1,0 +1,62 @@
+package core
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// readinessTimeout is how long a node waits for every shard. After it one shard is enough, so that a
+	// lost shard does not keep every restarted node out of service.
+	readinessTimeout    = 30 * time.Second
+	readinessRetryDelay = 200 * time.Millisecond
+	// disconnectionTimeout spans many gossip intervals, in each of which a node receives about one message.
+	disconnectionTimeout = 15 * time.Second
+	// maxCheckedShards bounds the cost of a start in a large cluster.
+	maxCheckedShards = 32
+)
+
+// startReadinessCheck reads from the shards in turn, each until it answers from a group that was drawn at
+// random, and then reports the node as ready.
+func (n *Node) startReadinessCheck() {
+	clock, shardCount := n.endpoint.Clock, n.directory.GetShardCount()+1
+	deadline, first, hasAnswer := clock.Now()+readinessTimeout, n.endpoint.Random.IntN(shardCount), false
+	var waitForShard func(offset int, done func(error))
+	waitForShard = func(offset int, done func(error)) {
+		shard := wire.ShardID((first + offset) % shardCount)
+		n.CheckShard(shard, func(isServing bool) {
+			hasAnswer = hasAnswer || isServing
+			if isServing && n.directory.GetDescriptor(shard).Group.Epoch > 1 || clock.Now() >= deadline {
+				done(nil)
+			} else {
+				clock.RunAfter(readinessRetryDelay, func() { waitForShard(offset, done) })
+			}
+		})
+	}
+	rpc.RunParallel(min(shardCount, maxCheckedShards), 1, waitForShard, func(error) {
+		if n.isReady = hasAnswer; !hasAnswer {
+			n.endpoint.Logger.Warn("no shard answers this node: its peers are down or unreachable, or their roster no longer has its address or key")
+			n.startReadinessCheck()
+		} else {
+			n.RefreshCatalog(func(error) {})
+		}
+	})
+}
+
+// peerContact is sampled by isConnected, so that a message costs no reading of the clock.
+type peerContact struct {
+	hasNewMessage bool
+	observedAt    time.Duration
+}
+
+// isConnected reports whether any peer has sent a message recently. Readiness ignores
+// rpc.Endpoint.IsImpaired, because the loss of a zone also makes the healthy nodes lose many requests.
+func (n *Node) isConnected() bool {
+	now := n.endpoint.Clock.Now()
+	if n.contact.hasNewMessage {
+		n.contact = peerContact{observedAt: now}
+	}
+	return len(n.directory.Catalog.Roster.Nodes) < 2 || now-n.contact.observedAt < disconnectionTimeout
+}

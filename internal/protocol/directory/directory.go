@@ -1,0 +1,147 @@
+// Package directory keeps each node's copy of the catalog and of the shards' descriptors, and spreads both
+// by gossip. Everything in it is committed, but may be stale: a stale entry costs a hop, never an answer.
+package directory
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const descriptorDiskPrefix = 'd'
+
+// Directory holds the newest known descriptor of each shard.
+//
+// A descriptor is written to the disk before any effect of learning it, and writes are ordered. So a node
+// that has deleted a group still knows a newer epoch after any crash, and never opens that group again.
+type Directory struct {
+	Catalog *Catalog
+	// OnChange runs after a newer descriptor was learned. source is the node that sent it.
+	OnChange func(descriptor *wire.Descriptor, source wire.NodeID)
+
+	endpoint     *rpc.Endpoint
+	descriptors  []*wire.Descriptor
+	members      [][]wire.NodeID
+	catalogFetch *rpc.Race
+	nextRefresh  time.Duration
+	createdAt    wire.Timestamp
+}
+
+// Load reads the directory from the disk, over the one that genesis implies.
+func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Directory, error) {
+	catalog := &Catalog{Version: 1, endpoint: endpoint, tuning: sizes, shards: genesis.ShardCount}
+	for _, record := range GetGenesisRecords(genesis) {
+		catalog.records.Set(record.Key, record)
+	}
+	catalog.rebuildRoster()
+	d := &Directory{
+		Catalog: catalog, endpoint: endpoint, createdAt: genesis.CreatedAt,
+		descriptors: make([]*wire.Descriptor, genesis.ShardCount+1), members: make([][]wire.NodeID, genesis.ShardCount+1),
+	}
+	catalog.onChange = d.learnResetGroups
+	for shard := range d.descriptors {
+		d.storeDescriptor(drawGenesisGroup(genesis, catalog.Roster, wire.ShardID(shard)))
+	}
+	if err := catalog.load(genesis); err != nil {
+		return nil, err
+	}
+	return d, endpoint.Disk.Scan([]byte{descriptorDiskPrefix}, func(key, value []byte) error {
+		descriptor := new(wire.Descriptor)
+		if err := wire.DecodeDiskRecord(value, descriptor); err != nil {
+			return fmt.Errorf("directory record %x: %w", key, err)
+		}
+		if !d.isValid(descriptor) {
+			return fmt.Errorf("directory record %x does not fit a cluster of %d shards", key, genesis.ShardCount)
+		}
+		d.storeDescriptor(descriptor)
+		return nil
+	})
+}
+
+// drawGenesisGroup derives a shard's first group from the cluster ID, so every node computes the same one.
+// That group is not secret, and rotates as soon as it has a leader. No process has incarnation zero, so
+// its members start by recovering.
+func drawGenesisGroup(genesis *wire.Genesis, roster *Roster, shard wire.ShardID) *wire.Descriptor {
+	var key [32]byte
+	binary.BigEndian.PutUint16(key[copy(key[:], genesis.ClusterID[:]):], uint16(shard))
+	random := rand.New(rand.NewChaCha8(key))
+	descriptor := &wire.Descriptor{
+		Group: wire.GroupAddress{Shard: shard, Epoch: 1, ID: wire.GroupID(random.Uint64())}, DrawnAt: genesis.CreatedAt,
+	}
+	for len(descriptor.Members) < roster.GroupSize {
+		if node := roster.Nodes[random.IntN(len(roster.Nodes))]; descriptor.FindMember(node.ID) < 0 {
+			descriptor.Members = append(descriptor.Members, wire.Member{Node: node.ID, Disk: node.PublicKeys[0].GetInitialDiskID()})
+		}
+	}
+	return descriptor
+}
+
+// GetShardCount returns the number of data shards.
+func (d *Directory) GetShardCount() int { return len(d.descriptors) - 1 }
+
+// HasShard reports whether shard is the system shard or a data shard.
+func (d *Directory) HasShard(shard wire.ShardID) bool { return int(shard) < len(d.descriptors) }
+
+// GetDescriptor returns the newest known descriptor of shard, which must exist.
+func (d *Directory) GetDescriptor(shard wire.ShardID) *wire.Descriptor { return d.descriptors[shard] }
+
+// GetMembers returns the node IDs of that descriptor. The caller must not modify them.
+func (d *Directory) GetMembers(shard wire.ShardID) []wire.NodeID { return d.members[shard] }
+
+func (d *Directory) isValid(descriptor *wire.Descriptor) bool {
+	return descriptor != nil && d.HasShard(descriptor.Group.Shard) && descriptor.HasDistinctMembers()
+}
+
+func (d *Directory) storeDescriptor(descriptor *wire.Descriptor) {
+	shard := descriptor.Group.Shard
+	d.descriptors[shard], d.members[shard] = descriptor, descriptor.GetNodes()
+}
+
+// Learn records a committed descriptor from source. If the known one is newer, it sends that to source.
+func (d *Directory) Learn(descriptor *wire.Descriptor, source wire.NodeID) {
+	if !d.isValid(descriptor) {
+		return
+	}
+	shard := descriptor.Group.Shard
+	switch known := d.descriptors[shard]; {
+	case descriptor.GetRevision() > known.GetRevision():
+		d.storeDescriptor(descriptor)
+		key := binary.BigEndian.AppendUint16([]byte{descriptorDiskPrefix}, uint16(shard))
+		d.endpoint.Disk.Write([]env.Mutation{{Key: key, Value: wire.EncodeDiskRecord(descriptor)}}, nil)
+		d.OnChange(descriptor, source)
+	case descriptor.GetRevision() < known.GetRevision():
+		d.Announce(shard, source)
+	}
+}
+
+// learnResetGroups learns the descriptors that the catalog has committed in place of lost groups.
+func (d *Directory) learnResetGroups() {
+	d.Catalog.visitRecords(resetKeyPrefix, func(record wire.Record) {
+		if descriptor := new(wire.Descriptor); decodeRecord(record, descriptor) && descriptor.IsReset() && descriptor.Group.Shard != wire.SystemShard {
+			d.Learn(descriptor, d.endpoint.Self)
+		}
+	})
+}
+
+// Announce sends the descriptor of shard to nodes.
+func (d *Directory) Announce(shard wire.ShardID, nodes ...wire.NodeID) {
+	update := &wire.DirectoryUpdate{Descriptors: []*wire.Descriptor{d.descriptors[shard]}, CatalogVersion: d.Catalog.Version}
+	for _, node := range nodes {
+		if node != d.endpoint.Self {
+			d.endpoint.Notify(node, wire.ClassBackground, update)
+		}
+	}
+}
+
+// GetPlacementBounds returns the range from the creation of the cluster to the present.
+func (d *Directory) GetPlacementBounds() wire.PlacementBounds {
+	// The creation time may come from a wrong clock too. Timestamp zero would mean that nothing is placed.
+	bounds := wire.PlacementBounds{Earliest: 1, Latest: d.endpoint.GetTimestamp().Add(wire.MaxClockSkew)}
+	bounds.Earliest = bounds.Correct(d.createdAt)
+	return bounds
+}

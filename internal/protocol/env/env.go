@@ -1,0 +1,103 @@
+// Package env is the boundary between the protocol code and the outside world.
+//
+// The protocol code of a node is a single-threaded state machine. It starts no goroutine, never blocks,
+// and reads no clock or random source other than those in its Env. The implementation of an Env runs one
+// callback at a time, and never runs a callback inside the call that registered it. Production implements
+// an Env with sockets and Pebble, and the simulator with an event queue, so one seed replays a cluster.
+package env
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Env is everything that one process start of one node can observe or affect.
+type Env struct {
+	Clock   Clock
+	Network Network
+	Disk    Disk
+	// Random draws from the operating system in production, because it decides placement.
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Clock tells the time and schedules callbacks.
+type Clock interface {
+	// Now returns the monotonic time since an arbitrary origin. It is always positive.
+	Now() time.Duration
+	// GetWallTime returns the wall clock, which may be wrong and may step in either direction.
+	GetWallTime() time.Time
+	// RunAfter runs callback once, no earlier than delay from now.
+	RunAfter(delay time.Duration, callback func()) Timer
+	// RunAfterBatch runs callback once the events that are ready now have been handled, and before the
+	// messages that they sent leave the node. Callbacks run in order, and may register further ones.
+	RunAfterBatch(callback func())
+}
+
+// Timer is a scheduled callback.
+type Timer interface {
+	// Stop guarantees that the callback does not start after this call. It may be called at any time.
+	Stop()
+}
+
+// MaxMessageSize limits the payload of Network.Send.
+const MaxMessageSize = 64 << 20
+
+// Network carries messages between the nodes of the roster.
+type Network interface {
+	// Send queues payload for another node, and never blocks. A message may be lost, delayed, reordered or
+	// duplicated, but it arrives whole and from an authenticated sender. Neither the caller nor the network
+	// modifies payload afterwards, so one slice may be sent to many nodes.
+	Send(to wire.NodeID, payload []byte)
+	// SetRoster replaces the set of peers. Traffic from other nodes, addresses or keys is dropped.
+	SetRoster(nodes []wire.Node)
+}
+
+// ErrNotFound is the result of reading a key that the disk does not have.
+var ErrNotFound = errors.New("key is not on the disk")
+
+// Disk is an ordered key-value store. Callers do not modify a slice after passing it in, and own the
+// slices that they receive.
+type Disk interface {
+	// GetID returns the ID of the data directory, which is durable before the node starts.
+	GetID() wire.DiskID
+	// Write applies mutations atomically, after all earlier writes. A crash loses a suffix of the writes
+	// that are not yet durable. If onDurable is not nil, the write is synced, and onDurable runs once this
+	// write and all earlier ones are durable; callbacks run in the order of the writes. With no mutations,
+	// Write only waits for earlier writes. If a write or a sync fails, no later onDurable ever runs, and the
+	// node stops.
+	Write(mutations []Mutation, onDurable func())
+	// Read passes the value of key to done, or ErrNotFound, or another error if the value is unreadable or
+	// too many reads are queued. It reflects at least every write whose onDurable has run.
+	Read(key []byte, done func(value []byte, err error))
+	// Scan visits the keys that start with prefix, in order. It blocks, so it is for start-up only.
+	Scan(prefix []byte, visit func(key, value []byte) error) error
+	// IsOverloaded reports that free space is low or the write queue is full. The node then declines new
+	// copies and new groups.
+	IsOverloaded() bool
+}
+
+// MutationKind selects the effect of a Mutation.
+type MutationKind uint8
+
+// The kinds of mutation.
+const (
+	// MutationSet stores Value under Key.
+	MutationSet MutationKind = iota
+	// MutationDelete removes Key.
+	MutationDelete
+	// MutationDeleteRange removes the keys from Key up to, but not including, End.
+	MutationDeleteRange
+)
+
+// Mutation is one change to a Disk.
+type Mutation struct {
+	Kind  MutationKind
+	Key   []byte
+	Value []byte
+	End   []byte
+}

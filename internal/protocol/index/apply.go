@@ -1,0 +1,252 @@
+package index
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// A shard at either limit refuses writes until a flush or the write ID floor makes room.
+const (
+	MaxRecentSize  = 16 << 20
+	MaxResultCount = 1 << 20
+)
+
+// MaxCatalogSize limits the system shard, which is never flushed and keeps the tombstones of its tokens. Its
+// snapshot must fit one message.
+const MaxCatalogSize = 48 << 20
+
+// Effect is what applying one entry did.
+type Effect struct {
+	Nonce  uint64
+	Result wire.Result
+	// Superseded, unless nil, is a value that no state from now on refers to as current.
+	Superseded *wire.Reference
+}
+
+// Apply applies the committed entry after s.Applied. It is deterministic, and total: an entry that it
+// cannot decode changes nothing but the applied position.
+func (s *State) Apply(entry wire.Entry) Effect {
+	if s.Successor != nil {
+		return Effect{Result: wire.Result{Status: wire.StatusSealed}}
+	}
+	s.Applied = entry.Position
+	command, err := wire.DecodeCommand(entry.Command)
+	if err != nil {
+		return Effect{Result: wire.Result{Status: wire.StatusMalformed}}
+	}
+	effect := Effect{Nonce: command.Nonce}
+	switch {
+	case command.Write != nil:
+		effect.Result, effect.Superseded = s.applyWrite(command.Write)
+	case command.Cancel != nil:
+		effect.Result = s.applyCancel(command.Cancel)
+	case command.Swap != nil:
+		effect.Result.Status = s.applySwapOnce(command.Swap)
+	case command.Floors != nil:
+		s.applyFloors(command.Floors)
+	case command.Catalog != nil:
+		effect.Result = s.applyCatalogChange(command.Catalog)
+	case command.Seal != nil:
+		effect.Result.Status = s.applySeal(command.Seal)
+	}
+	return effect
+}
+
+// scopeWriteID mixes the key into id, and keeps the timestamp first so that results sort by age.
+func scopeWriteID(id wire.WriteID, key string) wire.WriteID {
+	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])^uint64(wire.HashKey(key)))
+	return id
+}
+
+// findResult returns the result of an ID that has one or has expired.
+func (s *State) findResult(id wire.WriteID) (recorded wire.WriteRecord, isSettled bool) {
+	if id.GetTimestamp() < s.Floors.WriteIDTime {
+		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
+	}
+	return s.results.Get(wire.WriteRecord{ID: id})
+}
+
+func (s *State) recordResult(record wire.WriteRecord) wire.Result {
+	s.results.Set(record)
+	return getResult(record)
+}
+
+func getResult(record wire.WriteRecord) wire.Result {
+	return wire.Result{Status: record.Status, Version: record.Version}
+}
+
+func (s *State) applyWrite(write *wire.Write) (wire.Result, *wire.Reference) {
+	record := write.Record
+	outcome := wire.WriteRecord{ID: scopeWriteID(write.ID, record.Key), Fingerprint: write.Fingerprint}
+	if recorded, isSettled := s.findResult(outcome.ID); isSettled {
+		hasFingerprint := recorded.Status == wire.StatusApplied || recorded.Status == wire.StatusPreconditionFailed
+		if hasFingerprint && recorded.Fingerprint != write.Fingerprint {
+			return wire.Result{Status: wire.StatusIDReused}, nil
+		}
+		return getResult(recorded), nil
+	}
+	switch {
+	case s.IsRestoring():
+		return wire.Result{Status: wire.StatusRestoring}, nil
+	case write.CatalogVersion < s.Floors.CatalogVersion:
+		return wire.Result{Status: wire.StatusCatalogOutdated}, nil
+	case record.Value != nil && record.Value.Epoch < s.Watermark:
+		return wire.Result{Status: wire.StatusBelowWatermark}, nil
+	case s.recentSize >= MaxRecentSize || s.results.Len() >= MaxResultCount:
+		return wire.Result{Status: wire.StatusFull}, nil
+	}
+	if !write.Condition.IsUnconditional() {
+		current := write.PageVersion
+		if recent := s.FindRecent(record.Key); recent != nil {
+			current = recent.GetLiveVersion()
+		} else if s.FindPage(record.Key).Object.Seed != write.PageSeed {
+			return wire.Result{Status: wire.StatusOutdated}, nil
+		}
+		if !write.Condition.Accepts(current) {
+			outcome.Status = wire.StatusPreconditionFailed
+			return s.recordResult(outcome), record.Value
+		}
+	}
+	s.Floors.Version++
+	record.Version, outcome.Version = s.Floors.Version, s.Floors.Version
+	if previous := s.storeRecord(&record); previous != nil {
+		return s.recordResult(outcome), previous.Value
+	}
+	return s.recordResult(outcome), nil
+}
+
+func (s *State) applyCancel(cancel *wire.Cancel) wire.Result {
+	id := scopeWriteID(cancel.ID, cancel.Key)
+	if recorded, isSettled := s.findResult(id); isSettled {
+		return getResult(recorded)
+	}
+	if s.results.Len() >= MaxResultCount {
+		return wire.Result{Status: wire.StatusFull}
+	}
+	return s.recordResult(wire.WriteRecord{ID: id, Status: wire.StatusCancelled})
+}
+
+func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
+	if recorded, isSettled := s.findResult(change.ID); isSettled {
+		return getResult(recorded)
+	}
+	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version {
+		return s.recordResult(wire.WriteRecord{ID: change.ID, Status: wire.StatusPreconditionFailed})
+	}
+	addedSize := 0
+	for index := range change.Records {
+		if record := &change.Records[index]; !record.IsTombstone && s.FindRecent(record.Key) == nil {
+			addedSize += GetRecordSize(record)
+		}
+	}
+	if addedSize > 0 && s.recentSize+addedSize > MaxCatalogSize {
+		return wire.Result{Status: wire.StatusFull}
+	}
+	s.Floors.Version++
+	for _, record := range change.Records {
+		record.Version = s.Floors.Version
+		s.storeRecord(&record)
+	}
+	return s.recordResult(wire.WriteRecord{ID: change.ID, Version: s.Floors.Version})
+}
+
+func (s *State) applyFloors(floors *wire.Floors) {
+	s.Floors.CatalogVersion = max(s.Floors.CatalogVersion, floors.CatalogVersion)
+	s.Floors.Version = max(s.Floors.Version, floors.Version)
+	s.Floors.RestoredGeneration = max(s.Floors.RestoredGeneration, floors.RestoredGeneration)
+	s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime)
+	for {
+		oldest, exists := s.results.Min()
+		if !exists || oldest.ID.GetTimestamp() >= s.Floors.WriteIDTime {
+			return
+		}
+		s.results.PopMin()
+	}
+}
+
+// applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
+// so a duplicate of a swap that was applied must never look rejected, nor the reverse.
+func (s *State) applySwapOnce(swap *wire.Swap) wire.Status {
+	if len(swap.NewPages) == 0 || len(swap.OldSeeds) == 0 {
+		return wire.StatusMalformed
+	}
+	if len(swap.ImportedKeys) == 0 {
+		return s.applySwap(swap)
+	}
+	swapID := scopeWriteID(swap.ImportID, string(swap.NewPages[0].Object.Seed[:]))
+	for _, id := range []wire.WriteID{swapID, scopeWriteID(swap.ImportID, "")} {
+		if recorded, isSettled := s.findResult(id); isSettled {
+			return recorded.Status
+		}
+	}
+	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap)}).Status
+}
+
+// applySwap replaces pages. A seed never returns to the table, so equal seeds mean an equal key range.
+func (s *State) applySwap(swap *wire.Swap) wire.Status {
+	start := swap.NewPages[0].Start
+	oldPages, end := s.GetPageRun(start, len(swap.OldSeeds))
+	if len(oldPages) == 0 || oldPages[0].Start != start {
+		return wire.StatusOutdated
+	}
+	if oldPages[0].Object.Seed == swap.NewPages[0].Object.Seed {
+		return wire.StatusApplied
+	}
+	if !slices.EqualFunc(oldPages, swap.OldSeeds, func(page wire.Page, seed wire.Seed) bool { return page.Object.Seed == seed }) {
+		return wire.StatusOutdated
+	}
+	if slices.ContainsFunc(swap.NewPages, func(page wire.Page) bool { return page.RecordCount > 0 && page.OldestEpoch < s.Watermark }) {
+		return wire.StatusBelowWatermark
+	}
+	isImport := len(swap.ImportedKeys) > 0
+	if isImport && swap.CatalogVersion < s.Floors.CatalogVersion {
+		return wire.StatusCatalogOutdated
+	}
+	var merged []*wire.Record
+	hasConflict := false
+	s.visitRecent(start, end, func(record *wire.Record) {
+		if record.Version <= swap.Version {
+			merged = append(merged, record)
+		} else if slices.Contains(swap.ImportedKeys, wire.HashKey(record.Key)) {
+			hasConflict = true
+		}
+	})
+	if hasConflict {
+		return wire.StatusOutdated
+	}
+	for _, record := range merged {
+		s.recent.Delete(record.Key)
+		s.recentSize -= GetRecordSize(record)
+	}
+	for _, page := range oldPages {
+		s.pages.Delete(page.Start)
+	}
+	for _, page := range swap.NewPages {
+		s.pages.Set(page.Start, &page)
+	}
+	if isImport {
+		s.Floors.Version = max(s.Floors.Version, swap.Version+1)
+	}
+	return wire.StatusApplied
+}
+
+func isSuccessor(descriptor *wire.Descriptor, shard wire.ShardID, epoch wire.Epoch) bool {
+	return descriptor.Group.Shard == shard && descriptor.Group.Epoch > epoch && descriptor.HasDistinctMembers()
+}
+
+// applySeal ends the group. The proposed watermark is an upper bound, which the live objects lower.
+func (s *State) applySeal(proposed *wire.Descriptor) wire.Status {
+	if !isSuccessor(proposed, s.Shard, s.Epoch) {
+		return wire.StatusMalformed
+	}
+	successor := *proposed
+	for _, summary := range s.GetRanges() {
+		successor.Watermark = min(successor.Watermark, summary.OldestEpoch)
+	}
+	s.Watermark = max(s.Watermark, successor.Watermark)
+	successor.Watermark, successor.Seal = s.Watermark, s.Applied
+	s.Successor = &successor
+	return wire.StatusApplied
+}

@@ -1,0 +1,191 @@
+// Package index is the state machine of a shard, and the format of its index pages. It does no I/O.
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// State is the root of one shard's index: the page table, the records that are not in a page yet, and the
+// results of recent write IDs. A key's current record is the one in recent, or else the one in its page.
+// Only Apply and StartSuccessor may change the exported fields.
+type State struct {
+	Shard   wire.ShardID
+	Epoch   wire.Epoch
+	Applied wire.Position
+	// Floors.Version is the version counter.
+	Floors    wire.Floors
+	Watermark wire.Epoch
+	// Successor is not nil once the group is sealed.
+	Successor *wire.Descriptor
+
+	pages      *btree.Map[string, *wire.Page]
+	recent     *btree.Map[string, *wire.Record]
+	results    *btree.BTreeG[wire.WriteRecord]
+	recentSize int
+}
+
+// NewGenesisState returns the state of a shard in a new cluster, with records at version 1.
+func NewGenesisState(shard wire.ShardID, records []wire.Record, createdAt wire.Timestamp, retention time.Duration) *State {
+	return newState(&wire.State{
+		Shard: shard, Epoch: 1, Applied: wire.InitialPosition, Recent: records,
+		Floors: wire.Floors{Version: 1, WriteIDTime: createdAt.Add(-retention)},
+		Pages:  []wire.Page{{Object: wire.Reference{Seed: wire.Seed{1}}}},
+	})
+}
+
+// NewResetState returns the empty state from which a reset group starts. Its floors and its watermark refuse
+// the write IDs and the objects of the lost state, and its page has a seed that no swap of that state names.
+func NewResetState(descriptor *wire.Descriptor) *State {
+	epoch, seed := descriptor.Group.Epoch, wire.Seed{1}
+	binary.BigEndian.PutUint64(seed[8:], uint64(epoch))
+	return newState(&wire.State{
+		Shard: descriptor.Group.Shard, Epoch: epoch, Applied: wire.InitialPosition, Watermark: epoch,
+		Floors: wire.Floors{Version: wire.Version(epoch.GetGeneration()) << wire.VersionGenerationShift, WriteIDTime: descriptor.DrawnAt},
+		Pages:  []wire.Page{{Object: wire.Reference{Seed: seed}}},
+	})
+}
+
+// IsRestoring reports that the shard was reset and may still lack keys. Once false, it stays false in every
+// later state of the group.
+func (s *State) IsRestoring() bool { return s.Epoch.GetGeneration() > s.Floors.RestoredGeneration }
+
+// LoadState builds a state from a snapshot, which it retains and does not modify.
+func LoadState(snapshot *wire.State) (*State, error) {
+	if len(snapshot.Pages) == 0 || snapshot.Pages[0].Start != "" {
+		return nil, errors.New("the page table of the snapshot does not start at the empty key")
+	}
+	if snapshot.Successor != nil && !isSuccessor(snapshot.Successor, snapshot.Shard, snapshot.Epoch) {
+		return nil, errors.New("the successor in the snapshot is not a later group of its shard")
+	}
+	return newState(snapshot), nil
+}
+
+func newState(snapshot *wire.State) *State {
+	state := &State{
+		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Floors: snapshot.Floors,
+		Watermark: snapshot.Watermark, Successor: snapshot.Successor,
+		pages:  new(btree.Map[string, *wire.Page]),
+		recent: new(btree.Map[string, *wire.Record]),
+		results: btree.NewBTreeGOptions(func(first, second wire.WriteRecord) bool {
+			return bytes.Compare(first.ID[:], second.ID[:]) < 0
+		}, btree.Options{NoLocks: true}),
+	}
+	for index := range snapshot.Pages {
+		state.pages.Load(snapshot.Pages[index].Start, &snapshot.Pages[index])
+	}
+	for index := range snapshot.Recent {
+		state.storeRecord(&snapshot.Recent[index])
+	}
+	for _, result := range snapshot.Results {
+		state.results.Load(result)
+	}
+	return state
+}
+
+// GetSnapshot returns the state in the form that is sent and stored.
+func (s *State) GetSnapshot() *wire.State {
+	snapshot := &wire.State{
+		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark,
+		Successor: s.Successor, Results: s.results.Items(),
+		Pages: make([]wire.Page, 0, s.pages.Len()), Recent: make([]wire.Record, 0, s.recent.Len()),
+	}
+	for _, page := range s.pages.Values() {
+		snapshot.Pages = append(snapshot.Pages, *page)
+	}
+	for _, record := range s.recent.Values() {
+		snapshot.Recent = append(snapshot.Recent, *record)
+	}
+	return snapshot
+}
+
+// Clone returns an independent copy in constant time.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
+	return &clone
+}
+
+// StartSuccessor returns the state from which the successor starts. s must be sealed.
+func (s *State) StartSuccessor() *State {
+	next := s.Clone()
+	next.Epoch, next.Applied, next.Successor = s.Successor.Group.Epoch, wire.InitialPosition, nil
+	return next
+}
+
+// FindRecent returns the record of key in recent, or nil. The caller must not modify it.
+func (s *State) FindRecent(key string) *wire.Record {
+	record, _ := s.recent.Get(key)
+	return record
+}
+
+// FindPage returns the page that covers key. The caller must not modify it.
+func (s *State) FindPage(key string) (page *wire.Page) {
+	s.pages.Descend(key, func(_ string, candidate *wire.Page) bool {
+		page = candidate
+		return false
+	})
+	return page
+}
+
+// GetRecentSize returns the approximate encoded size of recent in bytes.
+func (s *State) GetRecentSize() int { return s.recentSize }
+
+// GetPageCount returns the number of rows in the page table.
+func (s *State) GetPageCount() int { return s.pages.Len() }
+
+// GetResultCount returns the number of write IDs with a recorded result.
+func (s *State) GetResultCount() int { return s.results.Len() }
+
+// storeRecord puts record in recent, and returns the one that it replaces, or nil.
+func (s *State) storeRecord(record *wire.Record) *wire.Record {
+	previous, isReplaced := s.recent.Set(record.Key, record)
+	s.recentSize += GetRecordSize(record)
+	if isReplaced {
+		s.recentSize -= GetRecordSize(previous)
+	}
+	return previous
+}
+
+// visitRecent visits the records of recent from start up to end. An empty end means no upper bound.
+func (s *State) visitRecent(start, end string, visit func(*wire.Record)) {
+	s.recent.Ascend(start, func(key string, record *wire.Record) bool {
+		if end != "" && key >= end {
+			return false
+		}
+		visit(record)
+		return true
+	})
+}
+
+// GetPageRun returns up to count pages from the one that starts at start, and the first key after them.
+func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end string) {
+	s.pages.Ascend(start, func(pageStart string, page *wire.Page) bool {
+		if len(pages) == count {
+			end = pageStart
+			return false
+		}
+		pages = append(pages, *page)
+		return true
+	})
+	return pages, end
+}
+
+// GetView returns the view of up to pageCount pages, from the one that covers key. It omits the records
+// up to afterVersion.
+func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
+	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, IsRestoring: s.IsRestoring()}
+	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)
+	s.visitRecent(view.Pages[0].Start, view.End, func(record *wire.Record) {
+		if record.Version > afterVersion {
+			view.Records = append(view.Records, *record)
+		}
+	})
+	return view
+}

@@ -1,0 +1,208 @@
+// Package maintenance rewrites index pages. One operation, "write new pages under fresh seeds, swap them in
+// conditionally, delete the old objects later", serves flush, relocation, repair and bulk import.
+package maintenance
+
+import (
+	"errors"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// stepTimeout bounds each get, put and proposal of a rewrite.
+	stepTimeout = 3 * time.Second
+	// maxRunningRewrites bounds the rewrites that one node runs for leaders.
+	maxRunningRewrites = 8
+	// copyParallelism bounds the objects that one flush or relocation moves at a time, so that it yields to
+	// reads. An import, which an operator is waiting for, uses importParallelism.
+	copyParallelism   = 4
+	importParallelism = 64
+)
+
+// errSwapRejected means that the pages or the imported keys changed after the view was taken.
+var errSwapRejected = errors.New("the swap was rejected")
+
+// Config tunes a Maintainer.
+type Config struct {
+	PageSize        int
+	InlineValueSize int
+	// RecentBudget, unless zero, replaces the size of recent at which a leader flushes.
+	RecentBudget int
+}
+
+// Maintainer schedules the rewrites of the shards that this node leads, and runs rewrites for any leader.
+type Maintainer struct {
+	endpoint  *rpc.Endpoint
+	directory *directory.Directory
+	objects   *pstore.Store
+	store     *tstore.Store
+	groups    *tstore.Client
+	config    Config
+
+	schedules    map[wire.ShardID]*schedule
+	runningCount int
+}
+
+// New registers the handler for rewrites.
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *tstore.Client, config Config) *Maintainer {
+	m := &Maintainer{
+		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
+		schedules: map[wire.ShardID]*schedule{},
+	}
+	rpc.Handle(endpoint, m.handleRewrite)
+	return m
+}
+
+func (m *Maintainer) newOperation(shard wire.ShardID) pstore.Operation {
+	return pstore.Operation{Shard: shard, Class: wire.ClassMaintenance, Deadline: m.endpoint.Clock.Now() + stepTimeout}
+}
+
+// rewrite turns the records of a view into new pages, and commits the swap.
+type rewrite struct {
+	maintainer *Maintainer
+	view       *wire.View
+	records    []wire.Record
+	// superseded holds the objects that are garbage if, and only if, this swap commits.
+	superseded  []*wire.Reference
+	swap        wire.Swap
+	parallelism int
+}
+
+func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
+	m.objects.LoadView(m.newOperation(view.Shard), view, func(records []wire.Record, replaced []*wire.Reference, err error) {
+		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{Version: view.Version}, parallelism: copyParallelism}
+		for index := range view.Pages {
+			r.swap.OldSeeds = append(r.swap.OldSeeds, view.Pages[index].Object.Seed)
+			r.superseded = append(r.superseded, &view.Pages[index].Object)
+		}
+		done(r, err)
+	})
+}
+
+func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteRequest) {
+	if m.runningCount >= maxRunningRewrites || len(request.View.Pages) == 0 || !m.directory.HasShard(request.View.Shard) {
+		caller.Refuse(wire.RefusalOverloaded)
+		return
+	}
+	m.runningCount++
+	finish := func(err error) {
+		m.runningCount--
+		if err != nil {
+			caller.Refuse(wire.RefusalUnavailable)
+			return
+		}
+		if request.RelocateBefore == 0 {
+			m.endpoint.Counters.Flushes++
+		} else {
+			m.endpoint.Counters.Relocations++
+		}
+		caller.Reply(&wire.Acknowledgement{})
+	}
+	m.loadRewrite(&request.View, func(r *rewrite, err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		r.relocateValues(request.RelocateBefore, func(isComplete bool) {
+			r.commitPages(func(err error) {
+				if err == nil && !isComplete {
+					err = api.ErrUnavailable
+				}
+				finish(err)
+			})
+		})
+	})
+}
+
+// relocateValues copies the values that were placed before a time under fresh seeds. A value that cannot
+// be copied now keeps its reference, so one blocked value does not expose the others.
+func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComplete bool)) {
+	const maxFailureCount = 2 * copyParallelism
+	m, bounds, failureCount := r.maintainer, r.maintainer.directory.GetPlacementBounds(), 0
+	rpc.RunParallel(len(r.records), r.parallelism, func(index int, done func(error)) {
+		record := &r.records[index]
+		if record.Value == nil || bounds.Correct(record.Value.PlacedAt) >= placedBefore || failureCount >= maxFailureCount {
+			done(nil)
+			return
+		}
+		finishCopy := func(reference *wire.Reference, err error) {
+			if err != nil {
+				failureCount++
+			} else {
+				r.superseded, record.Value = append(r.superseded, record.Value), reference
+			}
+			done(nil)
+		}
+		m.objects.Get(m.newOperation(r.view.Shard), record.Value, func(value []byte, err error) {
+			if err != nil {
+				finishCopy(nil, err)
+			} else {
+				m.objects.Put(m.newOperation(r.view.Shard), record.Key, value, finishCopy)
+			}
+		})
+	}, func(error) { done(failureCount == 0) })
+}
+
+// commitPages stores the records as pages and proposes the swap. It deletes nothing unless the swap is
+// known to have committed: after a timeout or a rejection, another attempt of it may have won.
+func (r *rewrite) commitPages(done func(error)) {
+	m, shard := r.maintainer, r.view.Shard
+	runs := index.SplitRecords(r.records, m.config.PageSize)
+	r.swap.NewPages = make([]wire.Page, len(runs))
+	rpc.RunParallel(len(runs), r.parallelism, func(run int, done func(error)) {
+		page := &r.swap.NewPages[run]
+		if page.Start = r.view.Pages[0].Start; run > 0 {
+			previous := runs[run-1]
+			page.Start = index.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
+		}
+		m.storePage(shard, page, runs[run], done)
+	}, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Swap: &r.swap}, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
+			switch {
+			case err != nil:
+			case result.Status == wire.StatusCancelled:
+				err = api.ErrWriteCancelled
+			case result.Status == wire.StatusIDExpired:
+				err = api.ErrWriteIDExpired
+			case result.Status != wire.StatusApplied:
+				err = errSwapRejected
+			default:
+				for _, reference := range r.superseded {
+					m.objects.DeleteLater(shard, reference)
+				}
+			}
+			done(err)
+		})
+	})
+}
+
+func (m *Maintainer) storePage(shard wire.ShardID, page *wire.Page, records []wire.Record, done func(error)) {
+	if page.RecordCount = len(records); len(records) == 0 {
+		page.Object.Seed = m.objects.DrawSeed()
+		done(nil)
+		return
+	}
+	m.objects.Put(m.newOperation(shard), page.Start, index.EncodePage(records), func(reference *wire.Reference, err error) {
+		if err == nil {
+			page.Object, page.OldestEpoch, page.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
+			bounds := m.directory.GetPlacementBounds()
+			for _, record := range records {
+				if record.Value != nil {
+					page.OldestEpoch, page.OldestPlacedAt = min(page.OldestEpoch, record.Value.Epoch), min(page.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))
+				}
+			}
+		}
+		done(err)
+	})
+}

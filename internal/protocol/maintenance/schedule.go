@@ -1,0 +1,267 @@
+package maintenance
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// maxFlushJobs and maxRelocationJobs bound the rewrites that one leader has started.
+	maxFlushJobs      = 8
+	maxRelocationJobs = 4
+	flushTimeout      = 2 * stepTimeout
+	relocateTimeout   = 10 * stepTimeout
+	// failureBackoff keeps a page whose rewrite failed from being chosen again.
+	failureBackoff = 2 * time.Second
+	// planInterval is the least time between two passes over a shard's state.
+	planInterval = 20 * time.Millisecond
+	// The periodic scan skips pages younger than a quarter of the period, and runs 4/3 as fast to make up.
+	minAgeDivisor = 4
+	// priorityShare is the relocation rate of often-read pages, as a share of the periodic rate. It is
+	// capped because an attacker can read too.
+	priorityShare = 0.25
+)
+
+// schedule is a leader's plan for one shard and one epoch.
+type schedule struct {
+	epoch wire.Epoch
+	// busyUntil holds, by seed, the pages that are being rewritten or whose rewrite failed recently.
+	busyUntil       map[wire.Seed]time.Duration
+	flushCount      int
+	relocationCount int
+	flushQueue      []index.Range
+	nextFlushPlanAt time.Duration
+	// scanCredit and priorityCredit count the relocations that the rate limits allow now.
+	scanCredit     float64
+	priorityCredit float64
+	creditedAt     time.Duration
+	nextScanAt     time.Duration
+	// readCounts counts the lookups in each page that this leader served: a sample of the shard's reads.
+	readCounts map[wire.Seed]int
+}
+
+// CountPagedRead notes a lookup in page, if this node schedules the shard.
+func (m *Maintainer) CountPagedRead(shard wire.ShardID, page *wire.Page) {
+	if s := m.schedules[shard]; s != nil && s.epoch == m.directory.GetDescriptor(shard).Group.Epoch {
+		s.readCounts[page.Object.Seed]++
+	}
+}
+
+// Schedule starts the flushes and relocations that are due in a shard that this node leads.
+func (m *Maintainer) Schedule(state *index.State) {
+	if state.Shard == wire.SystemShard {
+		return
+	}
+	now, s := m.endpoint.Clock.Now(), m.schedules[state.Shard]
+	if s == nil || s.epoch != state.Epoch {
+		// Random initial credit keeps the mean rate when it is below one relocation an epoch.
+		s = &schedule{
+			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{},
+			scanCredit: m.endpoint.Random.Float64(), priorityCredit: m.endpoint.Random.Float64(), creditedAt: now,
+		}
+		m.schedules[state.Shard] = s
+		m.dropScheduleLater(state.Shard, s)
+	}
+	m.scheduleFlushes(s, state)
+	if now >= s.nextScanAt && !m.store.IsLayoutFrozen {
+		m.scheduleRelocations(s, state)
+	}
+}
+
+func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
+	m.endpoint.Clock.RunAfter(m.directory.Catalog.Settings.EpochDuration, func() {
+		switch {
+		case m.schedules[shard] != s:
+		case m.store.GetLedState(shard) == nil:
+			delete(m.schedules, shard)
+		default:
+			m.dropScheduleLater(shard, s)
+		}
+	})
+}
+
+func (m *Maintainer) getRecentBudget(state *index.State) int {
+	return cmp.Or(m.config.RecentBudget, int(index.GetRecentBudget(float64(state.GetPageCount()))))
+}
+
+// getIdleRanges returns the ranges that no rewrite is using.
+func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Duration) []index.Range {
+	maps.DeleteFunc(s.busyUntil, func(_ wire.Seed, until time.Duration) bool { return now >= until })
+	ranges := state.GetCorrectedRanges(m.directory.GetPlacementBounds())
+	return slices.DeleteFunc(ranges, func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
+}
+
+// scheduleFlushes flushes the fullest pages while recent is over its budget.
+func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
+	now, budget := m.endpoint.Clock.Now(), m.getRecentBudget(state)
+	if len(s.flushQueue) == 0 && s.flushCount < maxFlushJobs && state.GetRecentSize() > budget && now >= s.nextFlushPlanAt {
+		s.nextFlushPlanAt = now + planInterval
+		ranges := m.getIdleRanges(s, state, now)
+		slices.SortStableFunc(ranges, func(first, second index.Range) int { return second.RecentSize - first.RecentSize })
+		// Ranges that are being flushed already do not count, and a sixteenth of slack saves passes.
+		excess := budget/16 - budget
+		for _, summary := range ranges {
+			excess += summary.RecentSize
+		}
+		for ; excess > 0; ranges = ranges[1:] {
+			s.flushQueue, excess = append(s.flushQueue, ranges[0]), excess-ranges[0].RecentSize
+		}
+	}
+	for len(s.flushQueue) > 0 && s.flushCount < maxFlushJobs {
+		summary := s.flushQueue[0]
+		if s.flushQueue = s.flushQueue[1:]; state.FindPage(summary.Page.Start) != summary.Page {
+			continue
+		}
+		// A page that is always being flushed is never idle for the relocation scan.
+		if s.relocationCount < maxRelocationJobs && m.takeScanTurn(s, summary, true) {
+			m.startJob(s, state, summary.Page, index.NeverPlaced)
+		} else {
+			m.startJob(s, state, summary.Page, 0)
+		}
+	}
+}
+
+// getAge returns the age of a range's oldest placement.
+func (m *Maintainer) getAge(summary index.Range) time.Duration {
+	return time.Duration(int64(m.endpoint.GetTimestamp()-summary.OldestPlacedAt)) * time.Millisecond
+}
+
+// takeScanTurn reports whether the periodic scan relocates a range now, and if so spends its credit. With
+// mayOverdraw, a range that is about to outlast the period needs no credit.
+func (m *Maintainer) takeScanTurn(s *schedule, summary index.Range, mayOverdraw bool) bool {
+	settings, age := m.directory.Catalog.Settings, m.getAge(summary)
+	period := settings.RelocationPeriod
+	if settings.IsRelocationPaused || m.store.IsLayoutFrozen || summary.OldestPlacedAt == index.NeverPlaced || age < period/minAgeDivisor {
+		return false
+	}
+	if s.scanCredit < 1 && (!mayOverdraw || age < period-period/8) {
+		return false
+	}
+	s.scanCredit = max(0, s.scanCredit-1)
+	return true
+}
+
+// scheduleRelocations starts, in this order: what the settings ask for now, the oldest pages at the
+// periodic rate, and the most-read page that has been in place for over an epoch.
+func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
+	now, settings := m.endpoint.Clock.Now(), m.directory.Catalog.Settings
+	period := settings.RelocationPeriod
+	rate := float64(state.GetPageCount()) / (period - period/minAgeDivisor).Seconds()
+	elapsed := (now - s.creditedAt).Seconds()
+	s.scanCredit = min(s.scanCredit+rate*elapsed, max(2, rate))
+	s.priorityCredit = min(s.priorityCredit+max(rate*priorityShare, 1/settings.EpochDuration.Seconds())*elapsed, 2)
+	s.creditedAt, s.nextScanAt = now, now+min(time.Second, max(planInterval, time.Duration(float64(time.Second)/rate)))
+	ranges := m.getIdleRanges(s, state, now)
+	for _, summary := range ranges {
+		// No flush or relocation selects an empty page, so it is merged into the next one here.
+		if summary.Page.RecordCount == 0 && summary.End != "" && s.flushCount < maxFlushJobs/2 {
+			m.startJob(s, state, summary.Page, 0)
+		}
+	}
+	if settings.IsRelocationPaused {
+		return
+	}
+	ranges = slices.DeleteFunc(ranges, func(summary index.Range) bool { return summary.OldestPlacedAt == index.NeverPlaced })
+	slices.SortStableFunc(ranges, func(first, second index.Range) int { return cmp.Compare(first.OldestPlacedAt, second.OldestPlacedAt) })
+	var mostRead *wire.Page
+	for position, summary := range ranges {
+		switch readCount := s.readCounts[summary.Page.Object.Seed]; {
+		case s.relocationCount >= maxRelocationJobs:
+			return
+		case summary.NeedsUrgentRelocation(settings) && m.endpoint.HasPassed(settings.RelocateBefore):
+			s.nextScanAt = now + planInterval
+			m.startJob(s, state, summary.Page, settings.RelocateBefore)
+		case m.takeScanTurn(s, summary, position == 0):
+			m.startJob(s, state, summary.Page, index.NeverPlaced)
+		case m.getAge(summary) > settings.EpochDuration && readCount > 0 && (mostRead == nil || readCount > s.readCounts[mostRead.Object.Seed]):
+			mostRead = summary.Page
+		}
+	}
+	if mostRead != nil && s.priorityCredit >= 1 {
+		s.priorityCredit--
+		m.startJob(s, state, mostRead, index.NeverPlaced)
+	}
+}
+
+// getJobView returns the view of page, together with the following pages while they all fit half a page, or
+// all before are empty.
+func (m *Maintainer) getJobView(s *schedule, state *index.State, page *wire.Page) *wire.View {
+	const maxMergedPages = 16
+	pageCount, size := 0, 0
+	pages, _ := state.GetPageRun(page.Start, maxMergedPages)
+	for _, next := range pages {
+		if size > 0 && size+int(next.Object.Size) > m.config.PageSize/2 || s.busyUntil[next.Object.Seed] != 0 {
+			break
+		}
+		pageCount, size = pageCount+1, size+int(next.Object.Size)
+	}
+	return state.GetView(page.Start, pageCount, 0)
+}
+
+// startJob has a random node rewrite page, so that the leader does not carry the shard's whole traffic.
+func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, relocateBefore wire.Timestamp) {
+	nodes := m.directory.Catalog.Roster.Order
+	if s.busyUntil[page.Object.Seed] != 0 || len(nodes) == 0 {
+		return
+	}
+	request := &wire.RewriteRequest{View: *m.getJobView(s, state, page), RelocateBefore: relocateBefore}
+	markBusy := func(duration time.Duration) {
+		for _, page := range request.View.Pages {
+			s.busyUntil[page.Object.Seed] = m.endpoint.Clock.Now() + duration
+		}
+	}
+	timeout, jobCount := flushTimeout, &s.flushCount
+	if relocateBefore != 0 {
+		timeout, jobCount = relocateTimeout, &s.relocationCount
+	}
+	markBusy(timeout)
+	*jobCount++
+	finishJob := func(isRewritten bool) {
+		*jobCount--
+		markBusy(failureBackoff)
+		if !isRewritten {
+			s.nextScanAt = max(s.nextScanAt, m.endpoint.Clock.Now()+failureBackoff/4)
+		}
+		if current := m.store.GetLedState(request.View.Shard); current != nil {
+			m.Schedule(current)
+		}
+	}
+	m.findWorker(nodes, func(worker wire.NodeID) {
+		race := &rpc.Race{Class: wire.ClassMaintenance, Delay: timeout, Deadline: m.endpoint.Clock.Now() + timeout}
+		race.OnTimeout = func() { finishJob(false) }
+		race.RunRound = func(int) {
+			race.Call(worker, request, func(reply wire.Value) {
+				race.Finish()
+				_, isRewritten := reply.(*wire.Acknowledgement)
+				finishJob(isRewritten)
+			})
+		}
+		m.endpoint.StartRace(race)
+	})
+}
+
+// findWorker passes done a random node that answers a probe now, or else this node. A job is too costly
+// to hedge, and one that went to a blocked node would hold its page until it timed out.
+func (m *Maintainer) findWorker(nodes []wire.NodeID, done func(wire.NodeID)) {
+	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &m.endpoint.RoundTrip, Deadline: m.endpoint.Clock.Now() + 4*m.endpoint.RoundTrip.GetTimeout()}
+	race.OnTimeout = func() { done(m.endpoint.Self) }
+	race.RunRound = func(int) {
+		node := nodes[m.endpoint.Random.IntN(len(nodes))]
+		if m.endpoint.IsSuspected(node) {
+			node = m.endpoint.Self
+		}
+		race.Call(node, &wire.ProbeRequest{}, func(reply wire.Value) {
+			if _, isAvailable := reply.(*wire.ProbeReply); isAvailable {
+				race.Finish()
+				done(node)
+			}
+		})
+	}
+	m.endpoint.StartRace(race)
+}

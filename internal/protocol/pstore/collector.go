@@ -1,0 +1,91 @@
+package pstore
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// maxQueuedDeletions bounds one generation of deletions. The watermark collects what does not fit.
+	maxQueuedDeletions = 1 << 18
+	// deletionsPerNotice keeps a notice within one datagram.
+	deletionsPerNotice = 48
+	// sweepEpochs is the number of epochs between two sweeps below the watermarks.
+	sweepEpochs = 5
+)
+
+// collector deletes copies. Only committed facts reach it: an object that the state machine superseded,
+// or a watermark. Deletion of superseded objects is best-effort, and the watermark is the backstop.
+type collector struct {
+	delay time.Duration
+	// filling collects deletions by holder for one delay. They are sent over the course of a further one.
+	filling      map[wire.NodeID][]wire.ObjectID
+	fillingCount int
+	// watermarks holds the watermark of each shard at the last sweep.
+	watermarks []wire.Epoch
+}
+
+// DeleteLater deletes the copies of a superseded object after a delay, so that reads in progress finish.
+func (s *Store) DeleteLater(shard wire.ShardID, reference *wire.Reference) {
+	for _, holder := range reference.Holders.GetNodes() {
+		s.queueDeletion(holder, getObjectID(shard, reference))
+	}
+}
+
+func (s *Store) queueDeletion(holder wire.NodeID, object wire.ObjectID) {
+	c := &s.collector
+	if c.filling == nil {
+		c.filling = map[wire.NodeID][]wire.ObjectID{}
+		s.endpoint.Clock.RunAfter(c.delay, s.scheduleDeletions)
+	}
+	if c.fillingCount < maxQueuedDeletions {
+		c.filling[holder] = append(c.filling[holder], object)
+		c.fillingCount++
+	}
+}
+
+func (s *Store) scheduleDeletions() {
+	const burstCount = 16
+	c := &s.collector
+	generation := c.filling
+	c.filling, c.fillingCount = nil, 0
+	holders := slices.Sorted(maps.Keys(generation))
+	for burst := range slices.Chunk(holders, len(holders)/burstCount+1) {
+		s.endpoint.Clock.RunAfter(c.delay+s.endpoint.DrawDuration(c.delay), func() {
+			for _, holder := range burst {
+				for objects := range slices.Chunk(generation[holder], deletionsPerNotice) {
+					s.endpoint.Notify(holder, wire.ClassMaintenance, &wire.DeleteNotice{Objects: objects})
+				}
+			}
+		})
+	}
+}
+
+func (s *Store) scheduleSweep() {
+	interval := sweepEpochs * s.directory.Catalog.Settings.EpochDuration
+	s.endpoint.Clock.RunAfter(interval/2+s.endpoint.DrawDuration(interval), func() {
+		s.sweepBelowWatermarks()
+		s.scheduleSweep()
+	})
+}
+
+func (s *Store) sweepBelowWatermarks() {
+	var mutations []env.Mutation
+	for index, swept := range s.collector.watermarks {
+		shard := wire.ShardID(index)
+		if watermark := s.directory.GetDescriptor(shard).Watermark; watermark > swept {
+			s.collector.watermarks[shard] = watermark
+			mutations = append(mutations, env.Mutation{
+				Kind: env.MutationDeleteRange,
+				Key:  getDiskKey(wire.ObjectID{Shard: shard}), End: getDiskKey(wire.ObjectID{Shard: shard, Epoch: watermark}),
+			})
+		}
+	}
+	if len(mutations) > 0 {
+		s.endpoint.Disk.Write(mutations, nil)
+	}
+}

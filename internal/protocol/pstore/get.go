@@ -1,0 +1,162 @@
+package pstore
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// pageFetchThreshold is the number of remote lookups in one page after which the whole page is cached.
+const pageFetchThreshold = 3
+
+// escalate sends request to one holder at a time, this node and the nearest region first, and hedges
+// outward. accept verifies a reply. It also receives the holders that reported a missing copy. fail runs
+// at the deadline, or as soon as every holder lacks its copy.
+func (s *Store) escalate(operation Operation, reference *wire.Reference, request wire.Value, replySize int,
+	accept func(from wire.NodeID, reply wire.Value, lacking []wire.NodeID) bool, fail func(),
+) {
+	holders := reference.Holders.GetNodes()
+	if local := slices.Index(holders, s.endpoint.Self); local >= 0 {
+		holders[0], holders[local] = holders[local], holders[0]
+	} else if len(holders) > 0 {
+		// The first four holders are the roots, which share the load.
+		root := s.endpoint.Random.IntN(min(4, len(holders)))
+		holders[0], holders[root] = holders[root], holders[0]
+	} else {
+		fail()
+		return
+	}
+	holders = s.endpoint.OrderCandidates(holders, 0)
+	var lacking []wire.NodeID
+	race := &rpc.Race{Class: operation.Class, Deadline: operation.Deadline, OnTimeout: fail}
+	setHedgeDelay(race, &s.endpoint.RoundTrip, replySize)
+	nextIndex := 0
+	race.RunRound = func(round int) {
+		// A second unresponsive holder suggests that the near regions are blocked, so later rounds ask two.
+		for range min(max(1, round), 2, len(holders)) {
+			holder := holders[nextIndex%len(holders)]
+			nextIndex++
+			race.Call(holder, request, func(reply wire.Value) {
+				if accept(holder, reply, lacking) {
+					race.Finish()
+					return
+				}
+				if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalMissingCopy && !slices.Contains(lacking, holder) {
+					lacking = append(lacking, holder)
+				}
+				if len(lacking) < len(holders) {
+					race.Retry()
+					return
+				}
+				race.Finish()
+				fail()
+			})
+		}
+	}
+	s.endpoint.StartRace(race)
+}
+
+// Get returns the verified bytes of an object, which the caller must not modify. Concurrent gets of one
+// object share a fetch. Only reads fill the cache. A holder that has lost its copy is sent a new one.
+func (s *Store) Get(operation Operation, reference *wire.Reference, done func([]byte, error)) {
+	seed := reference.Seed
+	if data := s.cache.getObject(seed); data != nil {
+		done(data, nil)
+		return
+	}
+	if s.fetches[seed] = append(s.fetches[seed], done); len(s.fetches[seed]) > 1 {
+		return
+	}
+	completeFetch := func(data []byte, err error) {
+		waiters := s.fetches[seed]
+		delete(s.fetches, seed)
+		for _, waiter := range waiters {
+			waiter(data, err)
+		}
+	}
+	request := &wire.GetRequest{Object: getObjectID(operation.Shard, reference), Digest: reference.Digest}
+	s.escalate(operation, reference, request, int(reference.Size), func(from wire.NodeID, reply wire.Value, lacking []wire.NodeID) bool {
+		copied, isCopy := reply.(*wire.GetReply)
+		if !isCopy || from != s.endpoint.Self && !hasDigest(copied.Data, reference.Digest) {
+			return false
+		}
+		for _, holder := range lacking {
+			s.endpoint.Notify(holder, wire.ClassMaintenance, &wire.PutRequest{Object: request.Object, Data: copied.Data})
+		}
+		if operation.Class == wire.ClassRead {
+			s.cache.addEntry(seed, &cacheEntry{data: copied.Data})
+		}
+		completeFetch(copied.Data, nil)
+		return true
+	}, func() { completeFetch(nil, api.ErrUnavailable) })
+}
+
+// RestoreCopy makes sure that this node, which reference lists as a holder, has an intact, synced copy.
+func (s *Store) RestoreCopy(operation Operation, reference *wire.Reference, done func(isRestored bool)) {
+	key := getDiskKey(getObjectID(operation.Shard, reference))
+	s.endpoint.Disk.Read(key, func(data []byte, err error) {
+		if err == nil && hasDigest(data, reference.Digest) {
+			done(true)
+			return
+		}
+		s.Get(operation, reference, func(data []byte, err error) {
+			if err != nil || s.endpoint.Disk.IsOverloaded() {
+				done(false)
+			} else {
+				s.endpoint.Disk.Write([]env.Mutation{{Key: key, Value: data}}, func() { done(true) })
+			}
+		})
+	})
+}
+
+// FindRecord returns the record of key in page. Its version is zero if the page has none.
+func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, done func(wire.Record, error)) {
+	if page.RecordCount == 0 {
+		done(wire.Record{}, nil)
+		return
+	}
+	reference := &page.Object
+	if data := s.cache.getObject(reference.Seed); data != nil {
+		done(index.PageData(data).FindRecord(key))
+		return
+	}
+	// The page arrives in many fragments, so the lookup does not wait for it.
+	if s.cache.countLookup(reference.Seed)%pageFetchThreshold == 0 && s.fetches[reference.Seed] == nil {
+		s.Get(operation, reference, func([]byte, error) {})
+	}
+	request := &wire.LookupRequest{Page: wire.GetRequest{Object: getObjectID(operation.Shard, reference), Digest: reference.Digest}, Key: key}
+	s.escalate(operation, reference, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
+		found, isFound := reply.(*wire.LookupReply)
+		if isFound {
+			done(found.Record, nil)
+		}
+		return isFound
+	}, func() { done(wire.Record{}, api.ErrUnavailable) })
+}
+
+// LoadView returns the live records of a view in key order, and the values in its pages that they replace.
+func (s *Store) LoadView(operation Operation, view *wire.View, done func(records []wire.Record, replaced []*wire.Reference, err error)) {
+	var paged []wire.Record
+	rpc.RunParallel(len(view.Pages), 1, func(pageIndex int, done func(error)) {
+		page := &view.Pages[pageIndex]
+		if page.RecordCount == 0 {
+			done(nil)
+			return
+		}
+		s.Get(operation, &page.Object, func(data []byte, err error) {
+			if err == nil {
+				var records []wire.Record
+				records, err = index.PageData(data).DecodeRecords()
+				paged = append(paged, records...)
+			}
+			done(err)
+		})
+	}, func(err error) {
+		records, replaced := index.MergeRecords(paged, view.Records)
+		done(records, replaced, err)
+	})
+}

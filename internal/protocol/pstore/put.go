@@ -1,0 +1,155 @@
+package pstore
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// maxTargetFactor bounds the nodes that one put contacts, as a multiple of the copy count.
+	maxTargetFactor = 4
+	// transferRate is the bytes per second that a hedge delay allows for a large object.
+	transferRate = 20 << 20
+)
+
+// put is one object that is being stored.
+type put struct {
+	store     *Store
+	race      rpc.Race
+	request   *wire.PutRequest
+	reference *wire.Reference
+	sequence  *placement.HolderSequence
+	// targets is in sequence order. It includes suspected nodes, which are contacted only as a last resort.
+	targets []*target
+	// The put ends at copyCount synced copies, or at requiredCount once no other is expected.
+	copyCount     int
+	requiredCount int
+	syncedCount   int
+	round         int
+	done          func(*wire.Reference, error)
+}
+
+type target struct {
+	node        wire.NodeID
+	isContacted bool
+	isSynced    bool
+	// isExpected is set until the node answers or misses its round.
+	isExpected bool
+}
+
+// Put stores data under a fresh seed, around the roots of name. It uses spares for nodes that are
+// suspected, unresponsive or overloaded, and the reference lists the holders that synced.
+func (s *Store) Put(operation Operation, name string, data []byte, done func(*wire.Reference, error)) {
+	roster, descriptor := s.directory.Catalog.Roster, s.directory.GetDescriptor(operation.Shard)
+	reference := &wire.Reference{
+		Digest: sha256.Sum256(data), Size: uint32(len(data)), Seed: s.DrawSeed(),
+		Epoch: descriptor.Group.Epoch, PlacedAt: s.endpoint.GetPlacementTime(descriptor.DrawnAt),
+	}
+	p := &put{
+		store: s, reference: reference, done: done,
+		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data},
+		sequence:  roster.Order.NewHolderSequence(name, reference.Seed),
+		copyCount: roster.CopyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), roster.CopyCount),
+	}
+	p.race = rpc.Race{
+		Class: operation.Class, Deadline: operation.Deadline, RunRound: p.runRound,
+		OnTimeout: func() { done(nil, api.ErrUnavailable) },
+	}
+	setHedgeDelay(&p.race, &s.putLatency, len(data)*p.copyCount)
+	s.endpoint.StartRace(&p.race)
+}
+
+// setHedgeDelay keeps large transfers out of the latency estimate, and gives them time to finish.
+func setHedgeDelay(race *rpc.Race, latency *rpc.Latency, byteCount int) {
+	if transferTime := time.Duration(byteCount) * time.Second / transferRate; transferTime < latency.Minimum/2 {
+		race.Latency = latency
+	} else {
+		race.Delay = latency.GetTimeout() + transferTime
+	}
+}
+
+func (p *put) runRound(round int) {
+	p.round = round
+	for _, target := range p.targets {
+		target.isExpected = false
+	}
+	if p.finishIfStored() {
+		return
+	}
+	missingCount := p.copyCount - p.syncedCount
+	if round > 0 {
+		// One further spare covers the odds that a spare is blocked too.
+		missingCount = p.requiredCount - p.syncedCount + 1
+	}
+	for missingCount > 0 && p.contactNextNode() {
+		missingCount--
+	}
+	for _, target := range p.targets {
+		if missingCount > 0 && !target.isSynced && !target.isExpected {
+			p.sendCopy(target)
+		}
+	}
+}
+
+// contactNextNode sends a copy to the next node of the sequence that is not suspected.
+func (p *put) contactNextNode() bool {
+	for len(p.targets) < maxTargetFactor*p.copyCount {
+		node, exists := p.sequence.DrawNext()
+		if !exists {
+			break
+		}
+		next := &target{node: node}
+		p.targets = append(p.targets, next)
+		if !p.store.endpoint.IsSuspected(node) {
+			next.isExpected = true
+			p.sendCopy(next)
+			return true
+		}
+	}
+	return false
+}
+
+func (p *put) sendCopy(to *target) {
+	to.isContacted = true
+	p.race.Call(to.node, p.request, func(reply wire.Value) {
+		wasExpected := to.isExpected
+		to.isExpected = false
+		if _, isSynced := reply.(*wire.Acknowledgement); isSynced && !to.isSynced {
+			to.isSynced = true
+			p.syncedCount++
+		} else if !isSynced && wasExpected {
+			p.contactNextNode()
+		}
+		p.finishIfStored()
+	})
+}
+
+func (p *put) finishIfStored() bool {
+	if p.syncedCount < p.requiredCount {
+		return false
+	}
+	holders := make([]wire.NodeID, 0, p.syncedCount)
+	for _, target := range p.targets {
+		if target.isExpected && p.round == 0 && p.syncedCount < p.copyCount {
+			return false
+		}
+		if target.isSynced {
+			holders = append(holders, target.node)
+		}
+	}
+	p.race.Finish()
+	p.reference.Holders = wire.NewHolders(holders)
+	// A late copy is in no reference, so nothing will ever read it.
+	for _, target := range p.targets {
+		if target.isContacted && !target.isSynced {
+			p.store.queueDeletion(target.node, p.request.Object)
+		}
+	}
+	p.done(p.reference, nil)
+	return true
+}

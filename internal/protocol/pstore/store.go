@@ -1,0 +1,76 @@
+// Package pstore stores immutable objects, values and index pages, as copies in nested regions of the
+// roster. It never decides what is current: a missing copy proves nothing, and every copy is verified
+// against the digest in its reference.
+package pstore
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Config tunes a Store.
+type Config struct {
+	CacheSize int64
+	// DeletionDelay is how long a superseded object stays readable.
+	DeletionDelay time.Duration
+}
+
+// Store is one node's part of the p-store: it holds copies, and puts and gets objects for this node.
+type Store struct {
+	endpoint  *rpc.Endpoint
+	directory *directory.Directory
+	cache     *cache
+	// fetches holds the callers that wait for each object that is being fetched.
+	fetches    map[wire.Seed][]func([]byte, error)
+	putLatency rpc.Latency
+	collector  collector
+}
+
+// Operation holds what every put and get needs to know about its purpose.
+type Operation struct {
+	Shard    wire.ShardID
+	Class    wire.Class
+	Deadline time.Duration
+}
+
+// New registers the holder's handlers, and starts collection.
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
+	s := &Store{
+		endpoint: endpoint, directory: shards, cache: newCache(config.CacheSize),
+		fetches:    map[wire.Seed][]func([]byte, error){},
+		putLatency: rpc.Latency{Minimum: 40 * time.Millisecond, Maximum: time.Second},
+		collector:  collector{delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1)},
+	}
+	rpc.Handle(endpoint, s.handlePut)
+	rpc.Handle(endpoint, s.handleGet)
+	rpc.Handle(endpoint, s.handleLookup)
+	rpc.Handle(endpoint, s.handleDelete)
+	s.scheduleSweep()
+	return s
+}
+
+// DrawSeed returns a fresh seed of 112 random bits. Its first 16 bits are the time in steps of 16 ms, so that
+// the disk keys of an epoch ascend, which saves compactions. A wrong clock costs only that saving.
+func (s *Store) DrawSeed() (seed wire.Seed) {
+	binary.BigEndian.PutUint64(seed[:8], s.endpoint.Random.Uint64())
+	binary.BigEndian.PutUint64(seed[8:], s.endpoint.Random.Uint64())
+	binary.BigEndian.PutUint16(seed[:2], uint16(s.endpoint.GetTimestamp()/16))
+	return seed
+}
+
+func getObjectID(shard wire.ShardID, reference *wire.Reference) wire.ObjectID {
+	return wire.ObjectID{Shard: shard, Epoch: reference.Epoch, Seed: reference.Seed}
+}
+
+func hasDigest(data []byte, digest wire.Digest) bool { return sha256.Sum256(data) == digest }
+
+// getDiskKey orders a shard's copies by epoch, so that the watermark deletes one key range.
+func getDiskKey(object wire.ObjectID) []byte {
+	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, 27), 'o'), uint16(object.Shard))
+	return append(binary.BigEndian.AppendUint64(key, uint64(object.Epoch)), object.Seed[:]...)
+}

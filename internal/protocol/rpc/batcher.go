@@ -1,0 +1,63 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+)
+
+// Batcher merges waiters into paced batches: at once when idle, and otherwise one batch each Interval. A
+// waiter only ever joins a batch that has not started, which is what lets reads share a barrier.
+type Batcher[Waiter any] struct {
+	Clock    env.Clock
+	Interval time.Duration
+	// MaxRunning bounds the batches that have started and not finished.
+	MaxRunning int
+	// RunBatch must lead to exactly one call of FinishBatch.
+	RunBatch func(waiters []Waiter)
+
+	waiters      []Waiter
+	runningCount int
+	nextStartAt  time.Duration
+	isScheduled  bool
+}
+
+// Add queues waiter for the next batch.
+func (b *Batcher[Waiter]) Add(waiter Waiter) {
+	b.waiters = append(b.waiters, waiter)
+	b.scheduleBatch()
+}
+
+// DelayIfIdle makes the next batch wait for one Interval, unless it is waiting already. A caller that expects
+// more waiters soon thus avoids a batch of one.
+func (b *Batcher[Waiter]) DelayIfIdle() {
+	if now := b.Clock.Now(); len(b.waiters) == 0 && now >= b.nextStartAt {
+		b.nextStartAt = now + b.Interval
+	}
+}
+
+// FinishBatch reports that one batch has finished.
+func (b *Batcher[Waiter]) FinishBatch() {
+	b.runningCount--
+	b.scheduleBatch()
+}
+
+func (b *Batcher[Waiter]) scheduleBatch() {
+	if b.isScheduled || len(b.waiters) == 0 || b.runningCount >= b.MaxRunning {
+		return
+	}
+	b.isScheduled = true
+	if delay := b.nextStartAt - b.Clock.Now(); delay > 0 {
+		b.Clock.RunAfter(delay, b.startBatch)
+	} else {
+		b.Clock.RunAfterBatch(b.startBatch)
+	}
+}
+
+func (b *Batcher[Waiter]) startBatch() {
+	waiters := b.waiters
+	b.waiters, b.isScheduled = nil, false
+	b.runningCount++
+	b.nextStartAt = b.Clock.Now() + b.Interval
+	b.RunBatch(waiters)
+}

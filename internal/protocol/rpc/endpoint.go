@@ -1,0 +1,174 @@
+// Package rpc matches peer requests with replies, hedges them, and tracks which peers are unresponsive.
+package rpc
+
+import (
+	"reflect"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Endpoint is one process's view of its environment and of its peers. Every protocol package shares it.
+// A message to the node itself is delivered without encoding, so no handler may modify a message.
+type Endpoint struct {
+	env.Env
+	Self        wire.NodeID
+	Incarnation wire.Incarnation
+	Counters    api.Counters
+	// RoundTrip estimates the latency of requests that a peer answers at once.
+	RoundTrip Latency
+
+	handlers      map[reflect.Type]func(Caller, wire.Value)
+	calls         map[uint64]*call
+	nextRequestID uint64
+	detector      detector
+	health        selfHealth
+	hedgeBudget   hedgeBudget
+	clusterClock  clusterClock
+}
+
+// call is a request that has not been answered.
+type call struct {
+	id      uint64
+	to      wire.NodeID
+	sentAt  time.Duration
+	latency *Latency
+	// onReply is nil once the caller has lost interest.
+	onReply    func(wire.Value)
+	isAnswered bool
+	// isWatched is set while the detector waits for the reply.
+	isWatched bool
+}
+
+// NewEndpoint draws a new incarnation for node self.
+func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
+	return &Endpoint{
+		Env:         environment,
+		Self:        self,
+		Incarnation: wire.Incarnation(environment.Random.Uint64() | 1),
+		RoundTrip:   Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond},
+		handlers:    map[reflect.Type]func(Caller, wire.Value){},
+		calls:       map[uint64]*call{},
+		// A random origin keeps a reply to an earlier incarnation from matching a request of this one.
+		nextRequestID: environment.Random.Uint64()>>1 + 1,
+		detector:      detector{suspects: map[wire.NodeID]suspicion{}},
+		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
+	}
+}
+
+// DrawDuration returns a uniform duration from zero to limit.
+func (e *Endpoint) DrawDuration(limit time.Duration) time.Duration {
+	return time.Duration(e.Random.Int64N(int64(limit) + 1))
+}
+
+// Caller is the sender of a message that is being handled.
+type Caller struct {
+	Node      wire.NodeID
+	Class     wire.Class
+	requestID uint64
+	endpoint  *Endpoint
+}
+
+// Reply answers the request. It does nothing if the caller expects no reply.
+func (c Caller) Reply(body wire.Value) {
+	if c.requestID != 0 {
+		c.endpoint.SendEnvelope(c.Node, wire.Envelope{Class: c.Class, IsReply: true, RequestID: c.requestID, Body: body})
+	}
+}
+
+// Refuse answers the request with a refusal that has only a reason.
+func (c Caller) Refuse(reason wire.RefusalReason) { c.Reply(&wire.Refusal{Reason: reason}) }
+
+// Handle registers the handler for requests and notices of type Body.
+func Handle[Body wire.Value](e *Endpoint, handler func(Caller, Body)) {
+	e.handlers[reflect.TypeFor[Body]()] = func(caller Caller, body wire.Value) { handler(caller, body.(Body)) }
+}
+
+// Notify sends a message that expects no reply.
+func (e *Endpoint) Notify(to wire.NodeID, class wire.Class, body wire.Value) {
+	e.SendEnvelope(to, wire.Envelope{Class: class, Body: body})
+}
+
+// SendEnvelope sends one message.
+func (e *Endpoint) SendEnvelope(to wire.NodeID, envelope wire.Envelope) {
+	if to == e.Self {
+		e.Clock.RunAfterBatch(func() { e.dispatch(to, envelope) })
+		return
+	}
+	e.Network.Send(to, wire.EncodeMessage(envelope))
+}
+
+// HandleMessage counts and dispatches a message from a peer.
+func (e *Endpoint) HandleMessage(from wire.NodeID, payload []byte) {
+	envelope, err := wire.DecodeMessage(payload)
+	if err != nil {
+		e.Counters.MalformedMessages++
+		return
+	}
+	e.Counters.InboundBytes += uint64(len(payload))
+	if envelope.Class >= wire.ClassMaintenance {
+		e.Counters.MaintenanceBytes += uint64(len(payload))
+	}
+	if !envelope.IsReply && envelope.Class != wire.ClassBackground {
+		e.Counters.PeerRequests += countOperations(envelope.Body)
+		if envelope.Class == wire.ClassRead {
+			e.Counters.PeerReadRequests++
+		}
+	}
+	e.dispatch(from, envelope)
+}
+
+func countOperations(body wire.Value) uint64 {
+	switch batch := body.(type) {
+	case *wire.RaftMessage:
+		return uint64(max(1, len(batch.Entries)))
+	case *wire.DeleteNotice:
+		return uint64(len(batch.Objects))
+	}
+	return 1
+}
+
+func (e *Endpoint) dispatch(from wire.NodeID, envelope wire.Envelope) {
+	if envelope.IsReply && envelope.RequestID != 0 {
+		e.completeCall(from, envelope)
+	} else if handler := e.handlers[reflect.TypeOf(envelope.Body)]; handler != nil {
+		handler(Caller{Node: from, Class: envelope.Class, requestID: envelope.RequestID, endpoint: e}, envelope.Body)
+	}
+}
+
+func (e *Endpoint) startCall(request *call, class wire.Class, body wire.Value) {
+	e.nextRequestID++
+	request.id, request.sentAt = e.nextRequestID, e.Clock.Now()
+	e.calls[request.id] = request
+	if request.latency != nil && request.to != e.Self {
+		e.watchCall(request)
+	}
+	e.SendEnvelope(request.to, wire.Envelope{Class: class, RequestID: request.id, Body: body})
+}
+
+func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
+	request := e.calls[envelope.RequestID]
+	if request == nil || request.to != from {
+		return
+	}
+	delete(e.calls, request.id)
+	request.isAnswered = true
+	e.detector.recordReply(from)
+	if _, isRefusal := envelope.Body.(*wire.Refusal); request.latency != nil && !isRefusal {
+		request.latency.Observe(e.Clock.Now() - request.sentAt)
+	}
+	if onReply := request.onReply; onReply != nil {
+		request.onReply = nil
+		onReply(envelope.Body)
+	}
+}
+
+// abandonCall drops the callback. The detector may still wait for the reply.
+func (e *Endpoint) abandonCall(request *call) {
+	request.onReply = nil
+	if !request.isWatched && !request.isAnswered {
+		delete(e.calls, request.id)
+	}
+}

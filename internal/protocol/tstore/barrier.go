@@ -1,0 +1,277 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	barrierTimeout = 1500 * time.Millisecond
+	// maxListedKeys bounds the key list of a barrier reply. A longer list makes every key wait.
+	maxListedKeys = 128
+	// A barrier first asks the group size divided by spareDivisor members more than it needs, or by
+	// hedgedSpareDivisor once one has had to hedge. See journal/probing.md.
+	spareDivisor       = 8
+	hedgedSpareDivisor = 3
+	// wakeRound is the round from which a barrier suspects the leader, and not just a lost datagram.
+	wakeRound = 3
+)
+
+// barrier asks the members for the ends of their logs, for a batch of readers.
+//
+// An entry that committed before the barrier started is in the synced log, or below the floor, of at least
+// one member of any majority. So a reader may go on once the state covers the replies of some majority. The
+// state covers a reply that does not list the reader's key, or whose last entry, or an entry of a later
+// term, has been applied. Any majority will do: if the first one leaves readers blocked, the barrier asks
+// the other members too. A write that is on a minority then blocks nobody, and one that is on a majority is
+// committed, so a read rarely waits for an election.
+type barrier struct {
+	group   *group
+	race    rpc.Race
+	readers []Reader
+	request *wire.BarrierRequest
+	// replies holds each member's first reply, with its keys sorted.
+	replies    []*wire.BarrierReply
+	replyCount int
+	isAsked    []bool
+	// acknowledged holds each member's newest acknowledged entry.
+	acknowledged []wire.Position
+}
+
+func (g *group) startBarrier(readers []Reader) {
+	b := &barrier{
+		group: g, readers: readers, replies: make([]*wire.BarrierReply, len(g.nodes)), acknowledged: make([]wire.Position, len(g.nodes)),
+		isAsked: make([]bool, len(g.nodes)),
+		request: &wire.BarrierRequest{Group: g.address, AppliedIndex: max(g.getApplied().Index, wire.InitialPosition.Index)},
+	}
+	b.race = rpc.Race{
+		Class: wire.ClassRead, Latency: &g.endpoint.RoundTrip, Deadline: g.endpoint.Clock.Now() + barrierTimeout,
+		RunRound: b.runRound, OnTimeout: b.fail,
+	}
+	g.endpoint.Counters.Barriers++
+	g.recordBatchSize(len(readers))
+	g.endpoint.StartRace(&b.race)
+}
+
+func (b *barrier) hasMajority() bool { return b.replyCount >= b.group.majority }
+
+func (b *barrier) finish() {
+	b.race.Finish()
+	b.readers = nil
+	b.group.reads.blocked = slices.DeleteFunc(b.group.reads.blocked, func(other *barrier) bool { return other == b })
+}
+
+func (b *barrier) fail() {
+	g, readers := b.group, b.readers
+	b.finish()
+	_, refusal := g.store.findActiveGroup(g.address)
+	if refusal == nil {
+		refusal = &wire.Refusal{Reason: wire.RefusalUnavailable}
+	}
+	for _, reader := range readers {
+		g.completeReader(reader, refusal)
+	}
+	if !b.hasMajority() {
+		g.reads.batcher.FinishBatch()
+	}
+}
+
+func (b *barrier) runRound(round int) {
+	g := b.group
+	if g.isRetired || g.isRecovering {
+		b.fail()
+		return
+	}
+	if round == 0 {
+		b.addReply(g.selfIndex, g.describeLog(b.request.AppliedIndex))
+		b.askMembers(g.majority-1+g.reads.spareCount, false)
+		return
+	}
+	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
+	isOldestBlocked := len(g.reads.blocked) > 0 && g.reads.blocked[0] == b
+	if missingCount := g.majority - b.replyCount; round == 1 && missingCount > 0 {
+		// A hedge delays its readers, which tells an attacker that the blocked set holds several members.
+		// So each member hedges about once in a group, and from then on asks nearly everyone at first.
+		g.reads.spareCount = len(g.nodes) / hedgedSpareDivisor
+		b.askMembers(2*missingCount+1, false)
+	} else {
+		b.askMembers(len(g.nodes), isOldestBlocked && round > 1)
+	}
+	if isOldestBlocked {
+		b.acknowledged[g.selfIndex] = g.log.acknowledged
+		b.fetchEntries(g.endpoint.Random.IntN(len(g.nodes)))
+	}
+	if round >= wakeRound && !g.endpoint.IsImpaired() {
+		g.wakeGroup()
+	}
+}
+
+// askMembers asks count members, in ring order from this one so that the load is even. Those that are
+// suspected, recovering or have left this barrier unanswered come last.
+func (b *barrier) askMembers(count int, includesAnswered bool) {
+	g := b.group
+	var reserves []int
+	for offset := 1; offset < len(g.nodes) && count > 0; offset++ {
+		switch member := (g.selfIndex + offset) % len(g.nodes); {
+		case b.replies[member] != nil && !includesAnswered:
+		case b.isAsked[member] || g.reads.isMemberRecovering[member] || g.endpoint.IsSuspected(g.nodes[member]):
+			reserves = append(reserves, member)
+		default:
+			b.askMember(member)
+			count--
+		}
+	}
+	for _, member := range reserves[:min(count, len(reserves))] {
+		b.askMember(member)
+	}
+}
+
+func (b *barrier) askMember(member int) {
+	g := b.group
+	b.isAsked[member] = true
+	b.race.Call(g.nodes[member], b.request, func(body wire.Value) {
+		reply, isReply := body.(*wire.BarrierReply)
+		if g.reads.isMemberRecovering[member] = !isReply; isReply {
+			b.addReply(member, reply)
+		}
+	})
+}
+
+func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
+	g := b.group
+	b.acknowledged[member] = b.acknowledged[member].GetNewer(reply.Acknowledged)
+	isFirstMajority := false
+	if b.replies[member] == nil {
+		slices.Sort(reply.Keys)
+		b.replies[member] = reply
+		b.replyCount++
+		isFirstMajority = b.replyCount == g.majority
+	}
+	if isFirstMajority {
+		g.reads.blocked = append(g.reads.blocked, b)
+		g.reads.batcher.FinishBatch()
+	}
+	g.applyThrough(reply.Applied)
+	if !b.hasMajority() {
+		return
+	}
+	g.applyThrough(b.inferCommit())
+	b.releaseReaders()
+	if isFirstMajority && g.raft.leaderID != raft.None {
+		b.fetchEntries(int(g.raft.leaderID - 1))
+	}
+}
+
+// inferCommit returns the newest entry that a majority has acknowledged in that entry's own term, or zero.
+// That is Raft's commit rule, so it holds whether or not the leader has heard the acknowledgements.
+func (b *barrier) inferCommit() wire.Position {
+	var newest wire.Position
+	for _, position := range b.acknowledged {
+		newest = newest.GetNewer(position)
+	}
+	if newest.Index <= b.group.getApplied().Index {
+		return wire.Position{}
+	}
+	var indexes []uint64
+	for _, position := range b.acknowledged {
+		if position.Term == newest.Term {
+			indexes = append(indexes, position.Index)
+		}
+	}
+	if len(indexes) < b.group.majority {
+		return wire.Position{}
+	}
+	slices.Sort(indexes)
+	return wire.Position{Term: newest.Term, Index: indexes[len(indexes)-b.group.majority]}
+}
+
+func (b *barrier) releaseReaders() {
+	g := b.group
+	if g.state == nil && !g.isRetired || !b.race.IsRunning() {
+		return
+	}
+	var uncovered []*wire.BarrierReply
+	for _, reply := range b.replies {
+		if reply != nil && g.getApplied().IsBefore(reply.Last) {
+			uncovered = append(uncovered, reply)
+		}
+	}
+	readers := b.readers
+	b.readers = nil
+	for _, reader := range readers {
+		coveredCount := b.replyCount
+		for _, reply := range uncovered {
+			if _, isListed := slices.BinarySearch(reply.Keys, reader.Key); isListed || reply.AffectsAllKeys || reader.NeedsAllKeys {
+				coveredCount--
+			}
+		}
+		if coveredCount >= g.majority || g.isRetired {
+			g.completeReader(reader, nil)
+		} else {
+			b.readers = append(b.readers, reader)
+		}
+	}
+	if len(b.readers) == 0 {
+		b.finish()
+	}
+}
+
+// fetchEntries asks a member for the next committed entries, for as long as readers are blocked.
+func (b *barrier) fetchEntries(member int) {
+	g := b.group
+	if member == g.selfIndex || g.state == nil || !b.race.IsRunning() {
+		return
+	}
+	appliedIndex := g.state.Applied.Index
+	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, AppliedIndex: appliedIndex}, func(body wire.Value) {
+		switch reply := body.(type) {
+		case *wire.FollowReply:
+			if g.applyFollowReply(reply); g.state.Applied.Index > appliedIndex {
+				b.fetchEntries(member)
+			}
+		case *wire.Refusal:
+			g.store.directory.Learn(reply.Descriptor, g.nodes[member])
+		}
+	})
+}
+
+func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.BarrierRequest) {
+	if g.isRecovering {
+		caller.Refuse(wire.RefusalRecovering)
+	} else {
+		caller.Reply(g.describeLog(request.AppliedIndex))
+	}
+}
+
+// describeLog returns this member's reply to an asker that has applied the entries up to appliedIndex.
+func (g *group) describeLog(appliedIndex uint64) *wire.BarrierReply {
+	last := g.log.last
+	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.getApplied()}
+	if last.IsBefore(g.recovery.floor) {
+		reply.Last, reply.AffectsAllKeys = g.recovery.floor, true
+		return reply
+	}
+	if last.Index <= appliedIndex {
+		return reply
+	}
+	entries := g.log.getEntries(appliedIndex, last.Index)
+	if len(entries) == 0 || len(entries) > maxListedKeys {
+		reply.AffectsAllKeys = true
+		return reply
+	}
+	for _, entry := range entries {
+		switch scope, key := wire.GetCommandScope(entry.GetData()); scope {
+		case wire.ScopeNoKey:
+		case wire.ScopeOneKey:
+			reply.Keys = append(reply.Keys, key)
+		default:
+			reply.AffectsAllKeys = true
+		}
+	}
+	return reply
+}

@@ -1,0 +1,289 @@
+package tstore
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// SlotDuration is how long all coordinators send a shard's reads to the same member, so that those
+	// reads share barriers. Clock skew costs only batching.
+	SlotDuration = 100 * time.Millisecond
+	// maxLocalGroupSize is the largest group in which a member's own barrier is cheaper than a hop.
+	maxLocalGroupSize = 7
+	// relayRoundCount is the number of relays that a read tries before it goes to a member.
+	relayRoundCount = 2
+	// minBreakerTimeout is the shortest unanswered read that opens a shard's breaker.
+	minBreakerTimeout = time.Second
+	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
+	slowCallDelay = 150 * time.Millisecond
+)
+
+// Client sends requests to a shard's current group, from any node. It follows redirects and hedges.
+type Client struct {
+	store     *Store
+	endpoint  *rpc.Endpoint
+	directory *directory.Directory
+	// leaders holds the last leader that was heard of for each shard.
+	leaders         map[wire.ShardID]leaderHint
+	breakers        []breaker
+	readLatency     rpc.Latency
+	proposalLatency rpc.Latency
+}
+
+// breaker lets only one read at a time wait for a shard that left the last one unanswered. The others fail
+// at once, so a lost shard does not tie up connections and the hedge budget of the healthy ones.
+type breaker struct {
+	answeredAt time.Duration
+	isOpen     bool
+	probe      *rpc.Race
+}
+
+type leaderHint struct {
+	epoch wire.Epoch
+	node  wire.NodeID
+}
+
+// NewClient returns a client on the node of store.
+func NewClient(store *Store) *Client {
+	return &Client{
+		store: store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
+		breakers:        make([]breaker, store.directory.GetShardCount()+1),
+		readLatency:     rpc.Latency{Minimum: 65 * time.Millisecond, Maximum: 600 * time.Millisecond},
+		proposalLatency: rpc.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond},
+	}
+}
+
+// Route says where the first attempts of a MemberCall go.
+type Route uint8
+
+const (
+	// RouteMember uses no relay.
+	RouteMember Route = iota
+	// RouteRelay uses the relays in this node's region of the roster.
+	RouteRelay
+	// RouteOwnRelay is RouteRelay with this node as the first relay.
+	RouteOwnRelay
+)
+
+// MemberCall is a request that any member can serve.
+type MemberCall struct {
+	Shard    wire.ShardID
+	Class    wire.Class
+	Deadline time.Duration
+	Route    Route
+	// SlotWidth, if above 1, is the number of consecutive members that share each time slot.
+	SlotWidth uint8
+	// BuildRequest returns the request for one attempt, or nil to give up.
+	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
+	// Done receives the first reply that is not a refusal, or nil.
+	Done func(wire.Value)
+}
+
+type memberCall struct {
+	MemberCall
+	client *Client
+	race   rpc.Race
+	group  wire.GroupAddress
+	// tried holds the members of group that have received an attempt.
+	tried []wire.NodeID
+}
+
+// CallMember sends a request to the member of the current time slot, and hedges to the following ones.
+func (c *Client) CallMember(request MemberCall) {
+	call := &memberCall{MemberCall: request, client: c}
+	call.race = rpc.Race{
+		Class: request.Class, Delay: slowCallDelay, Deadline: request.Deadline,
+		RunRound: call.runRound, OnTimeout: func() { request.Done(nil) },
+	}
+	if request.Class == wire.ClassRead {
+		b, startedAt := &c.breakers[request.Shard], c.endpoint.Clock.Now()
+		if c.IsShardDown(request.Shard) {
+			request.Done(nil)
+			return
+		}
+		if b.isOpen {
+			b.probe = &call.race
+		}
+		call.race.Latency = &c.readLatency
+		call.race.OnTimeout = func() {
+			b.isOpen = b.answeredAt < startedAt && request.Deadline-startedAt >= minBreakerTimeout && !c.endpoint.IsImpaired()
+			request.Done(nil)
+		}
+	}
+	c.endpoint.StartRace(&call.race)
+}
+
+// GetReadLatency returns how long members have lately taken to answer this node's reads.
+func (c *Client) GetReadLatency() time.Duration { return c.readLatency.GetMean() }
+
+// IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it.
+func (c *Client) IsShardDown(shard wire.ShardID) bool {
+	return c.breakers[shard].isOpen && c.breakers[shard].probe.IsRunning()
+}
+
+func (c *Client) getSlot() uint64 {
+	return uint64(c.endpoint.GetTimestamp()) / uint64(SlotDuration.Milliseconds())
+}
+
+// orderRelays orders a region from the relay of this slot. Relays are public, so they simply take turns.
+func (c *Client) orderRelays(region []wire.NodeID, shard wire.ShardID) []wire.NodeID {
+	return c.endpoint.OrderCandidates(region, int((c.getSlot()+7*uint64(shard))%uint64(len(region))))
+}
+
+// selectSlotMember returns the index of the member of this slot, which the secret group ID selects. If members
+// took turns, an attacker who blocks candidates and times its reads could search for each one separately
+// (journal/probing.md).
+func (c *Client) selectSlotMember(memberCount int, group wire.GroupID, slotWidth uint8) int {
+	var input [16]byte
+	binary.BigEndian.PutUint64(input[:], uint64(group))
+	binary.BigEndian.PutUint64(input[8:], c.getSlot())
+	first := xxhash.Sum64(input[:])
+	if slotWidth > 1 {
+		first += c.endpoint.Random.Uint64N(uint64(slotWidth))
+	}
+	return int(first % uint64(memberCount))
+}
+
+func (call *memberCall) runRound(round int) {
+	c := call.client
+	group := c.directory.GetDescriptor(call.Shard).Group
+	if region := c.directory.Catalog.Roster.RelayRegion; call.Route != RouteMember && round < min(relayRoundCount, len(region)) {
+		relay := c.endpoint.Self
+		if round > 0 || call.Route != RouteOwnRelay {
+			relay = c.orderRelays(region, call.Shard)[round]
+		}
+		call.sendAttempt(relay, group, true)
+		return
+	}
+	if round >= 3 {
+		c.directory.Refresh()
+	}
+	member := call.selectMember(group)
+	call.tried = append(call.tried, member)
+	call.sendAttempt(member, group, false)
+}
+
+// selectMember returns the first untried member in the order of the present slot. A hedge in a later slot thus
+// shares the barriers of that slot's member. Any other member would run a barrier for this read alone
+// (journal/pacing.md).
+func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
+	c, members := call.client, call.client.directory.GetMembers(call.Shard)
+	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
+	if group != call.group || len(call.tried) >= len(members) || c.endpoint.IsImpaired() {
+		call.group, call.tried = group, call.tried[:0]
+	}
+	var candidates []wire.NodeID
+	if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
+		candidates = c.endpoint.OrderCandidates(members, local)
+	} else {
+		candidates = c.endpoint.OrderSharedCandidates(members, c.selectSlotMember(len(members), group.ID, call.SlotWidth))
+	}
+	return candidates[max(slices.IndexFunc(candidates, func(node wire.NodeID) bool { return !slices.Contains(call.tried, node) }), 0)]
+}
+
+func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, isForRelay bool) {
+	request := call.BuildRequest(group, isForRelay)
+	if request == nil {
+		if call.race.IsRunning() {
+			call.race.Finish()
+			call.Done(nil)
+		}
+		return
+	}
+	call.race.Call(node, request, func(reply wire.Value) {
+		refusal, isRefusal := reply.(*wire.Refusal)
+		if !isRefusal || refusal.Reason == wire.RefusalMissingCopy {
+			call.client.breakers[call.Shard] = breaker{answeredAt: call.client.endpoint.Clock.Now()}
+		}
+		if !isRefusal {
+			call.race.Finish()
+			call.Done(reply)
+			return
+		}
+		call.client.directory.Learn(refusal.Descriptor, node)
+		if refusal.Reason != wire.RefusalOverloaded {
+			call.race.Retry()
+		}
+	})
+}
+
+// GetView returns the current view of the page of shard that covers key, without the records up to
+// afterVersion.
+func (c *Client) GetView(shard wire.ShardID, key string, afterVersion wire.Version, deadline time.Duration, done func(*wire.View, error)) {
+	c.CallMember(MemberCall{
+		Shard: shard, Class: wire.ClassMaintenance, Deadline: deadline,
+		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+			return &wire.ViewRequest{Group: group, Key: key, AfterVersion: afterVersion}
+		},
+		Done: func(reply wire.Value) {
+			if view, isView := reply.(*wire.View); isView && view.Shard == shard && len(view.Pages) > 0 {
+				done(view, nil)
+			} else {
+				done(nil, api.ErrUnavailable)
+			}
+		},
+	})
+}
+
+func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
+	if hint := c.leaders[descriptor.Group.Shard]; hint.epoch == descriptor.Group.Epoch {
+		return hint.node
+	}
+	return descriptor.Members[0].Node
+}
+
+// Propose commits command in shard, possibly more than once, and returns the result of one application.
+// After ErrUnavailable the command may still commit, at any later time.
+func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
+	command.Nonce = c.endpoint.Random.Uint64() | 1
+	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Deadline: deadline}
+	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
+	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, isLeaderUnresponsive bool) {
+		request := &wire.ProposeRequest{Group: descriptor.Group, Command: command, IsLeaderUnresponsive: isLeaderUnresponsive}
+		race.Call(node, request, func(body wire.Value) {
+			switch reply := body.(type) {
+			case *wire.Result:
+				race.Finish()
+				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
+				done(*reply, nil)
+			case *wire.Refusal:
+				c.directory.Learn(reply.Descriptor, node)
+				current := c.directory.GetDescriptor(shard)
+				hasNewLeader := reply.Leader != nil && *reply.Leader != c.guessLeader(current)
+				if hasNewLeader && current.Group == descriptor.Group {
+					c.leaders[shard] = leaderHint{descriptor.Group.Epoch, *reply.Leader}
+				}
+				if hasNewLeader || current.Group != descriptor.Group || reply.Reason == wire.RefusalRecovering {
+					race.Retry()
+				}
+			}
+		})
+	}
+	var previous leaderHint
+	race.RunRound = func(round int) {
+		descriptor := c.directory.GetDescriptor(shard)
+		leader := leaderHint{descriptor.Group.Epoch, c.guessLeader(descriptor)}
+		sendAttempt(descriptor, leader.node, false)
+		// Another member knows of a new leader, or starts the election of one.
+		if members := c.directory.GetMembers(shard); leader == previous || c.endpoint.IsSuspected(leader.node) {
+			others := slices.DeleteFunc(c.endpoint.OrderCandidates(members, c.endpoint.Random.IntN(len(members))),
+				func(node wire.NodeID) bool { return node == leader.node })
+			if len(others) > 0 {
+				sendAttempt(descriptor, others[0], leader == previous)
+			}
+		}
+		if previous = leader; round >= 3 {
+			c.directory.Refresh()
+		}
+	}
+	c.endpoint.StartRace(race)
+}

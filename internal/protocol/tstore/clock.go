@@ -1,0 +1,140 @@
+package tstore
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// clockSampleSize is the number of nodes in one measurement of the cluster time: a group at full scale.
+	clockSampleSize = 37
+	// maxClockRoundTrip and maxClockSpread each add up to half their value to the error of a measurement.
+	maxClockRoundTrip = time.Second
+	maxClockSpread    = time.Second
+	// A node measures about once each clockInterval, and each wrongClockInterval while its wall clock is wrong.
+	clockInterval      = 2 * time.Minute
+	wrongClockInterval = 5 * time.Second
+	clockCheckInterval = time.Second
+	// A measurement repeats its unanswered requests in up to clockRoundCount rounds before its timeout.
+	clockRoundCount        = 10
+	backgroundClockTimeout = 10 * time.Second
+	requestedClockTimeout  = 2 * time.Second
+)
+
+// StartClockMeasurements keeps the endpoint's cluster time current. After a failed measurement, the last
+// successful one stays in effect.
+func (s *Store) StartClockMeasurements() {
+	clock := s.endpoint.Clock
+	s.measureClocks(s.drawClockSample(), backgroundClockTimeout, func(bool) {
+		finishedAt, interval := clock.Now(), clockInterval/2+s.endpoint.DrawDuration(clockInterval)
+		var measureIfDue func()
+		measureIfDue = func() {
+			age := clock.Now() - finishedAt
+			if !s.endpoint.HasClusterTime() || age >= interval || age >= wrongClockInterval && s.endpoint.IsClockWrong() {
+				s.StartClockMeasurements()
+			} else {
+				clock.RunAfter(clockCheckInterval, measureIfDue)
+			}
+		}
+		clock.RunAfter(clockCheckInterval, measureIfDue)
+	})
+}
+
+// MeasureClusterTime implements api.Operations. It falls back to the system shard's members, so that nodes
+// can still be removed after most of the roster was lost.
+func (s *Store) MeasureClusterTime(done func(wire.Timestamp, error)) {
+	finish := func(isMeasured bool) {
+		if isMeasured {
+			done(s.endpoint.GetTimestamp(), nil)
+		} else {
+			done(0, api.ErrNoClusterTime)
+		}
+	}
+	s.measureClocks(s.drawClockSample(), requestedClockTimeout, func(isMeasured bool) {
+		if isMeasured {
+			finish(true)
+		} else {
+			s.measureClocks(s.directory.GetMembers(wire.SystemShard), requestedClockTimeout, finish)
+		}
+	})
+}
+
+func (s *Store) drawClockSample() []wire.NodeID {
+	nodes := slices.Clone(s.directory.Catalog.Roster.Order)
+	if len(nodes) <= clockSampleSize {
+		return nodes
+	}
+	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	return nodes[:clockSampleSize]
+}
+
+// measureClocks sets the endpoint's cluster time, if the wall clocks of nodes determine it before the timeout.
+func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done func(isMeasured bool)) {
+	clock := s.endpoint.Clock
+	// origins holds each node's wall clock at this process's monotonic time zero.
+	origins := map[wire.NodeID]wire.Timestamp{}
+	race := &rpc.Race{Class: wire.ClassBackground, Delay: timeout / clockRoundCount, Deadline: clock.Now() + timeout}
+	race.OnTimeout = func() { done(false) }
+	race.RunRound = func(int) {
+		sentAt := clock.Now()
+		for _, node := range nodes {
+			if _, hasReplied := origins[node]; hasReplied {
+				continue
+			}
+			race.Call(node, &wire.StatusRequest{}, func(reply wire.Value) {
+				wallTime, isValid := s.parseClockReply(reply)
+				if !isValid || clock.Now()-sentAt > maxClockRoundTrip {
+					return
+				}
+				origins[node] = wallTime.Add(-(sentAt + clock.Now()) / 2)
+				if origin, exists := findMajorityTime(slices.Collect(maps.Values(origins)), len(nodes)); exists {
+					race.Finish()
+					s.setClusterTime(origin)
+					done(true)
+				}
+			})
+		}
+	}
+	s.endpoint.StartRace(race)
+}
+
+// parseClockReply returns the responder's wall clock. A release without cluster time refuses the request, and
+// counts as agreeing with this node, so that a cluster of mixed releases can take a cutoff.
+func (s *Store) parseClockReply(reply wire.Value) (wallTime wire.Timestamp, isValid bool) {
+	switch reply := reply.(type) {
+	case *wire.ShardStatus:
+		return reply.GroupDrawnAt, true
+	case *wire.Refusal:
+		return s.endpoint.GetLocalTimestamp(), reply.Reason == wire.RefusalWrongGroup
+	}
+	return 0, false
+}
+
+func (s *Store) setClusterTime(origin wire.Timestamp) {
+	s.endpoint.SetClockOrigin(origin)
+	clockError := s.endpoint.GetClockError()
+	isSkewed := clockError.Abs() > wire.MaxClockSkew
+	if isSkewed && !s.hasLoggedClockError {
+		s.endpoint.Logger.Warn("the wall clock differs from the majority's, so this node uses the majority's time", "clock_error", clockError)
+	}
+	s.hasLoggedClockError = isSkewed
+}
+
+// findMajorityTime takes the clocks of those among nodeCount nodes that replied. Every majority includes a
+// correct clock, so the true time is at least the latest time that a majority has reached, and at most the earliest
+// that a majority has not passed. There is a result if those bounds are within maxClockSpread.
+func findMajorityTime(clocks []wire.Timestamp, nodeCount int) (_ wire.Timestamp, exists bool) {
+	majority := placement.GetMajority(nodeCount)
+	if len(clocks) < majority {
+		return 0, false
+	}
+	slices.Sort(clocks)
+	lower, upper := clocks[len(clocks)-majority], clocks[majority-1]
+	return lower + (upper-lower)/2, upper <= lower.Add(maxClockSpread)
+}

@@ -1,0 +1,177 @@
+package tstore
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// idleLeaderTimeout replaces a leader from which nothing arrives, while no request needs one.
+	idleLeaderTimeout = 3 * idleHeartbeatInterval
+	// minStallTimeout, plus an allowance for syncs, replaces a leader that does not commit.
+	minStallTimeout = 250 * time.Millisecond
+	// maxStallFactor caps the growth of that timeout over terms that commit nothing.
+	maxStallFactor = 8
+	// syncPollInterval is how often a member whose campaign is due checks whether its state is synced.
+	syncPollInterval      = 4 * time.Millisecond
+	impairedCampaignDelay = 2 * time.Second
+	// minWakeInterval is the time for which a member sends no wake notice after it has sent or received one.
+	minWakeInterval = 300 * time.Millisecond
+)
+
+// electionState decides when a follower gives up its leader.
+//
+// Reads need no leader, so an idle group exchanges one heartbeat a second. Heartbeats prove little anyway:
+// a flooded leader still sends them. A follower instead expects the commit index to advance whenever its
+// log has an undecided entry or a member has sent a wake notice, and gives up the leader if it stalls.
+type electionState struct {
+	leaderContactAt time.Duration
+	// leaderIndex is the last known leader. The members after it campaign in turn.
+	leaderIndex int
+	contactTerm uint64
+	// stallAt is the time by which the commit index must advance, or zero if nothing is expected.
+	stallAt     time.Duration
+	committedAt time.Duration
+	// idleTermCount counts the terms since the commit index last advanced.
+	idleTermCount int
+	holdUntil     time.Duration
+	nextWakeAt    time.Duration
+}
+
+// initializeElection lets the first member campaign at once, so that coordinators can guess the leader.
+func (g *group) initializeElection() {
+	g.election = electionState{leaderContactAt: g.openedAt, leaderIndex: len(g.nodes) - 1, stallAt: g.openedAt}
+	if g.selfIndex > 0 {
+		g.election.stallAt += g.getStallTimeout()
+	}
+}
+
+func (g *group) getStallTimeout() time.Duration {
+	factor := min(maxStallFactor, 1+g.election.idleTermCount/2)
+	return minStallTimeout*time.Duration(factor) + 2*g.store.getSyncAllowance()
+}
+
+func (g *group) getLeaderExpiry() time.Duration {
+	expiry := g.election.leaderContactAt + idleLeaderTimeout
+	if g.election.stallAt != 0 {
+		return min(expiry, g.election.stallAt)
+	}
+	return expiry
+}
+
+func (g *group) getCampaignTime() time.Duration {
+	rank := (g.selfIndex - g.election.leaderIndex - 1 + len(g.nodes)) % len(g.nodes)
+	turn := g.getLeaderExpiry() + time.Duration(rank+1)*g.endpoint.RoundTrip.GetTimeout()
+	// A flooded member would be a poor leader, so all others come first.
+	if g.endpoint.IsImpaired() {
+		turn += impairedCampaignDelay
+	}
+	if g.raft.term == 0 && g.selfIndex == 0 {
+		turn = g.openedAt
+	}
+	return max(turn, g.election.holdUntil)
+}
+
+// holdCampaign spreads the next attempts of all members over a span that grows with the group.
+func (g *group) holdCampaign() {
+	timeout := g.getStallTimeout()
+	g.election.holdUntil = g.endpoint.Clock.Now() + timeout/4 + g.endpoint.DrawDuration(timeout*time.Duration(1+len(g.nodes)/8))
+}
+
+func (g *group) startCampaign() {
+	// While this member's own disk is behind, a stall is no evidence against the leader.
+	if g.log.isSyncing() {
+		g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval
+		return
+	}
+	g.holdCampaign()
+	if g.state == nil {
+		g.startInstall(g.endpoint.Self)
+		if g.isInstalling() && g.selfIndex == 0 {
+			g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval
+		}
+	} else if !g.log.last.IsBefore(g.getVotingFloor()) {
+		g.runRaft(func(node *raft.RawNode) { _ = node.Campaign() })
+	}
+}
+
+// postponeCampaign gives the candidate that this member has just supported the time to win.
+func (g *group) postponeCampaign(isVote bool) {
+	delay := 2 * g.store.getSyncAllowance()
+	if isVote {
+		delay = g.getStallTimeout()
+	}
+	g.election.holdUntil = max(g.election.holdUntil, g.endpoint.Clock.Now()+delay+g.endpoint.DrawDuration(delay))
+}
+
+// forgetExpiredLeader ends the lease under which CheckQuorum makes a follower ignore vote requests.
+func (g *group) forgetExpiredLeader() {
+	if g.raft.role == raft.StateFollower && g.raft.leaderID != raft.None && g.endpoint.Clock.Now() >= g.getLeaderExpiry() && !g.log.isSyncing() {
+		g.runRaft(func(node *raft.RawNode) { _ = node.ForgetLeader() })
+	}
+}
+
+func (g *group) recordLeaderContact(leader int) {
+	g.election.leaderContactAt, g.election.leaderIndex = g.endpoint.Clock.Now(), leader
+	g.postponeRecovery()
+}
+
+func (g *group) recordCommitProgress() {
+	if g.raft.commit > wire.InitialPosition.Index {
+		g.election.stallAt, g.election.idleTermCount, g.election.committedAt = 0, 0, g.endpoint.Clock.Now()
+	}
+}
+
+func (g *group) expectCommit() {
+	if g.election.stallAt == 0 {
+		g.election.stallAt = g.endpoint.Clock.Now() + g.getStallTimeout()
+	}
+}
+
+func (g *group) watchUndecidedEntries() {
+	if g.log.last.Index > g.raft.commit {
+		g.expectCommit()
+	}
+}
+
+func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
+	if isNewTerm {
+		g.election.idleTermCount++
+	}
+	if wasLeader {
+		g.stopLeading()
+		g.recordLeaderContact(g.selfIndex)
+	}
+	if g.isLeader() {
+		g.startLeading()
+	}
+	// Each term's leader gets one whole timeout to commit, counted from the first contact with it.
+	if wasLeader || g.raft.leaderID != raft.None && g.raft.term != g.election.contactTerm {
+		g.election.contactTerm, g.election.stallAt = g.raft.term, 0
+		g.expectCommit()
+	}
+}
+
+// wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.
+func (g *group) wakeGroup() {
+	now := g.endpoint.Clock.Now()
+	if now < g.election.nextWakeAt || now < g.election.committedAt+activeHeartbeatInterval {
+		return
+	}
+	g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
+	g.handleWakeNotice(rpc.Caller{}, g.selfIndex, nil)
+}
+
+func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
+	g.election.nextWakeAt = g.endpoint.Clock.Now() + minWakeInterval
+	if g.isLeader() {
+		g.proposeProgress()
+		return
+	}
+	g.expectCommit()
+	g.scheduleTimer()
+}

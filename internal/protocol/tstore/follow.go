@@ -1,0 +1,96 @@
+package tstore
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// maxFollowers bounds the follow requests that wait for a group's next entry.
+	maxFollowers = 256
+	// maxBarrierFetchCount bounds the entries in one reply to a blocked barrier.
+	maxBarrierFetchCount = 32
+)
+
+// follower is a follow request that waits for an entry after appliedIndex.
+type follower struct {
+	caller       rpc.Caller
+	appliedIndex uint64
+}
+
+func (g *group) applyFollowReply(reply *wire.FollowReply) {
+	if reply.Snapshot != nil {
+		if state, err := loadGroupState(reply.Snapshot, g.address); err == nil {
+			g.replaceState(state)
+		}
+	}
+	for _, entry := range reply.Entries {
+		g.applyEntry(entry)
+	}
+	g.finishApplying()
+}
+
+// handleFollow serves committed state. Without a barrier it claims nothing about how new that state is,
+// so a recovering or retired member serves it too.
+func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
+	g := s.findGroup(request.Group)
+	switch {
+	case request.NeedsBarrier:
+		s.PassBarrier(request.Group, Reader{From: caller.Node, NeedsAllKeys: true, Done: func(_ *index.State, refusal *wire.Refusal) {
+			if refusal != nil {
+				caller.Reply(refusal)
+				return
+			}
+			reply := g.getFollowReply(request.AppliedIndex)
+			reply.IsHot = s.Hooks.CountDemand(g.address.Shard, request.Weight)
+			caller.Reply(reply)
+		}})
+	case g != nil && g.getApplied().Index > request.AppliedIndex:
+		g.serveFollower(follower{caller, request.AppliedIndex})
+	case g == nil || g.isRetired:
+		caller.Reply(s.getRedirect(request.Group.Shard))
+	case g.isRecovering || len(g.reads.followers) >= maxFollowers:
+		caller.Refuse(wire.RefusalUnavailable)
+	default:
+		g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool { return waiting.caller.Node == caller.Node })
+		g.reads.followers = append(g.reads.followers, follower{caller, request.AppliedIndex})
+	}
+}
+
+func (g *group) serveFollowers() {
+	g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool {
+		hasNewEntries := g.state.Applied.Index > waiting.appliedIndex
+		if hasNewEntries {
+			g.serveFollower(waiting)
+		}
+		return hasNewEntries
+	})
+}
+
+// serveFollower sends a blocked barrier only a few entries, and never a snapshot. Every barrier of a lagging member
+// asks, and discards a late reply, so large replies would saturate the link that the member needs to catch up.
+func (g *group) serveFollower(asker follower) {
+	missingCount := g.state.Applied.Index - asker.appliedIndex
+	switch {
+	case asker.caller.Class != wire.ClassRead:
+		asker.caller.Reply(g.getFollowReply(asker.appliedIndex))
+	case missingCount > uint64(len(g.history)):
+		asker.caller.Refuse(wire.RefusalUnavailable)
+	default:
+		entries := g.getFollowReply(asker.appliedIndex).Entries
+		asker.caller.Reply(&wire.FollowReply{Entries: entries[:min(len(entries), maxBarrierFetchCount)]})
+	}
+}
+
+func (g *group) getFollowReply(appliedIndex uint64) *wire.FollowReply {
+	if appliedIndex >= g.state.Applied.Index {
+		return &wire.FollowReply{}
+	}
+	if missingCount := g.state.Applied.Index - appliedIndex; missingCount <= uint64(len(g.history)) {
+		return &wire.FollowReply{Entries: g.history[len(g.history)-int(missingCount):]}
+	}
+	return &wire.FollowReply{Snapshot: g.state.GetSnapshot()}
+}

@@ -1,0 +1,197 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxHistoryLength bounds the applied entries that a member keeps for those that follow its state.
+const maxHistoryLength = 8192
+
+// group is this process's membership of one group. A member's Raft ID is its index in nodes, plus one.
+//
+// The state machine may run ahead of Raft's commit index: a member also applies entries that it has learned
+// to be committed from a barrier, a descriptor or a peer. Those never change Raft's log or commit index.
+type group struct {
+	store      *Store
+	endpoint   *rpc.Endpoint
+	descriptor *wire.Descriptor
+	address    wire.GroupAddress
+	nodes      []wire.NodeID
+	selfIndex  int
+	majority   int
+	openedAt   time.Duration
+
+	log     *raftLog
+	raft    raftState
+	timer   env.Timer
+	timerAt time.Duration
+
+	// state is nil until it is installed. history holds the entries that were applied last.
+	state   *index.State
+	history []wire.Entry
+
+	// isRecovering is set from a restart until recovery. isRetired is set once a later epoch is known.
+	isRecovering bool
+	isRetired    bool
+
+	election  electionState
+	recovery  recoveryState
+	reads     readState
+	proposals proposalState
+	leader    leaderState
+	handover  handoverState
+}
+
+func (s *Store) openGroup(log *raftLog) *group {
+	descriptor := log.descriptor
+	g := &group{
+		store: s, endpoint: s.endpoint, descriptor: descriptor, address: descriptor.Group, nodes: descriptor.GetNodes(),
+		selfIndex: descriptor.FindMember(s.endpoint.Self), majority: placement.GetMajority(len(descriptor.Members)),
+		openedAt: s.endpoint.Clock.Now(), log: log,
+	}
+	log.syncLatency = &s.syncLatency
+	g.isRecovering = descriptor.Members[g.selfIndex].Incarnation != s.endpoint.Incarnation
+	if log.base != nil {
+		g.state = log.base.Clone()
+	}
+	g.openRaft()
+	g.initializeElection()
+	g.initializeRecovery()
+	g.initializeReads()
+	g.leader.floorChangedAt = g.openedAt
+	s.groups = append(s.groups, g)
+	g.scheduleTimer()
+	return g
+}
+
+func (g *group) isLeader() bool { return g.raft.role == raft.StateLeader && !g.isRetired }
+
+// getApplied returns the applied position, which is zero without a state.
+func (g *group) getApplied() wire.Position {
+	if g.state == nil {
+		return wire.Position{}
+	}
+	return g.state.Applied
+}
+
+// notifyMembers sends body to every other member.
+func (g *group) notifyMembers(class wire.Class, body wire.Value) {
+	for member, node := range g.nodes {
+		if member != g.selfIndex {
+			g.endpoint.Notify(node, class, body)
+		}
+	}
+}
+
+// applyEntry applies a committed entry if it is the next one. The caller then calls finishApplying.
+func (g *group) applyEntry(entry wire.Entry) {
+	if g.state == nil || g.state.Successor != nil || entry.Position.Index != g.state.Applied.Index+1 {
+		return
+	}
+	if observe := g.store.config.Observer.OnApply; observe != nil {
+		observe(g.address.Shard, g.address.Epoch, entry.Position.Index, entry.Position.Term, entry.Command)
+	}
+	previousFloor := g.state.Floors.WriteIDTime
+	effect := g.state.Apply(entry)
+	if g.state.Floors.WriteIDTime != previousFloor {
+		g.leader.floorChangedAt = g.endpoint.Clock.Now()
+	}
+	if g.history = append(g.history, entry); len(g.history) > maxHistoryLength {
+		g.history = slices.Clone(g.history[maxHistoryLength/2:])
+	}
+	g.completeProposal(effect)
+	if effect.Superseded != nil && g.isLeader() {
+		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded)
+	}
+}
+
+// applyThrough applies this member's own log up to a position that is known to be committed. If the log
+// holds an entry of that term, it matches that term's leader's log up to the entry.
+func (g *group) applyThrough(committed wire.Position) {
+	lastIndex := min(committed.Index, g.log.last.Index)
+	if g.state == nil || lastIndex <= g.state.Applied.Index || g.log.getTerm(lastIndex) != committed.Term {
+		return
+	}
+	for _, entry := range g.log.getEntries(g.state.Applied.Index, lastIndex) {
+		g.applyEntry(decodeEntry(entry))
+	}
+	g.finishApplying()
+}
+
+// replaceState adopts a committed state of this group, if it is newer.
+func (g *group) replaceState(state *index.State) {
+	if state.Applied.Index > g.getApplied().Index {
+		g.state, g.history = state, nil
+		g.leader.floorChangedAt = g.endpoint.Clock.Now()
+	}
+}
+
+// finishApplying runs everything that waits for the state to advance.
+func (g *group) finishApplying() {
+	if g.state == nil {
+		return
+	}
+	if catalog := g.store.directory.Catalog; g.address.Shard == wire.SystemShard && g.state.Floors.Version > catalog.Version {
+		catalog.Merge(g.state.GetView("", 1, catalog.Version))
+	}
+	g.serveFollowers()
+	if g.state.Successor != nil {
+		g.handleSeal()
+		return
+	}
+	g.releaseReaders()
+	if g.isLeader() {
+		g.store.Hooks.OnLeaderProgress(g.state)
+	}
+}
+
+// scheduleTimer arms the group's one timer for its earliest deadline. It leaves a timer that is too early.
+func (g *group) scheduleTimer() {
+	var deadline time.Duration
+	switch {
+	case g.isRetired:
+		return
+	case g.isLeader():
+		deadline = g.leader.heartbeatAt
+	case g.isRecovering:
+		deadline = g.recovery.startAt
+	default:
+		deadline = g.getCampaignTime()
+		if g.recovery.hasRestarted {
+			deadline = min(deadline, g.recovery.startAt)
+		}
+	}
+	if g.timer != nil {
+		if g.timerAt <= deadline {
+			return
+		}
+		g.timer.Stop()
+	}
+	g.timer, g.timerAt = g.endpoint.Clock.RunAfter(deadline-g.endpoint.Clock.Now(), g.handleTimer), deadline
+}
+
+func (g *group) handleTimer() {
+	g.timer = nil
+	now := g.endpoint.Clock.Now()
+	switch {
+	case g.isRetired:
+	case g.isLeader():
+		if now >= g.leader.heartbeatAt {
+			g.runLeaderTick()
+		}
+	case g.recovery.hasRestarted && now >= g.recovery.startAt:
+		g.startRecovery()
+	case !g.isRecovering && now >= g.getCampaignTime():
+		g.startCampaign()
+	}
+	g.scheduleTimer()
+}

@@ -1,0 +1,144 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// installGrace is how long a new member waits for its own install before it accepts a leader's snapshot.
+	installGrace = 2 * time.Second
+	// announceInterval, times the group size, spreads the repeated announcements of the old members.
+	announceInterval = 100 * time.Millisecond
+	// lingerDuration keeps a deleted group in memory, so that mirrors can fetch its last entries.
+	lingerDuration = 10 * time.Second
+)
+
+type handoverState struct {
+	// seal is the position of this group's seal, once the successor's descriptor is known.
+	seal      wire.Position
+	isDeleted bool
+}
+
+// handleDescriptor acts on the newest descriptor of a shard: it retires and deletes older groups, and
+// opens the described one if this node is a member. An install is thus nothing but a committed descriptor,
+// by whatever path it arrives, and one that arrives late is older than the directory and has no effect.
+func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID) {
+	for _, g := range slices.Clone(s.groups) {
+		if g.address.Shard != descriptor.Group.Shard || g.address.Epoch >= descriptor.Group.Epoch {
+			continue
+		}
+		isPredecessor := g.address == descriptor.Predecessor
+		if isPredecessor {
+			g.handover.seal = descriptor.Seal
+		}
+		g.retire()
+		g.applyKnownSeal()
+		if !isPredecessor || descriptor.IsEstablished {
+			g.deleteGroup()
+		}
+	}
+	if descriptor.FindMember(s.endpoint.Self) < 0 || s.directory.GetDescriptor(descriptor.Group.Shard) != descriptor {
+		return
+	}
+	g := s.findGroup(descriptor.Group)
+	if g == nil {
+		g = s.openGroup(newLog(s.endpoint, descriptor))
+	}
+	if g.state == nil {
+		g.startInstall(source)
+	}
+}
+
+// handleSeal publishes the successor after this member has applied the seal.
+func (g *group) handleSeal() {
+	if g.isRetired {
+		return
+	}
+	wasLeader := g.isLeader()
+	g.store.directory.Learn(g.state.Successor, g.endpoint.Self)
+	if wasLeader {
+		g.endpoint.Counters.Rotations++
+		g.store.announceToGroups(g.state.Successor)
+	}
+}
+
+// announceToGroups sends the directory's descriptor to its members and to those of its predecessor.
+func (s *Store) announceToGroups(descriptor *wire.Descriptor) {
+	nodes := slices.Concat(descriptor.GetNodes(), descriptor.PredecessorNodes)
+	slices.Sort(nodes)
+	s.directory.Announce(descriptor.Group.Shard, slices.Compact(nodes)...)
+}
+
+// applyKnownSeal applies the log up to the seal, which the successor's descriptor proves to be committed.
+// So any member that has the seal in its log can install the successor, even a recovering one.
+func (g *group) applyKnownSeal() {
+	if g.isRetired {
+		g.applyThrough(g.handover.seal)
+	}
+}
+
+// retire stops Raft in a group that has a successor. The group still serves its state to that successor.
+func (g *group) retire() {
+	if g.isRetired {
+		return
+	}
+	g.isRetired = true
+	g.leader.rotation.race.Finish()
+	g.recovery.round.Finish()
+	g.failRequests(g.store.getRedirect(g.address.Shard))
+	g.scheduleAnnouncement()
+}
+
+// scheduleAnnouncement repeats the successor's descriptor to its members until it is established.
+func (g *group) scheduleAnnouncement() {
+	delay := 3*announceInterval + g.endpoint.DrawDuration(announceInterval*time.Duration(len(g.nodes)*len(g.nodes)/4+1))
+	g.endpoint.Clock.RunAfter(delay, func() {
+		if !g.handover.isDeleted {
+			g.store.directory.Announce(g.address.Shard, g.store.directory.GetMembers(g.address.Shard)...)
+			g.scheduleAnnouncement()
+		}
+	})
+}
+
+func (g *group) deleteGroup() {
+	if g.handover.isDeleted {
+		return
+	}
+	g.handover.isDeleted = true
+	g.log.deleteRecords()
+	s := g.store
+	s.endpoint.Clock.RunAfter(min(lingerDuration, s.directory.Catalog.Settings.EpochDuration), func() {
+		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
+	})
+}
+
+func (g *group) isInstalling() bool {
+	return g.state == nil && g.endpoint.Clock.Now() < g.openedAt+installGrace
+}
+
+// startInstall obtains the predecessor's state at exactly its seal, preferably from source. A reset group
+// has no predecessor.
+func (g *group) startInstall(source wire.NodeID) {
+	if g.descriptor.IsReset() {
+		g.installResetState()
+		return
+	}
+	g.store.fetchInitialState(g.descriptor, source, func(state *index.State) { g.installState(state.Clone()) })
+}
+
+func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
+	g, _ := s.findActiveGroup(request.Group)
+	switch {
+	case request.Incarnation != s.endpoint.Incarnation || len(request.Sources) == 0 || !s.directory.HasShard(request.Group.Shard):
+		caller.Refuse(wire.RefusalUnavailable)
+	case g != nil && g.state != nil:
+		caller.Reply(&wire.Acknowledgement{})
+	default:
+		s.fetchAnyState(request.Group, request.Sources, func(*index.State) { caller.Reply(&wire.Acknowledgement{}) })
+	}
+}

@@ -1,0 +1,80 @@
+package tstore
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// serveBehindBarrier runs serve with a state that is current for every key, or refuses caller.
+func (s *Store) serveBehindBarrier(caller rpc.Caller, address wire.GroupAddress, serve func(*index.State)) {
+	s.PassBarrier(address, Reader{From: caller.Node, NeedsAllKeys: true, Done: func(state *index.State, refusal *wire.Refusal) {
+		if refusal != nil {
+			caller.Reply(refusal)
+		} else {
+			serve(state)
+		}
+	}})
+}
+
+func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
+	s.serveBehindBarrier(caller, request.Group, func(state *index.State) {
+		caller.Reply(state.GetView(request.Key, 1, request.AfterVersion))
+	})
+}
+
+func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
+	if request.Group == (wire.GroupAddress{}) {
+		caller.Reply(&wire.ShardStatus{GroupDrawnAt: s.endpoint.GetLocalTimestamp()})
+		return
+	}
+	s.serveBehindBarrier(caller, request.Group, func(state *index.State) {
+		g, bounds := s.findGroup(request.Group), s.directory.GetPlacementBounds()
+		drawnAt := bounds.Correct(g.descriptor.DrawnAt)
+		status := &wire.ShardStatus{
+			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: drawnAt,
+			OldestPlacementAt: drawnAt, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
+			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
+		}
+		if status.HasLeader {
+			status.Leader = g.nodes[g.raft.leaderID-1]
+		}
+		for _, summary := range state.GetCorrectedRanges(bounds) {
+			status.OldestPlacementAt = min(status.OldestPlacementAt, summary.OldestPlacedAt)
+			status.PagedKeyCount += summary.Page.RecordCount
+			status.RecentCount += summary.RecentCount
+			if summary.NeedsUrgentRelocation(s.directory.Catalog.Settings) {
+				status.PendingRelocationCount++
+			}
+		}
+		g.findActiveMembers(func(active []wire.NodeID) {
+			status.ActiveMembers = active
+			caller.Reply(status)
+		})
+	})
+}
+
+// findActiveMembers passes done the members that answer a barrier request within a few round trips.
+func (g *group) findActiveMembers(done func([]wire.NodeID)) {
+	var active []wire.NodeID
+	delay := 3 * g.endpoint.RoundTrip.GetTimeout()
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: delay, Deadline: g.endpoint.Clock.Now() + 2*delay}
+	race.OnTimeout = func() { done(slices.Sorted(slices.Values(active))) }
+	race.RunRound = func(int) {
+		for _, node := range g.nodes {
+			race.Call(node, &wire.BarrierRequest{Group: g.address, AppliedIndex: g.log.last.Index}, func(body wire.Value) {
+				if _, isActive := body.(*wire.BarrierReply); isActive && !slices.Contains(active, node) {
+					if active = append(active, node); len(active) == len(g.nodes) {
+						race.Finish()
+						race.OnTimeout()
+					}
+				}
+			})
+		}
+	}
+	g.endpoint.StartRace(race)
+}

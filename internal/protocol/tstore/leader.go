@@ -1,0 +1,201 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// A leader sends a heartbeat activeHeartbeatInterval after its last entry. That announces the commit,
+	// and makes Raft resend what was lost.
+	activeHeartbeatInterval = 100 * time.Millisecond
+	idleHeartbeatInterval   = time.Second
+	// missingTimeout is how long a member may leave the leader's messages unanswered before it is missing.
+	missingTimeout = 5 * idleHeartbeatInterval / 2
+	// snapshotTimeout is the time after which a snapshot that was not acknowledged may be sent again. It doubles
+	// for each further snapshot to that member, up to maxSnapshotDoublings times.
+	snapshotTimeout      = 2 * time.Second
+	maxSnapshotDoublings = 3
+	// floorStepCount is the number of steps in which the write ID floor crosses one retention period.
+	floorStepCount = 64
+)
+
+// leaderState is what only a leader uses. All but floorChangedAt is reset for each term that it leads.
+type leaderState struct {
+	members         []memberProgress
+	heartbeatAt     time.Duration
+	lastHeartbeatAt time.Duration
+	// lastIndex is the end of the leader's log, synced or not.
+	lastIndex uint64
+	rotation  rotationState
+	// floorChangedAt is when this member last saw the write ID floor change, or received the state.
+	floorChangedAt time.Duration
+}
+
+type memberProgress struct {
+	heardAt time.Duration
+	// clockOffset is the member's wall clock less the leader's monotonic clock. It is zero until measured.
+	clockOffset  time.Duration
+	isRecovering bool
+	// needsAppendProbe allows one MsgApp without entries.
+	needsAppendProbe bool
+	// snapshotCount counts the snapshots since the member last accepted an append.
+	snapshotCount int
+}
+
+func (g *group) startLeading() {
+	now := g.endpoint.Clock.Now()
+	g.leader = leaderState{
+		members: make([]memberProgress, len(g.nodes)), floorChangedAt: g.leader.floorChangedAt,
+		heartbeatAt: now + activeHeartbeatInterval, lastHeartbeatAt: now, lastIndex: g.log.writtenIndex + 1,
+	}
+	for member := range g.leader.members {
+		g.leader.members[member].heardAt = now
+	}
+	g.initializeRotation()
+	g.postponeRecovery()
+	g.endpoint.Counters.Elections++
+	if observe := g.store.config.Observer.OnLeader; observe != nil {
+		observe(g.address.Shard, g.address.Epoch, g.raft.term)
+	}
+}
+
+func (g *group) stopLeading() {
+	g.leader.rotation.race.Finish()
+	g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader})
+}
+
+func (g *group) runLeaderTick() {
+	now := g.endpoint.Clock.Now()
+	g.leader.lastHeartbeatAt, g.leader.heartbeatAt = now, now+idleHeartbeatInterval
+	if g.raft.commit < g.leader.lastIndex {
+		g.leader.heartbeatAt = now + activeHeartbeatInterval
+	}
+	g.runRaft(func(node *raft.RawNode) { node.Tick() })
+	if !g.isLeader() {
+		return
+	}
+	if now-g.leader.floorChangedAt >= g.store.config.ResultRetention/floorStepCount {
+		g.advanceWriteIDFloor()
+	}
+	g.considerRotation()
+	g.store.Hooks.OnLeaderProgress(g.state)
+}
+
+// takeAppendProbe reports whether to send a MsgApp without entries. Raft sends one to every member after
+// each commit, which doubles the cost of a write; the next entry or heartbeat carries the commit instead.
+// One is still needed after a heartbeat response or a rejection, to find where a member's log ends.
+func (g *group) takeAppendProbe(member int) bool {
+	if !g.isLeader() || !g.leader.members[member].needsAppendProbe {
+		return false
+	}
+	g.leader.members[member].needsAppendProbe = false
+	return true
+}
+
+func (g *group) recordResponse(member int, response *wire.RaftMessage) {
+	if !g.isLeader() {
+		return
+	}
+	now, progress := g.endpoint.Clock.Now(), &g.leader.members[member]
+	progress.heardAt, progress.isRecovering = now, false
+	progress.clockOffset = time.Duration(response.SentAt)*time.Millisecond - now
+	progress.needsAppendProbe = response.IsReject || pb.MessageType(response.Type) == pb.MsgHeartbeatResp
+	if !progress.needsAppendProbe {
+		progress.snapshotCount = 0
+	}
+}
+
+// handleRecoveringNotice counts a recovering member. A leader whose majority is recovering steps down, because its
+// heartbeats would keep them from recovering.
+func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, _ *wire.RecoveringNotice) {
+	if !g.isLeader() {
+		return
+	}
+	g.leader.members[sender].isRecovering = true
+	if recoveringCount, _ := g.countUnhealthyMembers(); len(g.nodes)-recoveringCount < g.majority {
+		g.raiseTerm(g.raft.term + 1)
+	} else {
+		g.considerRotation()
+	}
+}
+
+func (g *group) countUnhealthyMembers() (recoveringCount, missingCount int) {
+	heardAfter := g.endpoint.Clock.Now() - missingTimeout
+	for member, progress := range g.leader.members {
+		if progress.isRecovering {
+			recoveringCount++
+		} else if progress.heardAt < heardAfter && member != g.selfIndex {
+			missingCount++
+		}
+	}
+	return recoveringCount, missingCount
+}
+
+// watchSnapshot lets Raft resume a member whose snapshot was lost.
+func (g *group) watchSnapshot(member int) {
+	if !g.isLeader() {
+		return
+	}
+	progress := &g.leader.members[member]
+	timeout := snapshotTimeout << min(progress.snapshotCount, maxSnapshotDoublings)
+	progress.snapshotCount++
+	g.endpoint.Clock.RunAfter(timeout, func() {
+		g.runRaft(func(node *raft.RawNode) { node.ReportSnapshot(getRaftID(member), raft.SnapshotFailure) })
+	})
+}
+
+// checkEstablished releases the predecessor once majority + 2k members hold an entry of this group. Then
+// a recovery quorum includes a member with the state, even after k disks are lost.
+func (g *group) checkEstablished() {
+	known := g.store.directory.GetDescriptor(g.address.Shard)
+	if !g.isLeader() || known.IsEstablished {
+		return
+	}
+	holderCount := 0
+	g.raft.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.Match > wire.InitialPosition.Index {
+			holderCount++
+		}
+	})
+	if holderCount >= placement.GetHandoverQuorum(len(g.nodes)) {
+		established := *known
+		established.IsEstablished = true
+		g.store.directory.Learn(&established, g.endpoint.Self)
+		g.store.announceToGroups(&established)
+	}
+}
+
+// advanceWriteIDFloor proposes to expire the write IDs that are older than the retention period.
+//
+// The floor follows a wall time that a majority of the members' clocks have reached, so no minority of
+// wrong clocks can advance it. It also moves at most 1.25 times as fast as monotonic time. At exactly that
+// speed it could never make up for an outage, and the results would grow without bound.
+func (g *group) advanceWriteIDFloor() {
+	now := g.endpoint.Clock.Now()
+	clocks := []wire.Timestamp{g.endpoint.GetLocalTimestamp()}
+	for _, progress := range g.leader.members {
+		if progress.clockOffset != 0 {
+			clocks = append(clocks, wire.Timestamp((progress.clockOffset + now).Milliseconds()))
+		}
+	}
+	if len(clocks) < g.majority {
+		return
+	}
+	slices.Sort(clocks)
+	current := g.state.Floors.WriteIDTime
+	floor := min(clocks[len(clocks)-g.majority].Add(-g.store.config.ResultRetention), current.Add((now-g.leader.floorChangedAt)*5/4))
+	if floor > current {
+		g.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: floor}}, nil)
+	} else {
+		g.leader.floorChangedAt = now
+	}
+}

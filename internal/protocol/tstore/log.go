@@ -1,0 +1,283 @@
+package tstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// A group's disk keys are 'g', the shard, the epoch and one of these suffixes. An entry's key ends with
+// its index. The suffixes sort in the order in which a log is loaded.
+const (
+	groupDiskPrefix  = 'g'
+	descriptorSuffix = 'a'
+	snapshotSuffix   = 'b'
+	entrySuffix      = 'e'
+	hardStateSuffix  = 'h'
+	endSuffix        = 'z'
+	groupPrefixSize  = 11
+)
+
+// maxRetainedEntries bounds the compacted entries in memory, which every garbage collection has to scan.
+const maxRetainedEntries = 4096
+
+var errUnknownShard = errors.New("the disk has a group of a shard that the cluster file does not have")
+
+// raftLog is one group's Raft state on the disk. storage, last and base show only what is synced. The
+// commit index is not stored, so a restarted member learns it again.
+type raftLog struct {
+	endpoint    *rpc.Endpoint
+	descriptor  *wire.Descriptor
+	syncLatency *rpc.Latency
+
+	storage *raft.MemoryStorage
+	last    wire.Position
+	// acknowledged is the last entry that this process synced while it was in that entry's own term.
+	acknowledged wire.Position
+	// base is the state at the storage's snapshot. It is nil while the log is empty.
+	base *index.State
+
+	// The remaining fields include the writes that are not synced yet.
+	hardState        wire.HardState
+	writtenIndex     uint64
+	entryBytes       int
+	snapshotBytes    int
+	hasDiskRecords   bool
+	pendingCallbacks [][]func()
+}
+
+func newLog(endpoint *rpc.Endpoint, descriptor *wire.Descriptor) *raftLog {
+	l := &raftLog{endpoint: endpoint, descriptor: descriptor, storage: raft.NewMemoryStorage()}
+	l.resetStorage(nil)
+	return l
+}
+
+// requireSuccess is for MemoryStorage, which fails only when this package breaks its contract.
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (l *raftLog) getSnapshotMetadata(position wire.Position) *pb.SnapshotMetadata {
+	voters := make([]uint64, len(l.descriptor.Members))
+	for member := range voters {
+		voters[member] = getRaftID(member)
+	}
+	return &pb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: &pb.ConfState{Voters: voters}}
+}
+
+// resetStorage replaces the whole log with base.
+func (l *raftLog) resetStorage(base *index.State) {
+	if l.base = base; base != nil {
+		l.last = base.Applied
+	}
+	requireSuccess(l.storage.ApplySnapshot(&pb.Snapshot{Metadata: l.getSnapshotMetadata(l.last)}))
+}
+
+func (l *raftLog) appendStorage(entries []*pb.Entry) {
+	if len(entries) > 0 {
+		requireSuccess(l.storage.Append(entries))
+		l.last = decodeEntry(entries[len(entries)-1]).Position
+	}
+}
+
+// getTerm returns the term of a synced entry, or zero if the log does not have it.
+func (l *raftLog) getTerm(index uint64) uint64 {
+	term, _ := l.storage.Term(index)
+	return term
+}
+
+// getEntries returns the synced entries after afterIndex up to lastIndex, or nil if some are compacted.
+func (l *raftLog) getEntries(afterIndex, lastIndex uint64) []*pb.Entry {
+	entries, _ := l.storage.Entries(afterIndex+1, lastIndex+1, math.MaxUint64)
+	return entries
+}
+
+func (l *raftLog) getKey(suffix byte) []byte {
+	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, groupPrefixSize+9), groupDiskPrefix), uint16(l.descriptor.Group.Shard))
+	return append(binary.BigEndian.AppendUint64(key, uint64(l.descriptor.Group.Epoch)), suffix)
+}
+
+func (l *raftLog) getEntryKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(l.getKey(entrySuffix), index)
+}
+
+// getSnapshotMutations stores base, and deletes the entries up to lastIndex.
+func (l *raftLog) getSnapshotMutations(base *index.State, lastIndex uint64) []env.Mutation {
+	mutations := []env.Mutation{{Key: l.getKey(snapshotSuffix), Value: wire.EncodeDiskRecord(base.GetSnapshot())}}
+	l.entryBytes, l.snapshotBytes = 0, len(mutations[0].Value)
+	if l.writtenIndex > 0 {
+		mutations = append(mutations, env.Mutation{Kind: env.MutationDeleteRange, Key: l.getEntryKey(0), End: l.getEntryKey(lastIndex + 1)})
+	}
+	return mutations
+}
+
+// write stores the content of a MsgStorageAppend. base is the state of its snapshot, if it has one.
+// onDurable runs once this write and all earlier ones are synced.
+func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()) {
+	var mutations []env.Mutation
+	if base != nil {
+		mutations = l.getSnapshotMutations(base, l.writtenIndex)
+		l.writtenIndex = base.Applied.Index
+	}
+	entries := message.GetEntries()
+	for _, entry := range entries {
+		decoded := decodeEntry(entry)
+		mutations = append(mutations, env.Mutation{Key: l.getEntryKey(entry.GetIndex()), Value: wire.EncodeDiskRecord(&decoded)})
+		l.entryBytes += len(mutations[len(mutations)-1].Value)
+	}
+	if len(entries) > 0 {
+		lastIndex := entries[len(entries)-1].GetIndex()
+		if lastIndex < l.writtenIndex {
+			mutations = append(mutations, env.Mutation{Kind: env.MutationDeleteRange, Key: l.getEntryKey(lastIndex + 1), End: l.getEntryKey(l.writtenIndex + 1)})
+		}
+		l.writtenIndex = lastIndex
+	}
+	if hardState := (wire.HardState{Term: message.GetTerm(), Vote: message.GetVote()}); message.Term != nil && hardState != l.hardState {
+		l.hardState = hardState
+		mutations = append(mutations, env.Mutation{Key: l.getKey(hardStateSuffix), Value: wire.EncodeDiskRecord(&hardState)})
+	}
+	if len(mutations) == 0 {
+		l.runAfterSync(onDurable)
+		return
+	}
+	if !l.hasDiskRecords {
+		l.hasDiskRecords = true
+		mutations = append(mutations, env.Mutation{Key: l.getKey(descriptorSuffix), Value: wire.EncodeDiskRecord(l.descriptor)})
+	}
+	l.pendingCallbacks = append(l.pendingCallbacks, []func(){onDurable})
+	startedAt, term := l.endpoint.Clock.Now(), l.hardState.Term
+	l.endpoint.Disk.Write(mutations, func() {
+		l.syncLatency.Observe(l.endpoint.Clock.Now() - startedAt)
+		if base != nil {
+			l.resetStorage(base)
+		}
+		if l.appendStorage(entries); len(entries) > 0 && l.last.Term == term {
+			l.acknowledged = l.last
+		}
+		callbacks := l.pendingCallbacks[0]
+		l.pendingCallbacks = l.pendingCallbacks[1:]
+		for _, callback := range callbacks {
+			callback()
+		}
+	})
+}
+
+func (l *raftLog) isSyncing() bool { return len(l.pendingCallbacks) > 0 }
+
+// runAfterSync runs callback once every write so far is synced, which may be now.
+func (l *raftLog) runAfterSync(callback func()) {
+	if last := len(l.pendingCallbacks) - 1; last >= 0 {
+		l.pendingCallbacks[last] = append(l.pendingCallbacks[last], callback)
+	} else {
+		callback()
+	}
+}
+
+// compact replaces the log up to state, which must be at a synced and committed entry, if the log has
+// outgrown both minimumBytes and its snapshot. Up to maxRetainedEntries since the previous snapshot stay
+// in memory, so that a member that lags slightly needs no snapshot.
+func (l *raftLog) compact(state *index.State, minimumBytes int) {
+	previousIndex := l.base.Applied.Index
+	if l.entryBytes < max(minimumBytes, l.snapshotBytes) || state.Applied.Index <= previousIndex {
+		return
+	}
+	l.base = state.Clone()
+	l.endpoint.Disk.Write(l.getSnapshotMutations(l.base, state.Applied.Index), nil)
+	_, err := l.storage.CreateSnapshot(state.Applied.Index, nil, nil)
+	requireSuccess(err)
+	retainedCount := min(state.Applied.Index-previousIndex, maxRetainedEntries)
+	if err := l.storage.Compact(state.Applied.Index - retainedCount); !errors.Is(err, raft.ErrCompacted) {
+		requireSuccess(err)
+	}
+}
+
+// deleteRecords removes the group from the disk. The directory has recorded a later epoch before.
+func (l *raftLog) deleteRecords() {
+	if l.hasDiskRecords {
+		l.endpoint.Disk.Write([]env.Mutation{{Kind: env.MutationDeleteRange, Key: l.getKey(descriptorSuffix), End: l.getKey(endSuffix)}}, nil)
+	}
+}
+
+// loadLogs reads every group on the disk. Any damage fails the whole load: a member that ran on part of
+// its log would count as intact.
+func loadLogs(endpoint *rpc.Endpoint) (logs []*raftLog, err error) {
+	loadRecord := func(key, value []byte) error {
+		if len(key) > groupPrefixSize && key[groupPrefixSize] == descriptorSuffix {
+			descriptor := new(wire.Descriptor)
+			if err := wire.DecodeDiskRecord(value, descriptor); err != nil {
+				return err
+			}
+			if !descriptor.HasDistinctMembers() || descriptor.FindMember(endpoint.Self) < 0 {
+				return fmt.Errorf("node %d is not a member", endpoint.Self)
+			}
+			logs = append(logs, newLog(endpoint, descriptor))
+		}
+		if len(logs) == 0 || len(key) <= groupPrefixSize || string(key[:groupPrefixSize]) != string(logs[len(logs)-1].getKey(0)[:groupPrefixSize]) {
+			return errors.New("the group's descriptor is missing")
+		}
+		return logs[len(logs)-1].loadRecord(key[groupPrefixSize], value)
+	}
+	err = endpoint.Disk.Scan([]byte{groupDiskPrefix}, func(key, value []byte) error {
+		if err := loadRecord(key, value); err != nil {
+			return fmt.Errorf("group record %x: %w", key, err)
+		}
+		return nil
+	})
+	return logs, err
+}
+
+func (l *raftLog) loadRecord(suffix byte, value []byte) error {
+	l.hasDiskRecords = true
+	switch suffix {
+	case snapshotSuffix:
+		var snapshot wire.State
+		if err := wire.DecodeDiskRecord(value, &snapshot); err != nil {
+			return err
+		}
+		base, err := loadGroupState(&snapshot, l.descriptor.Group)
+		if err != nil {
+			return err
+		}
+		l.resetStorage(base)
+		l.snapshotBytes = len(value)
+	case entrySuffix:
+		var entry wire.Entry
+		if err := wire.DecodeDiskRecord(value, &entry); err != nil {
+			return err
+		}
+		if l.base == nil || entry.Position.Index != l.last.Index+1 {
+			return fmt.Errorf("entry %d does not follow entry %d", entry.Position.Index, l.last.Index)
+		}
+		l.appendStorage([]*pb.Entry{encodeEntry(entry)})
+		l.entryBytes += len(value)
+	case hardStateSuffix:
+		return wire.DecodeDiskRecord(value, &l.hardState)
+	}
+	l.writtenIndex = l.last.Index
+	return nil
+}
+
+// loadGroupState builds the state of a snapshot, which must belong to the group at address.
+func loadGroupState(snapshot *wire.State, address wire.GroupAddress) (*index.State, error) {
+	if snapshot.Shard != address.Shard || snapshot.Epoch != address.Epoch || snapshot.Applied.Index == 0 {
+		return nil, fmt.Errorf("snapshot of shard %d, epoch %d, is not a state of this group", snapshot.Shard, snapshot.Epoch)
+	}
+	return index.LoadState(snapshot)
+}
+
+// getSyncAllowance returns the time to allow for one sync and one round trip.
+func (s *Store) getSyncAllowance() time.Duration {
+	return s.syncLatency.GetTimeout() + s.endpoint.RoundTrip.GetTimeout()
+}

@@ -1,0 +1,105 @@
+package tstore
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxPendingProposals bounds the proposals of one group that are queued or undecided.
+const maxPendingProposals = 4096
+
+// proposalState batches proposals, and matches applied entries with their proposers. A member without a
+// leader queues them too, and answers once it knows the leader.
+type proposalState struct {
+	queue []*pb.Entry
+	// callers holds the newest attempt for each nonce. Earlier attempts come from the same race.
+	callers map[uint64]rpc.Caller
+	// nextAppendAt is the earliest time of the next batch. hasTimer is set while a timer waits for it.
+	nextAppendAt time.Duration
+	hasTimer     bool
+}
+
+func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
+	g, refusal := s.findActiveGroup(request.Group)
+	switch {
+	case refusal != nil:
+		caller.Reply(refusal)
+	case request.Command.Seal != nil || request.Command.Nonce == 0:
+		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
+	case len(g.proposals.callers) >= maxPendingProposals:
+		caller.Refuse(wire.RefusalOverloaded)
+	default:
+		if request.IsLeaderUnresponsive && !g.isLeader() {
+			g.wakeGroup()
+		}
+		g.queueProposal(&request.Command, &caller)
+	}
+}
+
+func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
+	if caller != nil {
+		if g.proposals.callers == nil {
+			g.proposals.callers = map[uint64]rpc.Caller{}
+		}
+		_, isPending := g.proposals.callers[command.Nonce]
+		if g.proposals.callers[command.Nonce] = *caller; isPending {
+			return
+		}
+	}
+	g.proposals.queue = append(g.proposals.queue, &pb.Entry{Data: wire.EncodeCommand(command)})
+	g.scheduleReady()
+}
+
+// proposeProgress makes sure that an entry is on its way to be committed.
+func (g *group) proposeProgress() {
+	if g.raft.commit >= g.leader.lastIndex && len(g.proposals.queue) == 0 {
+		g.queueProposal(&wire.Command{}, nil)
+	}
+}
+
+// flushProposals appends the queue as one batch. While a sync or the pacing delays it, the queue grows.
+func (g *group) flushProposals() {
+	switch now := g.endpoint.Clock.Now(); {
+	case len(g.proposals.queue) == 0 || g.raft.leaderID == raft.None:
+	case !g.isLeader():
+		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &g.nodes[g.raft.leaderID-1]})
+	case now < g.proposals.nextAppendAt:
+		if !g.proposals.hasTimer {
+			g.proposals.hasTimer = true
+			g.endpoint.Clock.RunAfter(g.proposals.nextAppendAt-now, func() {
+				g.proposals.hasTimer = false
+				g.scheduleReady()
+			})
+		}
+	case !g.log.isSyncing():
+		g.proposals.nextAppendAt = now + g.getAppendInterval()
+		entries := g.proposals.queue
+		g.proposals.queue = nil
+		g.leader.lastIndex += uint64(len(entries))
+		g.leader.heartbeatAt = min(now+activeHeartbeatInterval, g.leader.lastHeartbeatAt+idleHeartbeatInterval)
+		g.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})
+	}
+}
+
+func (g *group) completeProposal(effect index.Effect) {
+	if caller, isPending := g.proposals.callers[effect.Nonce]; isPending {
+		delete(g.proposals.callers, effect.Nonce)
+		caller.Reply(&wire.Result{Status: effect.Result.Status, Version: effect.Result.Version})
+	}
+}
+
+// refuseProposals tells every proposer to try elsewhere. An entry that is in the log may still commit.
+func (g *group) refuseProposals(refusal *wire.Refusal) {
+	for _, nonce := range slices.Sorted(maps.Keys(g.proposals.callers)) {
+		g.proposals.callers[nonce].Reply(refusal)
+	}
+	g.proposals = proposalState{}
+}

@@ -1,0 +1,39 @@
+package tstore
+
+import (
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Until a successor is established, a power loss may leave the predecessor's disks with the only state.
+
+func TestPredecessorStaysOnDiskUntilSuccessorIsEstablished(t *testing.T) {
+	s := startScriptedGroup(t, 5, 5)
+	for _, step := range []struct {
+		isEstablished    bool
+		expectedLogCount int
+	}{{false, 1}, {true, 0}} {
+		successor := &wire.Descriptor{
+			Group: wire.GroupAddress{Shard: scriptShard, Epoch: s.descriptor.Group.Epoch + 1}, Members: []wire.Member{{}},
+			Predecessor: s.descriptor.Group, IsEstablished: step.isEstablished,
+		}
+		s.runOnMember(1, func(g *group) { g.store.directory.Learn(successor, 2) })
+		if logs, err := loadLogs(s.getGroup(1).endpoint); err != nil || len(logs) != step.expectedLogCount {
+			t.Fatalf("with IsEstablished = %t, the disk has %d logs and error %v, expected %d logs", step.isEstablished, len(logs), err, step.expectedLogCount)
+		}
+	}
+}
+
+// In a group of 7, k is 1, so the handover quorum is 6.
+func TestGroupIsEstablishedAtHandoverQuorum(t *testing.T) {
+	s := startScriptedGroup(t, 7, 7)
+	s.requireElection(1, nodeList{1, 2, 3, 4})
+	for _, holderCount := range []int{5, 6} {
+		s.requireCommittedWrite(s.descriptor.GetNodes()[:holderCount])
+		isEstablished := s.members[1].store.directory.GetDescriptor(scriptShard).IsEstablished
+		if expected := holderCount == 6; isEstablished != expected {
+			t.Fatalf("with %d holders, IsEstablished = %t, expected %t", holderCount, isEstablished, expected)
+		}
+	}
+}

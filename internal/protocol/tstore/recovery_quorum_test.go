@@ -1,0 +1,69 @@
+package tstore
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+// These scripts check when a group recovers unaided, and when it must stop.
+
+// Every floor is an uncommitted entry of member 1, which then stops permanently. No log reaches those floors.
+func TestRepeatedRecoveryLowersFloor(t *testing.T) {
+	s := startScriptedGroup(t, 5, 5)
+	s.requireElection(1, nodeList{1, 2, 3})
+	s.dropMessages()
+	s.restartMembers(1, 2, 3, 4, 5)
+	for _, nodes := range []nodeList{{2, 1, 3, 4}, {3, 1, 4, 5}, {4, 1, 5, 2}, {5, 1, 2, 3}} {
+		s.requireRecovery(nodes)
+	}
+	s.stopMembers(1)
+	s.requireProgress()
+}
+
+// Only 3 members have the state, a quorum is 4, and the other 2 can get the state only from a leader.
+func TestMembersWithoutStateCountInQuorum(t *testing.T) {
+	s := startScriptedGroup(t, 5, 3)
+	s.restartMembers(1, 2, 3, 4, 5)
+	s.requireProgress()
+}
+
+// Four empty disks agree with each other. As a quorum, they would elect member 5, which lacks the write.
+func TestEmptyDisksFormNoQuorum(t *testing.T) {
+	s := startScriptedGroup(t, 5, 5)
+	s.requireElection(1, nodeList{1, 2, 3})
+	s.requireCommittedWrite(nodeList{1, 2, 3})
+	s.dropMessages()
+	for _, id := range (nodeList{1, 2, 3, 4}) {
+		s.restartWithImage(id, simenv.NewEmptyImage(wire.DiskID(s.world.Random.Uint64())))
+	}
+	s.runRecovery(nodeList{1, 2, 3, 4})
+	s.runRecovery(nodeList{2, 1, 3, 4})
+	s.runElection(9, nodeList{5, 1, 2})
+	s.requireNoProgress()
+}
+
+// After a power loss, a group needs majority + k running members, even if a majority is running.
+func TestDeadMemberLimit(t *testing.T) {
+	for _, limit := range []struct{ size, deadCount int }{
+		{3, 1}, {5, 1}, {7, 2}, {13, 4}, {17, 6}, {27, 9}, {33, 11}, {37, 12}, {41, 14},
+	} {
+		restartWithDeadMembers := func(t *testing.T, deadCount int) *scriptedGroup {
+			t.Parallel()
+			s := startScriptedGroup(t, limit.size, limit.size)
+			s.requireProgress()
+			nodes := s.descriptor.GetNodes()
+			s.stopMembers(nodes...)
+			s.restartMembers(nodes[deadCount:]...)
+			return s
+		}
+		t.Run(fmt.Sprintf("%d members recover with %d dead", limit.size, limit.deadCount), func(t *testing.T) {
+			restartWithDeadMembers(t, limit.deadCount).requireProgress()
+		})
+		t.Run(fmt.Sprintf("%d members wait with %d dead", limit.size, limit.deadCount+1), func(t *testing.T) {
+			restartWithDeadMembers(t, limit.deadCount+1).requireNoProgress()
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package tstore
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// DrawResetGroup probes a group that can replace the lost one of shard. done receives nil if too few nodes
+// answer. The descriptor names no incarnation, so its members start by recovering, as in a new cluster.
+func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, done func(*wire.Descriptor)) {
+	epoch := generation.GetFirstEpoch()
+	descriptor := &wire.Descriptor{
+		Group:   wire.GroupAddress{Shard: shard, Epoch: epoch, ID: wire.GroupID(s.endpoint.Random.Uint64())},
+		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch,
+	}
+	s.endpoint.StartRace(s.newProbeRace(func(members []wire.Member) {
+		if members == nil {
+			done(nil)
+			return
+		}
+		for _, member := range members {
+			descriptor.Members = append(descriptor.Members, wire.Member{Node: member.Node, Disk: member.Disk})
+		}
+		done(descriptor)
+	}))
+}
+
+// installResetState installs the empty state of a reset group, only on the disk that its descriptor names.
+// Any other disk may replace one that held restored keys.
+func (g *group) installResetState() {
+	if g.descriptor.Members[g.selfIndex].Disk == g.endpoint.Disk.GetID() {
+		g.installState(index.NewResetState(g.descriptor))
+	}
+}
+
+// MayBeRestoring reports that this member does not know the restore of its group at address to be complete.
+// A read may check it before its barrier, because a restore never starts again in one group.
+func (s *Store) MayBeRestoring(address wire.GroupAddress) bool {
+	if address.Epoch.GetGeneration() == 0 {
+		return false
+	}
+	g := s.findGroup(address)
+	return g != nil && !g.isRetired && (g.state == nil || g.state.IsRestoring())
+}

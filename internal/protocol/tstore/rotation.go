@@ -1,0 +1,182 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// A group rotates early once one member in unhealthyDivisor is missing or recovering. An attacker can make
+	// members go missing, so that waits for minAgeWhenMissing. Only a restart makes a member recovering.
+	unhealthyDivisor  = 6
+	minAgeWhenMissing = 10 * time.Second
+	// rotationRetryDelay separates the attempts of one leader.
+	rotationRetryDelay = 500 * time.Millisecond
+	probeRoundCount    = 4
+	precopyInterval    = 500 * time.Millisecond
+	precopyTimeout     = 10 * time.Second
+	precopySourceCount = 4
+)
+
+type rotationState struct {
+	// epochShare is this group's lifetime as a share of the epoch duration. It staggers rotations.
+	epochShare    float64
+	nextAttemptAt time.Duration
+	race          *rpc.Race
+	isSealing     bool
+}
+
+func (g *group) initializeRotation() {
+	g.leader.rotation = rotationState{epochShare: 0.75 + g.endpoint.Random.Float64()/2}
+}
+
+func (g *group) isRotationDue() bool {
+	settings := g.store.directory.Catalog.Settings
+	age := g.endpoint.Clock.Now() - g.openedAt
+	recoveringCount, missingCount := g.countUnhealthyMembers()
+	switch {
+	case g.store.IsLayoutFrozen:
+		return false
+	case g.recovery.hasRestarted, recoveringCount*unhealthyDivisor >= len(g.nodes):
+		return true
+	case (recoveringCount+missingCount)*unhealthyDivisor >= len(g.nodes) && age >= minAgeWhenMissing:
+		return true
+	case g.endpoint.HasPassed(settings.RotateBefore) && g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
+		return true
+	}
+	return age >= time.Duration(float64(settings.EpochDuration)*g.leader.rotation.epochShare)
+}
+
+// considerRotation starts a rotation if one is due: probe, pre-copy, then seal.
+func (g *group) considerRotation() {
+	rotation, now := &g.leader.rotation, g.endpoint.Clock.Now()
+	if rotation.isSealing || rotation.race.IsRunning() || now < rotation.nextAttemptAt || g.getApplied().Term != g.raft.term || !g.isRotationDue() {
+		return
+	}
+	rotation.nextAttemptAt = now + rotationRetryDelay
+	drawnAt := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt)
+	rotation.race = g.store.newProbeRace(func(members []wire.Member) {
+		if members != nil {
+			g.precopyState(members, func(members []wire.Member) { g.proposeSeal(members, drawnAt) })
+		}
+	})
+	g.endpoint.StartRace(rotation.race)
+}
+
+// newProbeRace returns a race that probes nodes in a fresh random order, and selects from those that answer
+// in that same order, so that a fast reply is no advantage. done receives nil if too few nodes answer.
+func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
+	roster := s.directory.Catalog.Roster
+	nodes := slices.Clone(roster.Order)
+	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	var replies []*wire.ProbeReply
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: 4 * s.endpoint.RoundTrip.GetTimeout(), Deadline: s.endpoint.Clock.Now() + precopyTimeout}
+	finishIfEnough := func(isLastChance bool) {
+		var candidates []placement.Candidate
+		for index, reply := range replies {
+			if node := roster.FindNode(nodes[index]); reply != nil {
+				candidates = append(candidates, placement.Candidate{Member: reply.Member, Host: node.Host, Zone: node.Zone, IsBusy: reply.IsBusy})
+			}
+		}
+		members, preferredCount := placement.SelectMembers(candidates, roster.GroupSize, roster.HostCount, roster.ZoneCount)
+		isFull := preferredCount == roster.GroupSize || len(members) == roster.GroupSize && len(replies) == len(nodes)
+		if isFull || isLastChance {
+			race.Finish()
+			if len(members) < placement.GetMinGroupSize(roster.GroupSize) {
+				members = nil
+			}
+			done(members)
+		}
+	}
+	race.RunRound = func(round int) {
+		if round > 0 {
+			finishIfEnough(round == probeRoundCount)
+		}
+		replies = append(replies, make([]*wire.ProbeReply, min(roster.GroupSize*3/2, len(nodes)-len(replies)))...)
+		for index, node := range nodes[:len(replies)] {
+			if replies[index] != nil {
+				continue
+			}
+			race.Call(node, &wire.ProbeRequest{}, func(body wire.Value) {
+				if reply, isReply := body.(*wire.ProbeReply); isReply && reply.Member.Node == node {
+					if replies[index] = reply; !slices.Contains(replies, nil) {
+						finishIfEnough(false)
+					}
+				}
+			})
+		}
+	}
+	race.OnTimeout = func() { done(nil) }
+	return race
+}
+
+// handleProbe accepts a membership. The incarnation in the reply works as a single-use ticket: a later process
+// is recovering in that group, and this one never opens a group again after it has learned of a later epoch.
+func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
+	if s.endpoint.Disk.IsOverloaded() {
+		caller.Refuse(wire.RefusalOverloaded)
+		return
+	}
+	roster := s.directory.Catalog.Roster
+	membershipCount := (s.directory.GetShardCount() + 1) * roster.GroupSize
+	caller.Reply(&wire.ProbeReply{
+		Member: wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
+		IsBusy: (s.GetGroupCount()+1)*len(roster.Order) > 2*membershipCount+len(roster.Order)/2 || s.endpoint.IsImpaired(),
+	})
+}
+
+// precopyState has each future member copy the state from a random current one. It calls done, with the
+// members that have a copy first, once all have one, or majority + 2k after the first round.
+func (g *group) precopyState(members []wire.Member, done func([]wire.Member)) {
+	var sources []wire.NodeID
+	heardAfter := g.endpoint.Clock.Now() - missingTimeout
+	for member, progress := range g.leader.members {
+		if member == g.selfIndex || !progress.isRecovering && progress.heardAt >= heardAfter {
+			sources = append(sources, g.nodes[member])
+		}
+	}
+	var ready []wire.Member
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: precopyInterval, Deadline: g.endpoint.Clock.Now() + precopyTimeout}
+	finishPrecopy := func() {
+		race.Finish()
+		hasNoCopy := func(member wire.Member) bool { return !slices.Contains(ready, member) }
+		hasCopy := func(member wire.Member) bool { return !hasNoCopy(member) }
+		done(slices.Concat(slices.DeleteFunc(slices.Clone(members), hasNoCopy), slices.DeleteFunc(slices.Clone(members), hasCopy)))
+	}
+	race.RunRound = func(round int) {
+		if round > 0 && len(ready) >= placement.GetHandoverQuorum(len(members)) {
+			finishPrecopy()
+		}
+		for _, member := range members {
+			if slices.Contains(ready, member) {
+				continue
+			}
+			ordered := g.endpoint.OrderCandidates(sources, g.endpoint.Random.IntN(len(sources)))
+			request := &wire.PrecopyRequest{Group: g.address, Sources: ordered[:min(precopySourceCount, len(ordered))], Incarnation: member.Incarnation}
+			race.Call(member.Node, request, func(body wire.Value) {
+				if _, isReady := body.(*wire.Acknowledgement); isReady && !slices.Contains(ready, member) {
+					if ready = append(ready, member); len(ready) == len(members) {
+						finishPrecopy()
+					}
+				}
+			})
+		}
+	}
+	g.leader.rotation.race = race
+	g.endpoint.StartRace(race)
+}
+
+func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {
+	epoch, window := g.address.Epoch+1, wire.Epoch(g.store.config.WatermarkWindow)
+	g.leader.rotation.isSealing = true
+	g.advanceWriteIDFloor()
+	g.queueProposal(&wire.Command{Seal: &wire.Descriptor{
+		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
+		Members: members, DrawnAt: drawnAt, Predecessor: g.address, PredecessorNodes: g.nodes,
+		Watermark: max(epoch, window) - window,
+	}}, nil)
+}

@@ -1,0 +1,175 @@
+// Package tstore replicates each shard's state machine on a secret Raft group that rotates by sealing.
+//
+// A group's configuration never changes. Its leader draws a successor and commits a seal; the successor is
+// a new Raft instance that starts from the sealed state. Reads pass a barrier that needs a majority but no
+// leader. A restarted process is recovering in its old groups until they rotate or it recovers. The package
+// does no I/O of its own, and no safety argument in it uses a clock. docs/protocol.md has the arguments.
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Config tunes a Store.
+type Config struct {
+	// CompactionBytes is the least size of a log that is replaced by a snapshot.
+	CompactionBytes int
+	// ResultRetention is how long the results of write IDs are kept.
+	ResultRetention time.Duration
+	// WatermarkWindow is the number of epochs for which a new object may wait to be referenced.
+	WatermarkWindow int
+	Observer        Observer
+}
+
+// Observer lets a test check Raft's invariants across nodes. Nil fields are skipped.
+type Observer struct {
+	OnLeader func(shard wire.ShardID, epoch wire.Epoch, term uint64)
+	OnApply  func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte)
+}
+
+// Hooks connects the layers above. All fields must be set before Start.
+type Hooks struct {
+	// OnLeaderProgress runs on a leader after it has applied entries, and at each heartbeat.
+	OnLeaderProgress func(state *index.State)
+	// OnSuperseded runs on a leader for each value that the state machine reports as superseded.
+	OnSuperseded func(shard wire.ShardID, value *wire.Reference)
+	// CountDemand counts weight client reads of a shard, and reports whether the shard is hot.
+	CountDemand func(shard wire.ShardID, weight uint32) bool
+}
+
+// Store is one node's part of the t-store: its memberships, and its mirrors of other groups' states.
+type Store struct {
+	Hooks Hooks
+	// IsLayoutFrozen stops rotation and relocation. It is off because it removes the protection against an
+	// insider. The harness sets it for the control that an attack must break (journal/release-review.md).
+	IsLayoutFrozen bool
+
+	endpoint  *rpc.Endpoint
+	directory *directory.Directory
+	config    Config
+	// groups holds few groups: about two, and the predecessors of those that are not established.
+	groups      []*group
+	mirrors     map[wire.ShardID]*mirror
+	syncLatency rpc.Latency
+	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
+	hasLoggedClockError bool
+}
+
+// New returns a store that has not started.
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
+	return &Store{
+		endpoint: endpoint, directory: shards, config: config, mirrors: map[wire.ShardID]*mirror{},
+		syncLatency: rpc.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second},
+	}
+}
+
+// Start opens the groups on the disk and in the directory, and registers the handlers.
+func (s *Store) Start(genesis *wire.Genesis) error {
+	logs, err := loadLogs(s.endpoint)
+	if err != nil {
+		return err
+	}
+	for _, log := range logs {
+		if !s.directory.HasShard(log.descriptor.Group.Shard) {
+			return errUnknownShard
+		}
+		s.openGroup(log)
+	}
+	s.directory.OnChange = s.handleDescriptor
+	for shard := range s.directory.GetShardCount() + 1 {
+		descriptor := s.directory.GetDescriptor(wire.ShardID(shard))
+		s.handleDescriptor(descriptor, s.endpoint.Self)
+		// Only the data directory that the cluster file names may hold the state of a new cluster.
+		if g := s.findGroup(descriptor.Group); g != nil && g.address.Epoch == 1 && g.descriptor.Members[g.selfIndex].Disk == s.endpoint.Disk.GetID() {
+			var records []wire.Record
+			if g.address.Shard == wire.SystemShard {
+				records = directory.GetGenesisRecords(genesis)
+			}
+			g.installState(index.NewGenesisState(g.address.Shard, records, genesis.CreatedAt, s.config.ResultRetention))
+		}
+	}
+	s.registerHandlers()
+	return nil
+}
+
+func (s *Store) registerHandlers() {
+	handleFromMember(s, func(m *wire.RaftMessage) wire.GroupAddress { return m.Group }, (*group).handleRaftMessage)
+	handleFromMember(s, func(m *wire.RecoveringNotice) wire.GroupAddress { return m.Group }, (*group).handleRecoveringNotice)
+	handleFromMember(s, func(m *wire.WakeNotice) wire.GroupAddress { return m.Group }, (*group).handleWakeNotice)
+	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, (*group).handleBarrierRequest)
+	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, (*group).handleRecoveryRequest)
+	rpc.Handle(s.endpoint, s.handlePropose)
+	rpc.Handle(s.endpoint, s.handleFollow)
+	rpc.Handle(s.endpoint, s.handleProbe)
+	rpc.Handle(s.endpoint, s.handlePrecopy)
+	rpc.Handle(s.endpoint, s.handleStatus)
+	rpc.Handle(s.endpoint, s.handleView)
+}
+
+// handleFromMember registers a handler for a message that only the members of a current group exchange.
+// If this node is not in that group, the two nodes reconcile their directories, which also installs it.
+func handleFromMember[Body wire.Value](s *Store, getAddress func(Body) wire.GroupAddress, handler func(*group, rpc.Caller, int, Body)) {
+	rpc.Handle(s.endpoint, func(caller rpc.Caller, body Body) {
+		address := getAddress(body)
+		if g := s.findGroup(address); g != nil && !g.isRetired {
+			if sender := slices.Index(g.nodes, caller.Node); sender >= 0 {
+				handler(g, caller, sender, body)
+			}
+		} else if s.directory.HasShard(address.Shard) {
+			s.directory.Announce(address.Shard, caller.Node)
+		}
+	})
+}
+
+func (s *Store) findGroup(address wire.GroupAddress) *group {
+	for _, g := range s.groups {
+		if g.address == address {
+			return g
+		}
+	}
+	return nil
+}
+
+// findActiveGroup returns the group at address if this node may serve it, and otherwise the refusal.
+func (s *Store) findActiveGroup(address wire.GroupAddress) (*group, *wire.Refusal) {
+	switch g := s.findGroup(address); {
+	case g == nil || g.isRetired:
+		return nil, s.getRedirect(address.Shard)
+	case g.isRecovering:
+		return nil, &wire.Refusal{Reason: wire.RefusalRecovering}
+	default:
+		return g, nil
+	}
+}
+
+func (s *Store) getRedirect(shard wire.ShardID) *wire.Refusal {
+	refusal := &wire.Refusal{Reason: wire.RefusalWrongGroup}
+	if s.directory.HasShard(shard) {
+		refusal.Descriptor = s.directory.GetDescriptor(shard)
+	}
+	return refusal
+}
+
+// GetGroupCount returns the number of current groups that this node is a member of.
+func (s *Store) GetGroupCount() (count int) {
+	for _, g := range s.groups {
+		if !g.isRetired {
+			count++
+		}
+	}
+	return count
+}
+
+// GetLedState returns the state of shard if this node leads its current group, and otherwise nil.
+func (s *Store) GetLedState(shard wire.ShardID) *index.State {
+	if g := s.findGroup(s.directory.GetDescriptor(shard).Group); g != nil && g.isLeader() {
+		return g.state
+	}
+	return nil
+}

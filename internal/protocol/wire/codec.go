@@ -1,0 +1,157 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"reflect"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+//msgp:ignore Envelope
+
+// FormatVersion is the first byte of every peer message and of every checksummed disk record.
+const FormatVersion = 1
+
+// Value is a pointer to any type of this package that has an encoding.
+type Value interface {
+	msgp.MarshalSizer
+	msgp.Unmarshaler
+}
+
+// AppendValue appends the encoding of value to buffer.
+func AppendValue(buffer []byte, value Value) []byte {
+	buffer, err := value.MarshalMsg(buffer)
+	if err != nil {
+		panic(fmt.Sprintf("encoding %T, which has no field that can fail: %v", value, err))
+	}
+	return buffer
+}
+
+// DecodeValue decodes all of data into value. It allocates at most 256 bytes for each byte of data.
+func DecodeValue(data []byte, value Value) error {
+	if err := checkLengths(data); err != nil {
+		return err
+	}
+	_, err := value.UnmarshalMsg(data)
+	return err
+}
+
+// checkLengths verifies that data is one value, and holds as many elements as its array headers declare,
+// because the generated decoders allocate by those headers. It does not recurse.
+func checkLengths(data []byte) (err error) {
+	for remainingCount := 1; remainingCount > 0; remainingCount-- {
+		switch msgp.NextType(data) {
+		case msgp.ArrayType:
+			var count uint32
+			count, data, err = msgp.ReadArrayHeaderBytes(data)
+			remainingCount += int(count)
+		case msgp.MapType:
+			err = errors.New("value contains a map")
+		default:
+			data, err = msgp.Skip(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(data) > 0 {
+		return fmt.Errorf("%d bytes follow the value", len(data))
+	}
+	return nil
+}
+
+// Class is the purpose of a message. It only affects counters.
+type Class uint8
+
+// The classes.
+const (
+	ClassRead Class = iota
+	ClassWrite
+	ClassMaintenance
+	// ClassBackground is gossip and heartbeats, which do not count as requests.
+	ClassBackground
+)
+
+// Envelope is one peer message.
+type Envelope struct {
+	Class   Class
+	IsReply bool
+	// RequestID is zero if no reply is expected. It does not repeat across process starts.
+	RequestID uint64
+	Body      Value
+}
+
+// messageTypes assigns each body its kind on the wire: its index. Only append to this list.
+var messageTypes = []Value{
+	new(Refusal), new(Acknowledgement), new(Result),
+	new(RaftMessage), new(RecoveringNotice), new(WakeNotice), new(BarrierRequest), new(BarrierReply),
+	new(RecoveryRequest), new(RecoveryReply), new(ProbeRequest), new(ProbeReply), new(PrecopyRequest),
+	new(FollowRequest), new(FollowReply), new(ProposeRequest),
+	new(PutRequest), new(GetRequest), new(GetReply), new(LookupRequest), new(LookupReply), new(DeleteNotice),
+	new(ReadRequest), new(ReadReply), new(ViewRequest), new(View), new(RewriteRequest),
+	new(StatusRequest), new(ShardStatus), new(GossipRequest), new(DirectoryUpdate), new(CatalogRequest),
+}
+
+var messageKinds = func() map[reflect.Type]byte {
+	kinds := map[reflect.Type]byte{}
+	for kind, body := range messageTypes {
+		kinds[reflect.TypeOf(body)] = byte(kind)
+	}
+	return kinds
+}()
+
+const (
+	envelopeHeaderSize = 11
+	replyFlag          = 0x80
+)
+
+// EncodeMessage returns the format version, the kind, the class and reply flag, the request ID and the body.
+func EncodeMessage(envelope Envelope) []byte {
+	kind, isMessage := messageKinds[reflect.TypeOf(envelope.Body)]
+	if !isMessage {
+		panic(fmt.Sprintf("%T is not in messageTypes", envelope.Body))
+	}
+	flags := byte(envelope.Class)
+	if envelope.IsReply {
+		flags |= replyFlag
+	}
+	buffer := append(make([]byte, 0, envelopeHeaderSize+envelope.Body.Msgsize()), FormatVersion, kind, flags)
+	return AppendValue(binary.BigEndian.AppendUint64(buffer, envelope.RequestID), envelope.Body)
+}
+
+// DecodeMessage reverses EncodeMessage. The body may refer to payload.
+func DecodeMessage(payload []byte) (Envelope, error) {
+	if len(payload) < envelopeHeaderSize || payload[0] != FormatVersion || int(payload[1]) >= len(messageTypes) {
+		return Envelope{}, fmt.Errorf("message of %d bytes has no header of format version %d", len(payload), FormatVersion)
+	}
+	envelope := Envelope{
+		Class:     Class(payload[2] &^ replyFlag),
+		IsReply:   payload[2]&replyFlag != 0,
+		RequestID: binary.BigEndian.Uint64(payload[3:]),
+		Body:      reflect.New(reflect.TypeOf(messageTypes[payload[1]]).Elem()).Interface().(Value),
+	}
+	return envelope, DecodeValue(payload[envelopeHeaderSize:], envelope.Body)
+}
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// EncodeDiskRecord returns the format version, the encoding of value, and the CRC-32C of both.
+func EncodeDiskRecord(value Value) []byte {
+	data := AppendValue(append(make([]byte, 0, 1+value.Msgsize()+crc32.Size), FormatVersion), value)
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
+}
+
+// DecodeDiskRecord reverses EncodeDiskRecord.
+func DecodeDiskRecord(data []byte, value Value) error {
+	end := len(data) - crc32.Size
+	if end < 1 || crc32.Checksum(data[:end], checksumTable) != binary.BigEndian.Uint32(data[end:]) {
+		return fmt.Errorf("disk record of %d bytes fails its checksum", len(data))
+	}
+	if data[0] != FormatVersion {
+		return fmt.Errorf("disk record has format version %d, and this program reads version %d", data[0], FormatVersion)
+	}
+	return DecodeValue(data[1:end], value)
+}

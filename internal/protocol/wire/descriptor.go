@@ -1,0 +1,69 @@
+package wire
+
+import "slices"
+
+//msgp:tuple GroupAddress Member Descriptor
+
+// GroupAddress names one group.
+type GroupAddress struct {
+	Shard ShardID
+	Epoch Epoch
+	ID    GroupID
+}
+
+// Member is a node as it answered the probe for a group. A process with another incarnation is recovering.
+type Member struct {
+	Node        NodeID
+	Incarnation Incarnation
+	Disk        DiskID
+}
+
+// Descriptor is the directory entry of a group. Outside a seal command, every descriptor is committed.
+// A descriptor is immutable once it has been shared.
+type Descriptor struct {
+	Group   GroupAddress
+	Members []Member
+	DrawnAt Timestamp
+	// Predecessor and PredecessorNodes name the previous group, and Seal its last effective entry.
+	Predecessor      GroupAddress
+	PredecessorNodes []NodeID
+	Seal             Position
+	// Watermark allows holders to delete the shard's objects of earlier epochs.
+	Watermark Epoch
+	// IsEstablished reports that majority + 2k members hold the state and an entry of their own.
+	IsEstablished bool
+}
+
+// GetNodes returns the members' node IDs.
+func (d *Descriptor) GetNodes() []NodeID {
+	ids := make([]NodeID, len(d.Members))
+	for index, member := range d.Members {
+		ids[index] = member.Node
+	}
+	return ids
+}
+
+// FindMember returns the index of node in Members, or -1.
+func (d *Descriptor) FindMember(node NodeID) int {
+	return slices.IndexFunc(d.Members, func(member Member) bool { return member.Node == node })
+}
+
+// IsReset reports whether the group starts from an empty state, in place of one that was lost.
+func (d *Descriptor) IsReset() bool {
+	return len(d.PredecessorNodes) == 0 && d.Group.Epoch.GetGeneration() > 0
+}
+
+// GetRevision orders the descriptors of one shard.
+func (d *Descriptor) GetRevision() uint64 {
+	if d.IsEstablished {
+		return uint64(d.Group.Epoch)*2 + 1
+	}
+	return uint64(d.Group.Epoch) * 2
+}
+
+// HasDistinctMembers reports whether Members is not empty and repeats no node.
+func (d *Descriptor) HasDistinctMembers() bool {
+	ids := d.GetNodes()
+	slices.Sort(ids)
+	return len(ids) > 0 && len(slices.Compact(ids)) == len(d.Members)
+}

@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// diskRecordTypes lists the values that are stored, on a disk or inside a record of the system shard.
+var diskRecordTypes = []Value{
+	new(Descriptor), new(State), new(Entry), new(HardState), new(Record), new(Node), new(Token), new(Settings),
+}
+
+func newValueOfType(example Value) Value {
+	return reflect.New(reflect.TypeOf(example).Elem()).Interface().(Value)
+}
+
+// newSample returns a value of example's type in which every field is set. A field's content depends on
+// its name, so reordering two fields of one type changes the encoding.
+func newSample(example Value) Value {
+	sample := newValueOfType(example)
+	fillValue(reflect.ValueOf(sample).Elem(), "")
+	return sample
+}
+
+func fillValue(value reflect.Value, path string) {
+	hash := xxhash.Sum64String(path) | 1
+	switch kind := value.Kind(); {
+	case value.CanUint():
+		value.SetUint(hash)
+	case value.CanInt():
+		value.SetInt(int64(hash))
+	case kind == reflect.Bool:
+		value.SetBool(hash&2 != 0)
+	case kind == reflect.String:
+		value.SetString(fmt.Sprintf("%04x", uint16(hash)))
+	case kind == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillValue(value.Elem(), path)
+	case kind == reflect.Struct:
+		for index := range value.NumField() {
+			fillValue(value.Field(index), path+"."+value.Type().Field(index).Name)
+		}
+	case kind == reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		fallthrough
+	default:
+		fillValue(value.Index(0), path)
+	}
+}
+
+// describeFormat returns one line for each message, disk record, command, enumeration and persistent hash.
+func describeFormat() (lines []string) {
+	addLine := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
+	for _, example := range messageTypes {
+		addLine("message %T %x", example, EncodeMessage(Envelope{Class: ClassWrite, IsReply: true, RequestID: 7, Body: newSample(example)}))
+	}
+	for _, example := range diskRecordTypes {
+		addLine("record %T %x", example, EncodeDiskRecord(newSample(example)))
+	}
+	for _, command := range listSampleCommands() {
+		addLine("command %x", EncodeCommand(command))
+	}
+	addLine("statuses %d", []Status{
+		StatusApplied, StatusPreconditionFailed, StatusCancelled, StatusIDReused, StatusIDExpired, StatusOutdated,
+		StatusBelowWatermark, StatusCatalogOutdated, StatusFull, StatusSealed, StatusMalformed, StatusRestoring,
+	})
+	addLine("refusals %d", []RefusalReason{
+		RefusalWrongGroup, RefusalRecovering, RefusalNotLeader, RefusalOverloaded, RefusalUnavailable, RefusalMissingCopy,
+	})
+	addLine("roles %d", []Roles{RoleWrite, RoleAdmin, RoleMetrics, RoleBackup})
+	addLine("shard %d", GetShard("key", 256))
+	addLine("initial disk ID %x", PublicKey{1}.GetInitialDiskID())
+	addLine("holders %x", NewHolders([]NodeID{1, 0x203}))
+	return lines
+}
+
+func listSampleCommands() []*Command {
+	all := newSample(new(Command)).(*Command)
+	return []*Command{{Write: all.Write}, {Cancel: all.Cancel}, {Swap: all.Swap}, {Floors: all.Floors}, {Catalog: all.Catalog}, {Seal: all.Seal}}
+}
+
+// The test writes the golden file of a new FormatVersion, and never rewrites an existing one.
+func TestEncodingMatchesGoldenFileOfFormatVersion(t *testing.T) {
+	path, lines := fmt.Sprintf("testdata/format_%d.txt", FormatVersion), describeFormat()
+	golden, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("%s did not exist; review and commit it (write error: %v)", path, os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644))
+	}
+	expected := strings.Split(strings.TrimSpace(string(golden)), "\n")
+	if err != nil || len(expected) != len(lines) {
+		t.Fatalf("%s has %d lines and error %v, expected %d lines: a new type requires a new FormatVersion", path, len(expected), err, len(lines))
+	}
+	for index, line := range lines {
+		if line != expected[index] {
+			t.Errorf("the encoding changed, which requires a new FormatVersion:\nactual:   %s\nexpected: %s", line, expected[index])
+		}
+	}
+}
+
+// This fails when a field was added without "go generate".
+func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
+	for _, example := range messageTypes {
+		sent := Envelope{Class: ClassBackground, IsReply: true, RequestID: 7, Body: newSample(example)}
+		if received, err := DecodeMessage(EncodeMessage(sent)); err != nil || !reflect.DeepEqual(received, sent) {
+			t.Errorf("%T decoded to %+v with error %v, expected %+v", example, received.Body, err, sent.Body)
+		}
+	}
+	for _, example := range diskRecordTypes {
+		stored, loaded := newSample(example), newValueOfType(example)
+		if err := DecodeDiskRecord(EncodeDiskRecord(stored), loaded); err != nil || !reflect.DeepEqual(loaded, stored) {
+			t.Errorf("%T decoded to %+v with error %v, expected %+v", example, loaded, err, stored)
+		}
+	}
+}
+
+func TestDiskRecordDetectsEveryFlippedBitAndTruncation(t *testing.T) {
+	record := EncodeDiskRecord(newSample(new(State)))
+	for bit := range 8 * len(record) {
+		record[bit/8] ^= 1 << (bit % 8)
+		if DecodeDiskRecord(record, new(State)) == nil {
+			t.Errorf("a record with bit %d flipped was accepted", bit)
+		}
+		record[bit/8] ^= 1 << (bit % 8)
+	}
+	for length := range record {
+		if DecodeDiskRecord(record[:length], new(State)) == nil {
+			t.Errorf("the first %d of %d bytes were accepted", length, len(record))
+		}
+	}
+}
+
+func TestOtherFormatVersionIsRefused(t *testing.T) {
+	payload := EncodeMessage(Envelope{Body: new(Result)})
+	payload[0]++
+	if _, err := DecodeMessage(payload); err == nil {
+		t.Error("DecodeMessage accepted a later format version")
+	}
+	record := appendChecksum(AppendValue([]byte{FormatVersion + 1}, new(HardState)))
+	if err := DecodeDiskRecord(record, new(HardState)); err == nil || !strings.Contains(err.Error(), "format version") {
+		t.Errorf("DecodeDiskRecord returned %v, expected an error that names the format version", err)
+	}
+}

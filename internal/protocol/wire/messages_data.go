@@ -1,0 +1,152 @@
+package wire
+
+//msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice ReadRequest ReadReply
+//msgp:tuple ViewRequest View RewriteRequest StatusRequest ShardStatus GossipRequest DirectoryUpdate CatalogRequest
+
+// ObjectID identifies an object on every holder. Equal bytes that are stored twice have two IDs.
+type ObjectID struct {
+	Shard ShardID
+	Epoch Epoch
+	Seed  Seed
+}
+
+// PutRequest asks a node to sync a copy.
+type PutRequest struct {
+	Object ObjectID
+	Data   []byte `msg:"Data,zerocopy"`
+}
+
+// GetRequest asks a holder for its copy, which must match Digest.
+type GetRequest struct {
+	Object ObjectID
+	Digest Digest
+}
+
+// GetReply carries a copy.
+type GetReply struct {
+	Data []byte
+}
+
+// LookupRequest asks the holder of a page for the record of Key.
+type LookupRequest struct {
+	Page GetRequest
+	Key  string
+}
+
+// LookupReply carries the record. Its version is zero if the page has none.
+type LookupReply struct {
+	Record Record
+}
+
+// DeleteNotice asks a holder to delete superseded objects.
+type DeleteNotice struct {
+	Objects []ObjectID
+}
+
+// ReadRequest asks a member or a relay for the current state of Key.
+type ReadRequest struct {
+	Group        GroupAddress
+	Key          string
+	OmitValue    bool
+	KnownVersion Version
+	IsForRelay   bool
+	// Weight is the number of client reads that wait for the reply.
+	Weight uint32
+	// SlotWidth is the number of members among which the sender chose.
+	SlotWidth uint8
+}
+
+// ReadReply is the current state of a key.
+type ReadReply struct {
+	// Version is zero if the key is absent.
+	Version Version
+	Size    uint32
+	// Value is the value, unless it was not requested, or is so large that the reply has its Reference.
+	Value     []byte
+	Reference *Reference
+	// PageSeed identifies the page that gave the answer. It is zero if the answer came from recent.
+	PageSeed Seed
+	// IsHot asks the coordinator to read this shard through relays.
+	IsHot bool
+	// SlotWidth asks the sender to spread each time slot over that many members. Zero leaves it unchanged.
+	SlotWidth uint8
+}
+
+// ViewRequest asks a member, behind a barrier, for the view of the page that covers Key.
+type ViewRequest struct {
+	Group GroupAddress
+	Key   string
+	// AfterVersion omits the records up to that version.
+	AfterVersion Version
+}
+
+// View is a snapshot of the key range of consecutive pages.
+type View struct {
+	Shard ShardID
+	Pages []Page
+	// End is the first key after the range, or empty if there is none.
+	End string
+	// Records are the range's records in recent.
+	Records []Record
+	// Version is the version counter.
+	Version Version
+	// IsRestoring means that the view may lack keys, so only an import may use it.
+	IsRestoring bool
+}
+
+// RewriteRequest asks a node to merge View into new pages, and to commit the swap.
+type RewriteRequest struct {
+	View View
+	// RelocateBefore selects the values to copy under fresh seeds. It is zero for a flush.
+	RelocateBefore Timestamp
+}
+
+// StatusRequest asks a member for its ShardStatus. With the zero Group, which names no group, it asks any node
+// for its wall clock, and the reply has only that time, as GroupDrawnAt.
+type StatusRequest struct {
+	Group GroupAddress
+}
+
+// ShardStatus describes a shard. Members reveals placement.
+type ShardStatus struct {
+	Shard   ShardID
+	Epoch   Epoch
+	Members []NodeID
+	// ActiveMembers are the members that answered a barrier now, so they are up and not recovering.
+	ActiveMembers []NodeID
+	// Leader is meaningful only if HasLeader is set.
+	Leader       NodeID
+	HasLeader    bool
+	GroupDrawnAt Timestamp
+	// OldestPlacementAt is the placement time of the oldest live object, or GroupDrawnAt if that is older.
+	OldestPlacementAt Timestamp
+	// PendingRelocationCount counts the pages that Settings.RelocateBefore has yet to move.
+	PendingRelocationCount int
+	PageCount              int
+	// PagedKeyCount counts the keys in pages, and RecentCount the records that are not in a page yet.
+	PagedKeyCount int
+	RecentCount   int
+	ResultCount   int
+	Watermark     Epoch
+	// Version is the version counter: no key of the shard has a greater version.
+	Version Version
+	// IsRestoring means that the shard was reset, and serves no client yet.
+	IsRestoring bool
+}
+
+// GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.
+type GossipRequest struct {
+	Revisions      []uint64
+	CatalogVersion Version
+}
+
+// DirectoryUpdate carries committed descriptors.
+type DirectoryUpdate struct {
+	Descriptors    []*Descriptor
+	CatalogVersion Version
+}
+
+// CatalogRequest asks any node for its catalog records after AfterVersion. The reply is a View.
+type CatalogRequest struct {
+	AfterVersion Version
+}

@@ -1,0 +1,134 @@
+package wire
+
+//msgp:tuple Refusal RaftMessage RecoveringNotice WakeNotice BarrierRequest BarrierReply RecoveryRequest RecoveryReply
+//msgp:tuple ProbeRequest ProbeReply PrecopyRequest FollowRequest FollowReply ProposeRequest Acknowledgement
+
+// RefusalReason says why a node did not serve a request.
+type RefusalReason uint8
+
+// The reasons for a refusal.
+const (
+	// RefusalWrongGroup means that the node is not in that group, or knows a newer one.
+	RefusalWrongGroup RefusalReason = iota
+	// RefusalRecovering means that the member has restarted and has not recovered.
+	RefusalRecovering
+	RefusalNotLeader
+	RefusalOverloaded
+	RefusalUnavailable
+	// RefusalMissingCopy means that a holder has no intact copy, or that a member reached none.
+	RefusalMissingCopy
+)
+
+// Refusal is a possible reply to any request.
+type Refusal struct {
+	Reason RefusalReason
+	// Descriptor is the node's directory entry, with RefusalWrongGroup.
+	Descriptor *Descriptor
+	// Leader is the member's leader, if it has one, with RefusalNotLeader.
+	Leader *NodeID
+}
+
+// Acknowledgement is the reply to a request that succeeded and has no result.
+type Acknowledgement struct{}
+
+// RaftMessage carries the fields of a raftpb.Message that members exchange.
+type RaftMessage struct {
+	Group      GroupAddress
+	Type       int32
+	Term       uint64
+	Log        Position
+	Commit     uint64
+	IsReject   bool
+	RejectHint uint64
+	Entries    []Entry
+	Snapshot   *State
+	// FenceSet is the sender's sorted fence set, on votes and their responses.
+	FenceSet []Incarnation
+	SentAt   Timestamp
+}
+
+// RecoveringNotice tells a leader that the sender is recovering in Group.
+type RecoveringNotice struct {
+	Group GroupAddress
+}
+
+// WakeNotice tells the members of Group that a request is waiting, so they must expect a commit soon.
+type WakeNotice struct {
+	Group GroupAddress
+}
+
+// BarrierRequest asks a member for the end of its log.
+type BarrierRequest struct {
+	Group GroupAddress
+	// AppliedIndex is the asker's applied index.
+	AppliedIndex uint64
+}
+
+// BarrierReply describes the responder's synced log.
+type BarrierReply struct {
+	// Last is the newer of the last synced entry and the recovery floor.
+	Last Position
+	// Acknowledged is the last entry that this process synced while it was in that entry's own term.
+	Acknowledged Position
+	Applied      Position
+	// Keys lists the keys of the entries after AppliedIndex, unless AffectsAllKeys is set.
+	Keys           []KeyHash
+	AffectsAllKeys bool
+}
+
+// RecoveryRequest is a Query if Term is zero, and otherwise a Raise.
+type RecoveryRequest struct {
+	Group       GroupAddress
+	Term        uint64
+	Incarnation Incarnation
+}
+
+// RecoveryReply describes the responder's synced state, never its floor.
+type RecoveryReply struct {
+	Term uint64
+	Disk DiskID
+	Last Position
+}
+
+// ProbeRequest asks a node whether it can join a new group.
+type ProbeRequest struct{}
+
+// ProbeReply accepts a probe.
+type ProbeReply struct {
+	Member Member
+	// IsBusy reports that the node is in twice the mean number of groups, or is impaired.
+	IsBusy bool
+}
+
+// PrecopyRequest asks a node to copy the state of Group from Sources, which it tries in order.
+type PrecopyRequest struct {
+	Group   GroupAddress
+	Sources []NodeID
+	// Incarnation is the process that answered the probe. Any other refuses.
+	Incarnation Incarnation
+}
+
+// FollowRequest asks a member for the committed entries after AppliedIndex, or for a snapshot if
+// AppliedIndex is zero. Without NeedsBarrier, the member replies once it has applied a later entry.
+type FollowRequest struct {
+	Group        GroupAddress
+	AppliedIndex uint64
+	NeedsBarrier bool
+	// Weight is the number of client reads that wait for the reply.
+	Weight uint32
+}
+
+// FollowReply brings the asker up to the responder's applied index, with entries or with a snapshot.
+type FollowReply struct {
+	Entries  []Entry
+	Snapshot *State
+	IsHot    bool
+}
+
+// ProposeRequest asks the leader to commit Command. The reply is its Result.
+type ProposeRequest struct {
+	Group   GroupAddress
+	Command Command
+	// IsLeaderUnresponsive reports that the leader has not answered an earlier attempt.
+	IsLeaderUnresponsive bool
+}

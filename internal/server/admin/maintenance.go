@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// CutoffMargin is added to the cluster time to get a cutoff. It covers the skew between the nodes, and the
+// time in which gossip spreads a change of the catalog.
+const CutoffMargin = wire.MaxClockSkew
+
+// MeasureClusterTime is api.Operations.MeasureClusterTime for goroutines.
+func (s *Service) MeasureClusterTime(ctx context.Context) (wire.Timestamp, error) {
+	return api.Call(ctx, s.Backend, api.Operations.MeasureClusterTime)
+}
+
+// estimateClusterTime contacts no other node. Before the node's first measurement, it returns the wall clock.
+func (s *Service) estimateClusterTime(ctx context.Context) (wire.Timestamp, error) {
+	status, err := s.GetNodeStatus(ctx)
+	return status.Time, err
+}
+
+// getMaxCutoff returns the latest cutoff that any node can have taken until now.
+func getMaxCutoff(now wire.Timestamp) wire.Timestamp {
+	return now.Add(CutoffMargin + wire.MaxClockSkew)
+}
+
+// correctCutoffs replaces each cutoff that came from a wrong clock, and would delay every request until that
+// time. now must have been measured after settings were read, so that the result covers every earlier request.
+func correctCutoffs(settings wire.Settings, now wire.Timestamp) wire.Settings {
+	for _, cutoff := range []*wire.Timestamp{&settings.RotateBefore, &settings.RelocateBefore} {
+		if *cutoff > getMaxCutoff(now) {
+			*cutoff = now.Add(CutoffMargin)
+		}
+	}
+	return settings
+}
+
+// requestRotation returns settings under which every group that was drawn until now moves.
+func requestRotation(settings wire.Settings, now wire.Timestamp) *wire.Settings {
+	settings = correctCutoffs(settings, now)
+	settings.RotateBefore = max(settings.RotateBefore, now.Add(CutoffMargin))
+	return &settings
+}
+
+// requestRelayout returns settings under which every group and object that was placed until now moves.
+func requestRelayout(settings wire.Settings, now wire.Timestamp) *wire.Settings {
+	changed := requestRotation(settings, now)
+	changed.RelocateBefore, changed.RelocatePrefix = max(changed.RelocateBefore, now.Add(CutoffMargin)), ""
+	return changed
+}
+
+func describeSettings(settings wire.Settings) adminapi.Settings {
+	return adminapi.Settings{
+		EpochSeconds: settings.EpochDuration.Seconds(), RelocationPeriodSeconds: settings.RelocationPeriod.Seconds(),
+		IsRelocationPaused: settings.IsRelocationPaused, RotateBefore: convertTimestamp(settings.RotateBefore),
+		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix,
+	}
+}
+
+// GetSettings returns the current settings.
+func (s *Service) GetSettings(ctx context.Context, _ wire.Token) (adminapi.Settings, error) {
+	catalog, err := s.GetCatalog(ctx, true)
+	return describeSettings(catalog.Settings), err
+}
+
+// RequestMaintenance implements adminapi.RequestMaintenance.
+func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, request adminapi.MaintenanceRequest) (adminapi.Settings, error) {
+	if len(request.Prefix) > wire.MaxKeySize {
+		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("the prefix is longer than %d bytes", wire.MaxKeySize)
+	}
+	var settings wire.Settings
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
+		if settings = catalog.Settings; request.Rotate || request.Relocate {
+			now, err := s.MeasureClusterTime(ctx)
+			if err == nil {
+				settings, err = planCutoffs(settings, request, now)
+			}
+			if err != nil {
+				return update, err
+			}
+		}
+		if request.Pause != nil {
+			settings.IsRelocationPaused = *request.Pause
+		}
+		if settings != catalog.Settings {
+			update.Settings = new(settings)
+		}
+		return update, nil
+	})
+	return describeSettings(settings), err
+}
+
+// planCutoffs raises the cutoffs that request selects. It lowers only what correctCutoffs does.
+func planCutoffs(settings wire.Settings, request adminapi.MaintenanceRequest, now wire.Timestamp) (wire.Settings, error) {
+	cutoff := now.Add(CutoffMargin)
+	if request.Cutoff.After(getMaxCutoff(now).ToTime()) {
+		return settings, publicapi.ErrMalformedRequest.WithDetail("the cutoff %s is in the future: the cluster time is %s",
+			request.Cutoff.Format(time.RFC3339), now.ToTime().Format(time.RFC3339))
+	}
+	if !request.Cutoff.IsZero() {
+		// Rounding up keeps a placement in the millisecond of the cutoff from being skipped.
+		cutoff = wire.NewTimestamp(request.Cutoff.Add(time.Millisecond - 1))
+	}
+	settings = correctCutoffs(settings, now)
+	if request.Rotate {
+		settings.RotateBefore = max(settings.RotateBefore, cutoff)
+	}
+	if request.Relocate {
+		settings.RelocateBefore, settings.RelocatePrefix = max(settings.RelocateBefore, cutoff), request.Prefix
+	}
+	return settings, nil
+}

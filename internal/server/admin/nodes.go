@@ -1,0 +1,291 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+// minNodeCount is the smallest cluster that survives the loss of a node.
+const minNodeCount = 3
+
+// stepNames is indexed by the bit of wire.NodeSteps.
+var stepNames = []string{adminapi.StepJoin, adminapi.StepPublishKey, adminapi.StepSaveKeys, adminapi.StepSwitchKey}
+
+// DescribeNodes converts a roster to its documents.
+func DescribeNodes(nodes []wire.Node) []adminapi.Node {
+	documents := make([]adminapi.Node, len(nodes))
+	for index, node := range nodes {
+		documents[index] = adminapi.Node{
+			ID: node.ID, Address: node.Address, PublicURL: node.PublicURL, PublicKeys: config.FormatPublicKeys(node.PublicKeys),
+			Host: node.Host, Zone: node.Zone, IsDraining: node.IsDraining,
+		}
+		for bit, name := range stepNames {
+			if node.PendingSteps&(1<<bit) != 0 {
+				documents[index].PendingSteps = append(documents[index].PendingSteps, name)
+			}
+		}
+	}
+	return documents
+}
+
+// FindNode returns the node with the given ID in a roster that is sorted by ID.
+func FindNode(nodes []wire.Node, id wire.NodeID) (node wire.Node, exists bool) {
+	index, exists := slices.BinarySearchFunc(nodes, id, func(node wire.Node, id wire.NodeID) int { return cmp.Compare(node.ID, id) })
+	if exists {
+		node = nodes[index]
+	}
+	return node, exists
+}
+
+// ListNodes returns the current roster.
+func (s *Service) ListNodes(ctx context.Context, _ wire.Token) (adminapi.Roster, error) {
+	catalog, err := s.GetCatalog(ctx, true)
+	return adminapi.Roster{Nodes: DescribeNodes(catalog.Nodes)}, err
+}
+
+// ExportClusterFile returns a cluster file with this node's roster. The roster is current if the system shard
+// answers. Otherwise the file is needed all the more, to bring back members that have outdated keys.
+func (s *Service) ExportClusterFile(ctx context.Context, _ wire.Token) (adminapi.ClusterFile, error) {
+	catalog, err := s.GetCatalog(ctx, true)
+	if err != nil && !errors.Is(err, api.ErrUnavailable) {
+		return adminapi.ClusterFile{}, err
+	}
+	genesis := s.Genesis
+	if catalog.Version > genesis.LaterVersion {
+		genesis.LaterNodes, genesis.LaterVersion = catalog.Nodes, catalog.Version
+	}
+	content, err := config.FormatGenesis(genesis)
+	return adminapi.ClusterFile{Content: string(content)}, err
+}
+
+func parseNode(document adminapi.Node) (wire.Node, error) {
+	if len(document.PublicKeys) != 1 {
+		return wire.Node{}, errors.New("expected exactly one public key")
+	}
+	address, addressErr := config.ParsePeerAddress(document.Address)
+	publicURL, urlErr := config.ParsePublicURL(document.PublicURL)
+	publicKey, keyErr := config.ParsePublicKey(document.PublicKeys[0])
+	entry := config.RosterEntry{
+		Address: address, PublicURL: publicURL, PublicKey: publicKey, Zone: strings.TrimSpace(document.Zone),
+		Host: cmp.Or(strings.TrimSpace(document.Host), config.GetDefaultHost(address)),
+	}
+	return entry.ToNode(0), errors.Join(addressErr, urlErr, keyErr)
+}
+
+// AddNodes implements adminapi.AddNodes. It returns the IDs in the order of the request.
+func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request adminapi.AddNodesRequest) (added adminapi.NodeSelection, err error) {
+	nodes := make([]wire.Node, len(request.Nodes))
+	for index, document := range request.Nodes {
+		if nodes[index], err = parseNode(document); err != nil {
+			return added, publicapi.ErrMalformedRequest.WithDetail("the node at index %d is invalid: %v", index, err)
+		}
+	}
+	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
+		return update, err
+	})
+	return added, err
+}
+
+// planAddition adds nodes as draining, so that they count in no quorum until they run and clear that flag.
+func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID) (ids []wire.NodeID, update api.CatalogUpdate, err error) {
+	roster, nextID, initialKeys := slices.Clone(catalog.Nodes), catalog.NextNodeID, slices.Collect(catalog.InitialKeys)
+	for _, node := range nodes {
+		node.ID, node.IsDraining, node.PendingSteps = nextID, true, wire.StepJoin
+		index := slices.IndexFunc(roster, func(other wire.Node) bool { return other.Address == node.Address })
+		owner, isUsed, isLatest := findInitialKey(initialKeys, node.PublicKeys[0])
+		switch {
+		case index >= 0 && (slices.Contains(roster[index].PublicKeys, node.PublicKeys[0]) || isLatest && owner == roster[index].ID):
+			ids = append(ids, roster[index].ID)
+			continue
+		case index >= 0 && slices.Contains(replaces, roster[index].ID):
+			node.ID, node.IsDraining = roster[index].ID, roster[index].IsDraining
+			roster = slices.Delete(roster, index, index+1)
+		case nextID >= config.MaxNodeCount:
+			return nil, update, adminapi.ErrRefused.WithDetail("the cluster has used all %d node IDs", config.MaxNodeCount)
+		default:
+			nextID++
+		}
+		for _, other := range roster {
+			if other.Address == node.Address || other.PublicURL == node.PublicURL || slices.Contains(other.PublicKeys, node.PublicKeys[0]) {
+				return nil, update, adminapi.ErrRefused.WithDetail("the node at %s has the address, the public URL or the key of node %d", node.Address, other.ID)
+			}
+		}
+		if isUsed {
+			return nil, update, adminapi.ErrRefused.WithDetail(`the node at %s has a retired key of node %d: run "shiftkv node init" in a new directory`, node.Address, owner)
+		}
+		ids, update.PutNodes, roster = append(ids, node.ID), append(update.PutNodes, node), append(roster, node)
+		update.PutInitialKeys = append(update.PutInitialKeys, api.InitialKey{Key: node.PublicKeys[0], Node: node.ID})
+	}
+	return ids, update, nil
+}
+
+// findInitialKey returns the node that entered the roster with key. isLatest reports that no later replacement
+// has taken over that node's ID.
+func findInitialKey(keys []api.InitialKey, key wire.PublicKey) (owner wire.NodeID, exists, isLatest bool) {
+	for _, initial := range keys {
+		if initial.Key == key {
+			owner, exists, isLatest = initial.Node, true, true
+		} else if initial.Node == owner {
+			isLatest = false
+		}
+	}
+	return owner, exists, isLatest
+}
+
+func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
+	for _, node := range nodes {
+		if !node.IsDraining && !slices.Contains(excluded, node.ID) {
+			count++
+		}
+	}
+	return count
+}
+
+// PlanJoin completes wire.StepJoin for node, and moves what the larger roster makes outdated. Objects move while
+// the required copy count can rise, and whenever the node count reaches a power of two: otherwise all copies
+// would stay on the oldest nodes, a publicly known set, until the periodic scan. Groups move when their size rises.
+// It calls measureTime only if it needs a cutoff.
+func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime func() (wire.Timestamp, error)) (update api.CatalogUpdate, _ error) {
+	var requestMove func(wire.Settings, wire.Timestamp) *wire.Settings
+	switch nodeCount := countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID}) + 1; {
+	case nodeCount <= 2*placement.MaxCopyCount || bits.OnesCount(uint(nodeCount)) == 1:
+		requestMove = requestRelayout
+	case placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount):
+		requestMove = requestRotation
+	}
+	if requestMove != nil {
+		now, err := measureTime()
+		if err != nil {
+			return update, err
+		}
+		update.Settings = requestMove(catalog.Settings, now)
+	}
+	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
+	update.PutNodes = []wire.Node{node}
+	return update, nil
+}
+
+// planNodeChange applies change to a copy of each selected node.
+func planNodeChange(catalog api.Catalog, selection adminapi.NodeSelection, change func(*wire.Node)) (update api.CatalogUpdate, err error) {
+	if len(selection.IDs) == 0 {
+		return update, publicapi.ErrMalformedRequest.WithDetail("expected at least one node ID")
+	}
+	for _, id := range selection.IDs {
+		node, exists := FindNode(catalog.Nodes, id)
+		if !exists {
+			return update, adminapi.ErrRefused.WithDetail("the roster has no node %d", id)
+		}
+		change(&node)
+		update.PutNodes = append(update.PutNodes, node)
+	}
+	return update, nil
+}
+
+// ReplaceNodeKeys implements adminapi.ReplaceNodeKeys. Each node performs the steps by itself.
+func (s *Service) ReplaceNodeKeys(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		return planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.KeyReplacementSteps })
+	})
+	return selection, err
+}
+
+// UndrainNodes implements adminapi.UndrainNodes. Each node joins again once it runs.
+func (s *Service) UndrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		return planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.StepJoin })
+	})
+	return selection, err
+}
+
+// DrainNodes implements adminapi.DrainNodes. Repeating it does not restart the relocation.
+func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.Settings, error) {
+	var settings wire.Settings
+	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		now, err := s.MeasureClusterTime(ctx)
+		if err != nil {
+			return api.CatalogUpdate{}, err
+		}
+		update, err := planDrain(catalog, selection, now)
+		if err == nil {
+			settings = *update.Settings
+		}
+		return update, err
+	})
+	if err == nil && s.raiseCatalogFloors(ctx, version, selection.LostShards...) > 0 {
+		// Until then, a coordinator with an old roster could place a new value on the draining nodes.
+		err = fmt.Errorf("a shard has not confirmed the new roster: %w", api.ErrUnavailable)
+	}
+	return describeSettings(settings), err
+}
+
+func planDrain(catalog api.Catalog, selection adminapi.NodeSelection, now wire.Timestamp) (api.CatalogUpdate, error) {
+	update, err := planNodeChange(catalog, selection, func(node *wire.Node) {
+		node.IsDraining, node.PendingSteps = true, node.PendingSteps&^wire.StepJoin
+	})
+	activeCount, remainingCount := countActiveNodes(catalog.Nodes, nil), countActiveNodes(catalog.Nodes, selection.IDs)
+	switch {
+	case err != nil:
+		return update, err
+	case remainingCount == activeCount:
+		update.Settings = new(correctCutoffs(catalog.Settings, now))
+		update.Settings.RelocatePrefix = ""
+	case remainingCount < minNodeCount:
+		return update, adminapi.ErrRefused.WithDetail("the node count would be %d, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
+	case catalog.Settings.IsRelocationPaused:
+		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
+	default:
+		update.Settings = requestRelayout(catalog.Settings, now)
+	}
+	return update, nil
+}
+
+// RemoveNodes implements adminapi.RemoveNodes. It refuses a node that has not drained.
+func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
+		status, err := s.GetClusterStatus(ctx, actor)
+		if err != nil {
+			return api.CatalogUpdate{}, err
+		}
+		return planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)
+	})
+	return selection, err
+}
+
+func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection adminapi.NodeSelection) (update api.CatalogUpdate, err error) {
+	initialKeys := slices.Collect(catalog.InitialKeys)
+	for _, id := range selection.IDs {
+		node, exists := FindNode(catalog.Nodes, id)
+		if exists && !node.IsDraining {
+			return update, adminapi.ErrRefused.WithDetail("node %d is not draining", id)
+		}
+		if exists {
+			update.DeleteNodes = append(update.DeleteNodes, id)
+		}
+		// A key that was never due for replacement may be added again, for example at a corrected address.
+		for _, key := range node.PublicKeys {
+			if _, isInitial, _ := findInitialKey(initialKeys, key); isInitial && node.PendingSteps&wire.KeyReplacementSteps == 0 {
+				update.DeleteInitialKeys = append(update.DeleteInitialKeys, key)
+			}
+		}
+	}
+	for _, shard := range status.Shards {
+		// RelocateBefore never decreases to a past time, so it is at or after the start of every drain.
+		if len(update.DeleteNodes) > 0 && (!shard.IsPlacedSince(catalog.Settings.RelocateBefore.ToTime()) || shard.HasAnyMember(update.DeleteNodes)) {
+			return update, adminapi.ErrRefused.WithDetail("shard %d has not confirmed that it has left the draining nodes", shard.Shard)
+		}
+	}
+	return update, nil
+}

@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxImporterClockLead bounds the time after a restore in which the shard refuses new write IDs as expired.
+// The floor follows the imports, so it takes the later of two clocks. The restore of a whole cluster sets its
+// floor before the imports, takes the earlier clock, and so tolerates more skew.
+const maxImporterClockLead = 5 * time.Second
+
+// CheckRestoreToken refuses an administrator's token that cannot import every key.
+func CheckRestoreToken(actor wire.Token) *publicapi.Problem {
+	if actor.Prefix != "" || actor.Roles&wire.RoleWrite == 0 {
+		return publicapi.ErrForbidden.WithDetail("a restore needs the roles admin and write, and no key prefix")
+	}
+	return nil
+}
+
+// checkRestore returns the cluster time with which it has compared request.Time.
+func (s *Service) checkRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (wire.Timestamp, error) {
+	if problem := CheckRestoreToken(actor); problem != nil {
+		return 0, problem
+	}
+	if request.Shard == wire.SystemShard || int(request.Shard) > s.Genesis.ShardCount {
+		return 0, adminapi.ErrRefused.WithDetail("shard must be from 1 to %d; the system shard cannot be restored alone", s.Genesis.ShardCount)
+	}
+	now, err := s.MeasureClusterTime(ctx)
+	if err == nil && request.Time > now.Add(maxImporterClockLead) {
+		err = adminapi.ErrRefused.WithDetail("time is %d, more than %v after the cluster's %d; correct the clock", request.Time, maxImporterClockLead, now)
+	}
+	return now, err
+}
+
+// StartRestore implements adminapi.StartRestore. It resets a lost shard, or joins the restore in progress.
+func (s *Service) StartRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (adminapi.ShardRestore, error) {
+	now, err := s.checkRestore(ctx, actor, request)
+	if err != nil {
+		return request, err
+	}
+	if !request.AcceptsDataLoss {
+		return request, adminapi.ErrRefused.WithDetail("accept_data_loss must be set")
+	}
+	status, err := s.GetClusterStatus(ctx, actor)
+	switch {
+	case err != nil:
+	case status.Shards[request.Shard].IsAvailable:
+		err = adminapi.ErrRefused.WithDetail("shard %d is available, so it is not lost", request.Shard)
+	case status.Shards[request.Shard].IsRestoring:
+		request.Generation = status.Shards[request.Shard].Epoch.GetGeneration()
+	default:
+		request.Generation, err = s.resetShard(ctx, actor, request, status, now.ToTime())
+	}
+	return request, err
+}
+
+func (s *Service) resetShard(
+	ctx context.Context, actor wire.Token, request adminapi.ShardRestore, status adminapi.ClusterStatus, now time.Time,
+) (wire.Generation, error) {
+	// The lost counter cannot be read. A restore raises all shards alike, and the clock covers one that did not finish.
+	generation := max(uint64(request.Generation), publicapi.GetClockGeneration(now)+1)
+	for _, shard := range status.Shards {
+		generation = max(generation, uint64(shard.Version)>>publicapi.GenerationShift+1)
+	}
+	if err := publicapi.ValidateGeneration(generation, now); err != nil {
+		return 0, adminapi.ErrRefused.WithDetail("%v", err)
+	}
+	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
+		operations.ResetShard(api.ResetRequest{Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash}, done)
+	})
+	if errors.Is(err, api.ErrMembersRemain) {
+		err = adminapi.ErrRefused.WithDetail(`%v; remove the lost ones of nodes %v with "shiftkv node remove --lost-shard %d --accept-data-loss"`,
+			err, status.Shards[request.Shard].Members, request.Shard)
+	}
+	return started, err
+}
+
+// FinishRestore implements adminapi.FinishRestore. It opens the shard to clients, and completes there the
+// revocations that the lost state had.
+func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (adminapi.ShardRestore, error) {
+	now, err := s.checkRestore(ctx, actor, request)
+	if err != nil {
+		return request, err
+	}
+	catalog, err := s.GetCatalog(ctx, true)
+	if err != nil {
+		return request, err
+	}
+	floors := api.Floors{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation}
+	switch status := s.getShardStatus(ctx, request.Shard); {
+	case !status.IsAvailable && !status.IsRestoring:
+		return request, api.ErrUnavailable
+	case status.Epoch.GetGeneration() != request.Generation:
+		return request, adminapi.ErrRefused.WithDetail("shard %d was reset in generation %d, not %d", request.Shard, status.Epoch.GetGeneration(), request.Generation)
+	case status.IsRestoring:
+		// A delayed import of an interrupted run would otherwise overwrite a client's write.
+		floors.WriteIDTime = max(request.Time, now)
+	}
+	return request, s.raiseFloors(ctx, request.Shard, floors)
+}

@@ -1,0 +1,151 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	maxConcurrentShardQueries = 32
+	// clusterStatusTimeout is shorter than the default timeout of "shiftkv status".
+	clusterStatusTimeout = 8 * time.Second
+)
+
+// visitShards calls visit concurrently for the shards from first to last, and waits for the calls.
+func visitShards(first, last int, visit func(wire.ShardID)) {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentShardQueries)
+	for shard := first; shard <= last; shard++ {
+		calls.Go(func() error {
+			visit(wire.ShardID(shard))
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+}
+
+// GetClusterStatus asks every shard for its status.
+func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.ClusterStatus, error) {
+	node, err := s.GetNodeStatus(ctx)
+	if err != nil {
+		return adminapi.ClusterStatus{}, err
+	}
+	status := adminapi.ClusterStatus{
+		ClusterID:          hex.EncodeToString(node.ClusterID[:]),
+		NodeCount:          len(node.Nodes),
+		InactiveNodeCount:  len(node.Nodes) - countActiveNodes(node.Nodes, nil),
+		ShardCount:         node.ShardCount,
+		RefillingNodes:     node.RefillingNodes,
+		IsRelocationPaused: node.IsRelocationPaused,
+		Shards:             make([]adminapi.ShardStatus, node.ShardCount+1),
+	}
+	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
+	defer cancel()
+	visitShards(0, node.ShardCount, func(shard wire.ShardID) { status.Shards[shard] = s.getShardStatus(ctx, shard) })
+	for index, shard := range status.Shards {
+		if !shard.IsAvailable {
+			if index < len(node.Directory) {
+				status.Shards[index].Members = node.Directory[index].Members
+			}
+			status.UnavailableShardCount++
+		} else if !shard.OldestPlacementAt.IsZero() {
+			status.ExposureAgeSeconds = max(status.ExposureAgeSeconds, node.Time.ToTime().Sub(shard.OldestPlacementAt).Seconds())
+		}
+	}
+	return status, nil
+}
+
+func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) adminapi.ShardStatus {
+	if ctx.Err() != nil {
+		return adminapi.ShardStatus{Shard: shard, Error: "the timeout expired before the shard was asked"}
+	}
+	status, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(api.ShardStatus, error)) {
+		operations.GetShardStatus(shard, done)
+	})
+	if err != nil {
+		return adminapi.ShardStatus{Shard: shard, Error: err.Error()}
+	}
+	if status.IsRestoring {
+		return adminapi.ShardStatus{Shard: shard, IsRestoring: true, Epoch: status.Epoch, Error: "the restore of the shard is not complete"}
+	}
+	return adminapi.ShardStatus{
+		Shard:                  shard,
+		IsAvailable:            true,
+		Epoch:                  status.Epoch,
+		Members:                status.Members,
+		ActiveMembers:          status.ActiveMembers,
+		Leader:                 status.Leader,
+		HasLeader:              status.HasLeader,
+		GroupDrawnAt:           convertTimestamp(status.GroupDrawnAt),
+		OldestPlacementAt:      convertTimestamp(status.OldestPlacementAt),
+		PendingRelocationCount: status.PendingRelocationCount,
+		PageCount:              status.PageCount,
+		PagedKeyCount:          status.PagedKeyCount,
+		RecentCount:            status.RecentCount,
+		ResultCount:            status.ResultCount,
+		Watermark:              status.Watermark,
+		Version:                status.Version,
+	}
+}
+
+// DescribeNodeStatus converts status to its document, without ClientRequestCount.
+func DescribeNodeStatus(status api.NodeStatus) adminapi.NodeStatus {
+	document := adminapi.NodeStatus{
+		ID: status.ID, ClusterID: hex.EncodeToString(status.ClusterID[:]), ShardCount: status.ShardCount,
+		FormatVersion: wire.FormatVersion, IsReady: status.IsReady, CatalogVersion: status.CatalogVersion,
+		Nodes: DescribeNodes(status.Nodes), GroupCount: status.GroupCount, Counters: status.Counters,
+	}
+	for _, group := range status.Directory {
+		document.Directory = append(document.Directory, adminapi.GroupSummary{
+			Epoch: group.Epoch, Members: group.Members, DrawnAt: convertTimestamp(group.DrawnAt),
+		})
+	}
+	return document
+}
+
+// ScanLayout returns the holders of a run of keys.
+func (s *Service) ScanLayout(ctx context.Context, scan api.ScanRequest) (adminapi.Layout, error) {
+	result, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(api.ScanResult, error)) { operations.Scan(scan, done) })
+	layout := adminapi.Layout{Entries: make([]adminapi.LayoutEntry, len(result.Entries)), NextStart: []byte(result.NextStart)}
+	for index, entry := range result.Entries {
+		layout.Entries[index] = adminapi.LayoutEntry{
+			Key: []byte(entry.Key), Version: entry.Version, Size: entry.Size,
+			ValueHolders: entry.ValueHolders, PageHolders: entry.PageHolders, PlacedAt: convertTimestamp(entry.PlacedAt),
+		}
+	}
+	return layout, err
+}
+
+// ExplainKey implements adminapi.ExplainKey. It reports an unreadable key in its result, since that is when
+// the key's group is of most interest.
+func (s *Service) ExplainKey(ctx context.Context, actor wire.Token, request publicapi.JSONKey) (explanation adminapi.Explanation, _ error) {
+	key := request.Text + string(request.Base64)
+	if key == "" || len(key) > wire.MaxKeySize || request.Text != "" && len(request.Base64) > 0 {
+		return explanation, publicapi.ErrInvalidKey.WithDetail("expected one key of 1 to %d bytes", wire.MaxKeySize)
+	}
+	if !strings.HasPrefix(key, actor.Prefix) {
+		return explanation, publicapi.ErrForbidden
+	}
+	shard := wire.GetShard(key, s.Genesis.ShardCount)
+	explanation.Shard = s.getShardStatus(ctx, shard)
+	if !explanation.Shard.IsAvailable {
+		explanation.EntryError = explanation.Shard.Error
+		return explanation, nil
+	}
+	layout, err := s.ScanLayout(ctx, api.ScanRequest{Shard: shard, Prefix: key, Limit: 1})
+	if err != nil {
+		explanation.EntryError = err.Error()
+	} else if len(layout.Entries) > 0 && string(layout.Entries[0].Key) == key {
+		explanation.Entry = &layout.Entries[0]
+	}
+	return explanation, nil
+}

@@ -1,0 +1,202 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+const (
+	maxHolderSize    = 200
+	maxTokenLifetime = 100 * 365 * 24 * time.Hour
+	tokenIDSize      = 8
+	// issuerSeparator joins the names in wire.Token.Issuer. A holder cannot contain it.
+	issuerSeparator = "\n"
+)
+
+// GetTokenID returns the public name of the token with the given hash.
+func GetTokenID(hash wire.Digest) string { return hex.EncodeToString(hash[:tokenIDSize]) }
+
+// getIssuers returns everyone who could have seen the secret of token, other than its holder. Each token
+// stores the whole chain, so revoking an intermediate token does not hide the tokens that it created.
+func getIssuers(token wire.Token) []string {
+	if token.Issuer == "" {
+		return []string{}
+	}
+	return strings.Split(token.Issuer, issuerSeparator)
+}
+
+// IsSamePerson compares names without case and in Unicode form NFKC, so that two spellings that look alike
+// do not spare a token.
+func IsSamePerson(first, second string) bool {
+	return strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+}
+
+func containsPerson(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return IsSamePerson(name, other) })
+}
+
+// getChain returns the issuers of a token that parent creates.
+func getChain(parent wire.Token) []string {
+	issuers := getIssuers(parent)
+	if containsPerson(issuers, parent.Holder) {
+		return issuers
+	}
+	return append(issuers, parent.Holder)
+}
+
+func isExpired(token wire.Token, now wire.Timestamp) bool {
+	return token.ExpiresAt != 0 && token.ExpiresAt <= now
+}
+
+func describeTokens(tokens []wire.Token) []adminapi.Token {
+	documents := make([]adminapi.Token, len(tokens))
+	for index, token := range tokens {
+		documents[index] = adminapi.Token{
+			ID: GetTokenID(token.Hash), Roles: config.FormatRoles(token.Roles), Prefix: token.Prefix, Holder: token.Holder,
+			Issuers: getIssuers(token), CreatedAt: convertTimestamp(token.CreatedAt), ExpiresAt: convertTimestamp(token.ExpiresAt),
+			RateLimit: token.RateLimit,
+		}
+	}
+	return documents
+}
+
+// ListTokens returns the tokens within the prefix of actor, oldest first.
+func (s *Service) ListTokens(ctx context.Context, actor wire.Token) (adminapi.TokenList, error) {
+	catalog, err := s.GetCatalog(ctx, true)
+	if err != nil {
+		return adminapi.TokenList{}, err
+	}
+	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool { return !strings.HasPrefix(token.Prefix, actor.Prefix) })
+	slices.SortFunc(tokens, func(first, second wire.Token) int {
+		return cmp.Or(cmp.Compare(first.CreatedAt, second.CreatedAt), cmp.Compare(first.Holder, second.Holder))
+	})
+	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
+}
+
+func checkHolder(holder string) error {
+	if len(holder) > maxHolderSize || !utf8.ValidString(holder) || strings.ContainsFunc(holder, unicode.IsControl) || holder != strings.TrimSpace(holder) {
+		return fmt.Errorf("invalid holder %.50q: expected at most %d bytes of UTF-8, without control characters or surrounding spaces", holder, maxHolderSize)
+	}
+	return nil
+}
+
+// ParseTokenSpecification validates every field other than SHA256, and returns a token that is created at now.
+func ParseTokenSpecification(specification adminapi.TokenSpecification, now wire.Timestamp) (wire.Token, error) {
+	token := wire.Token{Prefix: specification.Prefix, Holder: specification.Holder, CreatedAt: now, RateLimit: specification.RateLimit}
+	for _, name := range specification.Roles {
+		role, err := config.ParseRole(name)
+		if err != nil {
+			return token, fmt.Errorf("invalid role %.50q: %w", name, err)
+		}
+		token.Roles |= role
+	}
+	switch lifetime := specification.LifetimeMilliseconds; {
+	case token.Roles == 0:
+		return token, errors.New("a token needs at least one role")
+	case len(token.Prefix) > wire.MaxKeySize || !utf8.ValidString(token.Prefix):
+		return token, fmt.Errorf("invalid prefix %.50q: expected at most %d bytes of UTF-8", token.Prefix, wire.MaxKeySize)
+	case lifetime < 0 || lifetime > maxTokenLifetime.Milliseconds():
+		return token, fmt.Errorf("the lifetime is %d ms, expected at most 100 years", lifetime)
+	case lifetime > 0:
+		token.ExpiresAt = now + wire.Timestamp(lifetime)
+	}
+	return token, checkHolder(token.Holder)
+}
+
+// checkRights refuses a token that could do something that parent cannot.
+func checkRights(token, parent wire.Token) error {
+	switch {
+	case token.Roles&^parent.Roles != 0:
+		return fmt.Errorf("your token lacks the roles %v", config.FormatRoles(token.Roles&^parent.Roles))
+	case !strings.HasPrefix(token.Prefix, parent.Prefix):
+		return fmt.Errorf("the prefix must start with that of your token, %q", parent.Prefix)
+	case parent.ExpiresAt != 0 && (token.ExpiresAt == 0 || token.ExpiresAt > parent.ExpiresAt):
+		return fmt.Errorf("it must expire no later than your token, at %s", parent.ExpiresAt.ToTime().Format(time.RFC3339))
+	case parent.RateLimit != 0 && (token.RateLimit == 0 || token.RateLimit > parent.RateLimit):
+		return fmt.Errorf("it needs a rate limit of at most that of your token, %d", parent.RateLimit)
+	}
+	return nil
+}
+
+func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now wire.Timestamp) (wire.Token, error) {
+	token, err := ParseTokenSpecification(specification, now)
+	if err != nil {
+		return token, publicapi.ErrMalformedRequest.WithDetail("%v", err)
+	}
+	if token.Hash, err = config.ParseDigest(specification.SHA256); err != nil {
+		return token, publicapi.ErrMalformedRequest.WithDetail("invalid sha256: %v", err)
+	}
+	token.Holder, token.Issuer = cmp.Or(token.Holder, actor.Holder), strings.Join(getChain(actor), issuerSeparator)
+	if err := checkRights(token, actor); err != nil {
+		return token, publicapi.ErrForbidden.WithDetail("cannot create the token of %q: %v", token.Holder, err)
+	}
+	return token, nil
+}
+
+// CreateTokens implements adminapi.CreateTokens.
+func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request adminapi.CreateTokensRequest) (adminapi.TokenList, error) {
+	if len(request.Tokens) == 0 || len(request.Tokens) > adminapi.MaxTokensPerRequest {
+		return adminapi.TokenList{}, publicapi.ErrMalformedRequest.WithDetail("expected 1 to %d tokens", adminapi.MaxTokensPerRequest)
+	}
+	now, err := s.estimateClusterTime(ctx)
+	if err != nil {
+		return adminapi.TokenList{}, err
+	}
+	tokens := make([]wire.Token, len(request.Tokens))
+	for index, specification := range request.Tokens {
+		if tokens[index], err = buildToken(specification, actor, now); err != nil {
+			return adminapi.TokenList{}, err
+		}
+	}
+	if !request.IsDryRun {
+		plan := func(catalog api.Catalog) (api.CatalogUpdate, error) { return planCreation(catalog, tokens) }
+		if _, err := s.updateCatalog(ctx, actor, plan); errors.Is(err, api.ErrShardFull) {
+			return adminapi.TokenList{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
+		} else if err != nil {
+			return adminapi.TokenList{}, err
+		}
+	}
+	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
+}
+
+// planCreation never overwrites a token. One that an earlier attempt has stored replaces its element of tokens.
+func planCreation(catalog api.Catalog, tokens []wire.Token) (update api.CatalogUpdate, err error) {
+	// storedTokens has an entry for each requested hash, which is nil until a token with that hash is found.
+	storedTokens := make(map[wire.Digest]*wire.Token, len(tokens))
+	for _, token := range tokens {
+		storedTokens[token.Hash] = nil
+	}
+	for token := range catalog.Tokens {
+		if _, isRequested := storedTokens[token.Hash]; isRequested {
+			storedTokens[token.Hash] = new(token)
+		}
+	}
+	for index, token := range tokens {
+		stored := storedTokens[token.Hash]
+		if stored == nil {
+			update.PutTokens, storedTokens[token.Hash] = append(update.PutTokens, token), new(token)
+			continue
+		}
+		if token.CreatedAt, token.ExpiresAt = stored.CreatedAt, stored.ExpiresAt; token != *stored {
+			return update, adminapi.ErrRefused.WithDetail("a different token has the hash of token %s", GetTokenID(token.Hash))
+		}
+		tokens[index] = *stored
+	}
+	return update, nil
+}

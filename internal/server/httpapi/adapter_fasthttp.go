@@ -1,0 +1,170 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+// fastHTTPAdapter serves HTTP/1.1 connections. Reading a request, running the handler and writing the
+// response all happen on the connection's goroutine.
+type fastHTTPAdapter struct {
+	handler handler
+	server  *fasthttp.Server
+}
+
+func newFastHTTPAdapter(handler handler, logger *slog.Logger) *fastHTTPAdapter {
+	adapter := &fastHTTPAdapter{handler: handler}
+	adapter.server = &fasthttp.Server{
+		Handler:       func(ctx *fasthttp.RequestCtx) { adapter.serveRequest(ctx, false) },
+		ExpectHandler: func(ctx *fasthttp.RequestCtx) int { return adapter.serveRequest(ctx, true) },
+		ErrorHandler:  serveParseError,
+		ConnState: func(stream net.Conn, state fasthttp.ConnState) {
+			if state == fasthttp.StateIdle || state == fasthttp.StateClosed {
+				finishFastHTTPRequest(getConnection(stream))
+			}
+		},
+		Logger:         slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ReadBufferSize: maxHeaderSize,
+		// A 1 KB value and its headers fit into one write.
+		WriteBufferSize: 2 << 10,
+		ReadTimeout:     transferTimeout,
+		WriteTimeout:    transferTimeout,
+		IdleTimeout:     idleTimeout,
+		// With streaming, this only limits what is read before the handler has checked the token.
+		StreamRequestBody:            true,
+		MaxRequestBodySize:           1,
+		DisablePreParseMultipartForm: true,
+		// Without this, a parse error quotes the request, which may contain a token.
+		SecureErrorLogMessage: true,
+		NoDefaultServerHeader: true,
+		NoDefaultContentType:  true,
+	}
+	return adapter
+}
+
+func (adapter *fastHTTPAdapter) serveConnection(stream net.Conn) {
+	// An error means that the client went away or has been sent an error response.
+	_ = adapter.server.ServeConn(stream)
+}
+
+func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWithheld bool) (status int) {
+	connection := getConnection(ctx.Conn())
+	isContinued := connection.requestCount.Load() > 0
+	if !isContinued {
+		connection.startRequest()
+	}
+	if hasIgnoredTransferEncoding(&ctx.Request.Header) {
+		serveParseError(ctx, errUnsupportedTransferEncoding)
+		ctx.SetConnectionClose()
+		return ctx.Response.StatusCode()
+	}
+	request := request{
+		connection:     connection,
+		method:         string(ctx.Method()),
+		target:         ctx.Request.Header.RequestURI(),
+		headers:        fastHTTPHeaders{&ctx.Request.Header},
+		contentLength:  ctx.Request.Header.ContentLength(),
+		body:           ctx.RequestBodyStream(),
+		isBodyWithheld: isBodyWithheld,
+		isContinued:    isContinued,
+	}
+	// fasthttp uses -1 for a chunked body, and -2 for a request with no framing header and thus no body.
+	if request.contentLength < -1 {
+		request.contentLength = 0
+	}
+	response := adapter.handler.serveRequest(&request)
+	if response.status == http.StatusContinue {
+		return response.status
+	}
+	connection.onResponseSent = response.onSent
+	if request.hasUnreadBody() {
+		connection.hasUnreadInput.Store(true)
+	}
+	if request.hasUnreadBody() || connection.table.isDraining.Load() {
+		ctx.SetConnectionClose()
+	}
+	encodeFastHTTPResponse(&response, &ctx.Response)
+	return response.status
+}
+
+var errUnsupportedTransferEncoding = errors.New("the only supported Transfer-Encoding is chunked")
+
+// hasIgnoredTransferEncoding detects "Transfer-Encoding: identity", which fasthttp drops, so that a PUT would
+// store an empty value. RFC 9112, section 6.3, requires an error. A GET has no body to lose.
+func hasIgnoredTransferEncoding(header *fasthttp.RequestHeader) bool {
+	if header.IsGet() || header.ContentLength() == -1 {
+		return false
+	}
+	const prefix = "transfer-encoding:"
+	for line := range bytes.Lines(header.RawHeaders()) {
+		if len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix)) {
+			return true
+		}
+	}
+	return false
+}
+
+// finishFastHTTPRequest runs after the response has been written, or has failed to be.
+func finishFastHTTPRequest(connection *connection) {
+	if connection.requestCount.Load() == 0 {
+		return
+	}
+	if connection.onResponseSent != nil {
+		connection.onResponseSent()
+		connection.onResponseSent = nil
+	}
+	connection.finishRequest()
+	if connection.table.isDraining.Load() {
+		_ = connection.Close()
+	}
+}
+
+func serveParseError(ctx *fasthttp.RequestCtx, err error) {
+	problem := getReceiveProblem(err)
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
+		problem = publicapi.ErrHeaderTooLarge.WithDetail("the limit is %d bytes", maxHeaderSize)
+	}
+	getConnection(ctx.Conn()).hasUnreadInput.Store(true)
+	// fasthttp renews the write deadline only after a handler, so it may have expired. An error means a closed socket.
+	_ = ctx.Conn().SetWriteDeadline(time.Now().Add(transferTimeout))
+	response := newProblemResponse(problem)
+	encodeFastHTTPResponse(&response, &ctx.Response)
+}
+
+func encodeFastHTTPResponse(response *response, encoded *fasthttp.Response) {
+	encoded.SetStatusCode(response.status)
+	// Normalization would spell ETag as Etag.
+	encoded.Header.DisableNormalizing()
+	response.visitHeaders(encoded.Header.Add)
+	encoded.SetBodyRaw(response.body)
+	encoded.Header.SetContentLength(max(len(response.body), response.omittedBodySize))
+}
+
+// formatConnectionRefusal returns the response to a connection that exceeds the limit.
+func formatConnectionRefusal() []byte {
+	response := newProblemResponse(publicapi.ErrOverloaded.WithDetail("the node has too many connections"))
+	var encoded bytes.Buffer
+	encoded.WriteString("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: " + response.formatContentLength() + "\r\n")
+	response.visitHeaders(func(name, value string) { encoded.WriteString(name + ": " + value + "\r\n") })
+	encoded.WriteString("\r\n")
+	encoded.Write(response.body)
+	return encoded.Bytes()
+}
+
+type fastHTTPHeaders struct{ header *fasthttp.RequestHeader }
+
+func (headers fastHTTPHeaders) getHeader(name string) ([]byte, bool) {
+	values := headers.header.PeekAll(name)
+	if len(values) == 1 {
+		return values[0], true
+	}
+	return bytes.Join(values, []byte(", ")), len(values) > 0
+}

@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+// The write deadline from the start of the connection has expired when the request times out.
+func TestIncompleteRequestOverTLSReceivesTimeoutResponse(t *testing.T) {
+	files := writeCertificate(t, t.TempDir())
+	certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+	requireNoError(t, err)
+	for _, text := range []string{rawPut, rawPut + "Content-Length: 1048577\r\n\r\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			clientSocket, serverSocket := net.Pipe()
+			defer func() { _ = clientSocket.Close() }()
+			connection := newConnectionTable(1).add(&fakeSocket{Conn: serverSocket, remote: "127.0.0.1"}, time.Now())
+			server := tls.Server(connection, &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true})
+			adapter := newFastHTTPAdapter(nil, slog.New(slog.DiscardHandler))
+			// The Date header starts a goroutine that never ends, which synctest forbids.
+			adapter.server.NoDefaultDate = true
+			go adapter.serveConnection(server)
+
+			config := newClientTLSConfig(t, files)
+			config.ServerName = "127.0.0.1"
+			client := tls.Client(clientSocket, config)
+			_, err := io.WriteString(client, text)
+			requireNoError(t, err)
+			requireNoError(t, client.SetReadDeadline(time.Now().Add(2*transferTimeout)))
+			response, err := http.ReadResponse(bufio.NewReader(client), nil)
+			requireNoError(t, err)
+			defer func() { _ = response.Body.Close() }()
+			decodeTestResponse(t, response).expectProblem(publicapi.ErrRequestTimeout, "")
+		})
+	}
+}

@@ -1,0 +1,134 @@
+package httpapi
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/expfmt"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/audit"
+)
+
+const defaultLayoutLimit = 1000
+
+// adminHandler serves administrators and monitoring. Every route needs a token.
+type adminHandler struct {
+	node       *nodeAccess
+	registry   *prometheus.Registry
+	metrics    *requestMetrics
+	authorizer authorizer
+	routes     map[string]adminRoute
+	service    *admin.Service
+	logger     *slog.Logger
+	auditLog   *audit.Log
+	// layoutReaders holds the time of each token's last audit entry for a read of the layout.
+	layoutReaders *lru.Cache[wire.Digest, time.Time]
+}
+
+type adminRoute struct {
+	method string
+	// roles are the roles of which a token needs one.
+	roles wire.Roles
+	serve func(request *request, token wire.Token) response
+}
+
+func newAdminHandler(node *nodeAccess, config Config, metrics *requestMetrics) *adminHandler {
+	handler := &adminHandler{
+		node: node, registry: config.Registry, metrics: metrics, authorizer: newAuthorizer(node), logger: config.Logger,
+		service: &admin.Service{Backend: config.Backend, Genesis: config.Genesis}, auditLog: config.AuditLog,
+	}
+	handler.layoutReaders, _ = lru.New[wire.Digest, time.Time](maxLayoutReaders) // It fails only for a size that is not positive.
+	handler.routes = map[string]adminRoute{
+		adminapi.MetricsPath: {http.MethodGet, wire.RoleMetrics | wire.RoleAdmin, handler.serveMetrics},
+		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.serveAuditLog},
+		adminapi.NodePath:    {http.MethodGet, wire.RoleAdmin, handler.serveNodeStatus},
+		adminapi.LayoutPath:  {http.MethodGet, wire.RoleAdmin, handler.serveLayout},
+	}
+	handler.addOperationRoutes()
+	return handler
+}
+
+func (handler *adminHandler) serveRequest(request *request) response {
+	path, _ := splitTarget(request.target)
+	route, exists := handler.routes[string(path)]
+	if !exists {
+		return newProblemResponse(publicapi.ErrUnknownPath)
+	}
+	if request.method != route.method {
+		return newMethodNotAllowedResponse(route.method)
+	}
+	token, problem := handler.authorizer.authorizeRequest(request, route.roles)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	return route.serve(request, token)
+}
+
+func (handler *adminHandler) serveMetrics(*request, wire.Token) response {
+	families, err := handler.registry.Gather()
+	if err != nil {
+		return newProblemResponse(publicapi.ErrInternal.WithDetail("gather metrics: %v", err))
+	}
+	var body bytes.Buffer
+	for _, family := range families {
+		if _, err := expfmt.MetricFamilyToText(&body, family); err != nil {
+			return newProblemResponse(publicapi.ErrInternal.WithDetail("encode metrics: %v", err))
+		}
+	}
+	return response{status: http.StatusOK, contentType: string(expfmt.NewFormat(expfmt.TypeTextPlain)), body: body.Bytes()}
+}
+
+func (handler *adminHandler) serveLayout(request *request, token wire.Token) response {
+	status, err := handler.node.getCachedStatus()
+	if err != nil {
+		return newProblemResponse(getProblem(err))
+	}
+	_, query := splitTarget(request.target)
+	scan, problem := parseLayoutQuery(string(query), status.ShardCount)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	if problem := handler.auditLayoutRead(request, token); problem != nil {
+		return newProblemResponse(problem)
+	}
+	scan.Prefix = token.Prefix
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	return newResultResponse(handler.service.ScanLayout(ctx, scan))
+}
+
+func (handler *adminHandler) serveNodeStatus(*request, wire.Token) response {
+	status, err := handler.node.getStatus()
+	document := admin.DescribeNodeStatus(status)
+	document.ClientRequestCount = handler.metrics.requestCount.Load()
+	return newResultResponse(document, err)
+}
+
+func parseLayoutQuery(query string, shardCount int) (api.ScanRequest, *publicapi.Problem) {
+	parameters, err := url.ParseQuery(query)
+	if err != nil {
+		return api.ScanRequest{}, publicapi.ErrMalformedRequest.WithDetail("the query is not valid form encoding")
+	}
+	shard, err := strconv.ParseUint(parameters.Get("shard"), 10, 16)
+	if err != nil || shard < 1 || int(shard) > shardCount {
+		return api.ScanRequest{}, publicapi.ErrMalformedRequest.WithDetail("shard must be an integer from 1 to %d", shardCount)
+	}
+	limit := defaultLayoutLimit
+	if text := parameters.Get("limit"); text != "" {
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 {
+			return api.ScanRequest{}, publicapi.ErrMalformedRequest.WithDetail("limit must be a positive integer")
+		}
+	}
+	return api.ScanRequest{Shard: wire.ShardID(shard), Start: parameters.Get("start"), Limit: min(limit, adminapi.MaxLayoutLimit)}, nil
+}

@@ -1,0 +1,144 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
+)
+
+const (
+	entriesHeader      = "Content-Type: " + publicapi.EntriesContentType
+	prefixedTokenLine  = "Authorization: Bearer " + fakebackend.NewsroomSecret
+	wrongRoleTokenLine = "Authorization: Bearer " + fakebackend.MetricsSecret
+)
+
+func encodeKeys(keys ...string) string {
+	var body []byte
+	for _, key := range keys {
+		body = entrycodec.Append(body, entrycodec.Entry{Key: key, Value: []byte("v")})
+	}
+	return string(body)
+}
+
+func TestBulkRoutesCheckTokenAndQuery(t *testing.T) {
+	f := startFixture(t, Config{})
+	for path, routes := range bulkRoutes {
+		for method := range routes {
+			f.send(method, path, "").expectProblem(publicapi.ErrUnauthenticated, "")
+			f.send(method, path, "", wrongRoleTokenLine).expectProblem(publicapi.ErrForbidden, "")
+			f.send(method, path+"?ifabsent=true", "", adminAuthorization).expectProblem(publicapi.ErrMalformedRequest, "")
+		}
+		f.send(http.MethodPut, path, "", adminAuthorization).expectProblem(publicapi.ErrMethodNotAllowed, "")
+	}
+	for _, target := range []string{
+		"/v1/keys?limit=0", "/v1/keys?limit=x", "/v1/keys?after=a&after=b", "/v1/keys?prefix=%zz", "/v1/keys?after=" + strings.Repeat("k", 1025),
+		"/v1/shards/scan", "/v1/shards/scan?shard=0", "/v1/shards/scan?shard=3", "/v1/shards/scan?shard=65537", "/v1/shards/scan?shard=1&values=yes",
+	} {
+		f.send(http.MethodGet, target, "", adminAuthorization).expectProblem(publicapi.ErrMalformedRequest, "")
+	}
+	f.send(http.MethodGet, "/v1/keys?prefix=other/", "", prefixedTokenLine).expectProblem(publicapi.ErrForbidden, "")
+	f.send(http.MethodGet, "/v1/shards/scan?shard=1&prefix=other/", "", prefixedTokenLine).expectProblem(publicapi.ErrForbidden, "")
+}
+
+func TestPrefixIsNarrowedToToken(t *testing.T) {
+	for text, expected := range map[string]string{"": "news/", "prefix=ne": "news/", "prefix=news/a": "news/a"} {
+		query := parseQueryParameters(text, []string{"prefix"})
+		if prefix := query.getPrefix(wire.Token{Prefix: "news/"}); prefix != expected || query.problem != nil {
+			t.Errorf("query %q: expected prefix %q, got %q and problem %v", text, expected, prefix, query.problem)
+		}
+	}
+}
+
+func TestImportAndScan(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		f.configureBackend(func() { f.backend.Status.ShardCount = 1 })
+		f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization, entriesHeader, "Expect: 100-continue").expectStatus(http.StatusOK)
+		f.send(http.MethodPost, "/v1/import?if_absent=true", encodeKeys("a", "\xff"), adminAuthorization, entriesHeader).
+			expectBody(`{"processed_count":2,"stored_count":1,"skipped_count":1}` + "\n")
+		// More requests than scanAdmission has room for show that each one releases its admission.
+		for range 5 {
+			f.send(http.MethodGet, "/v1/keys?limit=1", "", adminAuthorization).
+				expectBody(`{"keys":[{"key":"a","version":"1","size":1}],"next_after":{"key":"a"}}` + "\n")
+			f.send(http.MethodGet, "/v1/shards/scan?shard=1&limit=1", "", adminAuthorization).expectBody("\x01\xff\x01a\x00")
+		}
+		f.send(http.MethodGet, "/v1/keys?after=a", "", adminAuthorization).expectBody(`{"keys":[{"key_base64":"/w==","version":"2","size":1}]}` + "\n")
+	})
+}
+
+func TestRefusedImportStoresNothing(t *testing.T) {
+	f := startFixture(t, Config{})
+	for body, problem := range map[string]*publicapi.Problem{
+		encodeKeys("newsroom/a", "other"):                                      publicapi.ErrForbidden,
+		encodeKeys("newsroom/a", ""):                                           publicapi.ErrMalformedRequest,
+		encodeKeys("newsroom/a") + "\x05ab":                                    publicapi.ErrMalformedRequest,
+		strings.Repeat(encodeKeys("newsroom/a"), publicapi.MaxImportEntries+1): publicapi.ErrMalformedRequest,
+		strings.Repeat("x", publicapi.MaxImportBodySize+1):                     publicapi.ErrBodyTooLarge,
+	} {
+		f.send(http.MethodPost, "/v1/import", body, prefixedTokenLine, entriesHeader).expectProblem(problem, "")
+	}
+	f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization).expectProblem(publicapi.ErrMalformedRequest, "")
+	f.send(http.MethodPost, "/v1/import?cancel=1", encodeKeys("a"), adminAuthorization, entriesHeader).expectProblem(publicapi.ErrInvalidWriteID, "")
+	f.configureBackend(func() {
+		if len(f.backend.Imports) > 0 {
+			t.Errorf("expected no import, got %v", f.backend.Imports)
+		}
+		f.backend.ImportError = api.ErrOverloaded
+	})
+	f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization, entriesHeader).expectProblem(publicapi.ErrOutcomeUnknown, "")
+}
+
+func TestImportCountsEachKeyAgainstTokenRate(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.send(http.MethodPost, "/v1/import", strings.Repeat(encodeKeys("newsroom/a"), 100), prefixedTokenLine, entriesHeader).
+		expectBody(`{"processed_count":2,"stored_count":2,"skipped_count":0}` + "\n")
+}
+
+func TestStartGenerationValidatesFloors(t *testing.T) {
+	f, now := startFixture(t, Config{}), time.Now()
+	current := publicapi.GetClockGeneration(now)
+	startGeneration := func(generation uint64, clientTime int64, authorization string) testResponse {
+		return f.send(http.MethodPost, fmt.Sprintf("/v1/shards/generation?shard=1&generation=%d&time=%d", generation, clientTime), "", authorization)
+	}
+	startGeneration(current, now.UnixMilli(), prefixedTokenLine).expectProblem(publicapi.ErrForbidden, "")
+	for _, generation := range []uint64{0, current + 2000, 1 << 24, 1 << 63} {
+		startGeneration(generation, now.UnixMilli(), adminAuthorization).expectProblem(publicapi.ErrMalformedRequest, "")
+	}
+	for _, clientTime := range []int64{0, now.Add(time.Hour).UnixMilli(), now.Add(-time.Hour).UnixMilli(), 1<<63 - 1} {
+		startGeneration(current, clientTime, adminAuthorization).expectProblem(publicapi.ErrMalformedRequest, "")
+	}
+	startGeneration(current, now.Add(4*time.Minute).UnixMilli(), adminAuthorization).expectStatus(http.StatusOK)
+	f.configureBackend(func() {
+		floors := f.backend.RaisedFloors
+		if len(floors) != 1 || floors[0].Version != wire.Version(current<<40) ||
+			floors[0].WriteIDTime < wire.NewTimestamp(now) || floors[0].WriteIDTime > wire.NewTimestamp(time.Now()) {
+			t.Errorf("expected one floor of generation %d at the node's time, got %+v", current, floors)
+		}
+	})
+}
+
+func FuzzQueryParameters(f *testing.F) {
+	f.Add("limit=5&prefix=news%2Fa&cancel=01890a5d-ac96-774b-bcce-b302099a8057")
+	f.Fuzz(func(t *testing.T, text string) {
+		query := parseQueryParameters(text, []string{"limit", "prefix", "cancel"})
+		limit, prefix, ids := query.getLimit(), query.getPrefix(wire.Token{Prefix: "news/"}), query.getWriteIDs("cancel", 2)
+		if query.problem == nil && (limit < 1 || limit > publicapi.MaxPageLength || !strings.HasPrefix(prefix, "news/") || len(ids) > 2) {
+			t.Fatalf("accepted limit %d, prefix %q and %d IDs", limit, prefix, len(ids))
+		}
+	})
+}
+
+func TestStartGenerationForbidsAnAdministratorWhoCannotImport(t *testing.T) {
+	for _, token := range []wire.Token{{Roles: wire.RoleAdmin}, {Roles: wire.RoleAdmin | wire.RoleWrite, Prefix: "newsroom/"}} {
+		if result := new(publicHandler).serveStartGeneration(nil, token, nil); result.status != http.StatusForbidden {
+			t.Errorf("status for token %+v = %d, expected 403", token, result.status)
+		}
+	}
+}

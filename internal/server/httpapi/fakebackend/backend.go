@@ -1,0 +1,198 @@
+// Package fakebackend is an in-memory api.Backend for tests of the HTTP server and of its clients.
+package fakebackend
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+)
+
+// The secrets of the tokens that every Backend knows.
+const (
+	// AdminSecret has every role.
+	AdminSecret = "admin-secret"
+	// NewsroomSecret may write the keys that start with "newsroom/", at 2 writes per second.
+	NewsroomSecret = "newsroom-secret"
+	// MetricsSecret has only the metrics role.
+	MetricsSecret = "metrics-secret"
+)
+
+// Backend stores keys in a map. Set its exported fields only before its first use, or inside Submit.
+type Backend struct {
+	// Operations is nil, so an operation that the fake lacks panics.
+	api.Operations
+	// OnRead and OnWrite, unless nil, replace Read and Write. They may call ReadNow and WriteNow.
+	OnRead  func(api.ReadRequest, func(api.ReadResult, error))
+	OnWrite func(api.WriteRequest, func(api.WriteResult, error))
+	Status  api.NodeStatus
+	// Shards is indexed by shard. A nil element is an unavailable shard.
+	Shards []*api.ShardStatus
+	// Imports and RaisedFloors record requests. ImportError, unless nil, fails every import.
+	Imports      []api.ImportRequest
+	RaisedFloors []api.Floors
+	ImportError  error
+
+	mutex   sync.Mutex
+	tokens  map[wire.Digest]wire.Token
+	version wire.Version
+	items   map[string]api.ReadResult
+	results map[resultKey]recordedResult
+}
+
+type resultKey struct {
+	key string
+	id  wire.WriteID
+}
+
+type recordedResult struct {
+	request *api.WriteRequest
+	result  api.WriteResult
+	err     error
+}
+
+// New returns an empty, ready backend of three nodes and two data shards, whose oldest placement is an
+// hour old.
+func New() *Backend {
+	backend := &Backend{
+		Status: api.NodeStatus{ShardCount: 2, IsReady: true, Nodes: []wire.Node{
+			{ID: 0, PublicURL: "http://127.0.0.1:7000"}, {ID: 1, PublicURL: "http://127.0.0.1:7004"}, {ID: 2, PublicURL: "http://127.0.0.1:7008"},
+		}},
+		tokens:  make(map[wire.Digest]wire.Token),
+		items:   make(map[string]api.ReadResult),
+		results: make(map[resultKey]recordedResult),
+	}
+	for shard := range wire.ShardID(3) {
+		members := []wire.NodeID{0, 1, 2}
+		placedAt := wire.NewTimestamp(time.Now().Add(-time.Duration(shard) * 30 * time.Minute))
+		backend.Shards = append(backend.Shards, &api.ShardStatus{Shard: shard, Epoch: 2, Members: members, ActiveMembers: members, OldestPlacementAt: placedAt})
+	}
+	for secret, token := range map[string]wire.Token{
+		AdminSecret:    {Roles: wire.AllRoles},
+		NewsroomSecret: {Roles: wire.RoleWrite, Prefix: "newsroom/", RateLimit: 2},
+		MetricsSecret:  {Roles: wire.RoleMetrics},
+	} {
+		token.Hash = auth.HashSecret(secret)
+		backend.tokens[token.Hash] = token
+	}
+	return backend
+}
+
+// Submit implements api.Backend.
+func (backend *Backend) Submit(task func(api.Operations)) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	task(backend)
+}
+
+// Read implements api.Operations.
+func (backend *Backend) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
+	if backend.OnRead != nil {
+		backend.OnRead(request, done)
+		return
+	}
+	done(backend.ReadNow(request), nil)
+}
+
+// ReadNow returns the result of a read. Call it only inside Submit.
+func (backend *Backend) ReadNow(request api.ReadRequest) api.ReadResult {
+	item := backend.items[request.Key]
+	if request.OmitValue || request.KnownVersion == item.Version {
+		item.Value = nil
+	}
+	return item
+}
+
+// Write implements api.Operations.
+func (backend *Backend) Write(request api.WriteRequest, done func(api.WriteResult, error)) {
+	if backend.OnWrite != nil {
+		backend.OnWrite(request, done)
+		return
+	}
+	done(backend.WriteNow(request))
+}
+
+// WriteNow applies a write at most once. Call it only inside Submit.
+func (backend *Backend) WriteNow(request api.WriteRequest) (api.WriteResult, error) {
+	key := resultKey{request.Key, request.ID}
+	recorded, exists := backend.results[key]
+	switch {
+	case exists && recorded.request != nil && !reflect.DeepEqual(*recorded.request, request):
+		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrWriteIDReused
+	case exists:
+		return recorded.result, recorded.err
+	case !request.Condition.Accepts(backend.items[request.Key].Version):
+		recorded = recordedResult{&request, api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrPreconditionFailed}
+	default:
+		backend.version++
+		backend.items[request.Key] = api.ReadResult{Version: backend.version, Size: len(request.Value), Value: request.Value}
+		if request.IsDelete {
+			delete(backend.items, request.Key)
+		}
+		recorded = recordedResult{&request, api.WriteResult{Outcome: api.OutcomeSaved, Version: backend.version}, nil}
+	}
+	backend.results[key] = recorded
+	return recorded.result, recorded.err
+}
+
+// Resolve implements api.Operations.
+func (backend *Backend) Resolve(request api.ResolveRequest, done func(api.WriteResult, error)) {
+	key := resultKey{request.Key, request.ID}
+	if _, exists := backend.results[key]; !exists {
+		backend.results[key] = recordedResult{result: api.WriteResult{Outcome: api.OutcomeFailed}, err: api.ErrWriteCancelled}
+	}
+	done(backend.results[key].result, nil)
+}
+
+// Authorize implements api.Operations.
+func (backend *Backend) Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Token, error)) {
+	switch token, exists := backend.tokens[hash]; {
+	case !exists:
+		done(wire.Token{}, api.ErrUnauthenticated)
+	case token.Roles&roles == 0:
+		done(wire.Token{}, api.ErrForbidden)
+	default:
+		done(token, nil)
+	}
+}
+
+// Scan implements api.Operations, as if every key were in every shard and held by nodes 1 and 2.
+func (backend *Backend) Scan(request api.ScanRequest, done func(api.ScanResult, error)) {
+	var result api.ScanResult
+	for _, key := range slices.Sorted(maps.Keys(backend.items)) {
+		if len(result.Entries) == request.Limit {
+			result.NextStart = key
+			break
+		}
+		if item := backend.items[key]; key >= request.Start {
+			result.Entries = append(result.Entries, api.ScanEntry{Key: key, Version: item.Version, Size: item.Size, ValueHolders: []wire.NodeID{1, 2}})
+		}
+	}
+	done(result, nil)
+}
+
+// GetShardStatus implements api.Operations.
+func (backend *Backend) GetShardStatus(shard wire.ShardID, done func(api.ShardStatus, error)) {
+	if backend.Shards[shard] == nil {
+		done(api.ShardStatus{}, api.ErrUnavailable)
+		return
+	}
+	done(*backend.Shards[shard], nil)
+}
+
+// GetNodeStatus implements api.Operations.
+func (backend *Backend) GetNodeStatus() api.NodeStatus {
+	status := backend.Status
+	status.Time = wire.NewTimestamp(time.Now().Add(-status.ClockError))
+	return status
+}
+
+// MeasureClusterTime implements api.Operations.
+func (backend *Backend) MeasureClusterTime(done func(wire.Timestamp, error)) {
+	done(backend.GetNodeStatus().Time, nil)
+}

@@ -1,0 +1,32 @@
+package fakebackend
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Import implements api.Operations.
+func (backend *Backend) Import(request api.ImportRequest, done func(api.ImportResult, error)) {
+	backend.Imports = append(backend.Imports, request)
+	if backend.ImportError != nil {
+		done(api.ImportResult{}, backend.ImportError)
+		return
+	}
+	var result api.ImportResult
+	for _, entry := range request.Entries {
+		if _, exists := backend.items[entry.Key]; exists && request.IfAbsent {
+			result.SkippedCount++
+			continue
+		}
+		backend.version++
+		backend.items[entry.Key] = api.ReadResult{Version: backend.version, Size: len(entry.Value), Value: entry.Value}
+		result.StoredCount++
+	}
+	done(result, nil)
+}
+
+// RaiseFloors implements api.Operations. It only records the floors.
+func (backend *Backend) RaiseFloors(_ wire.ShardID, floors api.Floors, done func(error)) {
+	backend.RaisedFloors = append(backend.RaisedFloors, floors)
+	done(nil)
+}

@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net/url"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
+)
+
+func FuzzParseKey(f *testing.F) {
+	f.Add("https://a//../b?c#d%+ ")
+	f.Fuzz(func(t *testing.T, text string) {
+		isValid := len(text) >= 1 && len(text) <= wire.MaxKeySize
+		for _, target := range []string{"/" + url.PathEscape(text), "?key=" + url.QueryEscape(text)} {
+			path, query := splitTarget([]byte("/v1/kv" + target))
+			if key, problem := parseKey(path[len("/v1/kv"):], query); (problem == nil) != isValid || (isValid && key != text) {
+				t.Errorf("target %q gave key %q and problem %v", target, key, problem)
+			}
+		}
+		path, query := splitTarget([]byte(text))
+		if key, problem := parseKey(path, query); problem == nil && checkKeySize(key) != nil {
+			t.Errorf("accepted key %q", key)
+		}
+	})
+}
+
+func FuzzParseVersionSet(f *testing.F) {
+	f.Add(`"1", W/"2", "a,b"`)
+	f.Add(`W/"`)
+	f.Fuzz(func(t *testing.T, text string) {
+		set, problem := parseVersionSet("If-Match", []byte(text), true)
+		if set.IsPresent == (problem != nil) || len(set.Versions) > wire.MaxConditionVersions {
+			t.Errorf("got set %+v and problem %v", set, problem)
+		}
+		for _, version := range set.Versions {
+			if version == 0 || !strings.Contains(text, `"`+strconv.FormatUint(uint64(version), 10)+`"`) {
+				t.Errorf("version %d is not in the header", version)
+			}
+		}
+	})
+}
+
+func FuzzParseWriteID(f *testing.F) {
+	f.Add("01890a5d-ac96-774b-bcce-b302099a8057")
+	f.Fuzz(func(t *testing.T, text string) {
+		if id, problem := parseWriteID(text); problem == nil && (formatWriteID(id) != strings.ToLower(text) || text[14] != '7') {
+			t.Errorf("accepted %q as %s", text, formatWriteID(id))
+		}
+	})
+}
+
+func FuzzParseResolveBody(f *testing.F) {
+	f.Add(`{"key": "a", "write_id": "01890a5d-ac96-774b-bcce-b302099a8057"}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		if key, id, problem := parseResolveBody([]byte(body)); problem == nil && (checkKeySize(key) != nil || id[6]>>4 != 7) {
+			t.Errorf("accepted key %q and write ID %s", key, formatWriteID(id))
+		}
+	})
+}
+
+func FuzzParseLayoutQuery(f *testing.F) {
+	f.Add("shard=1&start=%ff&limit=5")
+	f.Fuzz(func(t *testing.T, query string) {
+		if scan, problem := parseLayoutQuery(query, 8); problem == nil && (scan.Shard < 1 || scan.Shard > 8 || scan.Limit < 1 || scan.IncludeValues) {
+			t.Errorf("accepted %+v", scan)
+		}
+	})
+}
+
+// scriptedSocket delivers fixed input, and records the output.
+type scriptedSocket struct {
+	fakeSocket
+	input  io.Reader
+	output bytes.Buffer
+}
+
+func (socket *scriptedSocket) Read(buffer []byte) (int, error)  { return socket.input.Read(buffer) }
+func (socket *scriptedSocket) Write(buffer []byte) (int, error) { return socket.output.Write(buffer) }
+func (*scriptedSocket) SetReadDeadline(time.Time) error         { return nil }
+func (*scriptedSocket) SetWriteDeadline(time.Time) error        { return nil }
+
+// FuzzServeConnection passes arbitrary bytes through fasthttp and the public handler.
+func FuzzServeConnection(f *testing.F) {
+	f.Add(rawGet + rawGet)
+	f.Add(rawPut + adminAuthorization + "\r\nIf-Match: \"1\"\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\nabc" + rawGet)
+	f.Add(rawPut + adminAuthorization + "\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\nGET /v1/endpoints HTTP/1.0\r\n\r\n")
+	f.Add("POST /v1/resolve HTTP/1.1\r\nHost: test\r\n" + adminAuthorization + "\r\nContent-Length: 2\r\n\r\n{}")
+	f.Fuzz(func(t *testing.T, input string) {
+		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: fakebackend.New()}, newRequestMetrics())
+		table := newConnectionTable(1)
+		socket := &scriptedSocket{fakeSocket: fakeSocket{remote: "127.0.0.1"}, input: strings.NewReader(input)}
+		connection := table.add(socket, time.Now())
+		newFastHTTPAdapter(handler, slog.New(slog.DiscardHandler)).serveConnection(connection)
+		if output := socket.output.String(); output != "" && !strings.HasPrefix(output, "HTTP/1.1 ") {
+			t.Errorf("output is not HTTP: %q", output)
+		}
+		if table.getCount() != 0 || !handler.responses.TryAcquire(connection.client, responseAdmission.Capacity+responseAdmission.Reserve) ||
+			!handler.writes.TryAcquire(wire.Digest{}, writeAdmission.Capacity+writeAdmission.Reserve) {
+			t.Error("the connection or its admission was not released")
+		}
+	})
+}

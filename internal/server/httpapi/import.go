@@ -1,0 +1,119 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// An import costs one page rewrite for a whole run of consecutive keys, but also one for each scattered key.
+// So a request is divided into steps, each sized by the speed of the one before.
+const (
+	firstImportStepSize = 256
+	importStepDuration  = time.Second
+	// importDuration is the time after which a request starts no further step.
+	importDuration = 4 * time.Second
+)
+
+// serveImport handles POST /v1/import.
+func (handler *publicHandler) serveImport(request *request, token wire.Token, query *queryParameters) response {
+	template := api.ImportRequest{
+		ID: wire.WriteID(publicapi.NewWriteID()), CancelIDs: query.getWriteIDs("cancel", publicapi.MaxCancelIDs),
+		IfAbsent: query.getBoolean("if_absent"), TokenHash: token.Hash,
+	}
+	if ids := query.getWriteIDs("id", 1); len(ids) == 1 {
+		template.ID = ids[0]
+	}
+	switch {
+	case query.problem != nil:
+		return newProblemResponse(query.problem)
+	case request.contentLength > publicapi.MaxImportBodySize:
+		return newProblemResponse(newBodyTooLargeProblem(publicapi.MaxImportBodySize))
+	case request.isBodyWithheld:
+		return response{status: http.StatusContinue}
+	case !handler.imports.Acquire(token.Hash, 1):
+		return newProblemResponse(publicapi.ErrOverloaded)
+	}
+	defer handler.imports.Release(token.Hash, 1)
+	entries, problem := readImportEntries(request, token)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	result, problem := handler.importEntries(entries, template, token)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	return newJSONResponse(result)
+}
+
+func readImportEntries(request *request, token wire.Token) ([]entrycodec.Entry, *publicapi.Problem) {
+	if contentType, _ := request.headers.getHeader("Content-Type"); string(contentType) != publicapi.EntriesContentType {
+		return nil, publicapi.ErrMalformedRequest.WithDetail("Content-Type must be %s", publicapi.EntriesContentType)
+	}
+	body, problem := request.readBody(publicapi.MaxImportBodySize)
+	if problem != nil {
+		return nil, problem
+	}
+	entries, err := entrycodec.Decode(body, publicapi.MaxImportEntries)
+	if err != nil {
+		return nil, publicapi.ErrMalformedRequest.WithDetail("%v", err)
+	}
+	if index := slices.IndexFunc(entries, func(entry entrycodec.Entry) bool { return !strings.HasPrefix(entry.Key, token.Prefix) }); index >= 0 {
+		return nil, publicapi.ErrForbidden.WithDetail("the key %q is outside the token's prefix", entries[index].Key)
+	}
+	return entries, nil
+}
+
+// importEntries stores a prefix of entries that is not empty, unless entries is. It sets step.Entries.
+func (handler *publicHandler) importEntries(entries []entrycodec.Entry, step api.ImportRequest, token wire.Token) (publicapi.ImportResponse, *publicapi.Problem) {
+	var total publicapi.ImportResponse
+	deadline := time.Now().Add(importDuration)
+	for stepSize := firstImportStepSize; len(entries) > 0; {
+		startedAt := time.Now()
+		if stepSize = min(stepSize, len(entries)); token.RateLimit > 0 {
+			stepSize = min(stepSize, int(token.RateLimit))
+		}
+		if total.ProcessedCount > 0 && startedAt.After(deadline) {
+			break
+		}
+		if !handler.tokenRates.allowWrites(token, startedAt, stepSize) {
+			if total.ProcessedCount > 0 {
+				break
+			}
+			return total, newRateLimitProblem(token)
+		}
+		step.Entries = make([]api.ImportEntry, stepSize)
+		for index, entry := range entries[:stepSize] {
+			// A cached value would otherwise keep the whole body in memory.
+			step.Entries[index] = api.ImportEntry{Key: entry.Key, Value: bytes.Clone(entry.Value)}
+		}
+		// There is no timeout here: the admission must last as long as the operation does.
+		result, err := api.Call(handler.node.lifetime, handler.node.backend, func(operations api.Operations, done func(api.ImportResult, error)) {
+			operations.Import(step, done)
+		})
+		if err != nil {
+			return total, getImportProblem(err)
+		}
+		total.ProcessedCount += stepSize
+		total.StoredCount += result.StoredCount
+		total.SkippedCount += result.SkippedCount
+		entries = entries[stepSize:]
+		stepSize = max(1, int(time.Duration(stepSize)*importStepDuration/max(time.Since(startedAt), time.Millisecond)))
+	}
+	return total, nil
+}
+
+// getImportProblem never reports a step that has started as refused for load: it may still commit a page.
+func getImportProblem(err error) *publicapi.Problem {
+	if problem := getProblem(err); problem.Status < http.StatusInternalServerError {
+		return problem
+	}
+	return publicapi.ErrOutcomeUnknown
+}

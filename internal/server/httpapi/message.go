@@ -1,0 +1,174 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// handler is the logic behind a listener.
+type handler interface {
+	serveRequest(request *request) response
+}
+
+// request is independent of the server library. Its slices are valid only until the handler returns.
+type request struct {
+	connection *connection
+	method     string
+	// target is the request target exactly as it was received.
+	target  []byte
+	headers headerReader
+	// contentLength is negative if the length is unknown.
+	contentLength int
+	body          io.Reader
+	// isBodyWithheld means that the client waits for 100 Continue. A handler that needs the body returns
+	// that status, and is called again with isContinued.
+	isBodyWithheld, isContinued bool
+	// isBodyRead is set by readBody.
+	isBodyRead bool
+}
+
+type headerReader interface {
+	// getHeader joins repeated fields with commas (RFC 9110, section 5.3).
+	getHeader(name string) (value []byte, isPresent bool)
+}
+
+// readBody returns the whole body, in memory that the caller owns.
+func (request *request) readBody(limit int) ([]byte, *publicapi.Problem) {
+	var body []byte
+	var err error
+	switch {
+	case request.contentLength > limit:
+		return nil, newBodyTooLargeProblem(limit)
+	case request.contentLength < 0:
+		body, err = io.ReadAll(io.LimitReader(request.body, int64(limit)+1))
+	case request.contentLength > 0:
+		// fasthttp reports a body that is cut short as io.EOF, which io.ReadAll would take for success.
+		body = make([]byte, request.contentLength)
+		_, err = io.ReadFull(request.body, body)
+	}
+	if err != nil {
+		return nil, getReceiveProblem(err)
+	}
+	if len(body) > limit {
+		return nil, newBodyTooLargeProblem(limit)
+	}
+	request.isBodyRead = true
+	return body, nil
+}
+
+func (request *request) hasUnreadBody() bool {
+	return request.contentLength != 0 && !request.isBodyRead
+}
+
+func newBodyTooLargeProblem(limit int) *publicapi.Problem {
+	return publicapi.ErrBodyTooLarge.WithDetail("the limit is %d bytes", limit)
+}
+
+func getReceiveProblem(err error) *publicapi.Problem {
+	var timeout interface{ Timeout() bool }
+	if errors.As(err, &timeout) && timeout.Timeout() {
+		return publicapi.ErrRequestTimeout
+	}
+	return publicapi.ErrMalformedRequest.WithDetail("the request is incomplete, or is not valid HTTP")
+}
+
+// response is independent of the server library.
+type response struct {
+	status      int
+	contentType string
+	// version is the ETag, unless it is zero.
+	version wire.Version
+	body    []byte
+	// omittedBodySize is the Content-Length of a response to HEAD that has no body.
+	omittedBodySize int
+	extraHeaders    []header
+	// onSent, unless nil, is called once the body is no longer in use.
+	onSent func()
+}
+
+type header struct{ name, value string }
+
+// visitHeaders passes every header other than Content-Length and Date to set.
+func (response *response) visitHeaders(set func(name, value string)) {
+	if response.contentType != "" {
+		set("Content-Type", response.contentType)
+	}
+	if response.version != 0 {
+		var buffer [24]byte
+		set("ETag", string(publicapi.AppendETag(buffer[:0], uint64(response.version))))
+	}
+	set("Cache-Control", "no-cache")
+	set("X-Content-Type-Options", "nosniff")
+	// A wildcard is safe because tokens are never cookies: a browser adds no credential by itself.
+	set("Access-Control-Allow-Origin", "*")
+	set("Access-Control-Expose-Headers", "ETag, Retry-After, "+publicapi.ProblemHeader)
+	for _, extra := range response.extraHeaders {
+		set(extra.name, extra.value)
+	}
+}
+
+func (response *response) formatContentLength() string {
+	return strconv.Itoa(max(len(response.body), response.omittedBodySize))
+}
+
+func newJSONResponse(document any) response {
+	body, err := json.Marshal(document)
+	if err != nil {
+		return newProblemResponse(publicapi.ErrInternal)
+	}
+	return response{status: http.StatusOK, contentType: "application/json", body: append(body, '\n')}
+}
+
+func newProblemResponse(problem *publicapi.Problem) response {
+	result := newJSONResponse(problem)
+	result.status, result.contentType = problem.Status, publicapi.ProblemContentType
+	result.extraHeaders = append(make([]header, 0, 2), header{publicapi.ProblemHeader, problem.Type})
+	switch problem.Type {
+	case publicapi.ErrOverloaded.Type, publicapi.ErrRateLimited.Type, publicapi.ErrShardFull.Type:
+		result.extraHeaders = append(result.extraHeaders, header{"Retry-After", "1"})
+	case publicapi.ErrUnauthenticated.Type:
+		result.extraHeaders = append(result.extraHeaders, header{"WWW-Authenticate", `Bearer realm="shiftkv"`})
+	}
+	return result
+}
+
+func newMethodNotAllowedResponse(allowedMethods string) response {
+	result := newProblemResponse(publicapi.ErrMethodNotAllowed.WithDetail("the allowed methods are %s", allowedMethods))
+	result.extraHeaders = append(result.extraHeaders, header{"Allow", allowedMethods})
+	return result
+}
+
+// getProblem translates an error of api.Operations. It drops the error's text, which could name a node.
+func getProblem(err error) *publicapi.Problem {
+	switch {
+	case errors.Is(err, api.ErrOverloaded):
+		return publicapi.ErrOverloaded
+	case errors.Is(err, api.ErrShardFull):
+		return publicapi.ErrShardFull
+	case errors.Is(err, api.ErrUnauthenticated):
+		return publicapi.ErrUnauthenticated
+	case errors.Is(err, api.ErrForbidden):
+		return publicapi.ErrForbidden
+	case errors.Is(err, api.ErrPreconditionFailed):
+		return publicapi.ErrPreconditionFailed
+	case errors.Is(err, api.ErrWriteCancelled):
+		return publicapi.ErrWriteCancelled
+	case errors.Is(err, api.ErrWriteIDReused):
+		return publicapi.ErrWriteIDReused
+	case errors.Is(err, api.ErrWriteIDExpired):
+		return publicapi.ErrWriteIDExpired
+	case errors.Is(err, api.ErrWriteIDInFuture):
+		return publicapi.ErrInvalidWriteID.WithDetail("%v", api.ErrWriteIDInFuture)
+	case errors.Is(err, api.ErrNoClusterTime):
+		return publicapi.ErrUnavailable.WithDetail("no majority of the nodes reported the same time: check their clocks and connections")
+	default:
+		return publicapi.ErrUnavailable
+	}
+}

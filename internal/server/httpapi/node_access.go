@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+)
+
+const statusCacheDuration = 100 * time.Millisecond
+
+// nodeAccess is what the handlers of both listeners need from the backend.
+type nodeAccess struct {
+	// lifetime ends at shutdown. An operation never uses the context of its request: a client that
+	// disconnects would otherwise free its admission while the backend still works for it.
+	lifetime             context.Context
+	backend              api.Backend
+	allowPlaintextTokens bool
+
+	statusMutex    sync.Mutex
+	cachedStatus   api.NodeStatus
+	statusCachedAt time.Time
+}
+
+// callWithTimeout runs one operation, with a timeout in case the event loop has stalled.
+func callWithTimeout[Result any](node *nodeAccess, start func(api.Operations, func(Result, error))) (Result, error) {
+	ctx, cancel := context.WithTimeout(node.lifetime, backendTimeout)
+	defer cancel()
+	return api.Call(ctx, node.backend, start)
+}
+
+func (node *nodeAccess) getStatus() (api.NodeStatus, error) {
+	return callWithTimeout(node, func(operations api.Operations, done func(api.NodeStatus, error)) {
+		done(operations.GetNodeStatus(), nil)
+	})
+}
+
+// getCachedStatus keeps public requests from making the event loop copy the directory for each of them.
+func (node *nodeAccess) getCachedStatus() (api.NodeStatus, error) {
+	node.statusMutex.Lock()
+	defer node.statusMutex.Unlock()
+	if time.Since(node.statusCachedAt) >= statusCacheDuration {
+		status, err := node.getStatus()
+		if err != nil {
+			return api.NodeStatus{}, err
+		}
+		node.cachedStatus, node.statusCachedAt = status, time.Now()
+	}
+	return node.cachedStatus, nil
+}
+
+// authorizer checks the tokens of one listener.
+type authorizer struct {
+	node    *nodeAccess
+	limiter *admission.Limiter[clientAddress]
+}
+
+func newAuthorizer(node *nodeAccess) authorizer {
+	return authorizer{node: node, limiter: admission.NewLimiter[clientAddress](authorizationAdmission)}
+}
+
+// authorizeRequest returns the request's token, if it has one of roles.
+func (authorizer authorizer) authorizeRequest(request *request, roles wire.Roles) (wire.Token, *publicapi.Problem) {
+	header, isPresent := request.headers.getHeader("Authorization")
+	if isPresent && !request.connection.isConfidential && !authorizer.node.allowPlaintextTokens {
+		return wire.Token{}, publicapi.ErrPlaintextToken.WithDetail("use https, and revoke this token if the network is not trusted")
+	}
+	hash, err := auth.ParseBearer(header)
+	if err != nil {
+		return wire.Token{}, publicapi.ErrUnauthenticated.WithDetail("%v", err)
+	}
+	if !authorizer.limiter.Acquire(request.connection.client, 1) {
+		return wire.Token{}, publicapi.ErrOverloaded
+	}
+	defer authorizer.limiter.Release(request.connection.client, 1)
+	token, err := callWithTimeout(authorizer.node, func(operations api.Operations, done func(wire.Token, error)) {
+		operations.Authorize(hash, roles, done)
+	})
+	if err != nil {
+		return wire.Token{}, getProblem(err)
+	}
+	return token, nil
+}

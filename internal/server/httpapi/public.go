@@ -1,0 +1,137 @@
+package httpapi
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+)
+
+// publicHandler serves clients. Nothing that it sends depends on placement.
+type publicHandler struct {
+	node             *nodeAccess
+	metrics          *requestMetrics
+	authorizer       authorizer
+	reads, responses *admission.Limiter[clientAddress]
+	writes, imports  *admission.Limiter[wire.Digest]
+	scans            *admission.Limiter[wire.Digest]
+	tokenRates       *tokenRates
+}
+
+func newPublicHandler(node *nodeAccess, metrics *requestMetrics) *publicHandler {
+	return &publicHandler{
+		node:       node,
+		metrics:    metrics,
+		authorizer: newAuthorizer(node),
+		reads:      admission.NewLimiter[clientAddress](readAdmission),
+		responses:  admission.NewLimiter[clientAddress](responseAdmission),
+		writes:     admission.NewLimiter[wire.Digest](writeAdmission),
+		imports:    admission.NewLimiter[wire.Digest](importAdmission),
+		scans:      admission.NewLimiter[wire.Digest](scanAdmission),
+		tokenRates: newTokenRates(),
+	}
+}
+
+func (handler *publicHandler) serveRequest(request *request) response {
+	startedAt := time.Now()
+	if !request.isContinued {
+		handler.metrics.requestCount.Add(1)
+	}
+	operation, result := handler.routeRequest(request)
+	if requestID, isPresent := request.headers.getHeader(publicapi.RequestIDHeader); isPresent {
+		result.extraHeaders = append(result.extraHeaders, header{publicapi.RequestIDHeader, string(requestID)})
+	}
+	if result.status != http.StatusContinue {
+		handler.metrics.recordResponse(operation, result.status, time.Since(startedAt))
+	}
+	return result
+}
+
+type routeFunc func(*publicHandler, *request) response
+
+// routeRequest also returns the name of the operation, for metrics.
+func (handler *publicHandler) routeRequest(request *request) (string, response) {
+	if request.method == http.MethodOptions {
+		return "other", newPreflightResponse()
+	}
+	path, query := splitTarget(request.target)
+	isRead := request.method == http.MethodGet || request.method == http.MethodHead
+	if suffix, hasPrefix := bytes.CutPrefix(path, []byte(publicapi.KeyValuePath)); hasPrefix && (len(suffix) == 0 || suffix[0] == '/') {
+		switch {
+		case isRead:
+			return "read", handler.serveRead(request, suffix, query)
+		case request.method == http.MethodPut || request.method == http.MethodDelete:
+			return "write", handler.serveWrite(request, suffix, query)
+		default:
+			return "other", newMethodNotAllowedResponse("GET, HEAD, PUT, DELETE, OPTIONS")
+		}
+	}
+	if routes, exists := bulkRoutes[string(path)]; exists {
+		return handler.serveBulkRoute(routes, request, query)
+	}
+	var serve routeFunc
+	switch string(path) {
+	case publicapi.ResolvePath:
+		if request.method != http.MethodPost {
+			return "other", newMethodNotAllowedResponse("POST, OPTIONS")
+		}
+		return "resolve", handler.serveResolve(request)
+	case publicapi.EndpointsPath:
+		serve = (*publicHandler).serveEndpoints
+	case publicapi.LivenessPath:
+		serve = (*publicHandler).serveLiveness
+	case publicapi.ReadinessPath:
+		serve = (*publicHandler).serveReadiness
+	default:
+		return "other", newProblemResponse(publicapi.ErrUnknownPath)
+	}
+	if !isRead {
+		return "other", newMethodNotAllowedResponse("GET, HEAD, OPTIONS")
+	}
+	return "other", serve(handler, request)
+}
+
+func newPreflightResponse() response {
+	return response{status: http.StatusNoContent, extraHeaders: []header{
+		{"Access-Control-Allow-Methods", "GET, HEAD, PUT, DELETE, POST"},
+		{"Access-Control-Allow-Headers", "Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, " + publicapi.WriteIDHeader},
+		{"Access-Control-Max-Age", "86400"},
+	}}
+}
+
+func (*publicHandler) serveLiveness(*request) response {
+	return response{status: http.StatusOK, contentType: "text/plain; charset=utf-8", body: []byte("ok\n")}
+}
+
+func (handler *publicHandler) serveReadiness(request *request) response {
+	if status, err := handler.node.getCachedStatus(); err != nil || !status.IsReady || request.connection.table.isDraining.Load() {
+		return newProblemResponse(publicapi.ErrNotReady)
+	}
+	return handler.serveLiveness(request)
+}
+
+func (handler *publicHandler) serveEndpoints(request *request) response {
+	status, err := handler.node.getCachedStatus()
+	if err != nil || len(status.Nodes) == 0 {
+		return newProblemResponse(publicapi.ErrNotReady)
+	}
+	size := 0
+	for _, node := range status.Nodes {
+		size += len(node.PublicURL) + len(`"",`)
+	}
+	client := request.connection.client
+	if !handler.responses.Acquire(client, size) {
+		return newProblemResponse(publicapi.ErrOverloaded)
+	}
+	endpoints := make([]string, len(status.Nodes))
+	for index, nodeIndex := range rand.Perm(len(endpoints)) {
+		endpoints[index] = status.Nodes[nodeIndex].PublicURL
+	}
+	result := newJSONResponse(publicapi.EndpointsResponse{Endpoints: endpoints})
+	result.onSent = func() { handler.responses.Release(client, size) }
+	return result
+}

@@ -1,0 +1,193 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxEchoedWriteIDSize limits how much of a malformed write ID is repeated in the response.
+const maxEchoedWriteIDSize = 64
+
+// serveWrite handles PUT and DELETE of a key.
+func (handler *publicHandler) serveWrite(request *request, pathSuffix, query []byte) response {
+	var id wire.WriteID
+	// Only this attempt can carry an ID that the server made, so refusing it is final.
+	refusalOutcome := api.OutcomeFailed
+	if text, isPresent := request.headers.getHeader(publicapi.WriteIDHeader); isPresent {
+		var problem *publicapi.Problem
+		if id, problem = parseWriteID(string(text)); problem != nil {
+			return newWriteProblemResponse(problem, string(text[:min(len(text), maxEchoedWriteIDSize)]), api.OutcomeFailed)
+		}
+		refusalOutcome = api.OutcomeNotAttempted
+	} else {
+		id = wire.WriteID(publicapi.NewWriteID())
+	}
+
+	write, token, problem := handler.checkWrite(request, pathSuffix, query)
+	if problem == nil && request.isBodyWithheld {
+		return response{status: http.StatusContinue}
+	}
+	var result api.WriteResult
+	if problem == nil {
+		write.ID = id
+		result, problem = handler.submitWrite(request, write, token)
+	}
+	switch result.Outcome {
+	case api.OutcomeSaved:
+		saved := newOutcomeResponse(id, result)
+		saved.version = result.Version
+		return saved
+	case "", api.OutcomeNotAttempted:
+		return newWriteProblemResponse(problem, formatWriteID(id), refusalOutcome)
+	default:
+		return newWriteProblemResponse(problem, formatWriteID(id), result.Outcome)
+	}
+}
+
+// checkWrite does every check that needs no body. Its result lacks ID and Value.
+func (handler *publicHandler) checkWrite(request *request, pathSuffix, query []byte) (api.WriteRequest, wire.Token, *publicapi.Problem) {
+	write := api.WriteRequest{IsDelete: request.method == http.MethodDelete}
+	token, problem := handler.authorizer.authorizeRequest(request, wire.RoleWrite)
+	if problem != nil {
+		return write, token, problem
+	}
+	write.TokenHash = token.Hash
+	if write.Key, problem = parseKey(pathSuffix, query); problem != nil {
+		return write, token, problem
+	}
+	if !strings.HasPrefix(write.Key, token.Prefix) {
+		return write, token, publicapi.ErrForbidden
+	}
+	if write.Condition, problem = parseCondition(request.headers); problem != nil || write.IsDelete {
+		return write, token, problem
+	}
+	return write, token, checkValueHeaders(request)
+}
+
+// checkValueHeaders refuses a body that is not the whole value, unencoded (RFC 9110, sections 8.4 and 14.5).
+func checkValueHeaders(request *request) *publicapi.Problem {
+	if _, isPresent := request.headers.getHeader("Content-Range"); isPresent {
+		return publicapi.ErrMalformedRequest.WithDetail("PUT replaces the whole value, so it takes no Content-Range")
+	}
+	if coding, _ := request.headers.getHeader("Content-Encoding"); len(coding) > 0 && !bytes.EqualFold(coding, []byte("identity")) {
+		return publicapi.ErrUnsupportedCoding
+	}
+	if request.contentLength > wire.MaxValueSize {
+		return newBodyTooLargeProblem(wire.MaxValueSize)
+	}
+	return nil
+}
+
+// submitWrite admits the write, reads its value and runs it. The outcome is empty if it was not submitted.
+func (handler *publicHandler) submitWrite(request *request, write api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
+	cost := max(request.contentLength, minWriteCost)
+	if write.IsDelete {
+		cost = minWriteCost
+	} else if request.contentLength < 0 {
+		cost = wire.MaxValueSize
+	}
+	if problem := handler.admitWrite(token, cost); problem != nil {
+		return api.WriteResult{}, problem
+	}
+	defer func() { handler.writes.Release(token.Hash, cost) }()
+	if !write.IsDelete {
+		var problem *publicapi.Problem
+		if write.Value, problem = request.readBody(wire.MaxValueSize); problem != nil {
+			return api.WriteResult{}, problem
+		}
+		if excess := cost - max(len(write.Value), minWriteCost); excess > 0 {
+			handler.writes.Release(token.Hash, excess)
+			cost -= excess
+		}
+	}
+	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+		operations.Write(write, done)
+	})
+	switch result.Outcome {
+	case api.OutcomeSaved:
+		return result, nil
+	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
+		return result, getProblem(err)
+	}
+	if errors.Is(err, api.ErrShardFull) {
+		// The outcome stays unknown, because a duplicate of the rejected proposal may still commit.
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrShardFull
+	}
+	return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrOutcomeUnknown
+}
+
+// admitWrite charges cost to token in handler.writes, unless it returns a problem.
+func (handler *publicHandler) admitWrite(token wire.Token, cost int) *publicapi.Problem {
+	if !handler.tokenRates.allowWrites(token, time.Now(), 1) {
+		return newRateLimitProblem(token)
+	}
+	if !handler.writes.Acquire(token.Hash, cost) {
+		return publicapi.ErrOverloaded
+	}
+	return nil
+}
+
+// serveResolve handles POST /v1/resolve. A refusal says nothing about the write, so its outcome is unknown.
+func (handler *publicHandler) serveResolve(request *request) response {
+	token, problem := handler.authorizer.authorizeRequest(request, wire.RoleWrite)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	if request.isBodyWithheld {
+		return response{status: http.StatusContinue}
+	}
+	body, problem := request.readBody(maxResolveBodySize)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	key, id, problem := parseResolveBody(body)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	result, problem := handler.submitResolve(api.ResolveRequest{ID: id, Key: key, TokenHash: token.Hash}, token)
+	if problem != nil {
+		return newWriteProblemResponse(problem, formatWriteID(id), api.OutcomeUnknown)
+	}
+	return newOutcomeResponse(id, result)
+}
+
+func (handler *publicHandler) submitResolve(resolve api.ResolveRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
+	if !strings.HasPrefix(resolve.Key, token.Prefix) {
+		return api.WriteResult{}, publicapi.ErrForbidden
+	}
+	if problem := handler.admitWrite(token, minWriteCost); problem != nil {
+		return api.WriteResult{}, problem
+	}
+	defer handler.writes.Release(token.Hash, minWriteCost)
+	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+		operations.Resolve(resolve, done)
+	})
+	if err == nil {
+		return result, nil
+	}
+	if problem := getProblem(err); problem != publicapi.ErrUnavailable {
+		return result, problem
+	}
+	return result, publicapi.ErrOutcomeUnknown
+}
+
+func newOutcomeResponse(id wire.WriteID, result api.WriteResult) response {
+	return newJSONResponse(publicapi.WriteResponse{Outcome: string(result.Outcome), Version: uint64(result.Version), WriteID: formatWriteID(id)})
+}
+
+func newWriteProblemResponse(problem *publicapi.Problem, writeID string, outcome api.Outcome) response {
+	extended := *problem
+	extended.WriteID, extended.Outcome = writeID, string(outcome)
+	return newProblemResponse(&extended)
+}
+
+func formatWriteID(id wire.WriteID) string { return uuid.UUID(id).String() }

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+)
+
+const (
+	// surveyInterval is the mean time between two surveys in the whole cluster, if every node is scraped.
+	surveyInterval = 5 * time.Second
+	// surveyLifetime is how long a node exports the result of its survey.
+	surveyLifetime = time.Minute
+	// scrapeTimeout bounds how long a scrape waits for the event loop and for a survey.
+	scrapeTimeout = 2 * time.Second
+)
+
+// clusterCollector exports the gauges that describe the whole cluster. Some need a survey, which asks every
+// shard. Each node surveys at an interval that grows with the node count, so the total cost is constant, and
+// which nodes report says nothing about placement.
+type clusterCollector struct {
+	service *admin.Service
+
+	mutex        sync.Mutex
+	nextSurveyAt time.Time
+
+	surveyMutex sync.Mutex
+	survey      adminapi.ClusterStatus
+	surveyedAt  time.Time
+}
+
+// Describe implements prometheus.Collector. It sends nothing, because the set of gauges varies.
+func (*clusterCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c *clusterCollector) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	status, err := c.service.GetNodeStatus(ctx)
+	if err != nil {
+		return
+	}
+	sink := metricSink(metrics)
+	sink.addFlag("relocation_paused", "1 if relocation is paused.", status.IsRelocationPaused)
+	sink.addGauge("clock_error_seconds", "How far this node's wall clock is ahead of the majority's.", status.ClockError.Seconds())
+	if !status.IsReady {
+		return
+	}
+	oldestAge := 0.0
+	for _, group := range status.Directory {
+		oldestAge = max(oldestAge, status.Time.ToTime().Sub(group.DrawnAt.ToTime()).Seconds())
+	}
+	sink.addGauge("oldest_group_age_seconds", "Age of the oldest group in this node's directory.", oldestAge)
+	c.runSurveyIfDue(ctx, len(status.Nodes))
+	c.surveyMutex.Lock()
+	defer c.surveyMutex.Unlock()
+	if age := time.Since(c.surveyedAt); age < surveyLifetime {
+		sink.addGauge("exposure_age_seconds", "Age of the oldest live placement, at this node's last survey. Aggregate with max.", c.survey.ExposureAgeSeconds)
+		sink.addGauge("unavailable_shards", "Shards that did not answer this node's last survey.", float64(c.survey.UnavailableShardCount))
+	}
+}
+
+// runSurveyIfDue waits for the survey until ctx ends. A slower one serves the next scrape.
+func (c *clusterCollector) runSurveyIfDue(ctx context.Context, nodeCount int) {
+	now, interval := time.Now(), surveyInterval*time.Duration(nodeCount)
+	if c.nextSurveyAt.IsZero() {
+		c.nextSurveyAt = now.Add(rand.N(interval) - surveyLifetime)
+	}
+	if now.Before(c.nextSurveyAt) {
+		return
+	}
+	c.nextSurveyAt = now.Add(interval)
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		surveyContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), surveyLifetime)
+		defer cancel()
+		if survey, err := c.service.GetClusterStatus(surveyContext, wire.Token{}); err == nil {
+			c.surveyMutex.Lock()
+			defer c.surveyMutex.Unlock()
+			c.survey, c.surveyedAt = survey, time.Now()
+		}
+	}()
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	}
+}

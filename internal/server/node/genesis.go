@@ -1,0 +1,62 @@
+package node
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+// firstTokenHolder is the holder of the token that a cluster is created with.
+const firstTokenHolder = "cluster-init"
+
+// GenesisOptions are the settings of a new cluster. A zero field selects its default.
+type GenesisOptions struct {
+	EpochDuration    time.Duration
+	RelocationPeriod time.Duration
+	ShardCount       int
+}
+
+// NewGenesis creates a cluster under a random ID. Each node's ID is its index in roster. token is the secret
+// of the cluster's first token, which has every role.
+func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wire.Genesis, token string, err error) {
+	if err := options.Validate(len(roster)); err != nil {
+		return wire.Genesis{}, "", err
+	}
+	token = auth.NewSecret()
+	now := wire.NewTimestamp(time.Now())
+	genesis = wire.Genesis{
+		CreatedAt:  now,
+		ShardCount: cmp.Or(options.ShardCount, placement.GetShardCount(len(roster))),
+		Tokens:     []wire.Token{{Hash: auth.HashSecret(token), Roles: wire.AllRoles, Holder: firstTokenHolder, CreatedAt: now}},
+		Settings: wire.Settings{
+			EpochDuration:    cmp.Or(options.EpochDuration, config.DefaultEpochDuration),
+			RelocationPeriod: cmp.Or(options.RelocationPeriod, config.DefaultRelocationPeriod),
+		},
+	}
+	_, _ = rand.Read(genesis.ClusterID[:]) // crypto/rand.Read never fails.
+	for index, entry := range roster {
+		genesis.Nodes = append(genesis.Nodes, entry.ToNode(wire.NodeID(index)))
+	}
+	return genesis, token, nil
+}
+
+// Validate checks the options for a cluster of nodeCount nodes.
+func (options GenesisOptions) Validate(nodeCount int) error {
+	switch {
+	case nodeCount < 1 || nodeCount > config.MaxNodeCount:
+		return fmt.Errorf("the node count is %d, expected 1 to %d", nodeCount, config.MaxNodeCount)
+	case options.ShardCount < 0 || options.ShardCount > config.MaxShardCount:
+		return fmt.Errorf("the shard count is %d, expected 1 to %d", options.ShardCount, config.MaxShardCount)
+	case options.EpochDuration != 0 && options.EpochDuration < config.MinEpochDuration:
+		return fmt.Errorf("the epoch is %v, expected at least %v", options.EpochDuration, config.MinEpochDuration)
+	case options.RelocationPeriod != 0 && options.RelocationPeriod < config.MinRelocationPeriod:
+		return fmt.Errorf("the relocation period is %v, expected at least %v", options.RelocationPeriod, config.MinRelocationPeriod)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+// identity is what a node reads from its key file and its cluster file.
+type identity struct {
+	privateKey ed25519.PrivateKey
+	genesis    wire.Genesis
+	self       wire.Node
+}
+
+func loadIdentity(configuration config.Node) (identity, error) {
+	privateKey, err := config.LoadKeyFile(configuration.KeyFile)
+	if err != nil {
+		return identity{}, fmt.Errorf("key_file: %w", err)
+	}
+	genesis, err := config.LoadGenesis(configuration.ClusterFile)
+	if err != nil {
+		return identity{}, fmt.Errorf("cluster_file: %w", err)
+	}
+	self, exists := FindRosterEntry(genesis, privateKey)
+	if !exists {
+		return identity{}, fmt.Errorf(`no node in %s has the public key %s of %s: unless the node was removed, copy the output of "shiftkv cluster export" there`,
+			configuration.ClusterFile, config.FormatPublicKey(config.GetPublicKey(privateKey)), configuration.KeyFile)
+	}
+	return identity{privateKey, genesis, self}, nil
+}
+
+// FindRosterEntry returns the node that has privateKey in the newest roster of a cluster file.
+func FindRosterEntry(genesis wire.Genesis, privateKey ed25519.PrivateKey) (entry wire.Node, exists bool) {
+	publicKey := config.GetPublicKey(privateKey)
+	for _, entry := range config.GetLatestRoster(genesis) {
+		if slices.Contains(entry.PublicKeys, publicKey) {
+			return entry, true
+		}
+	}
+	return entry, false
+}

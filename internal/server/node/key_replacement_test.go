@@ -1,0 +1,102 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+// TestKeyReplacementSurvivesCrashes restarts the node from its files after every local step, while commits
+// are lost or arrive late, and further replacements are requested.
+func TestKeyReplacementSurvivesCrashes(t *testing.T) {
+	// A digit commits that pending proposal, a dash commits none yet, and r requests another replacement.
+	for _, events := range []string{"", "-0", "--1", "0-0", "00-", "-r", "0r", "00r", "00-r-0", "000r", "-0-0-0r"} {
+		t.Run(events, func(t *testing.T) { runKeyReplacement(t, events) })
+	}
+}
+
+func runKeyReplacement(t *testing.T, events string) {
+	require := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	directory := t.TempDir()
+	configuration := config.Node{KeyFile: filepath.Join(directory, "node.key"), ClusterFile: filepath.Join(directory, "cluster.yaml")}
+	firstKey, err := config.CreateKeyFile(configuration.KeyFile)
+	require(err)
+	genesis, _, err := NewGenesis([]config.RosterEntry{{Address: "127.0.0.1:1", PublicURL: "http://a", PublicKey: firstKey, Host: "a"}}, GenesisOptions{})
+	require(err)
+	require(config.WriteGenesis(configuration.ClusterFile, genesis))
+
+	self, version := genesis.Nodes[0], wire.Version(1)
+	var proposals []wire.Node
+	var generatedKeys, compromisedKeys []wire.PublicKey
+	commit := func(node wire.Node) { self, version, proposals = node, version+1, nil }
+	requestReplacement := func() {
+		requested := self
+		requested.PendingSteps, compromisedKeys = wire.KeyReplacementSteps, append(slices.Clone(generatedKeys), firstKey)
+		commit(requested)
+	}
+	restartAndPropose := func() {
+		loaded, err := loadIdentity(configuration)
+		require(err)
+		if !slices.Contains(self.PublicKeys, config.GetPublicKey(loaded.privateKey)) {
+			t.Fatal("peers would refuse the key in the key file")
+		}
+		if self.PendingSteps == 0 {
+			return
+		}
+		agent := &rosterAgent{
+			service: &admin.Service{Genesis: loaded.genesis}, configuration: configuration, logger: slog.New(slog.DiscardHandler),
+			privateKey: loaded.privateKey, setPrivateKey: func(ed25519.PrivateKey) {},
+		}
+		proposal, err := agent.performKeyStep(api.Catalog{Version: version, Nodes: []wire.Node{self}}, self)
+		require(err)
+		proposals, generatedKeys = append(proposals, proposal), append(generatedKeys, proposal.PublicKeys...)
+	}
+
+	requestReplacement()
+	for _, event := range events {
+		if restartAndPropose(); event == 'r' {
+			requestReplacement()
+		} else if event != '-' {
+			commit(proposals[event-'0'])
+		}
+	}
+	for stepCount := 0; self.PendingSteps != 0 && stepCount < 4; stepCount++ {
+		restartAndPropose()
+		commit(proposals[len(proposals)-1])
+	}
+	restartAndPropose()
+	if self.PendingSteps != 0 || len(self.PublicKeys) != 1 || slices.Contains(compromisedKeys, self.PublicKeys[0]) {
+		t.Fatalf("the replacement ended with %+v", self)
+	}
+}
+
+func TestStepBarrierWaitsForStragglersUntilTheTimeout(t *testing.T) {
+	nodes := []wire.Node{{PendingSteps: wire.StepSaveKeys | wire.StepSwitchKey}, {PendingSteps: wire.KeyReplacementSteps}, {PendingSteps: wire.KeyReplacementSteps}}
+	var barrier stepBarrier
+	start := time.Now()
+	requireOpen := func(elapsed time.Duration, expected bool) {
+		t.Helper()
+		if barrier.isOpen(wire.StepSaveKeys, nodes, start.Add(elapsed)) != expected {
+			t.Fatalf("after %v, expected isOpen to be %t", elapsed, expected)
+		}
+	}
+	requireOpen(0, false)
+	nodes[1] = nodes[0]
+	requireOpen(stragglerTimeout, false)
+	requireOpen(2*stragglerTimeout-1, false)
+	requireOpen(2*stragglerTimeout, true)
+	nodes[2] = nodes[0]
+	requireOpen(2*stragglerTimeout, true)
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
+)
+
+// DrainTimeout is how long a node that is stopping waits for the requests in progress.
+const DrainTimeout = 10 * time.Second
+
+// servedOperations adds the lifecycle of the process to the readiness of the protocol code.
+type servedOperations struct {
+	*core.Node
+	isStopping atomic.Bool
+}
+
+// GetNodeStatus implements api.Operations.
+func (s *servedOperations) GetNodeStatus() api.NodeStatus {
+	status := s.Node.GetNodeStatus()
+	_, isInRoster := admin.FindNode(status.Nodes, status.ID)
+	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load()
+	return status
+}
+
+// ConfigurationError is an error in a node's configuration, key file or cluster file.
+type ConfigurationError struct {
+	Cause error
+}
+
+func (e *ConfigurationError) Error() string { return e.Cause.Error() }
+
+func (e *ConfigurationError) Unwrap() error { return e.Cause }
+
+// ExitCode tells a supervisor that a restart cannot help.
+func (e *ConfigurationError) ExitCode() int { return storage.ExitCodePermanent }

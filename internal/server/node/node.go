@@ -1,0 +1,227 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/audit"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/eventloop"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
+	"github.com/jorvik-press/shiftkv/internal/server/transport"
+)
+
+// Node is a running node. Its methods are goroutine-safe.
+type Node struct {
+	logger    *slog.Logger
+	loop      *eventloop.Loop
+	store     *storage.Store
+	transport *transport.Transport
+	network   batchedNetwork
+	core      *core.Node
+	served    servedOperations
+	server    *httpapi.Server
+	gcTuner   *gcTuner
+
+	shutdownDelay time.Duration
+	// stopAgent returns once the rosterAgent has ended.
+	stopAgent func()
+}
+
+var _ api.Backend = (*Node)(nil)
+
+// Start opens the data directory and the listeners. The caller must then call Wait. An error that a restart
+// cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
+// garbage collector's target and the timer slack for the whole process.
+func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
+	loaded, err := loadIdentity(configuration)
+	if err != nil {
+		return nil, &ConfigurationError{Cause: err}
+	}
+	configuration.CacheSize = cmp.Or(configuration.CacheSize, config.GetDefaultCacheSize(len(config.GetLatestRoster(loaded.genesis))))
+	raiseTimerSlack()
+	n := &Node{logger: logger.With("node", loaded.self.ID), shutdownDelay: configuration.ShutdownDelay}
+	n.loop = eventloop.New(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch})
+	n.gcTuner = newGCTuner(n.loop)
+	if err := n.startComponents(configuration, loaded); err != nil {
+		if closeErr := n.closeComponents(); closeErr != nil && !errors.Is(err, closeErr) {
+			err = errors.Join(err, closeErr)
+		}
+		return nil, err
+	}
+	n.logger.Info("node started", "peer_address", loaded.self.Address, "public_listen", configuration.PublicListen,
+		"admin_listen", configuration.AdminListen, "data_directory", configuration.DataDirectory)
+	return n, nil
+}
+
+func (n *Node) startComponents(configuration config.Node, loaded identity) (err error) {
+	n.store, err = storage.Open(storage.Options{
+		Directory: configuration.DataDirectory,
+		Owner: storage.Owner{
+			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
+		},
+		Loop:      n.loop,
+		CacheSize: configuration.CacheSize,
+		Logger:    n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.transport, err = transport.Listen(transport.Config{
+		ClusterID:     loaded.genesis.ClusterID,
+		NodeID:        loaded.self.ID,
+		PrivateKey:    loaded.privateKey,
+		ListenAddress: cmp.Or(configuration.PeerListen, loaded.self.Address),
+		Logger:        n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.network.Network = n.transport
+	if err := n.startCore(configuration, loaded); err != nil {
+		return err
+	}
+	n.transport.Start(n.deliverMessages)
+	service := &admin.Service{Backend: n, Genesis: loaded.genesis}
+	n.server, err = httpapi.Start(httpapi.Config{
+		Genesis:              loaded.genesis,
+		AuditLog:             audit.NewLog(configuration.AuditFile),
+		Backend:              n,
+		PublicListen:         configuration.PublicListen,
+		AdminListen:          configuration.AdminListen,
+		PublicTLS:            httpapi.TLSFiles(configuration.PublicTLS),
+		AdminTLS:             httpapi.TLSFiles(configuration.AdminTLS),
+		AllowPlaintextTokens: configuration.AllowPlaintextTokens,
+		MaxConnections:       configuration.MaxConnections,
+		Registry:             newRegistry(n.transport, n.store, service),
+		Logger:               n.logger,
+	})
+	if err == nil {
+		n.startAgent(&rosterAgent{
+			service: service, configuration: configuration, logger: n.logger, privateKey: loaded.privateKey, setPrivateKey: n.transport.SetPrivateKey,
+		})
+	}
+	return err
+}
+
+func (n *Node) startAgent(agent *rosterAgent) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { agent.run(ctx) })
+	n.stopAgent = func() {
+		cancel()
+		if n.store.GetFailure() == nil { // After a failure, the agent may be blocked on the event loop.
+			running.Wait()
+		}
+	}
+}
+
+func (n *Node) startCore(configuration config.Node, loaded identity) error {
+	environment := env.Env{Clock: n.loop, Network: &n.network, Disk: n.store, Random: rand.New(&systemSource{}), Logger: n.logger}
+	results := make(chan error, 1)
+	// core.New scans the store, and can block forever if Pebble fails in the background meanwhile.
+	go n.loop.Run(func() {
+		var err error
+		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: configuration.CacheSize})
+		n.served.Node = n.core
+		results <- err
+	})
+	select {
+	case err := <-results:
+		if err == nil {
+			return nil
+		}
+		return cmp.Or[error](n.store.GetFailure(), &storage.Error{Kind: storage.KindDamaged, Directory: configuration.DataDirectory, Cause: err})
+	case <-n.store.Failed():
+		return n.store.GetFailure()
+	}
+}
+
+func (n *Node) flushBatch() {
+	n.store.Flush()
+	n.transport.Flush()
+}
+
+func (n *Node) deliverMessages(batch []transport.Message) {
+	// The transport reuses batch, and the task may run after this call has returned.
+	messages := slices.Clone(batch)
+	n.loop.Run(func() {
+		for _, message := range messages {
+			n.core.HandleMessage(message.From, message.Payload)
+		}
+	})
+}
+
+// Submit implements api.Backend. Code on the event loop must not call it. A node that has stopped discards task.
+func (n *Node) Submit(task func(api.Operations)) {
+	n.loop.Run(func() {
+		n.gcTuner.countOperation()
+		task(&n.served)
+	})
+}
+
+// SetLayoutFrozen stops or resumes rotation and relocation on this node. A frozen layout removes the
+// protection against an insider, so it exists only for the harness's control run.
+func (n *Node) SetLayoutFrozen(isFrozen bool) {
+	n.loop.Run(func() { n.core.SetLayoutFrozen(isFrozen) })
+}
+
+// GetClientRequestCount returns the number of requests that the public listener has received.
+func (n *Node) GetClientRequestCount() uint64 { return n.server.GetClientRequestCount() }
+
+// GetTransportCounters returns the totals of the peer transport.
+func (n *Node) GetTransportCounters() transport.Counters { return n.transport.GetCounters() }
+
+// Wait blocks until ctx ends or the store fails, and then stops the node. When ctx ends, the node fails /readyz
+// but serves for its shutdown delay, the requests in progress then get DrainTimeout, and the result is nil.
+// Wait must be called exactly once.
+func (n *Node) Wait(ctx context.Context) error {
+	drainTimeout := DrainTimeout
+	select {
+	case <-ctx.Done():
+		n.logger.Info("node is stopping")
+		n.served.isStopping.Store(true)
+		time.Sleep(n.shutdownDelay)
+	case <-n.store.Failed():
+		drainTimeout = 0
+	}
+	n.stopAgent()
+	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if err := n.server.Shutdown(drainContext); err != nil && drainTimeout > 0 {
+		n.logger.Warn("requests were still in progress when the node stopped", "error", err)
+	}
+	return n.closeComponents()
+}
+
+// closeComponents closes what Start has opened, other than the HTTP listeners.
+func (n *Node) closeComponents() error {
+	if n.store == nil {
+		return nil
+	}
+	loopClosed := make(chan struct{})
+	go func() {
+		n.loop.Close()
+		close(loopClosed)
+	}()
+	select {
+	case <-loopClosed:
+	case <-n.store.Failed():
+	}
+	var transportErr error
+	if n.transport != nil {
+		transportErr = n.transport.Close()
+	}
+	return cmp.Or(n.store.Close(), transportErr)
+}

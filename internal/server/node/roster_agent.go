@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+const (
+	rosterPollInterval = 500 * time.Millisecond
+	// contentionDelay, times the number of nodes that have the same step due, bounds the random delay before a
+	// step. Updates of the catalog are conditional on its version, so simultaneous ones conflict.
+	contentionDelay = 30 * time.Millisecond
+	// saveDelayPerNode, times the size of the roster, is how long the catalog must be unchanged before a routine
+	// rewrite of the cluster file, unless the last rewrite is maxSaveDelay old.
+	saveDelayPerNode = 20 * time.Millisecond
+	maxSaveDelay     = 30 * time.Second
+	errorLogInterval = time.Minute
+)
+
+// rosterAgent keeps the cluster file current, and performs the node's wire.NodeSteps. All its state is in the
+// catalog and in files, so a process that restarts continues where the last one ended.
+type rosterAgent struct {
+	service       *admin.Service
+	configuration config.Node
+	logger        *slog.Logger
+	privateKey    ed25519.PrivateKey
+	setPrivateKey func(ed25519.PrivateKey)
+
+	// savedNodes is the roster in the cluster file, as of savedVersion.
+	savedNodes   []wire.Node
+	savedVersion wire.Version
+	savedAt      time.Time
+	// polledVersion is the catalog version of the last poll, which a poll first saw at changedAt.
+	polledVersion wire.Version
+	changedAt     time.Time
+	barrier       stepBarrier
+}
+
+// run returns when ctx ends.
+func (a *rosterAgent) run(ctx context.Context) {
+	a.savedNodes, a.savedVersion = config.GetLatestRoster(a.service.Genesis), max(1, a.service.Genesis.LaterVersion)
+	var loggedAt time.Time
+	for sleepUntilDone(ctx, rosterPollInterval) {
+		err := a.pollRoster(ctx)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, api.ErrPreconditionFailed) && time.Since(loggedAt) >= errorLogInterval {
+			loggedAt = time.Now()
+			a.logger.Warn("cannot follow a change of the roster, and will retry", "error", err)
+		}
+	}
+}
+
+// sleepUntilDone reports whether delay has passed before ctx ended.
+func sleepUntilDone(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}
+
+func (a *rosterAgent) pollRoster(ctx context.Context) error {
+	status, err := a.service.GetNodeStatus(ctx)
+	if err != nil {
+		return err
+	}
+	var saveErr error
+	if a.isSaveDue(status.CatalogVersion, len(status.Nodes), time.Now()) {
+		saveErr = a.saveRoster(status.Nodes, status.CatalogVersion)
+	}
+	self, _ := admin.FindNode(status.Nodes, status.ID)
+	step := getNextStep(self)
+	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
+		return saveErr
+	}
+	if !sleepUntilDone(ctx, rand.N(contentionDelay*time.Duration(countNodesAtStep(status.Nodes, step)))) {
+		return nil
+	}
+	return errors.Join(saveErr, a.performStep(ctx, status.ID))
+}
+
+// performStep acts only on a linearizable catalog, and commits only if that catalog is still current.
+func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
+	catalog, err := a.service.GetCatalog(ctx, true)
+	if err != nil {
+		return err
+	}
+	self, _ := admin.FindNode(catalog.Nodes, id)
+	step := getNextStep(self)
+	// A process whose key is not in its entry has been replaced, and must not take the entry back.
+	if !a.barrier.isOpen(step, catalog.Nodes, time.Now()) || !slices.Contains(self.PublicKeys, config.GetPublicKey(a.privateKey)) {
+		return nil
+	}
+	var update api.CatalogUpdate
+	if step == wire.StepJoin {
+		measureTime := func() (wire.Timestamp, error) { return a.service.MeasureClusterTime(ctx) }
+		update, err = admin.PlanJoin(catalog, self, a.service.Genesis.ShardCount, measureTime)
+	} else {
+		self, err = a.performKeyStep(catalog, self)
+		update.PutNodes = []wire.Node{self}
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := a.service.CommitUpdate(ctx, catalog.Version, update); err != nil {
+		return err
+	}
+	switch {
+	case step == wire.StepJoin:
+		a.logger.Info("node joined the cluster")
+	case self.PendingSteps == 0:
+		a.logger.Info("node replaced its key", "public_key", config.FormatPublicKey(self.PublicKeys[0]))
+	}
+	// Without this, the next poll could see the step as pending until gossip delivers the update.
+	_, err = a.service.GetCatalog(ctx, true)
+	return err
+}
+
+// isSaveDue debounces routine rewrites of the cluster file. When many nodes join or replace their keys, every poll
+// sees a new roster, and a rewrite parses and encodes all of it (journal/node-changes.md).
+func (a *rosterAgent) isSaveDue(version wire.Version, nodeCount int, now time.Time) bool {
+	if version != a.polledVersion {
+		a.polledVersion, a.changedAt = version, now
+	}
+	delay := (saveDelayPerNode * time.Duration(nodeCount)).Truncate(rosterPollInterval)
+	return now.Sub(a.changedAt) >= delay || now.Sub(a.savedAt) >= maxSaveDelay
+}
+
+// saveRoster makes the cluster file hold nodes, or a newer roster.
+func (a *rosterAgent) saveRoster(nodes []wire.Node, version wire.Version) error {
+	if version <= a.savedVersion {
+		return nil
+	}
+	genesis := a.service.Genesis
+	genesis.LaterNodes, genesis.LaterVersion = slices.Clone(nodes), version
+	for index := range genesis.LaterNodes {
+		genesis.LaterNodes[index].PendingSteps = 0
+	}
+	if !reflect.DeepEqual(genesis.LaterNodes, a.savedNodes) {
+		a.savedAt = time.Now()
+		if err := config.UpdateClusterFile(a.configuration.ClusterFile, genesis); err != nil {
+			return fmt.Errorf("update cluster_file: %w", err)
+		}
+	}
+	a.savedNodes, a.savedVersion = genesis.LaterNodes, version
+	return nil
+}

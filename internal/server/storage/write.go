@@ -1,0 +1,149 @@
+package storage
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+)
+
+const (
+	// overloadedWriteBytes is the size of the write queue at which IsOverloaded becomes true.
+	overloadedWriteBytes = 16 << 20
+	// maxQueuedWriteBytes is the size of the write queue at which the store fails. Write can neither block nor
+	// refuse, so this is what limits memory when the disk hangs.
+	maxQueuedWriteBytes = 256 << 20
+	// requestOverheadBytes approximates the memory of a request or a mutation, without its keys and value.
+	requestOverheadBytes = 96
+	// targetPebbleBatchBytes splits a group into several Pebble batches. A batch of half a memtable or more
+	// would force a flush.
+	targetPebbleBatchBytes = 256 << 10
+	// After a sync that at least busyWriteCount writes have shared, the next one starts no earlier than
+	// busySyncInterval after its start. A lone writer never waits. See journal/speed.md.
+	busyWriteCount   = 4
+	busySyncInterval = 2 * time.Millisecond
+)
+
+type writeRequest struct {
+	mutations []env.Mutation
+	onDurable func()
+	size      int64
+}
+
+// Write implements env.Disk.
+func (s *Store) Write(mutations []env.Mutation, onDurable func()) {
+	size := int64(requestOverheadBytes)
+	for _, mutation := range mutations {
+		size += int64(requestOverheadBytes + len(mutation.Key) + len(mutation.Value) + len(mutation.End))
+	}
+	if s.queuedWriteBytes.Add(size) > maxQueuedWriteBytes {
+		s.failure.fail(&Error{Kind: KindUnavailable,
+			Cause: fmt.Errorf("more than %d MiB of writes are waiting for the disk", maxQueuedWriteBytes>>20)})
+	}
+	if s.GetFailure() == nil {
+		s.writes.add(writeRequest{mutations, onDurable, size})
+	}
+}
+
+// IsOverloaded implements env.Disk.
+func (s *Store) IsOverloaded() bool {
+	return s.freeSpace.isLow() || s.queuedWriteBytes.Load() >= overloadedWriteBytes
+}
+
+// runWriter commits everything that is queued as one group, with at most one fsync.
+func (s *Store) runWriter() {
+	for {
+		group := s.writes.take(math.MaxInt)
+		if group == nil {
+			return
+		}
+		startTime := time.Now()
+		var callbacks []func()
+		var groupSize int64
+		for _, request := range group {
+			groupSize += request.size
+			if request.onDurable != nil {
+				callbacks = append(callbacks, request.onDurable)
+			}
+		}
+		if err := callRecovering(func() error { return s.commitGroup(group, len(callbacks) > 0) }); err != nil {
+			s.failure.fail(describeRuntimeError(err))
+		}
+		if s.GetFailure() != nil {
+			return
+		}
+		s.queuedWriteBytes.Add(-groupSize)
+		s.counters.writes.Add(uint64(len(group)))
+		if len(callbacks) > 0 {
+			s.loop.Run(func() {
+				for _, onDurable := range callbacks {
+					onDurable()
+				}
+			})
+		}
+		if len(callbacks) >= busyWriteCount {
+			time.Sleep(busySyncInterval - time.Since(startTime))
+		}
+	}
+}
+
+// commitGroup syncs only the last batch. That covers the earlier ones, because Pebble writes its log in order
+// and syncs a log file before it starts the next.
+func (s *Store) commitGroup(group []writeRequest, needsSync bool) error {
+	batch := s.database.NewBatch()
+	for _, request := range group {
+		if batch.Len() >= targetPebbleBatchBytes {
+			if err := s.commitBatch(batch, false); err != nil {
+				return err
+			}
+			batch = s.database.NewBatch()
+		}
+		for _, mutation := range request.mutations {
+			if err := addMutation(batch, mutation); err != nil {
+				return err
+			}
+		}
+	}
+	return s.commitBatch(batch, needsSync)
+}
+
+func (s *Store) commitBatch(batch *pebble.Batch, needsSync bool) error {
+	needsCommit := !batch.Empty() || (needsSync && s.hasUnsyncedWrites)
+	if !needsCommit {
+		return batch.Close()
+	}
+	// This also keeps the batch from being empty, in which case Pebble would skip its sync.
+	if err := s.addSequenceKey(batch); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	if err := batch.Commit(&pebble.WriteOptions{Sync: needsSync}); err != nil {
+		return err
+	}
+	s.hasUnsyncedWrites = !needsSync
+	if needsSync {
+		s.counters.syncs.Add(1)
+		s.counters.syncNanoseconds.Add(uint64(time.Since(startTime)))
+	}
+	return batch.Close()
+}
+
+func addMutation(batch *pebble.Batch, mutation env.Mutation) error {
+	switch mutation.Kind {
+	case env.MutationSet:
+		return batch.Set(mutation.Key, mutation.Value, nil)
+	case env.MutationDelete:
+		return batch.Delete(mutation.Key, nil)
+	case env.MutationDeleteRange:
+		// An empty or inverted range has no keys, and Pebble does not accept it as a tombstone.
+		if string(mutation.Key) >= string(mutation.End) {
+			return nil
+		}
+		return batch.DeleteRange(mutation.Key, mutation.End, nil)
+	default:
+		return fmt.Errorf("unknown mutation kind %d", mutation.Kind)
+	}
+}

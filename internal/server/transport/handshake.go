@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"slices"
+	"time"
+)
+
+// pendingHandshake is the local half of the next session with one peer. Unauthenticated input can create
+// it, but only an echo of its challenge consumes it, so spoofed packets cannot disturb a handshake.
+// Because it is consumed once, no session key is derived twice, and a replay never resets a counter.
+type pendingHandshake struct {
+	challenge challenge
+	identity  *identity
+}
+
+// getPendingHandshake returns nil if no identity can be generated. The caller holds mutex.
+func (t *Transport) getPendingHandshake(p *peer, now time.Duration) *pendingHandshake {
+	if t.identity == nil || now-t.identity.createdAt > identityLifetime {
+		var err error
+		if t.identity, err = newIdentity(t.clusterID, t.nodeID, t.privateKey, now); err != nil {
+			t.counters.addDrops(DropAuthentication, 1)
+			return nil
+		}
+	}
+	if p.handshake == nil || p.handshake.identity != t.identity {
+		p.handshake = &pendingHandshake{identity: t.identity}
+		_, _ = rand.Read(p.handshake.challenge[:]) // rand.Read never returns an error.
+	}
+	return p.handshake
+}
+
+// addHello requires a free slot in batch. The caller holds mutex.
+func (t *Transport) addHello(batch *sendBatch, p *peer, now time.Duration) {
+	if pending := t.getPendingHandshake(p, now); pending != nil {
+		t.addHandshakePacket(batch, p, packetHello, &handshakeBlock{challenge: pending.challenge}, now)
+	}
+}
+
+// answerHello has no rate limit: spoofed hellos would exhaust it and block the real peer. It requires a
+// free slot in batch. The caller holds mutex.
+func (t *Transport) answerHello(batch *sendBatch, p *peer, hello *packet, now time.Duration) {
+	peerChallenge := decodeHandshakeBlock(hello.handshake).challenge
+	if p.current.canSend() && isSameChallenge(p.current.peerChallenge, peerChallenge) {
+		t.scheduleReply(p, p.current)
+	} else if pending := t.getPendingHandshake(p, now); pending != nil {
+		offer := handshakeBlock{challenge: pending.challenge, echo: peerChallenge, credential: pending.identity.credential}
+		t.addHandshakePacket(batch, p, packetOffer, &offer, now)
+	}
+}
+
+func (t *Transport) addHandshakePacket(batch *sendBatch, p *peer, kind packetType, block *handshakeBlock, now time.Duration) {
+	batch.addDatagram(appendHandshakeBlock(appendPacketPrefix(batch.getBuffer(), kind, t.nodeID), block), p, now)
+}
+
+// isChallengeEchoed reports whether the sender of an offer or accept packet receives at the address of p.
+func (p *peer) isChallengeEchoed(received *packet) bool {
+	return p.handshake != nil && received.handshake != nil &&
+		isSameChallenge(p.handshake.challenge, decodeHandshakeBlock(received.handshake).echo)
+}
+
+func isSameChallenge(first, second challenge) bool {
+	return subtle.ConstantTimeCompare(first[:], second[:]) == 1
+}
+
+// completeHandshake consumes the pending handshake, and returns the new current session or nil. It requires
+// isChallengeEchoed. Only the receiver goroutine calls it. It releases mutex, which the caller holds,
+// during the public-key operations.
+func (t *Transport) completeHandshake(p *peer, received *packet, now time.Duration) *session {
+	pending, peerKeys, block := p.handshake, p.keys, decodeHandshakeBlock(received.handshake)
+	t.mutex.Unlock()
+	created, err := pending.identity.deriveSession(p.id, peerKeys, &block)
+	t.mutex.Lock()
+	if p.handshake == pending {
+		p.handshake = nil
+	}
+	if err != nil || !slices.Contains(p.keys, created.peerKey) {
+		t.counters.addDrops(DropAuthentication, 1)
+		return nil
+	}
+	created.createdAt = now
+	p.previous, p.current = p.current, created
+	p.responses = responseTracker{}
+	t.counters.handshakes.Add(1)
+	t.scheduleReply(p, created)
+	return created
+}

@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+)
+
+// receiver is the state of the one goroutine that reads the UDP socket.
+type receiver struct {
+	*Transport
+	reassembler *reassembler
+	// replies holds offers and returned packets: at most one for each datagram of a read.
+	replies  *sendBatch
+	messages []Message
+	now      time.Duration
+}
+
+func newReceiver(t *Transport) *receiver {
+	return &receiver{Transport: t, reassembler: newReassembler(&t.counters), replies: new(sendBatch)}
+}
+
+func (r *receiver) receiveDatagrams() {
+	if err := r.socket.readBatches(r.handleBatch); err != nil && !r.isClosed() {
+		r.logger.Error("stopped reading the peer UDP socket", "error", err)
+	}
+}
+
+func (r *receiver) handleBatch(datagrams []addressedDatagram) {
+	r.now = r.getTime()
+	for _, datagram := range datagrams {
+		r.handleDatagram(datagram.content, datagram.address)
+	}
+	r.counters.packetsIn.Add(uint64(len(datagrams)))
+	r.counters.bytesIn.Add(getTotalSize(datagrams))
+	r.socket.writeBatch(r.replies, &r.counters)
+	if len(r.messages) > 0 {
+		r.deliver(r.messages)
+		clear(r.messages)
+		r.messages = r.messages[:0]
+	}
+	// This follows deliver, so that a response can serve as the confirmation of a new session.
+	r.flushReadyPeers()
+}
+
+func (r *receiver) handleDatagram(datagram []byte, source netip.AddrPort) {
+	received, isValid := decodePacket(datagram)
+	if !isValid {
+		r.counters.addDrops(DropMalformed, 1)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	p := r.peers[received.sender]
+	switch {
+	case p == nil || p.address != source:
+		r.counters.addDrops(DropUnknownSource, 1)
+	case received.kind == packetHello:
+		r.answerHello(r.replies, p, &received, r.now)
+	case received.kind == packetOffer && p.isChallengeEchoed(&received):
+		r.completeHandshake(p, &received, r.now)
+	case received.kind == packetOffer:
+		r.counters.addDrops(DropUnknownSession, 1)
+	case received.isReturned:
+		r.handleReturnedPacket(p, &received)
+	default:
+		r.handleSealedPacket(p, &received, datagram)
+	}
+}
+
+func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte) {
+	s := p.findSession(received.sessionID)
+	if s == nil && !p.isChallengeEchoed(received) {
+		r.counters.addDrops(DropUnknownSession, 1)
+		returned := appendPacketPrefix(r.replies.getBuffer(), received.kind|packetReturnedFlag, r.nodeID)
+		r.replies.addDatagram(append(returned, datagram[packetPrefixSize:]...), p, r.now)
+		return
+	}
+	if s == nil {
+		if s = r.completeHandshake(p, received, r.now); s == nil {
+			return
+		}
+	}
+	plaintext, isAuthentic := s.openPacket(received, p.id)
+	if !isAuthentic {
+		r.counters.addDrops(DropAuthentication, 1)
+		return
+	}
+	if !s.receivedWindow.recordCounter(received.counter) {
+		r.counters.addDrops(DropReplay, 1)
+		return
+	}
+	r.confirmSession(p, s)
+	if received.kind == packetAccept {
+		r.scheduleReply(p, s)
+	}
+	r.visitFrames(plaintext, func(decoded frame) { r.handleFrame(p, s, &decoded) })
+}
+
+// confirmSession records that the peer has s.
+func (r *receiver) confirmSession(p *peer, s *session) {
+	s.unconfirmedBlock = nil
+	p.retryInterval, p.responses = 0, responseTracker{}
+	if s == p.current && r.now-s.createdAt > previousSessionLifetime {
+		p.previous = nil
+	}
+	if p.outbound != nil {
+		p.outbound.reportSession(s)
+	}
+}
+
+func (r *receiver) handleFrame(p *peer, s *session, decoded *frame) {
+	switch decoded.kind {
+	case frameMessage:
+		r.messages = append(r.messages, Message{From: p.id, Payload: bytes.Clone(decoded.payload)})
+	case frameFragment:
+		if payload := r.reassembler.addFragment(p.id, decoded, r.now); payload != nil {
+			r.messages = append(r.messages, Message{From: p.id, Payload: payload})
+		}
+	case framePing:
+		if s.canSend() {
+			r.scheduleReply(p, s)
+		} else {
+			// Only a queued frame starts the handshake for a new session.
+			r.enqueueFrame(p, frame{kind: framePing})
+		}
+	}
+}
+
+// handleReturnedPacket queues the frames of a local datagram again, for a new session. The authentication
+// tag proves that the sender of the returned packet received the original, so it cannot be spoofed.
+func (r *receiver) handleReturnedPacket(p *peer, returned *packet) {
+	s := p.findSession(returned.sessionID)
+	if s == nil {
+		r.counters.addDrops(DropUnknownSession, 1)
+		return
+	}
+	appendPacketPrefix(returned.header[:0], returned.kind, r.nodeID) // Restores the original header in place.
+	plaintext, isAuthentic := s.openPacket(returned, r.nodeID)
+	if !isAuthentic {
+		r.counters.addDrops(DropAuthentication, 1)
+		return
+	}
+	if s.returnedWindow == nil {
+		s.returnedWindow = new(replayWindow)
+	}
+	if !s.returnedWindow.recordCounter(returned.counter) {
+		r.counters.addDrops(DropReplay, 1)
+		return
+	}
+	p.responses = responseTracker{}
+	r.visitFrames(bytes.Clone(plaintext), func(decoded frame) { r.enqueueFrame(p, decoded) })
+}
+
+func (r *receiver) visitFrames(plaintext []byte, visit func(frame)) {
+	for len(plaintext) > 0 {
+		decoded, remainder, isValid := decodeFrame(plaintext)
+		if !isValid {
+			r.counters.addDrops(DropMalformed, 1)
+			return
+		}
+		visit(decoded)
+		plaintext = remainder
+	}
+}

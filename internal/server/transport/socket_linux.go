@@ -1,0 +1,183 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file calls recvmmsg and sendmmsg with RawSyscall6, which is valid because MSG_DONTWAIT never blocks.
+// The batch methods of golang.org/x/net use Syscall6, which wakes the runtime's sysmon thread after every
+// idle period. That doubles the CPU time of a round trip at low rates (journal/transport.md).
+
+// messageHeader is struct mmsghdr of sendmmsg(2).
+type messageHeader struct {
+	unix.Msghdr
+	transferredSize uint32
+}
+
+// socketAddress is struct sockaddr_in or struct sockaddr_in6. The element type aligns it.
+type socketAddress [unix.SizeofSockaddrInet6 / 4]uint32
+
+func (a *socketAddress) getBytes() *[unix.SizeofSockaddrInet6]byte {
+	return (*[unix.SizeofSockaddrInet6]byte)(unsafe.Pointer(a))
+}
+
+// encodeAddress uses AF_INET for an IPv4 address, which Linux also accepts on a dual-stack socket.
+func (a *socketAddress) encodeAddress(address netip.AddrPort) {
+	*a = socketAddress{}
+	binary.BigEndian.PutUint16(a.getBytes()[2:], address.Port())
+	if address.Addr().Is4() {
+		encoded := (*unix.RawSockaddrInet4)(unsafe.Pointer(a))
+		encoded.Family, encoded.Addr = unix.AF_INET, address.Addr().As4()
+	} else {
+		encoded := (*unix.RawSockaddrInet6)(unsafe.Pointer(a))
+		encoded.Family, encoded.Addr = unix.AF_INET6, address.Addr().As16()
+	}
+}
+
+func (a *socketAddress) decodeAddress() netip.AddrPort {
+	port := binary.BigEndian.Uint16(a.getBytes()[2:])
+	if encoded := (*unix.RawSockaddrInet4)(unsafe.Pointer(a)); encoded.Family == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4(encoded.Addr), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16((*unix.RawSockaddrInet6)(unsafe.Pointer(a)).Addr).Unmap(), port)
+}
+
+// messageVector is the argument of recvmmsg or sendmmsg.
+type messageVector struct {
+	headers   [sendBatchSize]messageHeader
+	buffers   [sendBatchSize]unix.Iovec
+	addresses [sendBatchSize]socketAddress
+}
+
+// setBuffer prepares the header at index for buffer, which is not empty.
+func (v *messageVector) setBuffer(index int, buffer []byte) {
+	v.buffers[index].Base = &buffer[0]
+	v.buffers[index].SetLen(len(buffer))
+	v.headers[index].Msghdr = unix.Msghdr{
+		Name:    &v.addresses[index].getBytes()[0],
+		Namelen: unix.SizeofSockaddrInet6,
+		Iov:     &v.buffers[index],
+		Iovlen:  1,
+	}
+}
+
+// transferDatagrams returns the number of datagrams that the system call transferred, or 0 on an error.
+func (v *messageVector) transferDatagrams(systemCall, descriptor uintptr, count int) int {
+	for {
+		result, _, errno := unix.RawSyscall6(systemCall, descriptor, uintptr(unsafe.Pointer(&v.headers)), uintptr(count), unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			return int(result)
+		}
+		if errno != unix.EINTR {
+			return 0
+		}
+	}
+}
+
+// datagramWriter is the reusable state of sendmmsg.
+type datagramWriter struct {
+	vector                  messageVector
+	pendingCount, sentCount int
+	// send is created once, because a closure for each call would allocate.
+	send func(descriptor uintptr)
+}
+
+// writeDatagrams returns how many leading datagrams the kernel accepted. It never blocks.
+func (w *datagramWriter) writeDatagrams(socket *datagramSocket, datagrams []addressedDatagram) int {
+	if w.send == nil {
+		w.send = func(descriptor uintptr) {
+			w.sentCount = w.vector.transferDatagrams(unix.SYS_SENDMMSG, descriptor, w.pendingCount)
+		}
+	}
+	connection, isForUnresponsivePeer := socket.rawConnection, datagrams[0].isForUnresponsivePeer
+	if isForUnresponsivePeer {
+		connection = socket.unresponsiveRawConnection
+	}
+	for index, datagram := range datagrams {
+		if datagram.isForUnresponsivePeer != isForUnresponsivePeer {
+			break
+		}
+		w.pendingCount = index + 1
+		w.vector.setBuffer(index, datagram.content)
+		w.vector.addresses[index].encodeAddress(datagram.address)
+	}
+	if connection.Control(w.send) != nil {
+		return 0
+	}
+	return w.sentCount
+}
+
+// readBatches calls handle for each read until the socket is closed. The buffers are reused afterwards.
+//
+// A loop of RawConn.Read calls would make a read that fails with EAGAIN before every wait, because each
+// call discards the runtime's record of readiness. This loop stays inside one call instead. A partial batch
+// shows that the socket was drained, and the runtime records any later arrival, so it can wait at once.
+func (s *datagramSocket) readBatches(handle func([]addressedDatagram)) error {
+	vector, buffers := new(messageVector), new([receiveBatchSize][receiveBufferSize]byte)
+	for index := range buffers {
+		vector.setBuffer(index, buffers[index][:])
+	}
+	datagrams := make([]addressedDatagram, receiveBatchSize)
+	return s.rawConnection.Read(func(descriptor uintptr) (isDone bool) {
+		for !s.isClosed.Load() {
+			count := vector.transferDatagrams(unix.SYS_RECVMMSG, descriptor, receiveBatchSize)
+			for index := range count {
+				datagrams[index].content = buffers[index][:vector.headers[index].transferredSize]
+				datagrams[index].address = vector.addresses[index].decodeAddress()
+				vector.setBuffer(index, buffers[index][:])
+			}
+			if count > 0 {
+				handle(datagrams[:count])
+			}
+			if count < receiveBatchSize {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// openUnresponsiveConnection binds a second socket to the same address. The first one gets SO_REUSEPORT only now, so
+// that its own bind has failed if the port was taken.
+func (s *datagramSocket) openUnresponsiveConnection() error {
+	enableReuse := func(_, _ string, connection syscall.RawConn) error {
+		return setSocketOption(connection, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
+	}
+	if err := enableReuse("", "", s.rawConnection); err != nil {
+		return err
+	}
+	opened, err := (&net.ListenConfig{Control: enableReuse}).ListenPacket(context.Background(), s.network, s.connection.LocalAddr().String())
+	if err != nil {
+		return err
+	}
+	connection := opened.(*net.UDPConn)
+	rawConnection, err := connection.SyscallConn()
+	if err == nil {
+		// The program returns the index of the socket that receives a datagram, which is always the first.
+		program := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}}
+		err = setSocketOption(s.rawConnection, func(descriptor int) error {
+			return unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &program)
+		})
+	}
+	if err != nil {
+		return errors.Join(err, connection.Close())
+	}
+	_ = connection.SetWriteBuffer(socketBufferSize) // Linux caps the size, and reports no error.
+	s.unresponsiveConnection, s.unresponsiveRawConnection = connection, rawConnection
+	return nil
+}
+
+func setSocketOption(connection syscall.RawConn, set func(descriptor int) error) (err error) {
+	controlErr := connection.Control(func(descriptor uintptr) { err = set(int(descriptor)) })
+	return errors.Join(controlErr, err)
+}
