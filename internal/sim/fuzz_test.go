@@ -23,7 +23,7 @@ const (
 	fuzzRunDuration = 11 * time.Second
 	// maxFuzzEventCount ends a run whose input has made the cluster very busy, as a tiny epoch does.
 	maxFuzzEventCount = 200_000
-	// messageKindCount is the number of message types of wire.FormatVersion 1.
+	// messageKindCount is the number of message types of wire.FormatVersion.
 	messageKindCount = 32
 )
 

@@ -45,7 +45,7 @@ func EncodePage(records []wire.Record) PageData {
 }
 
 func (p PageData) getRecordCount() (int, error) {
-	if len(p) < pageHeaderSize || p[0] != wire.FormatVersion {
+	if len(p) < pageHeaderSize || !wire.IsReadableFormat(int(p[0])) {
 		return 0, errMalformedPage
 	}
 	count := int(binary.BigEndian.Uint16(p[1:]))

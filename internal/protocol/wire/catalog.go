@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-//msgp:tuple Node Token Settings Genesis
+//msgp:vartuple Node Token Settings Genesis
 
 // PublicKey is a node's Ed25519 public key.
 type PublicKey [32]byte

@@ -13,7 +13,11 @@ import (
 //msgp:ignore Envelope
 
 // FormatVersion is the first byte of every peer message and of every checksummed disk record.
-const FormatVersion = 1
+const FormatVersion = 2
+
+// IsReadableFormat reports whether this program reads data that was stored in the given format version.
+// A peer message must have exactly FormatVersion.
+func IsReadableFormat(version int) bool { return version >= 1 && version <= FormatVersion }
 
 // Value is a pointer to any type of this package that has an encoding.
 type Value interface {
@@ -150,8 +154,8 @@ func DecodeDiskRecord(data []byte, value Value) error {
 	if end < 1 || crc32.Checksum(data[:end], checksumTable) != binary.BigEndian.Uint32(data[end:]) {
 		return fmt.Errorf("disk record of %d bytes fails its checksum", len(data))
 	}
-	if data[0] != FormatVersion {
-		return fmt.Errorf("disk record has format version %d, and this program reads version %d", data[0], FormatVersion)
+	if !IsReadableFormat(int(data[0])) {
+		return fmt.Errorf("disk record has format version %d, and this program reads versions 1 to %d", data[0], FormatVersion)
 	}
 	return DecodeValue(data[1:end], value)
 }

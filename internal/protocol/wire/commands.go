@@ -5,7 +5,7 @@ import (
 	"errors"
 )
 
-//msgp:tuple Command Write Cancel Swap Floors CatalogChange Result
+//msgp:vartuple Command Write Cancel Swap Floors CatalogChange Result
 
 // Command is one input of a shard's state machine. At most one of its pointers is set. Applying a command
 // twice is harmless, because proposals are retried.

@@ -2,7 +2,7 @@ package wire
 
 import "slices"
 
-//msgp:tuple VersionSet Condition
+//msgp:vartuple VersionSet Condition
 
 // MaxConditionVersions limits the length of VersionSet.Versions.
 const MaxConditionVersions = 16

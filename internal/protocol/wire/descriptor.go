@@ -2,7 +2,7 @@ package wire
 
 import "slices"
 
-//msgp:tuple GroupAddress Member Descriptor
+//msgp:vartuple GroupAddress Member Descriptor
 
 // GroupAddress names one group.
 type GroupAddress struct {

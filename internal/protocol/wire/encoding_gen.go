@@ -79,19 +79,30 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Last")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Term")
-		return
-	}
-	z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Index")
-		return
+	for zb0002 > 0 {
+		z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last", "Term")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last", "Index")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -99,19 +110,30 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Acknowledged")
 		return
 	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	z.Acknowledged.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Acknowledged", "Term")
-		return
-	}
-	z.Acknowledged.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Acknowledged", "Index")
-		return
+	for zb0003 > 0 {
+		z.Acknowledged.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Acknowledged", "Term")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		z.Acknowledged.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Acknowledged", "Index")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		for ; zb0003 > 0; zb0003-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -119,19 +141,30 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
-	if zb0004 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-		return
-	}
-	z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied", "Term")
-		return
-	}
-	z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied", "Index")
-		return
+	for zb0004 > 0 {
+		z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied", "Term")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied", "Index")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		for ; zb0004 > 0; zb0004-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -202,36 +235,50 @@ func (z *BarrierRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Shard")
-			return
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
 		}
-		z.Group.Shard = ShardID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Epoch")
-			return
+		if zb0002--; zb0002 == 0 {
+			break
 		}
-		z.Group.Epoch = Epoch(zb0004)
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "ID")
-			return
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
 		}
-		z.Group.ID = GroupID(zb0005)
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -266,19 +313,30 @@ func (z *Cancel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -316,40 +374,54 @@ func (z *CatalogChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "ExpectedVersion")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.ExpectedVersion = Version(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Records")
-		return
-	}
-	if cap(z.Records) >= int(zb0003) {
-		z.Records = (z.Records)[:zb0003]
-	} else {
-		z.Records = make([]Record, zb0003)
-	}
-	for za0002 := range z.Records {
-		bts, err = z.Records[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedVersion")
+				return
+			}
+			z.ExpectedVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Records", za0002)
+			err = msgp.WrapError(err, "Records")
 			return
+		}
+		if cap(z.Records) >= int(zb0003) {
+			z.Records = (z.Records)[:zb0003]
+		} else {
+			z.Records = make([]Record, zb0003)
+		}
+		for za0002 := range z.Records {
+			bts, err = z.Records[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -527,124 +599,161 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
 			return
 		}
-		z.Write = nil
-	} else {
-		if z.Write == nil {
-			z.Write = new(Write)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Write.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Write")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Write = nil
+		} else {
+			if z.Write == nil {
+				z.Write = new(Write)
+			}
+			bts, err = z.Write.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Write")
+				return
+			}
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Cancel = nil
-	} else {
-		if z.Cancel == nil {
-			z.Cancel = new(Cancel)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Cancel = nil
+		} else {
+			if z.Cancel == nil {
+				z.Cancel = new(Cancel)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cancel")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = msgp.ReadExactBytes(bts, (z.Cancel.ID)[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Cancel", "ID")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Cancel.Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cancel", "Key")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Cancel")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Swap = nil
+		} else {
+			if z.Swap == nil {
+				z.Swap = new(Swap)
+			}
+			bts, err = z.Swap.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Swap")
+				return
+			}
 		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Cancel.ID)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "Cancel", "ID")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Cancel.Key, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Cancel", "Key")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Floors = nil
+		} else {
+			if z.Floors == nil {
+				z.Floors = new(Floors)
+			}
+			bts, err = z.Floors.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Floors")
+				return
+			}
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Swap = nil
-	} else {
-		if z.Swap == nil {
-			z.Swap = new(Swap)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Catalog = nil
+		} else {
+			if z.Catalog == nil {
+				z.Catalog = new(CatalogChange)
+			}
+			bts, err = z.Catalog.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Catalog")
+				return
+			}
 		}
-		bts, err = z.Swap.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Swap")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Seal = nil
+		} else {
+			if z.Seal == nil {
+				z.Seal = new(Descriptor)
+			}
+			bts, err = z.Seal.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seal")
+				return
+			}
 		}
-		z.Floors = nil
-	} else {
-		if z.Floors == nil {
-			z.Floors = new(Floors)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Floors.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Floors")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Catalog = nil
-	} else {
-		if z.Catalog == nil {
-			z.Catalog = new(CatalogChange)
-		}
-		bts, err = z.Catalog.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Catalog")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Seal = nil
-	} else {
-		if z.Seal == nil {
-			z.Seal = new(Descriptor)
-		}
-		bts, err = z.Seal.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seal")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -713,19 +822,30 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.IfMatch.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IfMatch")
-		return
-	}
-	bts, err = z.IfNoneMatch.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IfNoneMatch")
-		return
+	for zb0001 > 0 {
+		bts, err = z.IfMatch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfMatch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.IfNoneMatch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IfNoneMatch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -866,102 +986,142 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	bts, err = z.Group.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Group")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Members")
-		return
-	}
-	if cap(z.Members) >= int(zb0002) {
-		z.Members = (z.Members)[:zb0002]
-	} else {
-		z.Members = make([]Member, zb0002)
-	}
-	for za0001 := range z.Members {
-		bts, err = z.Members[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Members", za0001)
+			err = msgp.WrapError(err, "Group")
 			return
 		}
-	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DrawnAt")
+			err = msgp.WrapError(err, "Members")
 			return
 		}
-		z.DrawnAt = Timestamp(zb0003)
-	}
-	bts, err = z.Predecessor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Predecessor")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PredecessorNodes")
-		return
-	}
-	if cap(z.PredecessorNodes) >= int(zb0004) {
-		z.PredecessorNodes = (z.PredecessorNodes)[:zb0004]
-	} else {
-		z.PredecessorNodes = make([]NodeID, zb0004)
-	}
-	for za0002 := range z.PredecessorNodes {
-		{
-			var zb0005 uint16
-			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+		if cap(z.Members) >= int(zb0002) {
+			z.Members = (z.Members)[:zb0002]
+		} else {
+			z.Members = make([]Member, zb0002)
+		}
+		for za0001 := range z.Members {
+			bts, err = z.Members[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PredecessorNodes", za0002)
+				err = msgp.WrapError(err, "Members", za0001)
 				return
 			}
-			z.PredecessorNodes[za0002] = NodeID(zb0005)
 		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seal")
-		return
-	}
-	if zb0006 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-		return
-	}
-	z.Seal.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seal", "Term")
-		return
-	}
-	z.Seal.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seal", "Index")
-		return
-	}
-	{
-		var zb0007 uint64
-		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrawnAt")
+				return
+			}
+			z.DrawnAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Predecessor.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Watermark")
+			err = msgp.WrapError(err, "Predecessor")
 			return
 		}
-		z.Watermark = Epoch(zb0007)
-	}
-	z.IsEstablished, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsEstablished")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PredecessorNodes")
+			return
+		}
+		if cap(z.PredecessorNodes) >= int(zb0004) {
+			z.PredecessorNodes = (z.PredecessorNodes)[:zb0004]
+		} else {
+			z.PredecessorNodes = make([]NodeID, zb0004)
+		}
+		for za0002 := range z.PredecessorNodes {
+			{
+				var zb0005 uint16
+				zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PredecessorNodes", za0002)
+					return
+				}
+				z.PredecessorNodes[za0002] = NodeID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seal")
+			return
+		}
+		for zb0006 > 0 {
+			z.Seal.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seal", "Term")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			z.Seal.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seal", "Index")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			for ; zb0006 > 0; zb0006-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watermark")
+				return
+			}
+			z.Watermark = Epoch(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsEstablished, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEstablished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1139,34 +1299,56 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "Term")
-		return
-	}
-	z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position", "Index")
-		return
-	}
-	z.Command, bts, err = msgp.ReadBytesBytes(bts, z.Command)
-	if err != nil {
-		err = msgp.WrapError(err, "Command")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		for zb0002 > 0 {
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Command, bts, err = msgp.ReadBytesBytes(bts, z.Command)
+		if err != nil {
+			err = msgp.WrapError(err, "Command")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1226,45 +1408,62 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CatalogVersion")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0002)
 		}
-		z.CatalogVersion = Version(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Version = Version(zb0003)
-	}
-	{
-		var zb0004 int64
-		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "WriteIDTime")
-			return
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0003)
 		}
-		z.WriteIDTime = Timestamp(zb0004)
-	}
-	{
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RestoredGeneration")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.RestoredGeneration = Generation(zb0005)
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteIDTime")
+				return
+			}
+			z.WriteIDTime = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredGeneration")
+				return
+			}
+			z.RestoredGeneration = Generation(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1507,96 +1706,125 @@ func (z *Genesis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ClusterID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ClusterID")
-		return
-	}
-	{
-		var zb0002 int64
-		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ClusterID)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "CreatedAt")
+			err = msgp.WrapError(err, "ClusterID")
 			return
 		}
-		z.CreatedAt = Timestamp(zb0002)
-	}
-	z.ShardCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ShardCount")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nodes")
-		return
-	}
-	if cap(z.Nodes) >= int(zb0003) {
-		z.Nodes = (z.Nodes)[:zb0003]
-	} else {
-		z.Nodes = make([]Node, zb0003)
-	}
-	for za0002 := range z.Nodes {
-		bts, err = z.Nodes[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+			z.CreatedAt = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShardCount, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Nodes", za0002)
+			err = msgp.WrapError(err, "ShardCount")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tokens")
-		return
-	}
-	if cap(z.Tokens) >= int(zb0004) {
-		z.Tokens = (z.Tokens)[:zb0004]
-	} else {
-		z.Tokens = make([]Token, zb0004)
-	}
-	for za0003 := range z.Tokens {
-		bts, err = z.Tokens[za0003].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Tokens", za0003)
+			err = msgp.WrapError(err, "Nodes")
 			return
 		}
-	}
-	bts, err = z.Settings.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings")
-		return
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LaterNodes")
-		return
-	}
-	if cap(z.LaterNodes) >= int(zb0005) {
-		z.LaterNodes = (z.LaterNodes)[:zb0005]
-	} else {
-		z.LaterNodes = make([]Node, zb0005)
-	}
-	for za0004 := range z.LaterNodes {
-		bts, err = z.LaterNodes[za0004].UnmarshalMsg(bts)
+		if cap(z.Nodes) >= int(zb0003) {
+			z.Nodes = (z.Nodes)[:zb0003]
+		} else {
+			z.Nodes = make([]Node, zb0003)
+		}
+		for za0002 := range z.Nodes {
+			bts, err = z.Nodes[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LaterNodes", za0004)
+			err = msgp.WrapError(err, "Tokens")
 			return
 		}
-	}
-	{
-		var zb0006 uint64
-		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if cap(z.Tokens) >= int(zb0004) {
+			z.Tokens = (z.Tokens)[:zb0004]
+		} else {
+			z.Tokens = make([]Token, zb0004)
+		}
+		for za0003 := range z.Tokens {
+			bts, err = z.Tokens[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tokens", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Settings.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "LaterVersion")
+			err = msgp.WrapError(err, "Settings")
 			return
 		}
-		z.LaterVersion = Version(zb0006)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterNodes")
+			return
+		}
+		if cap(z.LaterNodes) >= int(zb0005) {
+			z.LaterNodes = (z.LaterNodes)[:zb0005]
+		} else {
+			z.LaterNodes = make([]Node, zb0005)
+		}
+		for za0004 := range z.LaterNodes {
+			bts, err = z.LaterNodes[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterNodes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterVersion")
+				return
+			}
+			z.LaterVersion = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1811,36 +2039,50 @@ func (z *GroupAddress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shard")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = ShardID(zb0002)
 		}
-		z.Shard = ShardID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Epoch = Epoch(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Epoch(zb0003)
 		}
-		z.ID = GroupID(zb0004)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = GroupID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1898,19 +2140,30 @@ func (z *HardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Vote, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Vote, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2111,36 +2364,50 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Node")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = NodeID(zb0002)
 		}
-		z.Node = NodeID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Incarnation = Incarnation(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Disk")
-			return
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = Incarnation(zb0003)
 		}
-		z.Disk = DiskID(zb0004)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disk")
+				return
+			}
+			z.Disk = DiskID(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2179,70 +2446,99 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Address, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "Address")
 			return
 		}
-		z.ID = NodeID(zb0002)
-	}
-	z.Address, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Address")
-		return
-	}
-	z.PublicURL, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PublicURL")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PublicKeys")
-		return
-	}
-	if cap(z.PublicKeys) >= int(zb0003) {
-		z.PublicKeys = (z.PublicKeys)[:zb0003]
-	} else {
-		z.PublicKeys = make([]PublicKey, zb0003)
-	}
-	for za0001 := range z.PublicKeys {
-		bts, err = msgp.ReadExactBytes(bts, (z.PublicKeys[za0001])[:])
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PublicURL, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "PublicKeys", za0001)
+			err = msgp.WrapError(err, "PublicURL")
 			return
 		}
-	}
-	z.Host, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Host")
-		return
-	}
-	z.Zone, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Zone")
-		return
-	}
-	z.IsDraining, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDraining")
-		return
-	}
-	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "PendingSteps")
+			err = msgp.WrapError(err, "PublicKeys")
 			return
 		}
-		z.PendingSteps = NodeSteps(zb0004)
+		if cap(z.PublicKeys) >= int(zb0003) {
+			z.PublicKeys = (z.PublicKeys)[:zb0003]
+		} else {
+			z.PublicKeys = make([]PublicKey, zb0003)
+		}
+		for za0001 := range z.PublicKeys {
+			bts, err = msgp.ReadExactBytes(bts, (z.PublicKeys[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "PublicKeys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Host, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Host")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Zone, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Zone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDraining, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDraining")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingSteps")
+				return
+			}
+			z.PendingSteps = NodeSteps(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2391,42 +2687,62 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Start, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Start")
-		return
-	}
-	bts, err = z.Object.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Object")
-		return
-	}
-	z.RecordCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RecordCount")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OldestEpoch")
+			err = msgp.WrapError(err, "Start")
 			return
 		}
-		z.OldestEpoch = Epoch(zb0002)
-	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Object.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OldestPlacedAt")
+			err = msgp.WrapError(err, "Object")
 			return
 		}
-		z.OldestPlacedAt = Timestamp(zb0003)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RecordCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestEpoch")
+				return
+			}
+			z.OldestEpoch = Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldestPlacedAt")
+				return
+			}
+			z.OldestPlacedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2456,19 +2772,30 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2588,36 +2915,50 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Member")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Member", "Node")
-			return
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member", "Node")
+				return
+			}
+			z.Member.Node = NodeID(zb0003)
 		}
-		z.Member.Node = NodeID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Member", "Incarnation")
-			return
+		if zb0002--; zb0002 == 0 {
+			break
 		}
-		z.Member.Incarnation = Incarnation(zb0004)
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Member", "Disk")
-			return
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member", "Incarnation")
+				return
+			}
+			z.Member.Incarnation = Incarnation(zb0004)
 		}
-		z.Member.Disk = DiskID(zb0005)
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Member", "Disk")
+				return
+			}
+			z.Member.Disk = DiskID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	z.IsBusy, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -2895,19 +3236,30 @@ func (z *RaftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Log")
 		return
 	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Log.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Log", "Term")
-		return
-	}
-	z.Log.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Log", "Index")
-		return
+	for zb0002 > 0 {
+		z.Log.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log", "Term")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Log.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Log", "Index")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	z.Commit, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
@@ -3218,48 +3570,68 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Key")
 			return
 		}
-		z.Version = Version(zb0002)
-	}
-	z.IsTombstone, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsTombstone")
-		return
-	}
-	z.Inline, bts, err = msgp.ReadBytesBytes(bts, z.Inline)
-	if err != nil {
-		err = msgp.WrapError(err, "Inline")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTombstone, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "IsTombstone")
 			return
 		}
-		z.Value = nil
-	} else {
-		if z.Value == nil {
-			z.Value = new(Reference)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Value.UnmarshalMsg(bts)
+		z.Inline, bts, err = msgp.ReadBytesBytes(bts, z.Inline)
 		if err != nil {
-			err = msgp.WrapError(err, "Value")
+			err = msgp.WrapError(err, "Inline")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(Reference)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -3308,36 +3680,50 @@ func (z *RecoveringNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Shard")
-			return
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
 		}
-		z.Group.Shard = ShardID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Epoch")
-			return
+		if zb0002--; zb0002 == 0 {
+			break
 		}
-		z.Group.Epoch = Epoch(zb0004)
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "ID")
-			return
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
 		}
-		z.Group.ID = GroupID(zb0005)
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3395,19 +3781,30 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Last")
 		return
 	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Term")
-		return
-	}
-	z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last", "Index")
-		return
+	for zb0003 > 0 {
+		z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last", "Term")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last", "Index")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		for ; zb0003 > 0; zb0003-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3497,51 +3894,74 @@ func (z *Reference) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Digest)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Digest")
-		return
-	}
-	z.Size, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Seed")
-		return
-	}
-	{
-		var zb0002 string
-		zb0002, bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Digest)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Holders")
+			err = msgp.WrapError(err, "Digest")
 			return
 		}
-		z.Holders = Holders(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Size")
 			return
 		}
-		z.Epoch = Epoch(zb0003)
-	}
-	{
-		var zb0004 int64
-		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "PlacedAt")
+			err = msgp.WrapError(err, "Seed")
 			return
 		}
-		z.PlacedAt = Timestamp(zb0004)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders")
+				return
+			}
+			z.Holders = Holders(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PlacedAt")
+				return
+			}
+			z.PlacedAt = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3699,27 +4119,38 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Status")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0002)
 		}
-		z.Status = Status(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Version = Version(zb0003)
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3883,47 +4314,70 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.EpochDuration, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "EpochDuration")
-		return
-	}
-	z.RelocationPeriod, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RelocationPeriod")
-		return
-	}
-	z.IsRelocationPaused, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRelocationPaused")
-		return
-	}
-	{
-		var zb0002 int64
-		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+	for zb0001 > 0 {
+		z.EpochDuration, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RotateBefore")
+			err = msgp.WrapError(err, "EpochDuration")
 			return
 		}
-		z.RotateBefore = Timestamp(zb0002)
-	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelocationPeriod, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RelocateBefore")
+			err = msgp.WrapError(err, "RelocationPeriod")
 			return
 		}
-		z.RelocateBefore = Timestamp(zb0003)
-	}
-	z.RelocatePrefix, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RelocatePrefix")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRelocationPaused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRelocationPaused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RotateBefore")
+				return
+			}
+			z.RotateBefore = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelocateBefore")
+				return
+			}
+			z.RelocateBefore = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelocatePrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelocatePrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4218,130 +4672,173 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+			z.Shard = ShardID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Shard")
+			err = msgp.WrapError(err, "Applied")
 			return
 		}
-		z.Shard = ShardID(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		for zb0004 > 0 {
+			z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Term")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Index")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floors.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
+			err = msgp.WrapError(err, "Floors")
 			return
 		}
-		z.Epoch = Epoch(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	if zb0004 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-		return
-	}
-	z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied", "Term")
-		return
-	}
-	z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied", "Index")
-		return
-	}
-	bts, err = z.Floors.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floors")
-		return
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watermark")
+				return
+			}
+			z.Watermark = Epoch(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Watermark")
+			err = msgp.WrapError(err, "Pages")
 			return
 		}
-		z.Watermark = Epoch(zb0005)
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pages")
-		return
-	}
-	if cap(z.Pages) >= int(zb0006) {
-		z.Pages = (z.Pages)[:zb0006]
-	} else {
-		z.Pages = make([]Page, zb0006)
-	}
-	for za0001 := range z.Pages {
-		bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+		if cap(z.Pages) >= int(zb0006) {
+			z.Pages = (z.Pages)[:zb0006]
+		} else {
+			z.Pages = make([]Page, zb0006)
+		}
+		for za0001 := range z.Pages {
+			bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pages", za0001)
+			err = msgp.WrapError(err, "Recent")
 			return
 		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Recent")
-		return
-	}
-	if cap(z.Recent) >= int(zb0007) {
-		z.Recent = (z.Recent)[:zb0007]
-	} else {
-		z.Recent = make([]Record, zb0007)
-	}
-	for za0002 := range z.Recent {
-		bts, err = z.Recent[za0002].UnmarshalMsg(bts)
+		if cap(z.Recent) >= int(zb0007) {
+			z.Recent = (z.Recent)[:zb0007]
+		} else {
+			z.Recent = make([]Record, zb0007)
+		}
+		for za0002 := range z.Recent {
+			bts, err = z.Recent[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recent", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Recent", za0002)
+			err = msgp.WrapError(err, "Results")
 			return
 		}
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Results")
-		return
-	}
-	if cap(z.Results) >= int(zb0008) {
-		z.Results = (z.Results)[:zb0008]
-	} else {
-		z.Results = make([]WriteRecord, zb0008)
-	}
-	for za0003 := range z.Results {
-		bts, err = z.Results[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Results", za0003)
-			return
+		if cap(z.Results) >= int(zb0008) {
+			z.Results = (z.Results)[:zb0008]
+		} else {
+			z.Results = make([]WriteRecord, zb0008)
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		for za0003 := range z.Results {
+			bts, err = z.Results[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Results", za0003)
+				return
+			}
 		}
-		z.Successor = nil
-	} else {
-		if z.Successor == nil {
-			z.Successor = new(Descriptor)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Successor.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Successor")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Successor = nil
+		} else {
+			if z.Successor == nil {
+				z.Successor = new(Descriptor)
+			}
+			bts, err = z.Successor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Successor")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -4429,36 +4926,50 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Shard")
-			return
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
 		}
-		z.Group.Shard = ShardID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Epoch")
-			return
+		if zb0002--; zb0002 == 0 {
+			break
 		}
-		z.Group.Epoch = Epoch(zb0004)
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "ID")
-			return
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
 		}
-		z.Group.ID = GroupID(zb0005)
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4505,90 +5016,113 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldSeeds")
-		return
-	}
-	if cap(z.OldSeeds) >= int(zb0002) {
-		z.OldSeeds = (z.OldSeeds)[:zb0002]
-	} else {
-		z.OldSeeds = make([]Seed, zb0002)
-	}
-	for za0001 := range z.OldSeeds {
-		bts, err = msgp.ReadExactBytes(bts, (z.OldSeeds[za0001])[:])
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OldSeeds", za0001)
+			err = msgp.WrapError(err, "OldSeeds")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NewPages")
-		return
-	}
-	if cap(z.NewPages) >= int(zb0003) {
-		z.NewPages = (z.NewPages)[:zb0003]
-	} else {
-		z.NewPages = make([]Page, zb0003)
-	}
-	for za0003 := range z.NewPages {
-		bts, err = z.NewPages[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NewPages", za0003)
-			return
+		if cap(z.OldSeeds) >= int(zb0002) {
+			z.OldSeeds = (z.OldSeeds)[:zb0002]
+		} else {
+			z.OldSeeds = make([]Seed, zb0002)
 		}
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		z.Version = Version(zb0004)
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ImportedKeys")
-		return
-	}
-	if cap(z.ImportedKeys) >= int(zb0005) {
-		z.ImportedKeys = (z.ImportedKeys)[:zb0005]
-	} else {
-		z.ImportedKeys = make([]KeyHash, zb0005)
-	}
-	for za0004 := range z.ImportedKeys {
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		for za0001 := range z.OldSeeds {
+			bts, err = msgp.ReadExactBytes(bts, (z.OldSeeds[za0001])[:])
 			if err != nil {
-				err = msgp.WrapError(err, "ImportedKeys", za0004)
+				err = msgp.WrapError(err, "OldSeeds", za0001)
 				return
 			}
-			z.ImportedKeys[za0004] = KeyHash(zb0006)
 		}
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ImportID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ImportID")
-		return
-	}
-	{
-		var zb0007 uint64
-		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CatalogVersion")
+			err = msgp.WrapError(err, "NewPages")
 			return
 		}
-		z.CatalogVersion = Version(zb0007)
+		if cap(z.NewPages) >= int(zb0003) {
+			z.NewPages = (z.NewPages)[:zb0003]
+		} else {
+			z.NewPages = make([]Page, zb0003)
+		}
+		for za0003 := range z.NewPages {
+			bts, err = z.NewPages[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewPages", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportedKeys")
+			return
+		}
+		if cap(z.ImportedKeys) >= int(zb0005) {
+			z.ImportedKeys = (z.ImportedKeys)[:zb0005]
+		} else {
+			z.ImportedKeys = make([]KeyHash, zb0005)
+		}
+		for za0004 := range z.ImportedKeys {
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ImportedKeys", za0004)
+					return
+				}
+				z.ImportedKeys[za0004] = KeyHash(zb0006)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ImportID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ImportID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4656,61 +5190,90 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Hash)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Roles")
+			err = msgp.WrapError(err, "Hash")
 			return
 		}
-		z.Roles = Roles(zb0002)
-	}
-	z.Prefix, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prefix")
-		return
-	}
-	z.Holder, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holder")
-		return
-	}
-	z.Issuer, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Issuer")
-		return
-	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roles")
+				return
+			}
+			z.Roles = Roles(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CreatedAt")
+			err = msgp.WrapError(err, "Prefix")
 			return
 		}
-		z.CreatedAt = Timestamp(zb0003)
-	}
-	{
-		var zb0004 int64
-		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Holder, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ExpiresAt")
+			err = msgp.WrapError(err, "Holder")
 			return
 		}
-		z.ExpiresAt = Timestamp(zb0004)
-	}
-	z.RateLimit, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RateLimit")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Issuer, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Issuer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+			z.CreatedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+			z.ExpiresAt = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RateLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RateLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -4772,40 +5335,54 @@ func (z *VersionSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.IsPresent, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsPresent")
-		return
-	}
-	z.IsWildcard, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsWildcard")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Versions")
-		return
-	}
-	if cap(z.Versions) >= int(zb0002) {
-		z.Versions = (z.Versions)[:zb0002]
-	} else {
-		z.Versions = make([]Version, zb0002)
-	}
-	for za0001 := range z.Versions {
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		z.IsPresent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPresent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsWildcard, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsWildcard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+		if cap(z.Versions) >= int(zb0002) {
+			z.Versions = (z.Versions)[:zb0002]
+		} else {
+			z.Versions = make([]Version, zb0002)
+		}
+		for za0001 := range z.Versions {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Versions", za0001)
+					return
+				}
+				z.Versions[za0001] = Version(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Versions", za0001)
+				err = msgp.WrapError(err)
 				return
 			}
-			z.Versions[za0001] = Version(zb0003)
 		}
 	}
 	o = bts
@@ -5027,36 +5604,50 @@ func (z *WakeNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Shard")
-			return
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
 		}
-		z.Group.Shard = ShardID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "Epoch")
-			return
+		if zb0002--; zb0002 == 0 {
+			break
 		}
-		z.Group.Epoch = Epoch(zb0004)
-	}
-	{
-		var zb0005 uint64
-		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group", "ID")
-			return
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
 		}
-		z.Group.ID = GroupID(zb0005)
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -5106,67 +5697,104 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
-	}
-	bts, err = z.Record.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Record")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Condition")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Condition.IfMatch.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Condition", "IfMatch")
-		return
-	}
-	bts, err = z.Condition.IfNoneMatch.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Condition", "IfNoneMatch")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.PageSeed)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "PageSeed")
-		return
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "PageVersion")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.PageVersion = Version(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CatalogVersion")
+			err = msgp.WrapError(err, "Fingerprint")
 			return
 		}
-		z.CatalogVersion = Version(zb0004)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Condition.IfMatch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition", "IfMatch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Condition.IfNoneMatch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condition", "IfNoneMatch")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.PageSeed)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "PageSeed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PageVersion")
+				return
+			}
+			z.PageVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -5222,37 +5850,54 @@ func (z *WriteRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Status")
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-		z.Status = Status(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Version")
+			err = msgp.WrapError(err, "Fingerprint")
 			return
 		}
-		z.Version = Version(zb0003)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

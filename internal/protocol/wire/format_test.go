@@ -1,9 +1,8 @@
 package wire
 
 import (
-	"errors"
+	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"reflect"
 	"strings"
@@ -86,13 +85,16 @@ func listSampleCommands() []*Command {
 	return []*Command{{Write: all.Write}, {Cancel: all.Cancel}, {Swap: all.Swap}, {Floors: all.Floors}, {Catalog: all.Catalog}, {Seal: all.Seal}}
 }
 
-// The test writes the golden file of a new FormatVersion, and never rewrites an existing one.
+var shouldWriteGoldenFile = flag.Bool("write-golden", false, "rewrite the golden file of FormatVersion, which must be unreleased")
+
 func TestEncodingMatchesGoldenFileOfFormatVersion(t *testing.T) {
 	path, lines := fmt.Sprintf("testdata/format_%d.txt", FormatVersion), describeFormat()
-	golden, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Fatalf("%s did not exist; review and commit it (write error: %v)", path, os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644))
+	if *shouldWriteGoldenFile {
+		if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"), 0o644); err != nil {
+			t.Fatal(err)
+		}
 	}
+	golden, err := os.ReadFile(path)
 	expected := strings.Split(strings.TrimSpace(string(golden)), "\n")
 	if err != nil || len(expected) != len(lines) {
 		t.Fatalf("%s has %d lines and error %v, expected %d lines: a new type requires a new FormatVersion", path, len(expected), err, len(lines))

@@ -1,7 +1,8 @@
 // Package wire defines every value that is sent to a peer or written to a disk, and its encoding.
 //
 // Values are MessagePack tuples, so a change to the fields of a type changes the format and requires a
-// new FormatVersion. Run "go generate ./internal/protocol/wire" after any change.
+// new FormatVersion. A stored type only ever gains fields at its end: a value of an earlier format decodes with
+// those fields zero, so zero must mean what that format meant. Run "go generate ./internal/protocol/wire" after any change.
 package wire
 
 import (

@@ -2,7 +2,7 @@ package wire
 
 import "encoding/binary"
 
-//msgp:tuple Reference Record Page WriteRecord Position Entry State HardState
+//msgp:vartuple Reference Record Page WriteRecord Position Entry State HardState
 
 // Holders lists the nodes that synced a copy, nearest region first, as big-endian 16-bit IDs.
 type Holders string

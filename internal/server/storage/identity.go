@@ -87,9 +87,9 @@ func decodeIdentity(content []byte) (identity, error) {
 	err := json.Unmarshal(line, &decoded)
 	if decoded.FormatVersion > FormatVersion {
 		return identity{}, &Error{Kind: KindRefused, Cause: fmt.Errorf(
-			"its format version is %d, but this program reads only version %d: upgrade shiftkv", decoded.FormatVersion, FormatVersion)}
+			"its format version is %d, but this program reads only versions 1 to %d: upgrade shiftkv", decoded.FormatVersion, FormatVersion)}
 	}
-	if err != nil || decoded.FormatVersion != FormatVersion {
+	if err != nil || !wire.IsReadableFormat(decoded.FormatVersion) {
 		return identity{}, fmt.Errorf("the %s file is malformed", identityFileName)
 	}
 	return decoded, nil

@@ -76,7 +76,7 @@ func FuzzDecodeIdentity(f *testing.F) {
 	f.Add([]byte(`{"format_version":1,"disk_id":"5","cluster_id":"","node_id":0}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		for _, content := range [][]byte{line, appendChecksum(line)} {
-			if decoded, err := decodeIdentity(content); err == nil && decoded.FormatVersion != FormatVersion {
+			if decoded, err := decodeIdentity(content); err == nil && (decoded.FormatVersion < 1 || decoded.FormatVersion > FormatVersion) {
 				t.Fatalf("accepted format version %d", decoded.FormatVersion)
 			}
 		}
