@@ -76,6 +76,9 @@ func syncDirectory(fileSystem vfs.FS, path string) error {
 
 // openDatabase requires an existing database if hasIdentity is set, and otherwise one that is missing or empty.
 func (s *Store) openDatabase(hasIdentity bool) error {
+	if err := s.loadInventory(hasIdentity); err != nil {
+		return err
+	}
 	options := s.newPebbleOptions()
 	options.ErrorIfNotExists = hasIdentity
 	options.ErrorIfNotPristine = !hasIdentity
@@ -93,7 +96,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	memTableSize := min(max(s.cacheSize/4, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
-		FS:   guardedFileSystem{s.fileSystem, s.failure},
+		FS:   guardedFileSystem{s.fileSystem, s.failure, &s.inventory},
 		Lock: s.lock,
 		// This version records sync offsets in the write-ahead log, which distinguishes damage from a torn tail.
 		// Value separation stays disabled: Pebble 2.1 misses a lost blob file at Open, and panics on a damaged one.
@@ -120,9 +123,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.counters.writeStalls.Add(1) },
 		},
 	}
-	// The default scheduler wakes every 100 ms to see whether the compaction concurrency has changed. Here
-	// the concurrency is always 1, and this is the same scheduler without that ticker.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = &serialScheduler{}
 	options.Experimental.FileCacheShards = 1
 	options.TargetFileSizes[0] = flushedTableSize
 	// The other levels inherit from level 0. Every level has a filter, because reads of missing copies are common.

@@ -6,30 +6,51 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const manifestPrefix = "MANIFEST-"
+
 // guardedFileSystem fails the store at the first error in creating, writing or syncing a file, and blocks the
 // caller instead of returning that error. Pebble must not see it: an error while it replaces its write-ahead
-// log ends in "fatal error: sync: unlock of unlocked mutex", which no recover can catch.
+// log ends in "fatal error: sync: unlock of unlocked mutex", which no recover can catch. It also maintains inventory.
 type guardedFileSystem struct {
 	vfs.FS
-	failure *failureState
+	failure   *failureState
+	inventory *fileInventory
 }
 
 func (g guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
-	if err == nil && strings.HasPrefix(g.PathBase(name), "MANIFEST-") {
+	if err == nil && strings.HasPrefix(g.PathBase(name), manifestPrefix) {
 		// Pebble syncs the directory only after it has also created the marker that names the new manifest. A
 		// file system that reorders the two entries would leave a database that does not open after a power loss.
 		err = syncDirectory(g.FS, g.PathDir(name))
 	}
-	if err == nil && strings.HasSuffix(name, ".sst") {
+	return g.guardNewFile(name, file, err)
+}
+
+func (g guardedFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	g.inventory.removeFile(g.PathBase(oldName))
+	file, err := g.FS.ReuseForWrite(oldName, newName, category)
+	return g.guardNewFile(newName, file, err)
+}
+
+func (g guardedFileSystem) guardNewFile(path string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		g.failure.failAndBlock(err)
+	}
+	name := g.PathBase(path)
+	g.inventory.addFile(name)
+	switch {
+	case strings.HasSuffix(name, ".sst"):
 		file = newBufferedFile(file)
+	case isLogName(name) || strings.HasPrefix(name, manifestPrefix):
+		file, err = newLinkedFile(g.FS, path, file)
 	}
 	return guardedFile{file, g.failure}, g.failure.blockOnError(err)
 }
 
-func (g guardedFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := g.FS.ReuseForWrite(oldName, newName, category)
-	return guardedFile{file, g.failure}, g.failure.blockOnError(err)
+func (g guardedFileSystem) Remove(name string) error {
+	g.inventory.removeFile(g.PathBase(name))
+	return g.FS.Remove(name)
 }
 
 func (g guardedFileSystem) OpenDir(name string) (vfs.File, error) {

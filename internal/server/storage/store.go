@@ -55,10 +55,12 @@ type Store struct {
 	// queuedWriteBytes and pendingReadCount include the requests that a worker is processing.
 	queuedWriteBytes atomic.Int64
 	pendingReadCount atomic.Int64
-	// lastSequence and hasUnsyncedWrites belong to the writer goroutine.
-	lastSequence      uint64
-	hasUnsyncedWrites bool
-	freeSpace         freeSpaceMonitor
+	// lastSequence, hasUnsyncedWrites and inventoryCheckedAt belong to the writer goroutine.
+	lastSequence       uint64
+	hasUnsyncedWrites  bool
+	inventoryCheckedAt time.Time
+	inventory          fileInventory
+	freeSpace          freeSpaceMonitor
 
 	failure  *failureState
 	counters counters
@@ -128,6 +130,7 @@ func newStore(options Options) *Store {
 		writes:     newWorkQueue[writeRequest](),
 		reads:      newWorkQueue[readRequest](),
 		failure:    newFailureState(options.Directory),
+		inventory:  fileInventory{names: map[string]bool{}},
 		freeSpace: freeSpaceMonitor{
 			fileSystem: options.FileSystem, directory: options.Directory, logger: options.Logger, origin: time.Now(),
 		},

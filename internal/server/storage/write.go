@@ -93,6 +93,12 @@ func (s *Store) runWriter() {
 // commitGroup syncs only the last batch. That covers the earlier ones, because Pebble writes its log in order
 // and syncs a log file before it starts the next.
 func (s *Store) commitGroup(group []writeRequest, needsSync bool) error {
+	if time.Since(s.inventoryCheckedAt) >= inventoryInterval {
+		if err := s.checkInventory(); err != nil {
+			return err
+		}
+		s.inventoryCheckedAt = time.Now()
+	}
 	batch := s.database.NewBatch()
 	for _, request := range group {
 		if batch.Len() >= targetPebbleBatchBytes {
