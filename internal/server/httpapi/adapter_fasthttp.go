@@ -61,8 +61,8 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 	if !isContinued {
 		connection.startRequest()
 	}
-	if hasIgnoredTransferEncoding(&ctx.Request.Header) {
-		serveParseError(ctx, errUnsupportedTransferEncoding)
+	if hasAmbiguousFraming(&ctx.Request.Header) {
+		serveParseError(ctx, errAmbiguousFraming)
 		ctx.SetConnectionClose()
 		return ctx.Response.StatusCode()
 	}
@@ -77,11 +77,12 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 		isContinued:    isContinued,
 	}
 	// fasthttp uses -1 for a chunked body, and -2 for a request with no framing header and thus no body.
-	if request.contentLength < -1 {
-		request.contentLength = 0
+	if request.contentLength < -1 || request.contentLength == 0 {
+		request.contentLength, request.body = 0, http.NoBody
 	}
 	response := adapter.handler.serveRequest(&request)
 	if response.status == http.StatusContinue {
+		renewWriteDeadline(ctx)
 		return response.status
 	}
 	connection.onResponseSent = response.onSent
@@ -95,15 +96,25 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 	return response.status
 }
 
-var errUnsupportedTransferEncoding = errors.New("the only supported Transfer-Encoding is chunked")
+var errAmbiguousFraming = errors.New("the headers do not determine the length of the body")
 
-// hasIgnoredTransferEncoding detects "Transfer-Encoding: identity", which fasthttp drops, so that a PUT would
-// store an empty value. RFC 9112, section 6.3, requires an error. A GET has no body to lose.
-func hasIgnoredTransferEncoding(header *fasthttp.RequestHeader) bool {
-	if header.IsGet() || header.ContentLength() == -1 {
+// hasAmbiguousFraming detects the requests for which fasthttp could take a part of the body for the whole: one with
+// "Transfer-Encoding: identity", one with both framing headers (RFC 9112, section 6.3), and an HTTP/1.0 upload
+// with neither (RFC 1945, section 7.2.2). A GET has no body to lose.
+func hasAmbiguousFraming(header *fasthttp.RequestHeader) bool {
+	switch {
+	case header.IsGet():
 		return false
+	case header.ContentLength() == -1:
+		return hasRawHeader(header, "content-length:")
+	case !header.IsHTTP11() && (header.IsPut() || header.IsPost()):
+		return !hasRawHeader(header, "content-length:")
+	default:
+		return hasRawHeader(header, "transfer-encoding:")
 	}
-	const prefix = "transfer-encoding:"
+}
+
+func hasRawHeader(header *fasthttp.RequestHeader, prefix string) bool {
 	for line := range bytes.Lines(header.RawHeaders()) {
 		if len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix)) {
 			return true
@@ -133,10 +144,16 @@ func serveParseError(ctx *fasthttp.RequestCtx, err error) {
 		problem = publicapi.ErrHeaderTooLarge.WithDetail("the limit is %d bytes", maxHeaderSize)
 	}
 	getConnection(ctx.Conn()).hasUnreadInput.Store(true)
-	// fasthttp renews the write deadline only after a handler, so it may have expired. An error means a closed socket.
-	_ = ctx.Conn().SetWriteDeadline(time.Now().Add(transferTimeout))
+	renewWriteDeadline(ctx)
 	response := newProblemResponse(problem)
 	encodeFastHTTPResponse(&response, &ctx.Response)
+}
+
+// renewWriteDeadline precedes 100 Continue and a parse error. fasthttp renews the deadline only after its main
+// handler, so it has expired on a connection that was idle.
+func renewWriteDeadline(ctx *fasthttp.RequestCtx) {
+	// An error means a closed socket.
+	_ = ctx.Conn().SetWriteDeadline(time.Now().Add(transferTimeout))
 }
 
 func encodeFastHTTPResponse(response *response, encoded *fasthttp.Response) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
 )
 
 // The write deadline from the start of the connection has expired when the request times out.
@@ -42,4 +43,20 @@ func TestIncompleteRequestOverTLSReceivesTimeoutResponse(t *testing.T) {
 			decodeTestResponse(t, response).expectProblem(publicapi.ErrRequestTimeout, "")
 		})
 	}
+}
+
+func TestExpectContinueOnAConnectionThatWasIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clientSocket, serverSocket := net.Pipe()
+		defer func() { _ = clientSocket.Close() }()
+		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: fakebackend.New()}, newRequestMetrics())
+		adapter := newFastHTTPAdapter(handler, slog.New(slog.DiscardHandler))
+		adapter.server.NoDefaultDate = true
+		go adapter.serveConnection(newConnectionTable(1).add(&fakeSocket{Conn: serverSocket, remote: "127.0.0.1"}, time.Now()))
+		connection := rawConnection{TB: t, stream: clientSocket, reader: bufio.NewReader(clientSocket)}
+		connection.write(rawGet).readResponse().expectStatus(404)
+		time.Sleep(2 * transferTimeout)
+		connection.write(rawPut + adminAuthorization + "\r\nContent-Length: 5\r\nExpect: 100-continue\r\n\r\n").readResponse().expectStatus(100)
+		connection.write("hello").readResponse().expectStatus(200)
+	})
 }

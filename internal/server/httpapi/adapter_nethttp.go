@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -101,12 +102,13 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 	defer connection.finishRequest()
 
 	request := request{
-		connection:    connection,
-		method:        httpRequest.Method,
-		target:        []byte(httpRequest.RequestURI),
-		headers:       netHTTPHeaders(httpRequest.Header),
-		contentLength: int(httpRequest.ContentLength),
-		body:          httpRequest.Body,
+		connection:       connection,
+		method:           httpRequest.Method,
+		target:           []byte(httpRequest.RequestURI),
+		headers:          netHTTPHeaders(httpRequest.Header),
+		contentLength:    int(httpRequest.ContentLength),
+		hasInvalidLength: hasInvalidLength(httpRequest),
+		body:             httpRequest.Body,
 	}
 	response := adapter.handler.serveRequest(&request)
 	if response.onSent != nil {
@@ -124,6 +126,17 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 	writer.WriteHeader(response.status)
 	// An error means that the client went away.
 	_, _ = writer.Write(response.body)
+}
+
+// hasInvalidLength does a check that net/http omits for HTTP/2. It takes a malformed Content-Length for zero, uses
+// only the first of several, and ignores one on a stream that ends with its headers.
+func hasInvalidLength(httpRequest *http.Request) bool {
+	for _, text := range httpRequest.Header["Content-Length"] {
+		if length, err := strconv.ParseUint(text, 10, 63); err != nil || int64(length) != httpRequest.ContentLength {
+			return true
+		}
+	}
+	return false
 }
 
 type netHTTPHeaders http.Header

@@ -169,6 +169,7 @@ func (r testResponse) expectProblem(problem *publicapi.Problem, outcome api.Outc
 	if r.problem.Type != problem.Type || r.problem.Outcome != string(outcome) || (outcome != "" && r.problem.WriteID == "") {
 		r.Errorf("expected problem %s with outcome %q, got %.300q", problem.Type, outcome, r.body)
 	}
+	r.expectHeader("Cache-Control", "private, no-cache")
 	return r.expectStatus(problem.Status).expectHeader("Access-Control-Allow-Origin", "*").expectHeader(publicapi.ProblemHeader, problem.Type)
 }
 
@@ -176,6 +177,7 @@ func (r testResponse) expectProblem(problem *publicapi.Problem, outcome api.Outc
 type rawConnection struct {
 	testing.TB
 	socket *net.TCPConn
+	stream net.Conn
 	reader *bufio.Reader
 }
 
@@ -184,12 +186,12 @@ func (f *fixture) dialRaw() rawConnection {
 	requireNoError(f, err)
 	requireNoError(f, socket.SetDeadline(time.Now().Add(testTimeout)))
 	f.Cleanup(func() { _ = socket.Close() })
-	return rawConnection{TB: f, socket: socket, reader: bufio.NewReader(socket)}
+	return rawConnection{TB: f, socket: socket, stream: socket, reader: bufio.NewReader(socket)}
 }
 
 func (c rawConnection) write(text string) rawConnection {
 	c.Helper()
-	_, err := io.WriteString(c.socket, text)
+	_, err := io.WriteString(c.stream, text)
 	requireNoError(c, err)
 	return c
 }

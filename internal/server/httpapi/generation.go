@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"math"
+	"net/http"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -30,8 +31,14 @@ func (handler *publicHandler) serveGeneration(_ *request, _ wire.Token, query *q
 
 // serveStartGeneration handles POST /v1/shards/generation. It needs the write role too, so that a restore
 // that could not import fails before it has changed anything.
-func (handler *publicHandler) serveStartGeneration(_ *request, token wire.Token, query *queryParameters) response {
+func (handler *publicHandler) serveStartGeneration(request *request, token wire.Token, query *queryParameters) response {
 	if problem := admin.CheckRestoreToken(token); problem != nil {
+		return newProblemResponse(problem)
+	}
+	if request.isBodyWithheld {
+		return response{status: http.StatusContinue}
+	}
+	if _, problem := request.readBody(maxIgnoredBodySize); problem != nil {
 		return newProblemResponse(problem)
 	}
 	clusterTime, err := callWithTimeout(handler.node, api.Operations.MeasureClusterTime)

@@ -18,6 +18,8 @@ const (
 	// maxHeaderSize includes the request line, in which a key takes up to 3 KiB.
 	maxHeaderSize      = 8 << 10
 	maxResolveBodySize = 8 << 10
+	// maxIgnoredBodySize applies to a request that changes something and needs no body, such as DELETE.
+	maxIgnoredBodySize = 8 << 10
 	// minWriteCost makes the byte limit on writes a limit of 256 on their number too.
 	minWriteCost = 32 << 10
 	// maxUncountedResponseSize is the largest body that only the limit on connections accounts for.

@@ -282,9 +282,3 @@ func TestCertificateReloads(t *testing.T) {
 		t.Error("the new certificate was not loaded")
 	}
 }
-
-func TestIdentityTransferEncodingStoresNothing(t *testing.T) {
-	f := startFixture(t, Config{})
-	f.dialRaw().write(rawPut + adminAuthorization + "\r\nTransfer-Encoding: identity\r\n\r\nabc").readResponse().expectStatus(400)
-	f.send("GET", "/v1/kv/a", "").expectStatus(404)
-}

@@ -26,7 +26,9 @@ type request struct {
 	headers headerReader
 	// contentLength is negative if the length is unknown.
 	contentLength int
-	body          io.Reader
+	// hasInvalidLength means that Content-Length is malformed, or contradicts the framing.
+	hasInvalidLength bool
+	body             io.Reader
 	// isBodyWithheld means that the client waits for 100 Continue. A handler that needs the body returns
 	// that status, and is called again with isContinued.
 	isBodyWithheld, isContinued bool
@@ -37,46 +39,6 @@ type request struct {
 type headerReader interface {
 	// getHeader joins repeated fields with commas (RFC 9110, section 5.3).
 	getHeader(name string) (value []byte, isPresent bool)
-}
-
-// readBody returns the whole body, in memory that the caller owns.
-func (request *request) readBody(limit int) ([]byte, *publicapi.Problem) {
-	var body []byte
-	var err error
-	switch {
-	case request.contentLength > limit:
-		return nil, newBodyTooLargeProblem(limit)
-	case request.contentLength < 0:
-		body, err = io.ReadAll(io.LimitReader(request.body, int64(limit)+1))
-	case request.contentLength > 0:
-		// fasthttp reports a body that is cut short as io.EOF, which io.ReadAll would take for success.
-		body = make([]byte, request.contentLength)
-		_, err = io.ReadFull(request.body, body)
-	}
-	if err != nil {
-		return nil, getReceiveProblem(err)
-	}
-	if len(body) > limit {
-		return nil, newBodyTooLargeProblem(limit)
-	}
-	request.isBodyRead = true
-	return body, nil
-}
-
-func (request *request) hasUnreadBody() bool {
-	return request.contentLength != 0 && !request.isBodyRead
-}
-
-func newBodyTooLargeProblem(limit int) *publicapi.Problem {
-	return publicapi.ErrBodyTooLarge.WithDetail("the limit is %d bytes", limit)
-}
-
-func getReceiveProblem(err error) *publicapi.Problem {
-	var timeout interface{ Timeout() bool }
-	if errors.As(err, &timeout) && timeout.Timeout() {
-		return publicapi.ErrRequestTimeout
-	}
-	return publicapi.ErrMalformedRequest.WithDetail("the request is incomplete, or is not valid HTTP")
 }
 
 // response is independent of the server library.
@@ -104,7 +66,7 @@ func (response *response) visitHeaders(set func(name, value string)) {
 		var buffer [24]byte
 		set("ETag", string(publicapi.AppendETag(buffer[:0], uint64(response.version))))
 	}
-	set("Cache-Control", "no-cache")
+	set("Cache-Control", "private, no-cache")
 	set("X-Content-Type-Options", "nosniff")
 	// A wildcard is safe because tokens are never cookies: a browser adds no credential by itself.
 	set("Access-Control-Allow-Origin", "*")

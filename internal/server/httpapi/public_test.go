@@ -26,7 +26,7 @@ func TestPutGetHeadDelete(t *testing.T) {
 		f.send("HEAD", "/v1/kv/a", "").expectStatus(404).expectHeader(publicapi.ProblemHeader, publicapi.ErrKeyNotFound.Type)
 		f.send("PUT", "/v1/kv/a", "<html>", adminAuthorization, "Content-Type: multipart/form-data; boundary=x").expectStatus(200).expectHeader("ETag", `"1"`)
 		f.send("GET", "/v1/kv/a", "").expectStatus(200).expectBody("<html>").expectHeader("ETag", `"1"`).
-			expectHeader("Content-Type", "application/octet-stream").expectHeader("Cache-Control", "no-cache").expectHeader("X-Content-Type-Options", "nosniff")
+			expectHeader("Content-Type", "application/octet-stream").expectHeader("Cache-Control", "private, no-cache").expectHeader("X-Content-Type-Options", "nosniff")
 		f.send("HEAD", "/v1/kv/a", "").expectStatus(200).expectHeader("Content-Length", "6").expectHeader("ETag", `"1"`)
 		f.send("PUT", "/v1/kv/a", "", adminAuthorization).expectStatus(200)
 		f.send("GET", "/v1/kv/a", "").expectStatus(200).expectBody("")

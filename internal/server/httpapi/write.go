@@ -89,9 +89,9 @@ func checkValueHeaders(request *request) *publicapi.Problem {
 
 // submitWrite admits the write, reads its value and runs it. The outcome is empty if it was not submitted.
 func (handler *publicHandler) submitWrite(request *request, write api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
-	cost := max(request.contentLength, minWriteCost)
+	cost, bodyLimit := max(request.contentLength, minWriteCost), wire.MaxValueSize
 	if write.IsDelete {
-		cost = minWriteCost
+		cost, bodyLimit = minWriteCost, maxIgnoredBodySize
 	} else if request.contentLength < 0 {
 		cost = wire.MaxValueSize
 	}
@@ -99,15 +99,16 @@ func (handler *publicHandler) submitWrite(request *request, write api.WriteReque
 		return api.WriteResult{}, problem
 	}
 	defer func() { handler.writes.Release(token.Hash, cost) }()
-	if !write.IsDelete {
-		var problem *publicapi.Problem
-		if write.Value, problem = request.readBody(wire.MaxValueSize); problem != nil {
-			return api.WriteResult{}, problem
-		}
-		if excess := cost - max(len(write.Value), minWriteCost); excess > 0 {
-			handler.writes.Release(token.Hash, excess)
-			cost -= excess
-		}
+	body, problem := request.readBody(bodyLimit)
+	if problem != nil {
+		return api.WriteResult{}, problem
+	}
+	if !write.IsDelete && len(body) > 0 {
+		write.Value = body
+	}
+	if excess := cost - max(len(body), minWriteCost); excess > 0 {
+		handler.writes.Release(token.Hash, excess)
+		cost -= excess
 	}
 	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
 		operations.Write(write, done)
