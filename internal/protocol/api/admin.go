@@ -83,6 +83,12 @@ type NodeStatus struct {
 	ClockError time.Duration
 }
 
+// ReportedNode is a node of the roster. Report is nil if the node did not answer.
+type ReportedNode struct {
+	wire.Node
+	Report *wire.NodeReport
+}
+
 // GroupSummary is one entry of the directory.
 type GroupSummary struct {
 	Epoch   wire.Epoch

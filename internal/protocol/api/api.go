@@ -41,6 +41,8 @@ type Operations interface {
 	ResetShard(request ResetRequest, done func(wire.Generation, error))
 	// MeasureClusterTime returns the time of a majority of the nodes' clocks, or fails with ErrNoClusterTime.
 	MeasureClusterTime(done func(wire.Timestamp, error))
+	// CollectNodeReports asks every node of the roster for its report. It needs no shard to be available.
+	CollectNodeReports(done func([]ReportedNode, error))
 	// GetNodeStatus describes this node, without contacting any other.
 	GetNodeStatus() NodeStatus
 }

@@ -61,6 +61,7 @@ type Node struct {
 	clusterID  wire.ClusterID
 	isReady    bool
 	contact    peerContact
+	reporters  []Reporter
 }
 
 var _ api.Operations = (*Node)(nil)
@@ -96,6 +97,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 	if err := store.Start(&config.Genesis); err != nil {
 		return nil, err
 	}
+	rpc.Handle(endpoint, n.handleReportRequest)
 	shards.StartGossip()
 	store.StartClockMeasurements()
 	return n, n.startRefill(&config.Genesis, n.startReadinessCheck)

@@ -97,6 +97,7 @@ var messageTypes = []Value{
 	new(PutRequest), new(GetRequest), new(GetReply), new(LookupRequest), new(LookupReply), new(DeleteNotice),
 	new(ReadRequest), new(ReadReply), new(ViewRequest), new(View), new(RewriteRequest),
 	new(StatusRequest), new(ShardStatus), new(GossipRequest), new(DirectoryUpdate), new(CatalogRequest),
+	new(NodeReportRequest), new(NodeReport),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

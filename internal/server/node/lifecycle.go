@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
@@ -25,6 +26,11 @@ func (s *servedOperations) GetNodeStatus() api.NodeStatus {
 	_, isInRoster := admin.FindNode(status.Nodes, status.ID)
 	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load()
 	return status
+}
+
+func (s *servedOperations) reportReadiness(report *wire.NodeReport, done func()) {
+	report.IsReady = s.GetNodeStatus().IsReady
+	done()
 }
 
 // ConfigurationError is an error in a node's configuration, key file or cluster file.

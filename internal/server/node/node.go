@@ -134,7 +134,9 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 	go n.loop.Run(func() {
 		var err error
 		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: configuration.CacheSize})
-		n.served.Node = n.core
+		if n.served.Node = n.core; err == nil {
+			n.core.AddReporter(n.served.reportReadiness)
+		}
 		results <- err
 	})
 	select {

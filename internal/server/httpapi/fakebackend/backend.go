@@ -196,3 +196,12 @@ func (backend *Backend) GetNodeStatus() api.NodeStatus {
 func (backend *Backend) MeasureClusterTime(done func(wire.Timestamp, error)) {
 	done(backend.GetNodeStatus().Time, nil)
 }
+
+// CollectNodeReports implements api.Operations, as if every node had the status of this one.
+func (backend *Backend) CollectNodeReports(done func([]api.ReportedNode, error)) {
+	var nodes []api.ReportedNode
+	for _, node := range backend.Status.Nodes {
+		nodes = append(nodes, api.ReportedNode{Node: node, Report: &wire.NodeReport{IsReady: backend.Status.IsReady}})
+	}
+	done(nodes, nil)
+}

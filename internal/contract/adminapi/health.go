@@ -1,0 +1,30 @@
+package adminapi
+
+import (
+	"context"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// HealthPath is the route of ClusterHealth.
+const HealthPath = "/v1/nodes/health"
+
+// ClusterHealth is what one node has collected from every node of its roster. It reveals no placement.
+type ClusterHealth struct {
+	// Nodes is sorted by ID.
+	Nodes []NodeHealth `json:"nodes"`
+}
+
+// NodeHealth is wire.NodeReport in JSON. Unless IsReachable is set, only ID and IsDraining are known.
+type NodeHealth struct {
+	ID             wire.NodeID  `json:"id"`
+	IsDraining     bool         `json:"is_draining"`
+	IsReachable    bool         `json:"is_reachable"`
+	IsReady        bool         `json:"is_ready"`
+	CatalogVersion wire.Version `json:"catalog_version,string"`
+}
+
+// GetClusterHealth describes every node. It needs no shard to be available.
+func (client *Client) GetClusterHealth(ctx context.Context) (ClusterHealth, error) {
+	return getDocument[ClusterHealth](ctx, client, HealthPath)
+}

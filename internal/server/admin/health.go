@@ -1,0 +1,29 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// GetClusterHealth asks every node for its report, over the peer transport.
+func (s *Service) GetClusterHealth(ctx context.Context, _ wire.Token) (adminapi.ClusterHealth, error) {
+	nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
+	health := adminapi.ClusterHealth{Nodes: make([]adminapi.NodeHealth, len(nodes))}
+	for index, node := range nodes {
+		health.Nodes[index] = describeNodeHealth(node)
+	}
+	return health, err
+}
+
+func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
+	report := node.Report
+	health := adminapi.NodeHealth{ID: node.ID, IsDraining: node.IsDraining, IsReachable: report != nil}
+	if report == nil {
+		return health
+	}
+	health.IsReady, health.CatalogVersion = report.IsReady, report.CatalogVersion
+	return health
+}
