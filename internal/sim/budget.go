@@ -9,15 +9,7 @@ import (
 // getToleratedDiskCount returns k: how many members of a group may have an old or empty disk. Like the rest
 // of this file, it restates the documented bound, so that a defect in the product cannot narrow the test.
 func getToleratedDiskCount(groupSize int) int {
-	if groupSize < 5 {
-		return 0
-	}
-	return max(1, groupSize/6)
-}
-
-// getSmallestGroupSize returns the size to which a successor may shrink.
-func getSmallestGroupSize(fullSize int) int {
-	return min(fullSize, max(3, fullSize/2+1+2*getToleratedDiskCount(fullSize)))
+	return min(groupSize-1, max(1, groupSize/6))
 }
 
 // damageBudget keeps disk faults within the bounds under which no acknowledged write may be lost.
@@ -41,7 +33,7 @@ type damageBudget struct {
 func newDamageBudget(config Config, progress []ShardProgress) *damageBudget {
 	return &damageBudget{
 		progress:            progress,
-		maxDamagedNodeCount: getToleratedDiskCount(getSmallestGroupSize(min(config.NodeCount, config.Tuning.GroupSize))),
+		maxDamagedNodeCount: getToleratedDiskCount(min(config.NodeCount, config.Tuning.GroupSize)),
 		renewalEpochs:       make([]wire.Epoch, len(progress)),
 		lostCopies:          map[string][]wire.NodeID{},
 		maxLostCopyCount:    min(config.Tuning.CopyCount, config.NodeCount/2+1) - 1,

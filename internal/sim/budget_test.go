@@ -7,8 +7,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func TestBudgetUsesTheSmallestGroupSize(t *testing.T) {
-	for groupSize, expectedCount := range map[int]int{1: 0, 4: 0, 5: 1, 7: 1, 13: 1, 16: 2} {
+func TestBudgetUsesTheFullGroupSize(t *testing.T) {
+	for groupSize, expectedCount := range map[int]int{1: 0, 2: 1, 4: 1, 5: 1, 7: 1, 12: 2, 16: 2} {
 		budget := newDamageBudget(Config{NodeCount: 16, Tuning: core.Tuning{GroupSize: groupSize, CopyCount: 3}}, make([]ShardProgress, 1))
 		count := 0
 		for id := range wire.NodeID(16) {

@@ -33,7 +33,7 @@ func TestUnblockedMemberServesNoStaleRead(t *testing.T) {
 			replication := f.stopReplication(blocked)
 			f.Heal()
 			read := f.startGet(blocked, 0)
-			appliedIndex := f.waitForMessage("a barrier", barriers).Body.(*wire.BarrierRequest).AppliedIndex
+			appliedIndex := f.waitForMessage("a barrier", barriers).Body.(*wire.BarrierRequest).Applied.Position.Index
 			last := f.waitForMessage("a barrier reply", replies).Body.(*wire.BarrierReply).Last
 			f.require(appliedIndex < last.Index, "the member had applied index %d of %d before the read", appliedIndex, last.Index)
 			f.removeRules(replication)

@@ -40,7 +40,7 @@ func TestLaggingAskerWaitsForMissedWrite(t *testing.T) {
 			result, err := read.wait(f)
 			f.require(err != nil || isResultOf(result, writes[0]), "read returned version %d, expected %d", result.Version, writes[0].Result.Version)
 			isListed := slices.Contains(reply.Keys, wire.HashKey(sim.GetKeyName(0)))
-			f.require(reply.Applied == reply.Last && reply.AffectsAllKeys == test.affectsAllKeys && isListed != test.affectsAllKeys, "barrier reply = %+v", reply)
+			f.require(reply.Applied.Position == reply.Last && reply.AffectsAllKeys == test.affectsAllKeys && isListed != test.affectsAllKeys, "barrier reply = %+v", reply)
 
 			// The script now keeps the coordinator from hedging to another member.
 			dropMessages[*wire.ReadRequest](f, nil)

@@ -62,6 +62,9 @@ func (c *invariantChecker) createObserver(process processID) core.Observer {
 		OnLeader: func(shard wire.ShardID, epoch wire.Epoch, term uint64) {
 			c.checkLeader(groupPosition{shard, epoch, term}, process)
 		},
+		OnDivergence: func(shard wire.ShardID) {
+			c.world.Fail(fmt.Errorf("node %d found that replicas of shard %d differ", process.node, shard))
+		},
 		OnApply: func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte) {
 			c.checkEntry(groupPosition{shard, epoch, index}, appliedEntry{term, xxhash.Sum64(command), process.node})
 		},

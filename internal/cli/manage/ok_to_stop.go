@@ -72,7 +72,7 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 			return fmt.Errorf("shard %d is unavailable", shard.Shard)
 		}
 		remaining := slices.DeleteFunc(slices.Clone(shard.ActiveMembers), func(member wire.NodeID) bool { return slices.Contains(ids, member) })
-		if requiredCount := placement.GetRecoveryQuorum(len(shard.Members)); shard.HasAnyMember(ids) && len(remaining) < requiredCount {
+		if requiredCount := placement.GetQuorums(len(shard.Members), shard.RollbackLimit).Maintenance; shard.HasAnyMember(ids) && len(remaining) < requiredCount {
 			return fmt.Errorf("shard %d would have %d of %d members active, and needs %d", shard.Shard, len(remaining), len(shard.Members), requiredCount)
 		}
 	}

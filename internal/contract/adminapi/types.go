@@ -103,6 +103,10 @@ type ShardStatus struct {
 	ResultCount            int           `json:"result_count"`
 	Watermark              wire.Epoch    `json:"watermark"`
 	Version                wire.Version  `json:"version,string"`
+	// RollbackLimit is k, the number of members that may have an old or empty disk.
+	RollbackLimit int `json:"rollback_limit"`
+	// DivergedEpoch, unless zero, is the newest unacknowledged epoch in which replicas differed.
+	DivergedEpoch wire.Epoch `json:"diverged_epoch,omitempty"`
 }
 
 // IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.

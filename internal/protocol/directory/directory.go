@@ -23,6 +23,8 @@ type Directory struct {
 	Catalog *Catalog
 	// OnChange runs after a newer descriptor was learned. source is the node that sent it.
 	OnChange func(descriptor *wire.Descriptor, source wire.NodeID)
+	// OnFork runs when a descriptor proves that shard has had two groups in one epoch.
+	OnFork func(shard wire.ShardID)
 
 	endpoint     *rpc.Endpoint
 	descriptors  []*wire.Descriptor
@@ -108,7 +110,13 @@ func (d *Directory) Learn(descriptor *wire.Descriptor, source wire.NodeID) {
 		return
 	}
 	shard := descriptor.Group.Shard
-	switch known := d.descriptors[shard]; {
+	known := d.descriptors[shard]
+	for _, group := range []wire.GroupAddress{descriptor.Group, descriptor.Predecessor} {
+		if group.Epoch == known.Group.Epoch && group != known.Group {
+			defer d.OnFork(shard)
+		}
+	}
+	switch {
 	case descriptor.GetRevision() > known.GetRevision():
 		d.storeDescriptor(descriptor)
 		key := binary.BigEndian.AppendUint16([]byte{descriptorDiskPrefix}, uint16(shard))

@@ -57,18 +57,20 @@ func (d *Directory) sendGossip() {
 	request := &wire.GossipRequest{Revisions: make([]uint64, len(d.descriptors)), CatalogVersion: d.Catalog.Version}
 	for shard, descriptor := range d.descriptors {
 		request.Revisions[shard] = descriptor.GetRevision()
+		request.GroupTags = append(request.GroupTags, byte(descriptor.Group.ID))
 	}
 	d.endpoint.Notify(peer, wire.ClassBackground, request)
 }
 
 // handleGossip sends back what is newer here, and nothing if the peer is up to date.
 func (d *Directory) handleGossip(caller rpc.Caller, request *wire.GossipRequest) {
-	if len(request.Revisions) != len(d.descriptors) {
+	if len(request.Revisions) != len(d.descriptors) || len(request.GroupTags) != len(d.descriptors) {
 		return
 	}
 	update := &wire.DirectoryUpdate{CatalogVersion: d.Catalog.Version}
 	for shard, descriptor := range d.descriptors {
-		if descriptor.GetRevision() > request.Revisions[shard] {
+		isFork := descriptor.GetRevision() == request.Revisions[shard] && byte(descriptor.Group.ID) != request.GroupTags[shard]
+		if isFork || descriptor.GetRevision() > request.Revisions[shard] {
 			update.Descriptors = append(update.Descriptors, descriptor)
 		}
 	}

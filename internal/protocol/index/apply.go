@@ -70,6 +70,7 @@ func (s *State) findResult(id wire.WriteID) (recorded wire.WriteRecord, isSettle
 
 func (s *State) recordResult(record wire.WriteRecord) wire.Result {
 	s.results.Set(record)
+	s.itemHashSum += s.hashItem(&record)
 	return getResult(record)
 }
 
@@ -156,6 +157,8 @@ func (s *State) applyFloors(floors *wire.Floors) {
 	s.Floors.CatalogVersion = max(s.Floors.CatalogVersion, floors.CatalogVersion)
 	s.Floors.Version = max(s.Floors.Version, floors.Version)
 	s.Floors.RestoredGeneration = max(s.Floors.RestoredGeneration, floors.RestoredGeneration)
+	s.Floors.DivergedEpoch = max(s.Floors.DivergedEpoch, min(floors.DivergedEpoch, s.Epoch))
+	s.Floors.AcknowledgedEpoch = max(s.Floors.AcknowledgedEpoch, floors.AcknowledgedEpoch)
 	s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime)
 	for {
 		oldest, exists := s.results.Min()
@@ -163,6 +166,7 @@ func (s *State) applyFloors(floors *wire.Floors) {
 			return
 		}
 		s.results.PopMin()
+		s.itemHashSum -= s.hashItem(&oldest)
 	}
 }
 
@@ -217,14 +221,13 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 		return wire.StatusOutdated
 	}
 	for _, record := range merged {
-		s.recent.Delete(record.Key)
-		s.recentSize -= GetRecordSize(record)
+		s.deleteRecord(record)
 	}
 	for _, page := range oldPages {
-		s.pages.Delete(page.Start)
+		s.deletePage(&page)
 	}
 	for _, page := range swap.NewPages {
-		s.pages.Set(page.Start, &page)
+		s.storePage(&page)
 	}
 	if isImport {
 		s.Floors.Version = max(s.Floors.Version, swap.Version+1)

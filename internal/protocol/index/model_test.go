@@ -127,8 +127,8 @@ func reloadState(t *testing.T, state *State) *State {
 		t.Fatal(err)
 	}
 	loaded, err := LoadState(&snapshot)
-	if err != nil || loaded.GetRecentSize() != state.GetRecentSize() {
-		t.Fatalf("LoadState returned error %v, or a recent size other than %d", err, state.GetRecentSize())
+	if err != nil || loaded.GetRecentSize() != state.GetRecentSize() || loaded.GetCheckpoint() != state.GetCheckpoint() {
+		t.Fatalf("LoadState returned error %v, another checkpoint, or a recent size other than %d", err, state.GetRecentSize())
 	}
 	return loaded
 }

@@ -29,6 +29,9 @@ type State struct {
 	recent     *btree.Map[string, *wire.Record]
 	results    *btree.BTreeG[wire.WriteRecord]
 	recentSize int
+	// itemHashSum is the sum of hashItem over pages, recent and results.
+	itemHashSum    uint64
+	encodingBuffer []byte
 }
 
 // NewGenesisState returns the state of a shard in a new cluster, with records at version 1.
@@ -78,24 +81,28 @@ func newState(snapshot *wire.State) *State {
 		}, btree.Options{NoLocks: true}),
 	}
 	for index := range snapshot.Pages {
-		state.pages.Load(snapshot.Pages[index].Start, &snapshot.Pages[index])
+		state.storePage(&snapshot.Pages[index])
 	}
 	for index := range snapshot.Recent {
 		state.storeRecord(&snapshot.Recent[index])
 	}
-	for _, result := range snapshot.Results {
+	for index, result := range snapshot.Results {
 		state.results.Load(result)
+		state.itemHashSum += state.hashItem(&snapshot.Results[index])
 	}
 	return state
 }
 
+// getHeader returns the fields of a snapshot that have a constant size.
+func (s *State) getHeader() *wire.State {
+	return &wire.State{Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark}
+}
+
 // GetSnapshot returns the state in the form that is sent and stored.
 func (s *State) GetSnapshot() *wire.State {
-	snapshot := &wire.State{
-		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark,
-		Successor: s.Successor, Results: s.results.Items(),
-		Pages: make([]wire.Page, 0, s.pages.Len()), Recent: make([]wire.Record, 0, s.recent.Len()),
-	}
+	snapshot := s.getHeader()
+	snapshot.Successor, snapshot.Results = s.Successor, s.results.Items()
+	snapshot.Pages, snapshot.Recent = make([]wire.Page, 0, s.pages.Len()), make([]wire.Record, 0, s.recent.Len())
 	for _, page := range s.pages.Values() {
 		snapshot.Pages = append(snapshot.Pages, *page)
 	}
@@ -108,6 +115,7 @@ func (s *State) GetSnapshot() *wire.State {
 // Clone returns an independent copy in constant time.
 func (s *State) Clone() *State {
 	clone := *s
+	clone.encodingBuffer = nil
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
 	return &clone
 }
@@ -147,10 +155,30 @@ func (s *State) GetResultCount() int { return s.results.Len() }
 func (s *State) storeRecord(record *wire.Record) *wire.Record {
 	previous, isReplaced := s.recent.Set(record.Key, record)
 	s.recentSize += GetRecordSize(record)
+	s.itemHashSum += s.hashItem(record)
 	if isReplaced {
 		s.recentSize -= GetRecordSize(previous)
+		s.itemHashSum -= s.hashItem(previous)
 	}
 	return previous
+}
+
+func (s *State) deleteRecord(record *wire.Record) {
+	s.recent.Delete(record.Key)
+	s.recentSize -= GetRecordSize(record)
+	s.itemHashSum -= s.hashItem(record)
+}
+
+func (s *State) storePage(page *wire.Page) {
+	s.itemHashSum += s.hashItem(page)
+	if previous, isReplaced := s.pages.Set(page.Start, page); isReplaced {
+		s.itemHashSum -= s.hashItem(previous)
+	}
+}
+
+func (s *State) deletePage(page *wire.Page) {
+	s.pages.Delete(page.Start)
+	s.itemHashSum -= s.hashItem(page)
 }
 
 // visitRecent visits the records of recent from start up to end. An empty end means no upper bound.

@@ -70,27 +70,47 @@ func getLogBinomial(total, chosen int) float64 {
 // GetMajority returns the smallest count that is more than half of size.
 func GetMajority(size int) int { return size/2 + 1 }
 
-// GetRollbackLimit returns k, the number of a group's members that may have an old or empty disk.
-func GetRollbackLimit(groupSize int) int {
-	if groupSize < 5 {
-		return 0
+// Quorums are the member counts that one group's rules require. None exceeds the group's size.
+type Quorums struct {
+	// RollbackLimit is k, the number of members that may have an old or empty disk.
+	RollbackLimit int
+	// Recovery is majority + k, the number of replies that a restarted member needs.
+	Recovery int
+	// Handover is majority + 2k, the number of members that must hold the state before the predecessor is deleted.
+	Handover int
+	// Maintenance is the number of members that must stay active during a planned stop. It equals Recovery,
+	// unless that would forbid every stop.
+	Maintenance int
+}
+
+// GetQuorums returns the quorums of a group of size members. rollbackLimit is the k of the full size, which
+// a shrunken group keeps, or zero for a group of full size.
+func GetQuorums(size, rollbackLimit int) Quorums {
+	majority := GetMajority(size)
+	limit := min(max(rollbackLimit, 1, size/6), majority-1)
+	recovery := min(majority+limit, size)
+	return Quorums{
+		RollbackLimit: limit, Recovery: recovery, Handover: min(majority+2*limit, size), Maintenance: max(majority, min(recovery, size-1)),
 	}
-	return max(1, groupSize/6)
 }
 
-// GetRecoveryQuorum returns majority + k, the number of replies that a restarted member needs.
-func GetRecoveryQuorum(groupSize int) int {
-	return GetMajority(groupSize) + GetRollbackLimit(groupSize)
-}
+// GetRollbackLimit returns Quorums.RollbackLimit for a group of fullSize.
+func GetRollbackLimit(fullSize int) int { return GetQuorums(fullSize, 0).RollbackLimit }
 
-// GetHandoverQuorum returns majority + 2k, the number of members that must hold a group's state before
-// its predecessor is deleted.
-func GetHandoverQuorum(groupSize int) int {
-	return GetMajority(groupSize) + 2*GetRollbackLimit(groupSize)
-}
+// GetRecoveryQuorum returns Quorums.Recovery for a group of fullSize.
+func GetRecoveryQuorum(fullSize int) int { return GetQuorums(fullSize, 0).Recovery }
 
-// GetMinGroupSize returns the size to which a group may shrink when too few nodes answer.
-func GetMinGroupSize(fullSize int) int { return max(GetHandoverQuorum(fullSize), min(fullSize, 3)) }
+// GetHandoverQuorum returns Quorums.Handover for a group of fullSize.
+func GetHandoverQuorum(fullSize int) int { return GetQuorums(fullSize, 0).Handover }
+
+// GetMinGroupSize returns the size to which a group may shrink when too few nodes answer. A group of 3
+// tolerates the same faults as one of 4.
+func GetMinGroupSize(fullSize int) int {
+	if fullSize == 4 {
+		return 3
+	}
+	return GetHandoverQuorum(fullSize)
+}
 
 // GetRequiredCopyCount returns how many copies must be synced before an object counts as stored.
 func GetRequiredCopyCount(nodeCount, copyCount int) int {

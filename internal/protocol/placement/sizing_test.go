@@ -13,7 +13,7 @@ func TestSizesMatchTheDocumentedTable(t *testing.T) {
 			t.Errorf("nodes, shards and group size = %v, expected %v", actual, expected)
 		}
 	}
-	for groupSize, expected := range map[int]int{3: 1, 5: 1, 7: 2, 13: 4, 17: 6, 27: 9, 33: 11, 37: 12, 41: 14} {
+	for groupSize, expected := range map[int]int{2: 0, 3: 0, 4: 0, 5: 1, 7: 2, 13: 4, 17: 6, 27: 9, 33: 11, 37: 12, 41: 14} {
 		if downCount := groupSize - GetRecoveryQuorum(groupSize); downCount != expected {
 			t.Errorf("a group of %d recovers with %d members down, expected %d", groupSize, downCount, expected)
 		}
@@ -34,17 +34,22 @@ func TestGroupSizeFitsEveryNodeCountAndMeetsTheOdds(t *testing.T) {
 }
 
 func TestQuorumsIntersectDespiteRolledBackDisks(t *testing.T) {
-	for size := 1; size <= 100; size++ {
-		majority, limit, recovery, handover := GetMajority(size), GetRollbackLimit(size), GetRecoveryQuorum(size), GetHandoverQuorum(size)
-		for property, holds := range map[string]bool{
-			"two majorities intersect":                              2*majority > size,
-			"a recovery quorum has an intact member of a majority":  recovery+majority-size > limit,
-			"a recovery quorum has an intact holder of the state":   recovery+handover-size > limit,
-			"the handover quorum fits the smallest allowed group":   handover <= GetMinGroupSize(size),
-			"the smallest allowed group does not exceed a full one": GetMinGroupSize(size) <= size,
-		} {
-			if !holds {
-				t.Errorf("size %d violates: %s", size, property)
+	for fullSize := 1; fullSize <= 100; fullSize++ {
+		limit := min(fullSize-1, max(1, fullSize/6))
+		for size := GetMinGroupSize(fullSize); size <= max(fullSize, GetMinGroupSize(fullSize)); size++ {
+			majority, quorums := GetMajority(size), GetQuorums(size, GetRollbackLimit(fullSize))
+			for property, holds := range map[string]bool{
+				"k is that of the full size":                           quorums.RollbackLimit == limit,
+				"two majorities intersect":                             2*majority > size,
+				"a recovery quorum has an intact member of a majority": quorums.Recovery+majority-size > limit,
+				"a recovery quorum has an intact holder of the state":  quorums.Recovery+quorums.Handover-size > limit,
+				"every quorum fits the group":                          max(quorums.Recovery, quorums.Handover, quorums.Maintenance) <= size,
+				"a group of 3 or more can spare a member":              size < 3 || quorums.Maintenance < size,
+				"no group exceeds a full one":                          size <= fullSize,
+			} {
+				if !holds {
+					t.Errorf("size %d of full size %d violates: %s", size, fullSize, property)
+				}
 			}
 		}
 	}

@@ -47,7 +47,7 @@ func (g *group) startBarrier(readers []Reader) {
 	b := &barrier{
 		group: g, readers: readers, replies: make([]*wire.BarrierReply, len(g.nodes)), acknowledged: make([]wire.Position, len(g.nodes)),
 		isAsked: make([]bool, len(g.nodes)),
-		request: &wire.BarrierRequest{Group: g.address, AppliedIndex: max(g.getApplied().Index, wire.InitialPosition.Index)},
+		request: &wire.BarrierRequest{Group: g.address, Applied: g.getCheckpoint()},
 	}
 	b.race = rpc.Race{
 		Class: wire.ClassRead, Latency: &g.endpoint.RoundTrip, Deadline: g.endpoint.Clock.Now() + barrierTimeout,
@@ -88,7 +88,7 @@ func (b *barrier) runRound(round int) {
 		return
 	}
 	if round == 0 {
-		b.addReply(g.selfIndex, g.describeLog(b.request.AppliedIndex))
+		b.addReply(g.selfIndex, g.describeLog(b.request))
 		b.askMembers(g.majority-1+g.reads.spareCount, false)
 		return
 	}
@@ -136,6 +136,7 @@ func (b *barrier) askMember(member int) {
 	b.isAsked[member] = true
 	b.race.Call(g.nodes[member], b.request, func(body wire.Value) {
 		reply, isReply := body.(*wire.BarrierReply)
+		isReply = isReply && !g.detectDivergence(reply.Applied)
 		if g.reads.isMemberRecovering[member] = !isReply; isReply {
 			b.addReply(member, reply)
 		}
@@ -156,7 +157,7 @@ func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
 		g.reads.blocked = append(g.reads.blocked, b)
 		g.reads.batcher.FinishBatch()
 	}
-	g.applyThrough(reply.Applied)
+	g.applyThrough(reply.Applied.Position)
 	if !b.hasMajority() {
 		return
 	}
@@ -228,7 +229,7 @@ func (b *barrier) fetchEntries(member int) {
 		return
 	}
 	appliedIndex := g.state.Applied.Index
-	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, AppliedIndex: appliedIndex}, func(body wire.Value) {
+	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, Applied: g.getCheckpoint()}, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.FollowReply:
 			if g.applyFollowReply(reply); g.state.Applied.Index > appliedIndex {
@@ -241,17 +242,17 @@ func (b *barrier) fetchEntries(member int) {
 }
 
 func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.BarrierRequest) {
-	if g.isRecovering {
+	if g.detectDivergence(request.Applied) || g.isRecovering {
 		caller.Refuse(wire.RefusalRecovering)
 	} else {
-		caller.Reply(g.describeLog(request.AppliedIndex))
+		caller.Reply(g.describeLog(request))
 	}
 }
 
-// describeLog returns this member's reply to an asker that has applied the entries up to appliedIndex.
-func (g *group) describeLog(appliedIndex uint64) *wire.BarrierReply {
-	last := g.log.last
-	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.getApplied()}
+// describeLog returns this member's reply to request.
+func (g *group) describeLog(request *wire.BarrierRequest) *wire.BarrierReply {
+	last, appliedIndex := g.log.last, max(request.Applied.Position.Index, wire.InitialPosition.Index)
+	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.getCheckpoint()}
 	if last.IsBefore(g.recovery.floor) {
 		reply.Last, reply.AffectsAllKeys = g.recovery.floor, true
 		return reply

@@ -117,6 +117,7 @@ func (g *group) forgetExpiredLeader() {
 
 func (g *group) recordLeaderContact(leader int) {
 	g.election.leaderContactAt, g.election.leaderIndex = g.endpoint.Clock.Now(), leader
+	g.recovery.awaitedNodes = nil
 	g.postponeRecovery()
 }
 

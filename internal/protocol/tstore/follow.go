@@ -15,10 +15,10 @@ const (
 	maxBarrierFetchCount = 32
 )
 
-// follower is a follow request that waits for an entry after appliedIndex.
+// follower is a follow request that waits for an entry after applied.
 type follower struct {
-	caller       rpc.Caller
-	appliedIndex uint64
+	caller  rpc.Caller
+	applied wire.Checkpoint
 }
 
 func (g *group) applyFollowReply(reply *wire.FollowReply) {
@@ -44,25 +44,25 @@ func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 				caller.Reply(refusal)
 				return
 			}
-			reply := g.getFollowReply(request.AppliedIndex)
+			reply := g.getFollowReply(request.Applied)
 			reply.IsHot = s.Hooks.CountDemand(g.address.Shard, request.Weight)
 			caller.Reply(reply)
 		}})
-	case g != nil && g.getApplied().Index > request.AppliedIndex:
-		g.serveFollower(follower{caller, request.AppliedIndex})
+	case g != nil && (g.getApplied().Index > request.Applied.Position.Index || g.contradictsState(request.Applied)):
+		g.serveFollower(follower{caller, request.Applied})
 	case g == nil || g.isRetired:
 		caller.Reply(s.getRedirect(request.Group.Shard))
 	case g.isRecovering || len(g.reads.followers) >= maxFollowers:
 		caller.Refuse(wire.RefusalUnavailable)
 	default:
 		g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool { return waiting.caller.Node == caller.Node })
-		g.reads.followers = append(g.reads.followers, follower{caller, request.AppliedIndex})
+		g.reads.followers = append(g.reads.followers, follower{caller, request.Applied})
 	}
 }
 
 func (g *group) serveFollowers() {
 	g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool {
-		hasNewEntries := g.state.Applied.Index > waiting.appliedIndex
+		hasNewEntries := g.state.Applied.Index > waiting.applied.Position.Index
 		if hasNewEntries {
 			g.serveFollower(waiting)
 		}
@@ -73,19 +73,22 @@ func (g *group) serveFollowers() {
 // serveFollower sends a blocked barrier only a few entries, and never a snapshot. Every barrier of a lagging member
 // asks, and discards a late reply, so large replies would saturate the link that the member needs to catch up.
 func (g *group) serveFollower(asker follower) {
-	missingCount := g.state.Applied.Index - asker.appliedIndex
 	switch {
 	case asker.caller.Class != wire.ClassRead:
-		asker.caller.Reply(g.getFollowReply(asker.appliedIndex))
-	case missingCount > uint64(len(g.history)):
+		asker.caller.Reply(g.getFollowReply(asker.applied))
+	case g.detectDivergence(asker.applied) || g.state.Applied.Index-asker.applied.Position.Index > uint64(len(g.history)):
 		asker.caller.Refuse(wire.RefusalUnavailable)
 	default:
-		entries := g.getFollowReply(asker.appliedIndex).Entries
+		entries := g.getFollowReply(asker.applied).Entries
 		asker.caller.Reply(&wire.FollowReply{Entries: entries[:min(len(entries), maxBarrierFetchCount)]})
 	}
 }
 
-func (g *group) getFollowReply(appliedIndex uint64) *wire.FollowReply {
+func (g *group) getFollowReply(applied wire.Checkpoint) *wire.FollowReply {
+	if g.detectDivergence(applied) {
+		return &wire.FollowReply{Snapshot: g.state.GetSnapshot(), IsDiverged: true}
+	}
+	appliedIndex := applied.Position.Index
 	if appliedIndex >= g.state.Applied.Index {
 		return &wire.FollowReply{}
 	}

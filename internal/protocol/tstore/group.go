@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ type group struct {
 	nodes      []wire.NodeID
 	selfIndex  int
 	majority   int
+	quorums    placement.Quorums
 	openedAt   time.Duration
 
 	log     *raftLog
@@ -38,6 +40,8 @@ type group struct {
 	// state is nil until it is installed. history holds the entries that were applied last.
 	state   *index.State
 	history []wire.Entry
+	// checkpoints holds the checkpoint before history, and the one after each of its entries.
+	checkpoints []wire.Checkpoint
 
 	// isRecovering is set from a restart until recovery. isRetired is set once a later epoch is known.
 	isRecovering bool
@@ -58,10 +62,11 @@ func (s *Store) openGroup(log *raftLog) *group {
 		selfIndex: descriptor.FindMember(s.endpoint.Self), majority: placement.GetMajority(len(descriptor.Members)),
 		openedAt: s.endpoint.Clock.Now(), log: log,
 	}
+	g.quorums = placement.GetQuorums(len(g.nodes), cmp.Or(int(descriptor.RollbackLimit), int(s.getRollbackLimit())))
 	log.syncLatency = &s.syncLatency
 	g.isRecovering = descriptor.Members[g.selfIndex].Incarnation != s.endpoint.Incarnation
 	if log.base != nil {
-		g.state = log.base.Clone()
+		g.replaceState(log.base.Clone())
 	}
 	g.openRaft()
 	g.initializeElection()
@@ -71,6 +76,11 @@ func (s *Store) openGroup(log *raftLog) *group {
 	s.groups = append(s.groups, g)
 	g.scheduleTimer()
 	return g
+}
+
+// getRollbackLimit returns the k of the roster's full group size.
+func (s *Store) getRollbackLimit() uint8 {
+	return uint8(placement.GetRollbackLimit(s.directory.Catalog.Roster.GroupSize))
 }
 
 func (g *group) isLeader() bool { return g.raft.role == raft.StateLeader && !g.isRetired }
@@ -94,7 +104,14 @@ func (g *group) notifyMembers(class wire.Class, body wire.Value) {
 
 // applyEntry applies a committed entry if it is the next one. The caller then calls finishApplying.
 func (g *group) applyEntry(entry wire.Entry) {
-	if g.state == nil || g.state.Successor != nil || entry.Position.Index != g.state.Applied.Index+1 {
+	if g.state == nil || g.state.Successor != nil {
+		return
+	}
+	if g.contradictsState(wire.Checkpoint{Position: entry.Position}) {
+		g.leaveGroup("the term of a committed entry contradicts the applied entries")
+		return
+	}
+	if entry.Position.Index != g.state.Applied.Index+1 {
 		return
 	}
 	if observe := g.store.config.Observer.OnApply; observe != nil {
@@ -105,8 +122,9 @@ func (g *group) applyEntry(entry wire.Entry) {
 	if g.state.Floors.WriteIDTime != previousFloor {
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
+	g.checkpoints = append(g.checkpoints, g.state.GetCheckpoint())
 	if g.history = append(g.history, entry); len(g.history) > maxHistoryLength {
-		g.history = slices.Clone(g.history[maxHistoryLength/2:])
+		g.history, g.checkpoints = slices.Clone(g.history[maxHistoryLength/2:]), slices.Clone(g.checkpoints[maxHistoryLength/2:])
 	}
 	g.completeProposal(effect)
 	if effect.Superseded != nil && g.isLeader() {
@@ -130,7 +148,7 @@ func (g *group) applyThrough(committed wire.Position) {
 // replaceState adopts a committed state of this group, if it is newer.
 func (g *group) replaceState(state *index.State) {
 	if state.Applied.Index > g.getApplied().Index {
-		g.state, g.history = state, nil
+		g.state, g.history, g.checkpoints = state, nil, []wire.Checkpoint{state.GetCheckpoint()}
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
 }

@@ -38,6 +38,9 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		}
 		g.retire()
 		g.applyKnownSeal()
+		if isPredecessor {
+			g.verifySeal(descriptor)
+		}
 		if !isPredecessor || descriptor.IsEstablished {
 			g.deleteGroup()
 		}

@@ -40,6 +40,10 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			OldestPlacementAt: drawnAt, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
+		status.RollbackLimit = g.quorums.RollbackLimit
+		if epoch := max(state.Floors.DivergedEpoch, s.divergedEpochs[state.Shard]); epoch > state.Floors.AcknowledgedEpoch {
+			status.DivergedEpoch = epoch
+		}
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.leaderID-1]
 		}
@@ -66,8 +70,8 @@ func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 	race.OnTimeout = func() { done(slices.Sorted(slices.Values(active))) }
 	race.RunRound = func(int) {
 		for _, node := range g.nodes {
-			race.Call(node, &wire.BarrierRequest{Group: g.address, AppliedIndex: g.log.last.Index}, func(body wire.Value) {
-				if _, isActive := body.(*wire.BarrierReply); isActive && !slices.Contains(active, node) {
+			race.Call(node, &wire.BarrierRequest{Group: g.address, Applied: g.getCheckpoint()}, func(body wire.Value) {
+				if reply, isReply := body.(*wire.BarrierReply); isReply && !g.detectDivergence(reply.Applied) && !slices.Contains(active, node) {
 					if active = append(active, node); len(active) == len(g.nodes) {
 						race.Finish()
 						race.OnTimeout()

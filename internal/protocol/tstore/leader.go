@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -166,7 +165,7 @@ func (g *group) checkEstablished() {
 			holderCount++
 		}
 	})
-	if holderCount >= placement.GetHandoverQuorum(len(g.nodes)) {
+	if holderCount >= g.quorums.Handover {
 		established := *known
 		established.IsEstablished = true
 		g.store.directory.Learn(&established, g.endpoint.Self)

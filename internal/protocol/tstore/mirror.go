@@ -31,10 +31,18 @@ type mirror struct {
 	waiters []func(*index.State)
 }
 
-// fetchGoal is any state of group, or if needsSeal is set the state from which its successor starts.
+// fetchGoal is any state of group, or if successor is not nil the state from which that starts.
 type fetchGoal struct {
 	group     wire.GroupAddress
-	needsSeal bool
+	successor *wire.Descriptor
+}
+
+// isEqual ignores the revision of the successor's descriptor.
+func (goal fetchGoal) isEqual(other fetchGoal) bool {
+	if goal.successor == nil || other.successor == nil {
+		return goal == other
+	}
+	return goal.successor.Group == other.successor.Group
 }
 
 func (s *Store) useMirror(shard wire.ShardID) *mirror {
@@ -66,9 +74,17 @@ func (m *mirror) getAppliedIndex(address wire.GroupAddress) uint64 {
 	return m.state.Applied.Index
 }
 
+// getCheckpoint returns the checkpoint of the mirror in the group at address, or zero.
+func (m *mirror) getCheckpoint(address wire.GroupAddress) wire.Checkpoint {
+	if m.getAppliedIndex(address) == 0 {
+		return wire.Checkpoint{}
+	}
+	return m.state.GetCheckpoint()
+}
+
 // applyReply advances the mirror with a reply from the group at address.
 func (m *mirror) applyReply(address wire.GroupAddress, reply *wire.FollowReply) {
-	if reply.Snapshot != nil && reply.Snapshot.Applied.Index > m.getAppliedIndex(address) {
+	if reply.Snapshot != nil && (reply.IsDiverged || reply.Snapshot.Applied.Index > m.getAppliedIndex(address)) {
 		if state, err := loadGroupState(reply.Snapshot, address); err == nil {
 			m.state = state
 		}
@@ -80,13 +96,17 @@ func (m *mirror) applyReply(address wire.GroupAddress, reply *wire.FollowReply) 
 	}
 }
 
-// reachGoal returns the state that goal asks for, if the mirror has it.
+// reachGoal returns the state that goal asks for, if the mirror has it. It drops a sealed state that
+// the successor does not start from.
 func (m *mirror) reachGoal(goal fetchGoal) *index.State {
-	if m.getAppliedIndex(goal.group) == 0 || goal.needsSeal && m.state.Successor == nil {
+	switch {
+	case m.getAppliedIndex(goal.group) == 0 || goal.successor != nil && m.state.Successor == nil:
 		return nil
-	}
-	if goal.needsSeal {
+	case goal.successor == nil:
+	case m.state.IsSealedFor(goal.successor):
 		m.state = m.state.StartSuccessor()
+	default:
+		m.state = nil
 	}
 	return m.state
 }
@@ -111,21 +131,17 @@ func (s *Store) fetchInitialState(descriptor *wire.Descriptor, source wire.NodeI
 	if first < 0 || source == s.endpoint.Self || m.getAppliedIndex(descriptor.Predecessor) == 0 {
 		first = s.endpoint.Random.IntN(len(nodes))
 	}
-	s.fetchState(fetchGoal{descriptor.Predecessor, true}, s.endpoint.OrderCandidates(nodes, first), func(state *index.State) {
-		if state.Epoch == descriptor.Group.Epoch {
-			done(state)
-		}
-	})
+	s.fetchState(fetchGoal{descriptor.Predecessor, descriptor}, s.endpoint.OrderCandidates(nodes, first), done)
 }
 
 func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*index.State)) {
 	m := s.useMirror(goal.group.Shard)
-	if m.fetch.IsRunning() && m.goal == goal {
+	if m.fetch.IsRunning() && m.goal.isEqual(goal) {
 		m.waiters = append(m.waiters, done)
 		return
 	}
 	// A pre-copy that is still on its way is worth more than a second snapshot.
-	if m.fetch.IsRunning() && goal.needsSeal && m.goal.group == goal.group && m.getAppliedIndex(goal.group) == 0 {
+	if m.fetch.IsRunning() && goal.successor != nil && m.goal.group == goal.group && m.getAppliedIndex(goal.group) == 0 {
 		m.waiters = append(m.waiters, func(*index.State) { s.fetchState(goal, sources, done) })
 		return
 	}
@@ -139,8 +155,8 @@ func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*ind
 		race.Delay = s.endpoint.RoundTrip.GetTimeout()
 	}
 	race.RunRound = func(round int) {
-		request := &wire.FollowRequest{Group: goal.group, AppliedIndex: m.getAppliedIndex(goal.group)}
-		if request.AppliedIndex == 0 && round > 0 {
+		request := &wire.FollowRequest{Group: goal.group, Applied: m.getCheckpoint(goal.group)}
+		if request.Applied.Position.Index == 0 && round > 0 {
 			race.Delay = min(2*race.Delay, maxSnapshotHedgeDelay)
 		}
 		race.Call(sources[round%len(sources)], request, func(body wire.Value) {
@@ -171,7 +187,7 @@ func (s *Store) PrepareReplica(shard wire.ShardID) bool {
 	case m.getAppliedIndex(descriptor.Group) > 0:
 		return true
 	case m.fetch.IsRunning():
-	case m.getAppliedIndex(descriptor.Predecessor) > 0 && m.goal.group != descriptor.Group && m.goal != fetchGoal{descriptor.Predecessor, true}:
+	case m.getAppliedIndex(descriptor.Predecessor) > 0 && m.goal.group != descriptor.Group && !m.goal.isEqual(fetchGoal{descriptor.Predecessor, descriptor}):
 		s.fetchInitialState(descriptor, s.endpoint.Self, ignoreState)
 	default:
 		s.fetchAnyState(descriptor.Group, s.endpoint.OrderCandidates(members, s.endpoint.Random.IntN(len(members))), ignoreState)
@@ -183,14 +199,14 @@ func (s *Store) PrepareReplica(shard wire.ShardID) bool {
 // if that failed or the shard is being restored, and otherwise a state that is valid only during the call.
 func (c *Client) SyncReplica(shard wire.ShardID, weight uint32, deadline time.Duration, done func(state *index.State, isHot bool)) {
 	m, address := c.store.useMirror(shard), c.store.directory.GetDescriptor(shard).Group
-	appliedIndex := m.getAppliedIndex(address)
+	appliedIndex, applied := m.getAppliedIndex(address), m.getCheckpoint(address)
 	c.CallMember(MemberCall{
 		Shard: shard, Class: wire.ClassRead, Deadline: deadline,
 		BuildRequest: func(current wire.GroupAddress, _ bool) wire.Value {
 			if current != address || appliedIndex == 0 {
 				return nil
 			}
-			return &wire.FollowRequest{Group: address, AppliedIndex: appliedIndex, NeedsBarrier: true, Weight: weight}
+			return &wire.FollowRequest{Group: address, Applied: applied, NeedsBarrier: true, Weight: weight}
 		},
 		Done: func(body wire.Value) {
 			reply, isReply := body.(*wire.FollowReply)

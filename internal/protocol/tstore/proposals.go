@@ -20,6 +20,8 @@ const maxPendingProposals = 4096
 // leader queues them too, and answers once it knows the leader.
 type proposalState struct {
 	queue []*pb.Entry
+	// seal, unless nil, ends the next batch.
+	seal *wire.Descriptor
 	// callers holds the newest attempt for each nonce. Earlier attempts come from the same race.
 	callers map[uint64]rpc.Caller
 	// nextAppendAt is the earliest time of the next batch. hasTimer is set while a timer waits for it.
@@ -68,7 +70,7 @@ func (g *group) proposeProgress() {
 // flushProposals appends the queue as one batch. While a sync or the pacing delays it, the queue grows.
 func (g *group) flushProposals() {
 	switch now := g.endpoint.Clock.Now(); {
-	case len(g.proposals.queue) == 0 || g.raft.leaderID == raft.None:
+	case len(g.proposals.queue) == 0 && g.proposals.seal == nil || g.raft.leaderID == raft.None:
 	case !g.isLeader():
 		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &g.nodes[g.raft.leaderID-1]})
 	case now < g.proposals.nextAppendAt:
@@ -82,7 +84,10 @@ func (g *group) flushProposals() {
 	case !g.log.isSyncing():
 		g.proposals.nextAppendAt = now + g.getAppendInterval()
 		entries := g.proposals.queue
-		g.proposals.queue = nil
+		if g.proposals.seal != nil {
+			entries = append(entries, g.encodeSeal(g.proposals.seal, entries))
+		}
+		g.proposals.queue, g.proposals.seal = nil, nil
 		g.leader.lastIndex += uint64(len(entries))
 		g.leader.heartbeatAt = min(now+activeHeartbeatInterval, g.leader.lastHeartbeatAt+idleHeartbeatInterval)
 		g.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})

@@ -31,7 +31,7 @@ type raftState struct {
 	// restoredState is the state of the snapshot that the RawNode is stepping.
 	restoredState    *index.State
 	isReadyScheduled bool
-	// hasFailed is set once the library has found its invariants broken. The member then steps no message.
+	// hasFailed is set by leaveGroup. The member then steps no message.
 	hasFailed bool
 }
 
@@ -67,10 +67,7 @@ func (g *group) runRaft(call func(*raft.RawNode)) {
 		return
 	}
 	if cause := catchPanic(func() { call(g.raft.node) }); cause != nil {
-		g.endpoint.Logger.Error("a group's Raft state is inconsistent, so this node has left it", "cause", fmt.Sprint(cause))
-		g.raft.hasFailed, g.raft.role, g.isRecovering = true, raft.StateFollower, true
-		g.postponeRecovery()
-		g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
+		g.leaveGroup(fmt.Sprint(cause))
 		return
 	}
 	status, previous := g.raft.node.BasicStatus(), g.raft
@@ -185,7 +182,7 @@ func (g *group) applyCommitted(request *pb.Message) {
 		g.raft.appliedIndex = max(g.raft.appliedIndex, entry.GetIndex())
 	}
 	g.deliverResponses(request.GetResponses())
-	if g.state.Applied.Index == g.raft.appliedIndex && g.state.Successor == nil && !g.isRetired {
+	if g.state.Applied.Index == g.raft.appliedIndex && g.state.Successor == nil && !g.isRetired && !g.raft.hasFailed {
 		g.log.compact(g.state, g.store.config.CompactionBytes)
 	}
 	g.finishApplying()

@@ -15,7 +15,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 		return
 	}
 	converted := &wire.RaftMessage{
-		Group: g.address, Type: int32(kind), Term: message.GetTerm(), Commit: message.GetCommit(),
+		Group: g.address, Type: int32(kind), Term: message.GetTerm(), Commit: message.GetCommit(), Applied: g.getCheckpoint(),
 		Log:      wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()},
 		IsReject: message.GetReject(), RejectHint: message.GetRejectHint(), SentAt: g.endpoint.GetLocalTimestamp(),
 	}
@@ -54,7 +54,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 // handleRaftMessage steps a peer's message, unless the member is recovering or a recovery rule drops it.
 func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftMessage) {
 	kind := pb.MessageType(received.Type)
-	if received.Term == 0 || sender == g.selfIndex {
+	if received.Term == 0 || sender == g.selfIndex || g.detectDivergence(received.Applied) {
 		return
 	}
 	isFromLeader := (kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap) && received.Term >= g.raft.term

@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -18,8 +17,9 @@ const (
 	recoveryTimeout = 3 * idleHeartbeatInterval / 2
 	repeatTimeout   = 4 * time.Second
 	// genesisTimeout replaces recoveryTimeout in a new cluster, whose first groups have no leader to await.
-	genesisTimeout      = 100 * time.Millisecond
-	roundInterval       = 100 * time.Millisecond
+	genesisTimeout = 100 * time.Millisecond
+	roundInterval  = 100 * time.Millisecond
+	// A node that has left stragglerRoundCount requests unanswered is awaited.
 	stragglerRoundCount = 4
 )
 
@@ -33,6 +33,8 @@ type recoveryState struct {
 	floor wire.Position
 	// fenceSet holds the incarnations that have raised terms, sorted. It is replaced, never modified.
 	fenceSet []wire.Incarnation
+	// awaitedNodes keep the rounds from a quorum. An administrator has ended the wait for waivedNodes.
+	awaitedNodes, waivedNodes []wire.NodeID
 }
 
 func (g *group) initializeRecovery() {
@@ -81,7 +83,7 @@ func (g *group) finishRecovery(highestTerm uint64, floor wire.Position) {
 			return
 		}
 		// A lower floor replaces a higher one, which may be an undecided entry that no running member has.
-		g.recovery.floor, g.isRecovering = floor, false
+		g.recovery.floor, g.recovery.awaitedNodes, g.isRecovering = floor, nil, false
 		g.endpoint.Counters.Recoveries++
 		g.postponeRecovery()
 		g.election.idleTermCount = 0
@@ -103,41 +105,32 @@ func (g *group) syncRaft(callback func()) {
 
 // runRecoveryRound handles request locally first, then sends it to the others until it has a quorum.
 func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(highestTerm uint64, newest wire.Position)) {
-	replies := make([]*wire.RecoveryReply, len(g.nodes))
+	tally := g.newRecoveryTally()
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: g.endpoint.Clock.Now() + 2*repeatTimeout}
-	// With k = 0 a quorum does not cover an old disk, but the replies of all members do, so they get time.
-	needsAllReplies := placement.GetRollbackLimit(len(g.nodes)) == 0
-	finishIfQuorum := func() {
-		highestTerm, newest, hasQuorum := g.summarizeRecoveryReplies(replies)
-		if hasQuorum && (!needsAllReplies || !slices.Contains(replies, nil)) {
+	finishIfQuorum := func(waivedNodes []wire.NodeID) {
+		if tally.hasQuorum(waivedNodes) {
 			race.Finish()
-			done(highestTerm, newest)
+			done(tally.highestTerm, tally.newest)
 		}
-	}
-	addReply := func(member int, reply *wire.RecoveryReply) {
-		replies[member] = reply
-		finishIfQuorum()
 	}
 	race.RunRound = func(round int) {
-		if round == stragglerRoundCount {
-			needsAllReplies = false
-			finishIfQuorum()
+		// A waived node that is running has had the time to answer.
+		if round >= stragglerRoundCount {
+			g.recovery.awaitedNodes = tally.listAwaitedNodes()
+			finishIfQuorum(g.recovery.waivedNodes)
 		}
-		for member, node := range g.nodes {
-			if replies[member] != nil {
-				continue
-			}
-			race.Call(node, request, func(body wire.Value) {
-				if reply, isReply := body.(*wire.RecoveryReply); isReply && replies[member] == nil {
-					addReply(member, reply)
-				}
+		for _, node := range tally.missingNodes {
+			g.requestRecoveryReply(race, node, request, func(reply *wire.RecoveryReply) {
+				tally.addReply(node, reply)
+				finishIfQuorum(nil)
 			})
 		}
 	}
 	g.recovery.round = race
 	g.answerRecovery(request, func(reply *wire.RecoveryReply) {
 		if race.IsRunning() {
-			addReply(g.selfIndex, reply)
+			tally.addReply(g.endpoint.Self, reply)
+			finishIfQuorum(nil)
 		}
 		if race.IsRunning() {
 			g.endpoint.StartRace(race)
@@ -145,22 +138,23 @@ func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(highes
 	})
 }
 
-// summarizeRecoveryReplies requires majority + k replies, of which at most k are blank: from another disk
-// than the descriptor's, with a log that is empty or older than another reply's.
-func (g *group) summarizeRecoveryReplies(replies []*wire.RecoveryReply) (highestTerm uint64, newest wire.Position, hasQuorum bool) {
-	replyCount, blankCount := 0, 0
-	for _, reply := range replies {
-		if reply != nil {
-			replyCount++
-			highestTerm, newest = max(highestTerm, reply.Term), newest.GetNewer(reply.Last)
-		}
+// requestRecoveryReply sends request to a member. Any other node is asked for its descriptor, and gives
+// an empty reply if it knows no later group.
+func (g *group) requestRecoveryReply(race *rpc.Race, node wire.NodeID, request wire.Value, done func(*wire.RecoveryReply)) {
+	isMember := slices.Contains(g.nodes, node)
+	if !isMember {
+		request = &wire.DiagnosisRequest{Group: g.address}
 	}
-	for member, reply := range replies {
-		if reply != nil && reply.Disk != g.descriptor.Members[member].Disk && reply.Last.IsBefore(newest.GetNewer(wire.InitialPosition)) {
-			blankCount++
+	race.Call(node, request, func(body wire.Value) {
+		switch reply := body.(type) {
+		case *wire.RecoveryReply:
+			done(reply)
+		case *wire.Refusal:
+			if g.store.directory.Learn(reply.Descriptor, node); !isMember && reply.Descriptor != nil && !g.isRetired {
+				done(&wire.RecoveryReply{})
+			}
 		}
-	}
-	return highestTerm, newest, replyCount >= placement.GetRecoveryQuorum(len(replies)) && replyCount-blankCount >= g.majority
+	})
 }
 
 func (g *group) handleRecoveryRequest(caller rpc.Caller, _ int, request *wire.RecoveryRequest) {

@@ -48,7 +48,7 @@ func TestEmptyDisksFormNoQuorum(t *testing.T) {
 // After a power loss, a group needs majority + k running members, even if a majority is running.
 func TestDeadMemberLimit(t *testing.T) {
 	for _, limit := range []struct{ size, deadCount int }{
-		{3, 1}, {5, 1}, {7, 2}, {13, 4}, {17, 6}, {27, 9}, {33, 11}, {37, 12}, {41, 14},
+		{2, 0}, {3, 0}, {4, 0}, {5, 1}, {7, 2}, {13, 4}, {17, 6}, {27, 9}, {33, 11}, {37, 12}, {41, 14},
 	} {
 		restartWithDeadMembers := func(t *testing.T, deadCount int) *scriptedGroup {
 			t.Parallel()

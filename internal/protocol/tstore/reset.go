@@ -11,7 +11,7 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, d
 	epoch := generation.GetFirstEpoch()
 	descriptor := &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: shard, Epoch: epoch, ID: wire.GroupID(s.endpoint.Random.Uint64())},
-		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch,
+		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch, RollbackLimit: s.getRollbackLimit(),
 	}
 	s.endpoint.StartRace(s.newProbeRace(func(members []wire.Member) {
 		if members == nil {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -41,7 +43,7 @@ func (g *group) isRotationDue() bool {
 	switch {
 	case g.store.IsLayoutFrozen:
 		return false
-	case g.recovery.hasRestarted, recoveringCount*unhealthyDivisor >= len(g.nodes):
+	case g.recovery.hasRestarted, g.state.Floors.DivergedEpoch == g.address.Epoch, recoveringCount*unhealthyDivisor >= len(g.nodes):
 		return true
 	case (recoveringCount+missingCount)*unhealthyDivisor >= len(g.nodes) && age >= minAgeWhenMissing:
 		return true
@@ -148,7 +150,7 @@ func (g *group) precopyState(members []wire.Member, done func([]wire.Member)) {
 		done(slices.Concat(slices.DeleteFunc(slices.Clone(members), hasNoCopy), slices.DeleteFunc(slices.Clone(members), hasCopy)))
 	}
 	race.RunRound = func(round int) {
-		if round > 0 && len(ready) >= placement.GetHandoverQuorum(len(members)) {
+		if round > 0 && len(ready) >= placement.GetQuorums(len(members), int(g.store.getRollbackLimit())).Handover {
 			finishPrecopy()
 		}
 		for _, member := range members {
@@ -174,9 +176,27 @@ func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {
 	epoch, window := g.address.Epoch+1, wire.Epoch(g.store.config.WatermarkWindow)
 	g.leader.rotation.isSealing = true
 	g.advanceWriteIDFloor()
-	g.queueProposal(&wire.Command{Seal: &wire.Descriptor{
+	g.proposals.seal = &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
 		Members: members, DrawnAt: drawnAt, Predecessor: g.address, PredecessorNodes: g.nodes,
-		Watermark: max(epoch, window) - window,
-	}}, nil)
+		Watermark: max(epoch, window) - window, RollbackLimit: g.store.getRollbackLimit(),
+	}
+	g.scheduleReady()
+}
+
+// encodeSeal returns the seal that follows the synced log and batch. It applies those to a copy of the state,
+// so that the seal has the digest and the watermark of the leader's state, whichever member publishes it.
+func (g *group) encodeSeal(successor *wire.Descriptor, batch []*pb.Entry) *pb.Entry {
+	state, command := g.state.Clone(), &wire.Command{Seal: successor}
+	var unapplied []*pb.Entry
+	if state.Applied.Index < g.log.last.Index {
+		unapplied = g.log.getEntries(state.Applied.Index, g.log.last.Index)
+	}
+	for _, entry := range slices.Concat(unapplied, batch, []*pb.Entry{{Data: wire.EncodeCommand(command)}}) {
+		state.Apply(wire.Entry{Position: wire.Position{Term: g.raft.term, Index: state.Applied.Index + 1}, Command: entry.GetData()})
+	}
+	if state.Successor != nil {
+		successor.Watermark, successor.StateDigest = state.Watermark, state.StartSuccessor().GetCheckpoint().Digest
+	}
+	return &pb.Entry{Data: wire.EncodeCommand(command)}
 }

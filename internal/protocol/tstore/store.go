@@ -31,6 +31,8 @@ type Config struct {
 type Observer struct {
 	OnLeader func(shard wire.ShardID, epoch wire.Epoch, term uint64)
 	OnApply  func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte)
+	// OnDivergence runs when this node finds that replicas of shard differ.
+	OnDivergence func(shard wire.ShardID)
 }
 
 // Hooks connects the layers above. All fields must be set before Start.
@@ -57,16 +59,22 @@ type Store struct {
 	groups      []*group
 	mirrors     map[wire.ShardID]*mirror
 	syncLatency rpc.Latency
+	// divergedEpochs holds the divergences that client is committing in their shards.
+	divergedEpochs map[wire.ShardID]wire.Epoch
+	client         *Client
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
 	hasLoggedClockError bool
 }
 
 // New returns a store that has not started.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
-	return &Store{
+	s := &Store{
 		endpoint: endpoint, directory: shards, config: config, mirrors: map[wire.ShardID]*mirror{},
-		syncLatency: rpc.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second},
+		syncLatency:    rpc.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second},
+		divergedEpochs: map[wire.ShardID]wire.Epoch{},
 	}
+	s.client = NewClient(s)
+	return s
 }
 
 // Start opens the groups on the disk and in the directory, and registers the handlers.
@@ -81,7 +89,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 		}
 		s.openGroup(log)
 	}
-	s.directory.OnChange = s.handleDescriptor
+	s.directory.OnChange, s.directory.OnFork = s.handleDescriptor, s.reportDivergence
 	for shard := range s.directory.GetShardCount() + 1 {
 		descriptor := s.directory.GetDescriptor(wire.ShardID(shard))
 		s.handleDescriptor(descriptor, s.endpoint.Self)
@@ -110,6 +118,7 @@ func (s *Store) registerHandlers() {
 	rpc.Handle(s.endpoint, s.handlePrecopy)
 	rpc.Handle(s.endpoint, s.handleStatus)
 	rpc.Handle(s.endpoint, s.handleView)
+	rpc.Handle(s.endpoint, s.handleDiagnosis)
 }
 
 // handleFromMember registers a handler for a message that only the members of a current group exchange.

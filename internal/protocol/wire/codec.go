@@ -98,6 +98,7 @@ var messageTypes = []Value{
 	new(ReadRequest), new(ReadReply), new(ViewRequest), new(View), new(RewriteRequest),
 	new(StatusRequest), new(ShardStatus), new(GossipRequest), new(DirectoryUpdate), new(CatalogRequest),
 	new(NodeReportRequest), new(NodeReport),
+	new(DiagnosisRequest), new(Diagnosis),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

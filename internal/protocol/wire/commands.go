@@ -65,6 +65,10 @@ type Floors struct {
 	WriteIDTime Timestamp
 	// RestoredGeneration ends the restore of a shard that was reset in this generation or an earlier one.
 	RestoredGeneration Generation
+	// DivergedEpoch is the newest epoch in which a node found that replicas of the shard differ. The shard
+	// reports that until an administrator raises AcknowledgedEpoch to it.
+	DivergedEpoch     Epoch
+	AcknowledgedEpoch Epoch
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

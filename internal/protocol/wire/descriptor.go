@@ -32,6 +32,10 @@ type Descriptor struct {
 	Watermark Epoch
 	// IsEstablished reports that majority + 2k members hold the state and an entry of their own.
 	IsEstablished bool
+	// RollbackLimit is the k of the full group size when the group was drawn. If it is zero, the roster gives k.
+	RollbackLimit uint8
+	// StateDigest is the digest of the group's initial state. It is zero if no seal has recorded one.
+	StateDigest StateDigest
 }
 
 // GetNodes returns the members' node IDs.

@@ -49,10 +49,11 @@ func (z *BarrierReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Acknowledged.Term)
 	o = msgp.AppendUint64(o, z.Acknowledged.Index)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Applied.Term)
-	o = msgp.AppendUint64(o, z.Applied.Index)
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o = msgp.AppendUint64(o, uint64(z.Keys[za0001]))
@@ -135,57 +136,31 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Applied.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
-	for zb0004 > 0 {
-		z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied", "Term")
-			return
-		}
-		if zb0004--; zb0004 == 0 {
-			break
-		}
-		z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied", "Index")
-			return
-		}
-		if zb0004--; zb0004 == 0 {
-			break
-		}
-		for ; zb0004 > 0; zb0004-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
 		return
 	}
-	if cap(z.Keys) >= int(zb0005) {
-		z.Keys = (z.Keys)[:zb0005]
+	if cap(z.Keys) >= int(zb0004) {
+		z.Keys = (z.Keys)[:zb0004]
 	} else {
-		z.Keys = make([]KeyHash, zb0005)
+		z.Keys = make([]KeyHash, zb0004)
 	}
 	for za0001 := range z.Keys {
 		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Keys", za0001)
 				return
 			}
-			z.Keys[za0001] = KeyHash(zb0006)
+			z.Keys[za0001] = KeyHash(zb0005)
 		}
 	}
 	z.AffectsAllKeys, bts, err = msgp.ReadBoolBytes(bts)
@@ -199,7 +174,7 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BarrierReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -213,7 +188,13 @@ func (z *BarrierRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, uint16(z.Group.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Group.Epoch))
 	o = msgp.AppendUint64(o, uint64(z.Group.ID))
-	o = msgp.AppendUint64(o, z.AppliedIndex)
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Applied.Position.Term)
+	o = msgp.AppendUint64(o, z.Applied.Position.Index)
+	o = msgp.AppendUint64(o, uint64(z.Applied.Digest))
 	return
 }
 
@@ -280,10 +261,55 @@ func (z *BarrierRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "AppliedIndex")
+		err = msgp.WrapError(err, "Applied")
 		return
+	}
+	if zb0006 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+		return
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied", "Position")
+		return
+	}
+	for zb0007 > 0 {
+		z.Applied.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied", "Position", "Term")
+			return
+		}
+		if zb0007--; zb0007 == 0 {
+			break
+		}
+		z.Applied.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied", "Position", "Index")
+			return
+		}
+		if zb0007--; zb0007 == 0 {
+			break
+		}
+		for ; zb0007 > 0; zb0007-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	{
+		var zb0008 uint64
+		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied", "Digest")
+			return
+		}
+		z.Applied.Digest = StateDigest(zb0008)
 	}
 	o = bts
 	return
@@ -291,7 +317,7 @@ func (z *BarrierRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BarrierRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -474,6 +500,81 @@ func (z *CatalogRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CatalogRequest) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	o = msgp.AppendUint64(o, uint64(z.Digest))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	for zb0002 > 0 {
+		z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Term")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Index")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		z.Digest = StateDigest(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Checkpoint) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -944,8 +1045,8 @@ func (z *DeleteNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -975,6 +1076,8 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Seal.Index)
 	o = msgp.AppendUint64(o, uint64(z.Watermark))
 	o = msgp.AppendBool(o, z.IsEstablished)
+	o = msgp.AppendUint8(o, z.RollbackLimit)
+	o = msgp.AppendUint64(o, uint64(z.StateDigest))
 	return
 }
 
@@ -1115,6 +1218,26 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RollbackLimit, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RollbackLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StateDigest")
+				return
+			}
+			z.StateDigest = StateDigest(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1133,7 +1256,145 @@ func (z *Descriptor) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.Predecessor.Msgsize() + msgp.ArrayHeaderSize + (len(z.PredecessorNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Int64Size + z.Predecessor.Msgsize() + msgp.ArrayHeaderSize + (len(z.PredecessorNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedNodes)))
+	for za0001 := range z.AwaitedNodes {
+		o = msgp.AppendUint16(o, uint16(z.AwaitedNodes[za0001]))
+	}
+	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AwaitedNodes")
+		return
+	}
+	if cap(z.AwaitedNodes) >= int(zb0002) {
+		z.AwaitedNodes = (z.AwaitedNodes)[:zb0002]
+	} else {
+		z.AwaitedNodes = make([]NodeID, zb0002)
+	}
+	for za0001 := range z.AwaitedNodes {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AwaitedNodes", za0001)
+				return
+			}
+			z.AwaitedNodes[za0001] = NodeID(zb0003)
+		}
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DivergedEpoch")
+			return
+		}
+		z.DivergedEpoch = Epoch(zb0004)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Diagnosis) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DiagnosisRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.WaivedNodes)))
+	for za0001 := range z.WaivedNodes {
+		o = msgp.AppendUint16(o, uint16(z.WaivedNodes[za0001]))
+	}
+	o = msgp.AppendBytes(o, (z.TokenHash)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiagnosisRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Group.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WaivedNodes")
+		return
+	}
+	if cap(z.WaivedNodes) >= int(zb0002) {
+		z.WaivedNodes = (z.WaivedNodes)[:zb0002]
+	} else {
+		z.WaivedNodes = make([]NodeID, zb0002)
+	}
+	for za0001 := range z.WaivedNodes {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaivedNodes", za0001)
+				return
+			}
+			z.WaivedNodes[za0001] = NodeID(zb0003)
+		}
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.TokenHash)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "TokenHash")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DiagnosisRequest) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.WaivedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }
 
@@ -1391,12 +1652,14 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
 	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
+	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
+	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
 	return
 }
 
@@ -1457,6 +1720,30 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DivergedEpoch")
+				return
+			}
+			z.DivergedEpoch = Epoch(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcknowledgedEpoch")
+				return
+			}
+			z.AcknowledgedEpoch = Epoch(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1471,15 +1758,15 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Floors) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -1498,6 +1785,7 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsHot)
+	o = msgp.AppendBool(o, z.IsDiverged)
 	return
 }
 
@@ -1509,8 +1797,8 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1552,6 +1840,11 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsHot")
 		return
 	}
+	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDiverged")
+		return
+	}
 	o = bts
 	return
 }
@@ -1567,7 +1860,7 @@ func (z *FollowReply) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1581,7 +1874,11 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	o = msgp.AppendUint64(o, z.AppliedIndex)
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	o = msgp.AppendBool(o, z.NeedsBarrier)
 	o = msgp.AppendUint32(o, z.Weight)
 	return
@@ -1604,9 +1901,9 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+	bts, err = z.Applied.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "AppliedIndex")
+		err = msgp.WrapError(err, "Applied")
 		return
 	}
 	z.NeedsBarrier, bts, err = msgp.ReadBoolBytes(bts)
@@ -1625,7 +1922,7 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + z.Group.Msgsize() + z.Applied.Msgsize() + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -1961,13 +2258,14 @@ func (z *GetRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GossipRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Revisions)))
 	for za0001 := range z.Revisions {
 		o = msgp.AppendUint64(o, z.Revisions[za0001])
 	}
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendBytes(o, z.GroupTags)
 	return
 }
 
@@ -1979,8 +2277,8 @@ func (z *GossipRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2010,13 +2308,18 @@ func (z *GossipRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.CatalogVersion = Version(zb0003)
 	}
+	z.GroupTags, bts, err = msgp.ReadBytesBytes(bts, z.GroupTags)
+	if err != nil {
+		err = msgp.WrapError(err, "GroupTags")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GossipRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Revisions) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Revisions) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.GroupTags)
 	return
 }
 
@@ -3238,8 +3541,8 @@ func (z *PutRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RaftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -3276,6 +3579,11 @@ func (z *RaftMessage) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.FenceSet[za0002]))
 	}
 	o = msgp.AppendInt64(o, int64(z.SentAt))
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	return
 }
 
@@ -3287,8 +3595,8 @@ func (z *RaftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -3417,6 +3725,11 @@ func (z *RaftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.SentAt = Timestamp(zb0006)
 	}
+	bts, err = z.Applied.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	o = bts
 	return
 }
@@ -3432,7 +3745,7 @@ func (z *RaftMessage) Msgsize() (s int) {
 	} else {
 		s += z.Snapshot.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.FenceSet) * (msgp.Uint64Size)) + msgp.Int64Size
+	s += msgp.ArrayHeaderSize + (len(z.FenceSet) * (msgp.Uint64Size)) + msgp.Int64Size + z.Applied.Msgsize()
 	return
 }
 
@@ -4496,8 +4809,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -4520,6 +4833,8 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Watermark))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendBool(o, z.IsRestoring)
+	o = msgp.AppendInt(o, z.RollbackLimit)
+	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	return
 }
 
@@ -4531,8 +4846,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
 		return
 	}
 	{
@@ -4677,13 +4992,27 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsRestoring")
 		return
 	}
+	z.RollbackLimit, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RollbackLimit")
+		return
+	}
+	{
+		var zb0013 uint64
+		zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DivergedEpoch")
+			return
+		}
+		z.DivergedEpoch = Epoch(zb0013)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size
 	return
 }
 
@@ -4940,6 +5269,34 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Successor.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z StateDigest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StateDigest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = StateDigest(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StateDigest) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 

@@ -132,12 +132,18 @@ type ShardStatus struct {
 	Version Version
 	// IsRestoring means that the shard was reset, and serves no client yet.
 	IsRestoring bool
+	// RollbackLimit is the group's k.
+	RollbackLimit int
+	// DivergedEpoch is Floors.DivergedEpoch, or zero if an administrator has acknowledged it.
+	DivergedEpoch Epoch
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.
 type GossipRequest struct {
 	Revisions      []uint64
 	CatalogVersion Version
+	// GroupTags holds the low byte of each group's ID, which reveals two groups of one epoch.
+	GroupTags []byte
 }
 
 // DirectoryUpdate carries committed descriptors.

@@ -45,6 +45,7 @@ type RaftMessage struct {
 	// FenceSet is the sender's sorted fence set, on votes and their responses.
 	FenceSet []Incarnation
 	SentAt   Timestamp
+	Applied  Checkpoint
 }
 
 // RecoveringNotice tells a leader that the sender is recovering in Group.
@@ -59,9 +60,8 @@ type WakeNotice struct {
 
 // BarrierRequest asks a member for the end of its log.
 type BarrierRequest struct {
-	Group GroupAddress
-	// AppliedIndex is the asker's applied index.
-	AppliedIndex uint64
+	Group   GroupAddress
+	Applied Checkpoint
 }
 
 // BarrierReply describes the responder's synced log.
@@ -70,8 +70,8 @@ type BarrierReply struct {
 	Last Position
 	// Acknowledged is the last entry that this process synced while it was in that entry's own term.
 	Acknowledged Position
-	Applied      Position
-	// Keys lists the keys of the entries after AppliedIndex, unless AffectsAllKeys is set.
+	Applied      Checkpoint
+	// Keys lists the keys of the entries after the asker's applied index, unless AffectsAllKeys is set.
 	Keys           []KeyHash
 	AffectsAllKeys bool
 }
@@ -108,11 +108,11 @@ type PrecopyRequest struct {
 	Incarnation Incarnation
 }
 
-// FollowRequest asks a member for the committed entries after AppliedIndex, or for a snapshot if
-// AppliedIndex is zero. Without NeedsBarrier, the member replies once it has applied a later entry.
+// FollowRequest asks a member for the committed entries after Applied, or for a snapshot if
+// Applied is zero. Without NeedsBarrier, the member replies once it has applied a later entry.
 type FollowRequest struct {
 	Group        GroupAddress
-	AppliedIndex uint64
+	Applied      Checkpoint
 	NeedsBarrier bool
 	// Weight is the number of client reads that wait for the reply.
 	Weight uint32
@@ -123,6 +123,8 @@ type FollowReply struct {
 	Entries  []Entry
 	Snapshot *State
 	IsHot    bool
+	// IsDiverged reports that the asker's state contradicts the responder's, which Snapshot then holds.
+	IsDiverged bool
 }
 
 // ProposeRequest asks the leader to commit Command. The reply is its Result.

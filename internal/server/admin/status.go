@@ -92,6 +92,8 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		PagedKeyCount:          status.PagedKeyCount,
 		RecentCount:            status.RecentCount,
 		ResultCount:            status.ResultCount,
+		RollbackLimit:          status.RollbackLimit,
+		DivergedEpoch:          status.DivergedEpoch,
 		Watermark:              status.Watermark,
 		Version:                status.Version,
 	}

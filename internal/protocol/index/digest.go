@@ -1,0 +1,25 @@
+package index
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// hashItem returns the term that a page, a record or a result adds to State.itemHashSum. A sum needs no
+// order, so a change costs one hash, and the pieces of any partition of the state can be summed separately.
+func (s *State) hashItem(item wire.Value) uint64 {
+	s.encodingBuffer = wire.AppendValue(s.encodingBuffer[:0], item)
+	return xxhash.Sum64(s.encodingBuffer)
+}
+
+// GetCheckpoint returns the applied position, and the digest of everything but Successor, in constant time.
+func (s *State) GetCheckpoint() wire.Checkpoint {
+	return wire.Checkpoint{Position: s.Applied, Digest: wire.NewStateDigest(s.hashItem(s.getHeader()) + s.itemHashSum)}
+}
+
+// IsSealedFor reports whether s is the sealed state from which the group of descriptor starts.
+func (s *State) IsSealedFor(descriptor *wire.Descriptor) bool {
+	return s.Successor != nil && s.Successor.Group == descriptor.Group &&
+		!s.StartSuccessor().GetCheckpoint().Digest.Contradicts(descriptor.StateDigest)
+}

@@ -1,0 +1,58 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const diagnosisTimeout = 600 * time.Millisecond
+
+// handleDiagnosis waives only nodes that the member is waiting for now. A waiver is held in memory and in
+// one group, so it never covers a later restart.
+func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisRequest) {
+	g := s.findGroup(request.Group)
+	if g == nil || g.isRetired {
+		caller.Reply(s.getRedirect(request.Group.Shard))
+		return
+	}
+	recovery := &g.recovery
+	if _, err := s.directory.Catalog.Authorize(request.TokenHash, wire.RoleAdmin); err == nil {
+		for _, node := range excludeNodes(recovery.awaitedNodes, recovery.waivedNodes...) {
+			if slices.Contains(request.WaivedNodes, node) {
+				recovery.waivedNodes = append(recovery.waivedNodes, node)
+			}
+		}
+	}
+	caller.Reply(&wire.Diagnosis{AwaitedNodes: recovery.awaitedNodes, DivergedEpoch: s.divergedEpochs[g.address.Shard]})
+}
+
+// DiagnoseShard sends a wire.DiagnosisRequest to every member of shard, and merges the replies that arrive
+// within diagnosisTimeout.
+func (s *Store) DiagnoseShard(shard wire.ShardID, waivedNodes []wire.NodeID, tokenHash wire.Digest, done func(wire.Diagnosis)) {
+	var merged wire.Diagnosis
+	request := &wire.DiagnosisRequest{Group: s.directory.GetDescriptor(shard).Group, WaivedNodes: waivedNodes, TokenHash: tokenHash}
+	missingNodes := s.directory.GetMembers(shard)
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: slowCallDelay, Deadline: s.endpoint.Clock.Now() + diagnosisTimeout}
+	race.OnTimeout = func() {
+		slices.Sort(merged.AwaitedNodes)
+		done(merged)
+	}
+	race.RunRound = func(int) {
+		for _, node := range missingNodes {
+			race.Call(node, request, func(body wire.Value) {
+				if reply, isReply := body.(*wire.Diagnosis); isReply {
+					merged.AwaitedNodes = append(merged.AwaitedNodes, excludeNodes(reply.AwaitedNodes, merged.AwaitedNodes...)...)
+					merged.DivergedEpoch = max(merged.DivergedEpoch, reply.DivergedEpoch)
+				}
+				if missingNodes = excludeNodes(missingNodes, node); len(missingNodes) == 0 {
+					race.Finish()
+					race.OnTimeout()
+				}
+			})
+		}
+	}
+	s.endpoint.StartRace(race)
+}

@@ -1,0 +1,41 @@
+package wire
+
+//msgp:tuple Checkpoint DiagnosisRequest Diagnosis
+
+// StateDigest is a non-cryptographic hash of a shard's state. It covers the state's encoding, so its top byte
+// is the FormatVersion that computed it.
+type StateDigest uint64
+
+const stateDigestVersionShift = 56
+
+// NewStateDigest returns the digest for hash in the current format.
+func NewStateDigest(hash uint64) StateDigest {
+	return FormatVersion<<stateDigestVersionShift | StateDigest(hash>>(64-stateDigestVersionShift))
+}
+
+// Contradicts reports whether d and other are different digests of the same format version.
+func (d StateDigest) Contradicts(other StateDigest) bool {
+	return d != other && d>>stateDigestVersionShift == other>>stateDigestVersionShift
+}
+
+// Checkpoint identifies a replica's state. It is zero for a replica without one.
+type Checkpoint struct {
+	Position Position
+	Digest   StateDigest
+}
+
+// DiagnosisRequest asks a member why Group does not serve. It needs no quorum. The reply is a Diagnosis.
+type DiagnosisRequest struct {
+	Group GroupAddress
+	// WaivedNodes lists the nodes that the member must stop waiting for, if TokenHash names an admin token.
+	WaivedNodes []NodeID
+	TokenHash   Digest
+}
+
+// Diagnosis says why a group does not serve.
+type Diagnosis struct {
+	// AwaitedNodes are the nodes whose replies, from their original disks, a recovery lacks.
+	AwaitedNodes []NodeID
+	// DivergedEpoch, unless zero, is an epoch with different replicas that the shard has not recorded yet.
+	DivergedEpoch Epoch
+}
