@@ -64,6 +64,7 @@ var (
 	ErrInternal           = newProblem("internal", http.StatusInternalServerError, "The node had an internal error")
 	ErrOverloaded         = newProblem("overloaded", http.StatusServiceUnavailable, "The node has too many requests in progress")
 	ErrShardFull          = newProblem("shard-full", http.StatusServiceUnavailable, "The shard's write buffer is full")
+	ErrDiskFull           = newProblem("disk-full", http.StatusServiceUnavailable, "Too few nodes have free disk space")
 	ErrUnavailable        = newProblem("unavailable", http.StatusServiceUnavailable, "The cluster did not answer before the timeout")
 	ErrNotReady           = newProblem("not-ready", http.StatusServiceUnavailable, "The node is starting, stopping or disconnected")
 	ErrOutcomeUnknown     = newProblem("outcome-unknown", http.StatusGatewayTimeout, "The write may or may not take effect")

@@ -53,7 +53,7 @@ func (e *exchange) encodeRequests() [][]byte {
 		encodeRequest(&wire.StatusRequest{Group: e.group}),
 		encodeRequest(&wire.ProposeRequest{Group: e.group, Command: e.canary}),
 		encodeRequest(&wire.PutRequest{Object: e.object, Data: []byte("canary")}),
-		encodeRequest(&wire.DeleteNotice{Objects: []wire.ObjectID{e.object}}),
+		encodeRequest(&wire.DeleteNotice{Objects: []wire.Deletion{{Object: e.object}}}),
 	}
 }
 

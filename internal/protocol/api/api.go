@@ -53,6 +53,7 @@ var (
 	ErrNoClusterTime      = fmt.Errorf("no majority of the nodes reported the same time: %w", ErrUnavailable)
 	ErrOverloaded         = errors.New("the node has too many requests in progress")
 	ErrShardFull          = errors.New("the shard's write buffer is full")
+	ErrDiskFull           = errors.New("too few nodes have free disk space")
 	ErrUnknownShard       = errors.New("the cluster has no such shard")
 	ErrMembersRemain      = errors.New("a majority of the shard's group is still in the roster")
 	ErrUnauthenticated    = errors.New("the token is unknown, revoked or expired")

@@ -76,10 +76,24 @@ type Disk interface {
 	Read(key []byte, done func(value []byte, err error))
 	// Scan visits the keys that start with prefix, in order. It blocks, so it is for start-up only.
 	Scan(prefix []byte, visit func(key, value []byte) error) error
-	// IsOverloaded reports that free space is low or the write queue is full. The node then declines new
-	// copies and new groups.
+	// IsOverloaded reports that free space is low or the write queue is full or stalled. The node then
+	// declines new copies and new groups.
 	IsOverloaded() bool
+	// GetSpaceLevel returns the result of a recent measurement of free space.
+	GetSpaceLevel() SpaceLevel
 }
+
+// SpaceLevel compares the free space of a Disk with its reserve, which is for logs and for freeing space.
+type SpaceLevel uint8
+
+// The levels of free space.
+const (
+	SpaceSufficient SpaceLevel = iota
+	// SpaceLow means that only the reserve is free.
+	SpaceLow
+	// SpaceExhausted means that most of the reserve is used too.
+	SpaceExhausted
+)
 
 // MutationKind selects the effect of a Mutation.
 type MutationKind uint8
@@ -100,4 +114,6 @@ type Mutation struct {
 	Key   []byte
 	Value []byte
 	End   []byte
+	// DeletedSize is the size of the value that a MutationDelete removes, or zero. It only schedules compactions.
+	DeletedSize uint32
 }

@@ -17,6 +17,8 @@ type Range struct {
 	End         string
 	RecentCount int
 	RecentSize  int
+	// TombstoneCount is how many of RecentCount are deletions.
+	TombstoneCount int
 	// OldestEpoch and OldestPlacedAt are the minimums over the objects that the range refers to.
 	OldestEpoch    wire.Epoch
 	OldestPlacedAt wire.Timestamp
@@ -47,6 +49,9 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 		}
 		current := &remaining[0]
 		current.RecentCount++
+		if record.IsTombstone {
+			current.TombstoneCount++
+		}
 		current.RecentSize += GetRecordSize(record)
 		if record.Value != nil {
 			current.OldestEpoch = min(current.OldestEpoch, record.Value.Epoch)

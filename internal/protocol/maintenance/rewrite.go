@@ -73,11 +73,14 @@ type rewrite struct {
 	superseded  []*wire.Reference
 	swap        wire.Swap
 	parallelism int
+	// freesSpace reports that the records from recent are smaller than the values that they replace.
+	freesSpace bool
 }
 
 func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 	m.objects.LoadView(m.newOperation(view.Shard), view, func(records []wire.Record, replaced []*wire.Reference, err error) {
 		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{Version: view.Version}, parallelism: copyParallelism}
+		r.freesSpace = isSpaceFreed(view, replaced)
 		for index := range view.Pages {
 			r.swap.OldSeeds = append(r.swap.OldSeeds, view.Pages[index].Object.Seed)
 			r.superseded = append(r.superseded, &view.Pages[index].Object)
@@ -162,7 +165,9 @@ func (r *rewrite) commitPages(done func(error)) {
 			previous := runs[run-1]
 			page.Start = index.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
 		}
-		m.storePage(shard, page, runs[run], done)
+		operation := m.newOperation(shard)
+		operation.FreesSpace = r.freesSpace && len(r.swap.ImportedKeys) == 0
+		m.storePage(operation, page, runs[run], done)
 	}, func(err error) {
 		if err != nil {
 			done(err)
@@ -187,13 +192,13 @@ func (r *rewrite) commitPages(done func(error)) {
 	})
 }
 
-func (m *Maintainer) storePage(shard wire.ShardID, page *wire.Page, records []wire.Record, done func(error)) {
+func (m *Maintainer) storePage(operation pstore.Operation, page *wire.Page, records []wire.Record, done func(error)) {
 	if page.RecordCount = len(records); len(records) == 0 {
 		page.Object.Seed = m.objects.DrawSeed()
 		done(nil)
 		return
 	}
-	m.objects.Put(m.newOperation(shard), page.Start, index.EncodePage(records), func(reference *wire.Reference, err error) {
+	m.objects.Put(operation, page.Start, index.EncodePage(records), func(reference *wire.Reference, err error) {
 		if err == nil {
 			page.Object, page.OldestEpoch, page.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
 			bounds := m.directory.GetPlacementBounds()

@@ -164,6 +164,7 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 			m.startJob(s, state, summary.Page, 0)
 		}
 	}
+	m.flushDeletedKeys(s, state, ranges)
 	if settings.IsRelocationPaused {
 		return
 	}

@@ -13,7 +13,7 @@ const (
 	// maxQueuedDeletions bounds one generation of deletions. The watermark collects what does not fit.
 	maxQueuedDeletions = 1 << 18
 	// deletionsPerNotice keeps a notice within one datagram.
-	deletionsPerNotice = 48
+	deletionsPerNotice = 36
 	// sweepEpochs is the number of epochs between two sweeps below the watermarks.
 	sweepEpochs = 5
 )
@@ -23,7 +23,7 @@ const (
 type collector struct {
 	delay time.Duration
 	// filling collects deletions by holder for one delay. They are sent over the course of a further one.
-	filling      map[wire.NodeID][]wire.ObjectID
+	filling      map[wire.NodeID][]wire.Deletion
 	fillingCount int
 	// watermarks holds the watermark of each shard at the last sweep.
 	watermarks []wire.Epoch
@@ -32,18 +32,18 @@ type collector struct {
 // DeleteLater deletes the copies of a superseded object after a delay, so that reads in progress finish.
 func (s *Store) DeleteLater(shard wire.ShardID, reference *wire.Reference) {
 	for _, holder := range reference.Holders.GetNodes() {
-		s.queueDeletion(holder, getObjectID(shard, reference))
+		s.queueDeletion(holder, getObjectID(shard, reference), reference.Size)
 	}
 }
 
-func (s *Store) queueDeletion(holder wire.NodeID, object wire.ObjectID) {
+func (s *Store) queueDeletion(holder wire.NodeID, object wire.ObjectID, size uint32) {
 	c := &s.collector
 	if c.filling == nil {
-		c.filling = map[wire.NodeID][]wire.ObjectID{}
+		c.filling = map[wire.NodeID][]wire.Deletion{}
 		s.endpoint.Clock.RunAfter(c.delay, s.scheduleDeletions)
 	}
 	if c.fillingCount < maxQueuedDeletions {
-		c.filling[holder] = append(c.filling[holder], object)
+		c.filling[holder] = append(c.filling[holder], wire.Deletion{Object: object, Size: size})
 		c.fillingCount++
 	}
 }

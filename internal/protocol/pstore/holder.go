@@ -10,8 +10,8 @@ import (
 )
 
 func (s *Store) handlePut(caller rpc.Caller, request *wire.PutRequest) {
-	if s.endpoint.Disk.IsOverloaded() {
-		caller.Refuse(wire.RefusalOverloaded)
+	if refusal := s.checkDiskAdmits(request); refusal != nil {
+		caller.Reply(refusal)
 		return
 	}
 	s.endpoint.Disk.Write([]env.Mutation{{Key: getDiskKey(request.Object), Value: request.Data}}, func() {
@@ -56,8 +56,8 @@ func (s *Store) handleLookup(caller rpc.Caller, request *wire.LookupRequest) {
 
 func (s *Store) handleDelete(_ rpc.Caller, notice *wire.DeleteNotice) {
 	mutations := make([]env.Mutation, len(notice.Objects))
-	for index, object := range notice.Objects {
-		mutations[index] = env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(object)}
+	for index, deletion := range notice.Objects {
+		mutations[index] = env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(deletion.Object), DeletedSize: deletion.Size}
 	}
 	s.endpoint.Disk.Write(mutations, nil)
 }

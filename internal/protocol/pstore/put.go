@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -30,6 +29,7 @@ type put struct {
 	copyCount     int
 	requiredCount int
 	syncedCount   int
+	fullCount     int
 	round         int
 	done          func(*wire.Reference, error)
 }
@@ -38,6 +38,7 @@ type target struct {
 	node        wire.NodeID
 	isContacted bool
 	isSynced    bool
+	isFull      bool
 	// isExpected is set until the node answers or misses its round.
 	isExpected bool
 }
@@ -52,13 +53,13 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 	}
 	p := &put{
 		store: s, reference: reference, done: done,
-		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data},
+		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data, FreesSpace: operation.FreesSpace},
 		sequence:  roster.Order.NewHolderSequence(name, reference.Seed),
 		copyCount: roster.CopyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), roster.CopyCount),
 	}
 	p.race = rpc.Race{
 		Class: operation.Class, Deadline: operation.Deadline, RunRound: p.runRound,
-		OnTimeout: func() { done(nil, api.ErrUnavailable) },
+		OnTimeout: p.reportTimeout,
 	}
 	setHedgeDelay(&p.race, &s.putLatency, len(data)*p.copyCount)
 	s.endpoint.StartRace(&p.race)
@@ -117,6 +118,9 @@ func (p *put) contactNextNode() bool {
 func (p *put) sendCopy(to *target) {
 	to.isContacted = true
 	p.race.Call(to.node, p.request, func(reply wire.Value) {
+		if p.failIfDisksAreFull(to, reply) {
+			return
+		}
 		wasExpected := to.isExpected
 		to.isExpected = false
 		if _, isSynced := reply.(*wire.Acknowledgement); isSynced && !to.isSynced {
@@ -147,7 +151,7 @@ func (p *put) finishIfStored() bool {
 	// A late copy is in no reference, so nothing will ever read it.
 	for _, target := range p.targets {
 		if target.isContacted && !target.isSynced {
-			p.store.queueDeletion(target.node, p.request.Object)
+			p.store.queueDeletion(target.node, p.request.Object, p.reference.Size)
 		}
 	}
 	p.done(p.reference, nil)

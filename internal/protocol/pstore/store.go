@@ -36,6 +36,8 @@ type Operation struct {
 	Shard    wire.ShardID
 	Class    wire.Class
 	Deadline time.Duration
+	// FreesSpace sets wire.PutRequest.FreesSpace.
+	FreesSpace bool
 }
 
 // New registers the holder's handlers, and starts collection.

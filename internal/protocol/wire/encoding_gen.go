@@ -965,11 +965,14 @@ func (z *DeleteNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
 	for za0001 := range z.Objects {
+		// array header, size 2
+		o = append(o, 0x92)
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendUint16(o, uint16(z.Objects[za0001].Shard))
-		o = msgp.AppendUint64(o, uint64(z.Objects[za0001].Epoch))
-		o = msgp.AppendBytes(o, (z.Objects[za0001].Seed)[:])
+		o = msgp.AppendUint16(o, uint16(z.Objects[za0001].Object.Shard))
+		o = msgp.AppendUint64(o, uint64(z.Objects[za0001].Object.Epoch))
+		o = msgp.AppendBytes(o, (z.Objects[za0001].Object.Seed)[:])
+		o = msgp.AppendUint32(o, z.Objects[za0001].Size)
 	}
 	return
 }
@@ -995,7 +998,7 @@ func (z *DeleteNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Objects) >= int(zb0002) {
 		z.Objects = (z.Objects)[:zb0002]
 	} else {
-		z.Objects = make([]ObjectID, zb0002)
+		z.Objects = make([]Deletion, zb0002)
 	}
 	for za0001 := range z.Objects {
 		var zb0003 uint32
@@ -1004,31 +1007,46 @@ func (z *DeleteNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Objects", za0001)
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Objects", za0001, "Object")
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		{
-			var zb0004 uint16
-			zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Objects", za0001, "Shard")
+				err = msgp.WrapError(err, "Objects", za0001, "Object", "Shard")
 				return
 			}
-			z.Objects[za0001].Shard = ShardID(zb0004)
+			z.Objects[za0001].Object.Shard = ShardID(zb0005)
 		}
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Objects", za0001, "Epoch")
+				err = msgp.WrapError(err, "Objects", za0001, "Object", "Epoch")
 				return
 			}
-			z.Objects[za0001].Epoch = Epoch(zb0005)
+			z.Objects[za0001].Object.Epoch = Epoch(zb0006)
 		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Objects[za0001].Seed)[:])
+		bts, err = msgp.ReadExactBytes(bts, (z.Objects[za0001].Object.Seed)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Objects", za0001, "Seed")
+			err = msgp.WrapError(err, "Objects", za0001, "Object", "Seed")
+			return
+		}
+		z.Objects[za0001].Size, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Objects", za0001, "Size")
 			return
 		}
 	}
@@ -1038,7 +1056,81 @@ func (z *DeleteNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteNotice) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Objects) * (18 + msgp.Uint16Size + msgp.Uint64Size + (16 * (msgp.ByteSize))))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Objects) * (13 + 18 + msgp.Uint16Size + msgp.Uint64Size + (16 * (msgp.ByteSize)) + msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Object.Shard))
+	o = msgp.AppendUint64(o, uint64(z.Object.Epoch))
+	o = msgp.AppendBytes(o, (z.Object.Seed)[:])
+	o = msgp.AppendUint32(o, z.Size)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	{
+		var zb0003 uint16
+		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Object", "Shard")
+			return
+		}
+		z.Object.Shard = ShardID(zb0003)
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Object", "Epoch")
+			return
+		}
+		z.Object.Epoch = Epoch(zb0004)
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Object.Seed)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Object", "Seed")
+		return
+	}
+	z.Size, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Size")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Deletion) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size
 	return
 }
 
@@ -3467,14 +3559,15 @@ func (z *PublicKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Object.Shard))
-	o = msgp.AppendUint64(o, uint64(z.Object.Epoch))
-	o = msgp.AppendBytes(o, (z.Object.Seed)[:])
+	o, err = z.Object.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Object")
+		return
+	}
 	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendBool(o, z.FreesSpace)
 	return
 }
 
@@ -3486,46 +3579,23 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Object.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Object")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	{
-		var zb0003 uint16
-		zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Object", "Shard")
-			return
-		}
-		z.Object.Shard = ShardID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Object", "Epoch")
-			return
-		}
-		z.Object.Epoch = Epoch(zb0004)
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Object.Seed)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Object", "Seed")
 		return
 	}
 	z.Data, bts, err = msgp.ReadBytesZC(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Data")
+		return
+	}
+	z.FreesSpace, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FreesSpace")
 		return
 	}
 	o = bts
@@ -3534,7 +3604,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + z.Object.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize
 	return
 }
 

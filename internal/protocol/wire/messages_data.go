@@ -1,6 +1,6 @@
 package wire
 
-//msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice ReadRequest ReadReply
+//msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice Deletion ReadRequest ReadReply
 //msgp:tuple ViewRequest View RewriteRequest StatusRequest ShardStatus GossipRequest DirectoryUpdate CatalogRequest
 
 // ObjectID identifies an object on every holder. Equal bytes that are stored twice have two IDs.
@@ -14,6 +14,8 @@ type ObjectID struct {
 type PutRequest struct {
 	Object ObjectID
 	Data   []byte `msg:"Data,zerocopy"`
+	// FreesSpace marks a page of a rewrite that supersedes more bytes than it stores.
+	FreesSpace bool
 }
 
 // GetRequest asks a holder for its copy, which must match Digest.
@@ -40,7 +42,13 @@ type LookupReply struct {
 
 // DeleteNotice asks a holder to delete superseded objects.
 type DeleteNotice struct {
-	Objects []ObjectID
+	Objects []Deletion
+}
+
+// Deletion names an object, and the bytes that its deletion frees.
+type Deletion struct {
+	Object ObjectID
+	Size   uint32
 }
 
 // ReadRequest asks a member or a relay for the current state of Key.

@@ -17,6 +17,8 @@ const (
 	RefusalUnavailable
 	// RefusalMissingCopy means that a holder has no intact copy, or that a member reached none.
 	RefusalMissingCopy
+	// RefusalDiskFull means that a node has no free space for a copy.
+	RefusalDiskFull
 )
 
 // Refusal is a possible reply to any request.

@@ -114,6 +114,8 @@ func getProblem(err error) *publicapi.Problem {
 		return publicapi.ErrOverloaded
 	case errors.Is(err, api.ErrShardFull):
 		return publicapi.ErrShardFull
+	case errors.Is(err, api.ErrDiskFull):
+		return publicapi.ErrDiskFull
 	case errors.Is(err, api.ErrUnauthenticated):
 		return publicapi.ErrUnauthenticated
 	case errors.Is(err, api.ErrForbidden):

@@ -145,6 +145,7 @@ func TestBackendErrorsKeepTheirOutcomeAndLoseTheirText(t *testing.T) {
 		{api.OutcomeUnknown, api.OutcomeUnknown, api.ErrUnauthenticated, publicapi.ErrOutcomeUnknown},
 		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrUnavailable, publicapi.ErrUnavailable},
 		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrShardFull, publicapi.ErrShardFull},
+		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrDiskFull, publicapi.ErrDiskFull},
 		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrWriteIDInFuture, publicapi.ErrInvalidWriteID},
 		{api.OutcomeExpired, api.OutcomeExpired, api.ErrWriteIDExpired, publicapi.ErrWriteIDExpired},
 	} {

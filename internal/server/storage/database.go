@@ -96,7 +96,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	memTableSize := min(max(s.cacheSize/4, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
-		FS:   guardedFileSystem{s.fileSystem, s.failure, &s.inventory},
+		FS:   guardedFileSystem{s.fileSystem, s.failure, &s.inventory, &s.reclaimer},
 		Lock: s.lock,
 		// This version records sync offsets in the write-ahead log, which distinguishes damage from a torn tail.
 		// Value separation stays disabled: Pebble 2.1 misses a lost blob file at Open, and panics on a damaged one.
@@ -115,7 +115,14 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			// Pebble retries a failed flush or compaction at once and without limit.
-			BackgroundError: s.failure.failAndBlock,
+			BackgroundError: func(err error) {
+				if !errors.Is(err, errNoSpaceToCompact) {
+					s.failure.failAndBlock(err)
+				}
+			},
+			// Each memtable has its own log.
+			WALCreated:       func(pebble.WALCreateInfo) { s.reclaimer.unflushedBytes.Store(0) },
+			TableStatsLoaded: func(pebble.TableStatsInfo) { s.reclaimer.requestPass() },
 			// The operation that found the damage also returns it, and only a point read continues after that.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				corruptionLog.Do(func() { s.logger.Error("a database file is damaged", "path", info.Path, "error", info.Details.Error()) })

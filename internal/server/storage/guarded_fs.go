@@ -6,7 +6,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const manifestPrefix = "MANIFEST-"
+const (
+	manifestPrefix     = "MANIFEST-"
+	compactionCategory = "pebble-compaction"
+)
 
 // guardedFileSystem fails the store at the first error in creating, writing or syncing a file, and blocks the
 // caller instead of returning that error. Pebble must not see it: an error while it replaces its write-ahead
@@ -15,9 +18,15 @@ type guardedFileSystem struct {
 	vfs.FS
 	failure   *failureState
 	inventory *fileInventory
+	reclaimer *reclaimer
 }
 
 func (g guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionCategory {
+		if err := g.reclaimer.checkSpace(); err != nil {
+			return nil, err
+		}
+	}
 	file, err := g.FS.Create(name, category)
 	if err == nil && strings.HasPrefix(g.PathBase(name), manifestPrefix) {
 		// Pebble syncs the directory only after it has also created the marker that names the new manifest. A

@@ -2,6 +2,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -61,6 +62,10 @@ type Store struct {
 	inventoryCheckedAt time.Time
 	inventory          fileInventory
 	freeSpace          freeSpaceMonitor
+	reclaimer          reclaimer
+	stopReclaimer      context.CancelFunc
+	// commitStartTime is nil while the writer is idle.
+	commitStartTime atomic.Pointer[time.Time]
 
 	failure  *failureState
 	counters counters
@@ -109,7 +114,10 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store.freeSpace.measure()
+	store.freeSpace.measureLevel()
+	ctx, cancel := context.WithCancel(context.Background())
+	store.stopReclaimer = cancel
+	store.workers.Go(func() { store.runReclaimer(ctx) })
 	store.workers.Go(store.runWriter)
 	for range readerCount {
 		store.workers.Go(store.runReader)
@@ -121,7 +129,7 @@ func newStore(options Options) *Store {
 	if options.FileSystem == nil {
 		options.FileSystem = vfs.Default
 	}
-	return &Store{
+	store := &Store{
 		directory:  options.Directory,
 		fileSystem: options.FileSystem,
 		loop:       options.Loop,
@@ -135,6 +143,8 @@ func newStore(options Options) *Store {
 			fileSystem: options.FileSystem, directory: options.Directory, logger: options.Logger, origin: time.Now(),
 		},
 	}
+	store.reclaimer = reclaimer{freeSpace: &store.freeSpace, wakeSignal: make(chan struct{}, 1)}
+	return store
 }
 
 // openAs writes the identity file after the database exists. So a database that is missing beside an
@@ -187,6 +197,7 @@ func (s *Store) GetFailure() error { return s.failure.getError() }
 func (s *Store) Close() error {
 	s.writes.close()
 	s.reads.close()
+	s.stopReclaimer()
 	return s.failure.runGuarded(describeRuntimeError, func() error {
 		s.workers.Wait()
 		if err := s.GetFailure(); err != nil {

@@ -126,6 +126,25 @@ func TestHungDiskOverloadsAndThenFailsTheStoreWithoutBlockingWrite(t *testing.T)
 	requireStorageError(t, store.Close(), 1, "waiting for the disk")
 }
 
+func TestHungSyncStallsTheStoreUntilItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		injector := newBlockingInjector(isSync)
+		store := mustOpen(t, errorfs.Wrap(vfs.NewMem(), injector))
+		injector.isBlocking.Store(true)
+		store.loop.Run(func() { store.Write([]env.Mutation{newSet("k", nil)}, func() {}) })
+		time.Sleep(stallTimeout)
+		if !store.IsStalled() || !store.IsOverloaded() {
+			t.Errorf("IsStalled = %t and IsOverloaded = %t during a hung sync", store.IsStalled(), store.IsOverloaded())
+		}
+		injector.unblock()
+		synctest.Wait()
+		if store.IsOverloaded() {
+			t.Error("IsOverloaded is true after the sync returned")
+		}
+		requireNoError(t, store.Close())
+	})
+}
+
 func TestReadsBeyondTheLimitFailWithoutWaitingForTheDisk(t *testing.T) {
 	injector := newBlockingInjector(func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileReadAt })
 	store := mustOpen(t, errorfs.Wrap(vfs.NewMem(), injector))

@@ -25,6 +25,7 @@ const (
 	// busySyncInterval after its start. A lone writer never waits. See journal/speed.md.
 	busyWriteCount   = 4
 	busySyncInterval = 2 * time.Millisecond
+	stallTimeout     = 10 * time.Second
 )
 
 type writeRequest struct {
@@ -50,7 +51,13 @@ func (s *Store) Write(mutations []env.Mutation, onDurable func()) {
 
 // IsOverloaded implements env.Disk.
 func (s *Store) IsOverloaded() bool {
-	return s.freeSpace.isLow() || s.queuedWriteBytes.Load() >= overloadedWriteBytes
+	return s.GetSpaceLevel() != env.SpaceSufficient || s.queuedWriteBytes.Load() >= overloadedWriteBytes || s.IsStalled()
+}
+
+// IsStalled reports that a commit has been waiting for the disk for stallTimeout. It is safe on any goroutine.
+func (s *Store) IsStalled() bool {
+	startTime := s.commitStartTime.Load()
+	return startTime != nil && time.Since(*startTime) >= stallTimeout
 }
 
 // runWriter commits everything that is queued as one group, with at most one fsync.
@@ -61,6 +68,7 @@ func (s *Store) runWriter() {
 			return
 		}
 		startTime := time.Now()
+		s.commitStartTime.Store(&startTime)
 		var callbacks []func()
 		var groupSize int64
 		for _, request := range group {
@@ -74,6 +82,10 @@ func (s *Store) runWriter() {
 		}
 		if s.GetFailure() != nil {
 			return
+		}
+		s.commitStartTime.Store(nil)
+		for _, request := range group {
+			s.reclaimer.recordDeletions(request.mutations)
 		}
 		s.queuedWriteBytes.Add(-groupSize)
 		s.counters.writes.Add(uint64(len(group)))
@@ -142,7 +154,10 @@ func addMutation(batch *pebble.Batch, mutation env.Mutation) error {
 	case env.MutationSet:
 		return batch.Set(mutation.Key, mutation.Value, nil)
 	case env.MutationDelete:
-		return batch.Delete(mutation.Key, nil)
+		if mutation.DeletedSize == 0 {
+			return batch.Delete(mutation.Key, nil)
+		}
+		return batch.DeleteSized(mutation.Key, mutation.DeletedSize, nil)
 	case env.MutationDeleteRange:
 		// An empty or inverted range has no keys, and Pebble does not accept it as a tombstone.
 		if string(mutation.Key) >= string(mutation.End) {

@@ -32,6 +32,8 @@ type Disk struct {
 	Conditions DiskConditions
 	// IsOverloaded is the result of env.Disk.IsOverloaded.
 	IsOverloaded bool
+	// SpaceLevel is the result of env.Disk.GetSpaceLevel. Low space also overloads the disk.
+	SpaceLevel env.SpaceLevel
 	// ShouldFailSync makes the next sync fail, which crashes the process and resets the field.
 	ShouldFailSync bool
 	// FailedSyncCount counts the syncs that have failed.
@@ -137,7 +139,11 @@ type diskHandle struct {
 
 func (h *diskHandle) GetID() wire.DiskID { return h.disk.durable.id }
 
-func (h *diskHandle) IsOverloaded() bool { return h.disk.IsOverloaded }
+func (h *diskHandle) IsOverloaded() bool {
+	return h.disk.IsOverloaded || h.disk.SpaceLevel != env.SpaceSufficient
+}
+
+func (h *diskHandle) GetSpaceLevel() env.SpaceLevel { return h.disk.SpaceLevel }
 
 func (h *diskHandle) Write(mutations []env.Mutation, onDurable func()) {
 	if h.process.isStopped {

@@ -1,0 +1,53 @@
+package pstore
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// checkDiskAdmits returns the refusal of request, or nil. A deleted value is collected only once its page has been
+// rewritten, so such a page may use the reserve of a disk that is otherwise full.
+func (s *Store) checkDiskAdmits(request *wire.PutRequest) *wire.Refusal {
+	switch level := s.endpoint.Disk.GetSpaceLevel(); {
+	case level == env.SpaceExhausted || level == env.SpaceLow && !request.FreesSpace:
+		return &wire.Refusal{Reason: wire.RefusalDiskFull}
+	case level == env.SpaceSufficient && s.endpoint.Disk.IsOverloaded():
+		return &wire.Refusal{Reason: wire.RefusalOverloaded}
+	}
+	return nil
+}
+
+// failIfDisksAreFull records the reply of a target, and ends the put if too few nodes with free space remain.
+func (p *put) failIfDisksAreFull(from *target, reply wire.Value) bool {
+	if refusal, isRefusal := reply.(*wire.Refusal); !isRefusal || refusal.Reason != wire.RefusalDiskFull || from.isFull || from.isSynced {
+		return false
+	}
+	from.isFull = true
+	p.fullCount++
+	if min(len(p.store.directory.Catalog.Roster.Order), maxTargetFactor*p.copyCount)-p.fullCount >= p.requiredCount {
+		return false
+	}
+	p.race.Finish()
+	p.reportFullDisks()
+	return true
+}
+
+// reportTimeout names full disks as the cause if the put would have succeeded with them.
+func (p *put) reportTimeout() {
+	if p.fullCount > 0 && p.syncedCount+p.fullCount >= p.requiredCount {
+		p.reportFullDisks()
+	} else {
+		p.done(nil, api.ErrUnavailable)
+	}
+}
+
+func (p *put) reportFullDisks() {
+	// Retries would otherwise fill the remaining disks with copies that are in no reference.
+	for _, target := range p.targets {
+		if target.isContacted && !target.isFull {
+			p.store.queueDeletion(target.node, p.request.Object, p.reference.Size)
+		}
+	}
+	p.done(nil, api.ErrDiskFull)
+}
