@@ -4,6 +4,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -72,13 +73,23 @@ type ReadRequest struct {
 	OmitValue bool
 	// KnownVersion omits the value if it is still the current version.
 	KnownVersion wire.Version
+	// DeferLargeValue sets ReadResult.FetchValue instead of fetching a value of over MaxAttachedValueSize.
+	DeferLargeValue bool
+	Origin          Origin
 }
+
+// MaxAttachedValueSize is the largest value that arrives together with its version. The coordinator fetches a
+// larger one from a holder, so that it crosses the network once.
+const MaxAttachedValueSize = 16 << 10
 
 // ReadResult is the state of a key. Version is zero if the key is absent.
 type ReadResult struct {
 	Version wire.Version
 	Size    int
 	Value   []byte
+	// FetchValue, unless nil, completes a read whose Value was deferred. It is an operation like Read, and age is
+	// Origin.Age. If the value was collected meanwhile, done receives a newer result, which may be deferred too.
+	FetchValue func(age time.Duration, done func(ReadResult, error))
 }
 
 // WriteRequest stores Value under Key, or deletes Key.
@@ -89,6 +100,7 @@ type WriteRequest struct {
 	IsDelete  bool
 	Condition wire.Condition
 	TokenHash wire.Digest
+	Origin    Origin
 }
 
 // ResolveRequest asks for the final outcome of the write of Key with the given ID.
@@ -96,6 +108,7 @@ type ResolveRequest struct {
 	ID        wire.WriteID
 	Key       string
 	TokenHash wire.Digest
+	Origin    Origin
 }
 
 // Outcome says whether a write took effect.

@@ -10,6 +10,7 @@ type ScanRequest struct {
 	// Limit is the greatest number of entries to return. It must be positive.
 	Limit         int
 	IncludeValues bool
+	Origin        Origin
 }
 
 // ScanResult is a run of consecutive keys. It may be shorter than the limit, or empty, before the end.

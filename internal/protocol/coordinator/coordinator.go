@@ -6,6 +6,7 @@ package coordinator
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -14,9 +15,9 @@ import (
 )
 
 const (
-	// ReadTimeout leaves a client the time to receive an explicit error within 2 s.
-	ReadTimeout  = 1500 * time.Millisecond
-	WriteTimeout = 4 * time.Second
+	// ReadTimeout and WriteTimeout also bound this node's own requests.
+	ReadTimeout  = api.ReadTimeout
+	WriteTimeout = api.WriteTimeout
 	// bulkTimeout bounds a scan step, a status request or a catalog change.
 	bulkTimeout = 10 * time.Second
 )

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// maxAttachedValueSize is the largest value that a member fetches and attaches to its reply. The
-	// coordinator fetches a larger one itself, so that it crosses the network once.
-	maxAttachedValueSize = 16 << 10
 	// resolveTimeout bounds a member's search for a page and a value.
 	resolveTimeout = 900 * time.Millisecond
 	// maxReadRestarts bounds how often a read starts again because its value was collected meanwhile.
@@ -27,7 +24,7 @@ func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, er
 		done(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	operation := pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout)}
+	operation := pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout - request.Origin.Age)}
 	c.readValue(operation, request, maxReadRestarts, func(result api.ReadResult, err error) {
 		c.reads.release(c, err == nil)
 		done(result, err)
@@ -50,16 +47,28 @@ func (c *Coordinator) readValue(operation pstore.Operation, request api.ReadRequ
 			done(result, nil)
 			return
 		}
-		c.objects.Get(operation, reply.Reference, func(value []byte, err error) {
-			switch result.Value = value; {
-			case err == nil:
-				done(result, nil)
-			case restartCount > 0:
-				c.readValue(operation, request, restartCount-1, done)
-			default:
-				done(api.ReadResult{}, err)
-			}
-		})
+		fetchValue := func(operation pstore.Operation, done func(api.ReadResult, error)) {
+			c.objects.Get(operation, reply.Reference, func(value []byte, err error) {
+				switch {
+				case err == nil:
+					done(api.ReadResult{Version: reply.Version, Size: len(value), Value: value}, nil)
+				case restartCount > 0 && c.endpoint.Clock.Now() < operation.Deadline:
+					c.readValue(operation, request, restartCount-1, done)
+				default:
+					done(api.ReadResult{}, err)
+				}
+			})
+		}
+		if !request.DeferLargeValue {
+			fetchValue(operation, done)
+			return
+		}
+		result.FetchValue = func(age time.Duration, done func(api.ReadResult, error)) {
+			later := operation
+			later.Deadline = c.getDeadline(ReadTimeout - age)
+			fetchValue(later, done)
+		}
+		done(result, nil)
 	})
 }
 
@@ -152,7 +161,7 @@ func (c *Coordinator) attachValue(operation pstore.Operation, request *wire.Read
 	case !needsValue(request, reply.Version):
 	case record.Value == nil:
 		reply.Value = record.Inline
-	case record.Value.Size > maxAttachedValueSize:
+	case record.Value.Size > api.MaxAttachedValueSize:
 		reply.Reference = record.Value
 	default:
 		c.objects.Get(operation, record.Value, func(value []byte, err error) {

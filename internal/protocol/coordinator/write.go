@@ -44,7 +44,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 			c.writes.release(c, err == nil)
 			done(result, err)
 		},
-		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout)},
+		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout - request.Origin.Age)},
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
 		},
@@ -188,7 +188,7 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 		done(unknown, err)
 		return
 	}
-	deadline := c.getDeadline(WriteTimeout)
+	deadline := c.getDeadline(WriteTimeout - request.Origin.Age)
 	c.AuthorizeKeys(request.TokenHash, []string{request.Key}, func(_ wire.Version, err error) {
 		if err != nil {
 			done(unknown, err)

@@ -119,6 +119,7 @@ func (backend *Backend) Write(request api.WriteRequest, done func(api.WriteResul
 
 // WriteNow applies a write at most once. Call it only inside Submit.
 func (backend *Backend) WriteNow(request api.WriteRequest) (api.WriteResult, error) {
+	request.Origin = api.Origin{}
 	key := resultKey{request.Key, request.ID}
 	recorded, exists := backend.results[key]
 	switch {
