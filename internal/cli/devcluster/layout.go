@@ -36,8 +36,10 @@ type Options struct {
 	EpochDuration    time.Duration
 	RelocationPeriod time.Duration
 	ShardCount       int
-	CacheSize        int64
-	LogLevel         slog.Level
+	// MemoryLimit applies to each node. Zero divides the memory of this machine among Nodes.
+	MemoryLimit int64
+	CacheSize   int64
+	LogLevel    slog.Level
 	// AllowPlaintextTokens is needed to write to nodes that are not on loopback, because they have no TLS.
 	AllowPlaintextTokens bool
 }
@@ -83,6 +85,7 @@ func Create(options Options) (*Layout, error) {
 		return nil, err
 	}
 	roster := make([]config.RosterEntry, len(options.Nodes))
+	memoryLimit := cmp.Or(options.MemoryLimit, config.GetDefaultMemoryLimit(len(options.Nodes)))
 	var group errgroup.Group
 	group.SetLimit(initializeConcurrency)
 	for index, nodeOptions := range options.Nodes {
@@ -95,6 +98,7 @@ func Create(options Options) (*Layout, error) {
 				AdminListen:          nodeOptions.AdminAddress,
 				Host:                 nodeOptions.Host,
 				Zone:                 nodeOptions.Zone,
+				MemoryLimit:          memoryLimit,
 				CacheSize:            options.CacheSize,
 				LogLevel:             options.LogLevel,
 				AllowPlaintextTokens: options.AllowPlaintextTokens,

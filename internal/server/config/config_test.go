@@ -150,6 +150,7 @@ func TestLoadNodeAppliesDefaultsAndResolvesPaths(t *testing.T) {
 func TestNodeErrorsNameTheirLine(t *testing.T) {
 	for content, message := range map[string]string{
 		"cache: 1":                      `unknown field "cache"`,
+		"memory_limit: 256":             "at least 128 MiB",
 		"cache_size: 16":                "at least 1 MiB",
 		"cache_size: 1,5 GiB":           "invalid cache_size",
 		"public_listen: 7000":           "invalid public_listen",
@@ -170,7 +171,7 @@ func TestNodeRoundTrips(t *testing.T) {
 	expected := Node{
 		KeyFile: "/a/key", ClusterFile: "/a/cluster", DataDirectory: "/a/data: 1", PeerListen: "[::]:1", PublicListen: ":2",
 		AdminListen: "[::1]:3", CacheSize: 3<<20 + 1, AdminTLS: TLSFiles{"/a/crt", "/a/pem"}, LogLevel: slog.LevelWarn,
-		AllowPlaintextTokens: true, MaxConnections: 5, AuditFile: "/a/audit", ShutdownDelay: 5 * DefaultShutdownDelay,
+		AllowPlaintextTokens: true, MaxConnections: 5, MemoryLimit: 256 << 20, AuditFile: "/a/audit", ShutdownDelay: 5 * DefaultShutdownDelay,
 	}
 	path := filepath.Join(t.TempDir(), "config.yaml")
 	requireNoError(t, WriteNode(path, expected))
@@ -263,10 +264,9 @@ func FuzzLoadFiles(f *testing.F) {
 	})
 }
 
-func TestDefaultCacheSizeFollowsNodeCount(t *testing.T) {
-	for nodeCount, expectedMiB := range map[int]int64{1: 32, 64: 32, 128: 16, 256: 8, 4096: 8} {
-		if size := GetDefaultCacheSize(nodeCount); size != expectedMiB<<20 {
-			t.Errorf("GetDefaultCacheSize(%d) = %d, expected %d MiB", nodeCount, size, expectedMiB)
-		}
+func TestDefaultMemoryLimitIsDividedAmongNodes(t *testing.T) {
+	whole, half, least := GetDefaultMemoryLimit(1), GetDefaultMemoryLimit(2), GetDefaultMemoryLimit(1<<30)
+	if half > max(whole/2, MinMemoryLimit) || half < whole/2-1<<20 || least != MinMemoryLimit {
+		t.Errorf("1, 2 and 2^30 nodes get %d, %d and %d bytes each", whole, half, least)
 	}
 }

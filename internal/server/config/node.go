@@ -4,11 +4,8 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/dustin/go-humanize"
 )
 
 // The defaults and limits of a node's configuration.
@@ -20,14 +17,7 @@ const (
 	DefaultShutdownDelay = time.Second
 	DefaultPublicListen  = ":7000"
 	DefaultAdminListen   = "127.0.0.1:7002"
-	MinCacheSize         = 1 << 20
 )
-
-// GetDefaultCacheSize divides 2 GiB among nodeCount nodes, from 8 to 32 MiB each. A node of a small cluster
-// holds and serves a larger share of the data.
-func GetDefaultCacheSize(nodeCount int) int64 {
-	return min(max((2<<30)/int64(max(nodeCount, 1)), 8<<20), 32<<20)
-}
 
 // Node is the configuration of one node.
 type Node struct {
@@ -39,14 +29,16 @@ type Node struct {
 	PeerListen   string
 	PublicListen string
 	AdminListen  string
-	// CacheSize is the size in bytes of the cache of values and pages. Zero selects GetDefaultCacheSize.
+	// MemoryLimit is the resident memory of the process in bytes. Zero selects GetDefaultMemoryLimit.
+	MemoryLimit int64
+	// CacheSize is the size in bytes of the cache of values and pages. Zero selects a share of MemoryLimit.
 	CacheSize int64
 	PublicTLS TLSFiles
 	AdminTLS  TLSFiles
 	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. It is off because
 	// the network could read them. Set it behind a proxy that terminates TLS (journal/release-review.md).
 	AllowPlaintextTokens bool
-	// MaxConnections limits the connections of the public listener. Zero selects the listener's default.
+	// MaxConnections limits the connections of the public listener. Zero derives it from MemoryLimit.
 	MaxConnections int
 	// ShutdownDelay is the time for which a stopping node fails /readyz but still serves.
 	ShutdownDelay time.Duration
@@ -75,7 +67,7 @@ func LoadNode(path string) (Node, error) {
 		return ResolvePath(directory, text), err
 	}
 	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "audit_file", "shutdown_delay", "peer_listen",
-		"public_listen", "admin_listen", "cache_size", "public_tls", "admin_tls", "allow_plaintext_tokens", "max_connections", "log_level")
+		"public_listen", "admin_listen", "memory_limit", "cache_size", "public_tls", "admin_tls", "allow_plaintext_tokens", "max_connections", "log_level")
 	node := Node{
 		KeyFile:              readOptional(fields, "key_file", parsePath, ResolvePath(directory, DefaultKeyFile)),
 		ClusterFile:          readOptional(fields, "cluster_file", parsePath, ResolvePath(directory, DefaultClusterFile)),
@@ -85,7 +77,8 @@ func LoadNode(path string) (Node, error) {
 		PeerListen:           readOptional(fields, "peer_listen", ParseListenAddress, ""),
 		PublicListen:         readOptional(fields, "public_listen", ParseListenAddress, DefaultPublicListen),
 		AdminListen:          readOptional(fields, "admin_listen", ParseListenAddress, DefaultAdminListen),
-		CacheSize:            readOptional(fields, "cache_size", parseCacheSize, 0),
+		MemoryLimit:          readOptional(fields, "memory_limit", newSizeParser(MinMemoryLimit), 0),
+		CacheSize:            readOptional(fields, "cache_size", newSizeParser(MinCacheSize), 0),
 		PublicTLS:            readTLSFiles(fields, "public_tls", parsePath),
 		AdminTLS:             readTLSFiles(fields, "admin_tls", parsePath),
 		AllowPlaintextTokens: readOptional(fields, "allow_plaintext_tokens", parseBoolean, false),
@@ -140,6 +133,7 @@ func WriteNode(path string, node Node) error {
 		PeerListen           string        `yaml:"peer_listen,omitempty"`
 		PublicListen         string        `yaml:"public_listen,omitempty"`
 		AdminListen          string        `yaml:"admin_listen,omitempty"`
+		MemoryLimit          string        `yaml:"memory_limit,omitempty"`
 		CacheSize            string        `yaml:"cache_size,omitempty"`
 		PublicTLS            TLSFiles      `yaml:"public_tls,omitempty"`
 		AdminTLS             TLSFiles      `yaml:"admin_tls,omitempty"`
@@ -148,22 +142,11 @@ func WriteNode(path string, node Node) error {
 		LogLevel             string        `yaml:"log_level"`
 	}{
 		node.KeyFile, node.ClusterFile, node.DataDirectory, node.AuditFile, node.ShutdownDelay, node.PeerListen, node.PublicListen, node.AdminListen,
-		formatCacheSize(node.CacheSize), node.PublicTLS, node.AdminTLS, node.AllowPlaintextTokens, node.MaxConnections,
+		formatSize(node.MemoryLimit), formatSize(node.CacheSize), node.PublicTLS, node.AdminTLS, node.AllowPlaintextTokens, node.MaxConnections,
 		strings.ToLower(node.LogLevel.String()),
 	})
 	if err != nil {
 		return err
 	}
 	return CreateFile(path, content, 0o644)
-}
-
-func formatCacheSize(size int64) string {
-	switch {
-	case size == 0:
-		return ""
-	case size%humanize.MiByte == 0:
-		return strconv.FormatInt(size/humanize.MiByte, 10) + " MiB"
-	default:
-		return strconv.FormatInt(size, 10) + " B"
-	}
 }

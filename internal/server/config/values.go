@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -117,15 +114,6 @@ func parseBoolean(text string) (bool, error) {
 		return false, errors.New("expected true or false")
 	}
 	return value, nil
-}
-
-func parseCacheSize(text string) (int64, error) {
-	// ParseBytes discards commas, so it would read the decimal comma of "1,5 GiB" as 15 GiB.
-	size, err := humanize.ParseBytes(text)
-	if err != nil || strings.Contains(text, ",") || size < MinCacheSize || size > math.MaxInt64 {
-		return 0, errors.New("expected a size of at least 1 MiB, such as 16 MiB or 1.5 GiB")
-	}
-	return int64(size), nil
 }
 
 func parseLogLevel(text string) (slog.Level, error) {

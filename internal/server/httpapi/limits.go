@@ -9,8 +9,9 @@ import (
 
 // Together these limits bound the memory of the listeners. docs/http-api.md lists them for users.
 const (
-	defaultMaxConnections = 768
-	maxAdminConnections   = 128
+	defaultMemoryLimit  = 256 << 20
+	memoryPerConnection = 40 << 10
+	maxAdminConnections = 128
 	// maxStreams limits the HTTP/2 requests in progress on all connections of a listener.
 	maxStreams              = 768
 	maxStreamsPerConnection = 32
@@ -49,3 +50,6 @@ var (
 	// responseAdmission counts the bytes of large responses until they are sent, by client address.
 	responseAdmission = admission.Config{Capacity: 8 << 20, Reserve: 4 * wire.MaxValueSize, ReserveThreshold: 1, MaxWait: time.Second}
 )
+
+// GetDefaultMaxConnections returns the number of public connections that memoryLimit allows.
+func GetDefaultMaxConnections(memoryLimit int64) int { return int(memoryLimit / memoryPerConnection) }

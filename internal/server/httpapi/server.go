@@ -31,7 +31,9 @@ type Config struct {
 	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. Set it only
 	// behind a proxy that terminates TLS, or on a test network.
 	AllowPlaintextTokens bool
-	// MaxConnections limits the connections of the public listener. The default is 768.
+	// MemoryLimit is that of the whole process, and sizes the limits of the public listener. The default is 256 MiB.
+	MemoryLimit int64
+	// MaxConnections limits the connections of the public listener. The default follows MemoryLimit.
 	MaxConnections int
 	// UseNetHTTP serves public HTTP/1.1 with net/http instead of fasthttp. It gains the standard library's
 	// parser, and is off because it costs more CPU for each read. Turn it on to avoid a defect in fasthttp,
@@ -56,6 +58,7 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.New("both PublicListen and AdminListen must be set")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	lifetime, cancel := context.WithCancel(context.Background())
 	server := &Server{metrics: newRequestMetrics(), cancel: cancel}
@@ -78,7 +81,7 @@ func (server *Server) bindListeners(lifetime context.Context, config Config) err
 	var err error
 	server.public, err = bindListener(lifetime, listenerConfig{
 		address: config.PublicListen, tlsFiles: config.PublicTLS, logger: config.Logger, useNetHTTP: config.UseNetHTTP,
-		maxConnections: cmp.Or(config.MaxConnections, defaultMaxConnections),
+		maxConnections: cmp.Or(config.MaxConnections, GetDefaultMaxConnections(config.MemoryLimit)),
 		handler:        newPublicHandler(node, server.metrics),
 	})
 	if err != nil {

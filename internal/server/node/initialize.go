@@ -33,7 +33,7 @@ type InitializeOptions struct {
 	// DataDirectory and ClusterFile are absolute, or relative to Directory.
 	DataDirectory, ClusterFile            string
 	PeerListen, PublicListen, AdminListen string
-	CacheSize                             int64
+	MemoryLimit, CacheSize                int64
 	AllowPlaintextTokens                  bool
 	LogLevel                              slog.Level
 }
@@ -99,6 +99,7 @@ func applyDefaults(options InitializeOptions) (config.Node, config.RosterEntry, 
 		DataDirectory:        cmp.Or(options.DataDirectory, config.DefaultDataDirectory),
 		PublicListen:         parseOption("public listen address", cmp.Or(options.PublicListen, config.DefaultPublicListen), config.ParseListenAddress),
 		AdminListen:          parseOption("admin listen address", cmp.Or(options.AdminListen, config.DefaultAdminListen), config.ParseListenAddress),
+		MemoryLimit:          options.MemoryLimit,
 		CacheSize:            options.CacheSize,
 		AllowPlaintextTokens: options.AllowPlaintextTokens,
 		LogLevel:             options.LogLevel,

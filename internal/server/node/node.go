@@ -32,7 +32,7 @@ type Node struct {
 	core      *core.Node
 	served    servedOperations
 	server    *httpapi.Server
-	gcTuner   *gcTuner
+	resources resources
 
 	shutdownDelay time.Duration
 	// stopAgent returns once the rosterAgent has ended.
@@ -43,17 +43,20 @@ var _ api.Backend = (*Node)(nil)
 
 // Start opens the data directory and the listeners. The caller must then call Wait. An error that a restart
 // cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
-// garbage collector's target and the timer slack for the whole process.
+// memory limit and the timer slack for the whole process.
 func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	loaded, err := loadIdentity(configuration)
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
 	}
-	configuration.CacheSize = cmp.Or(configuration.CacheSize, config.GetDefaultCacheSize(len(config.GetLatestRoster(loaded.genesis))))
+	divided, err := getResources(configuration, len(config.GetLatestRoster(loaded.genesis)))
+	if err != nil {
+		return nil, &ConfigurationError{Cause: err}
+	}
+	limitRuntimeMemory(divided.memoryLimit)
 	raiseTimerSlack()
-	n := &Node{logger: logger.With("node", loaded.self.ID), shutdownDelay: configuration.ShutdownDelay}
+	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
 	n.loop = eventloop.New(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch})
-	n.gcTuner = newGCTuner(n.loop)
 	if err := n.startComponents(configuration, loaded); err != nil {
 		if closeErr := n.closeComponents(); closeErr != nil && !errors.Is(err, closeErr) {
 			err = errors.Join(err, closeErr)
@@ -61,7 +64,8 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n.logger.Info("node started", "peer_address", loaded.self.Address, "public_listen", configuration.PublicListen,
-		"admin_listen", configuration.AdminListen, "data_directory", configuration.DataDirectory)
+		"admin_listen", configuration.AdminListen, "data_directory", configuration.DataDirectory,
+		"memory_limit_mib", divided.memoryLimit>>20, "max_connections", divided.maxConnections)
 	return n, nil
 }
 
@@ -71,9 +75,10 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		Owner: storage.Owner{
 			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
 		},
-		Loop:      n.loop,
-		CacheSize: configuration.CacheSize,
-		Logger:    n.logger,
+		Loop:         n.loop,
+		CacheSize:    n.resources.storageCacheSize,
+		MaxOpenFiles: n.resources.maxStorageFiles,
+		Logger:       n.logger,
 	})
 	if err != nil {
 		return err
@@ -103,7 +108,8 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		PublicTLS:            httpapi.TLSFiles(configuration.PublicTLS),
 		AdminTLS:             httpapi.TLSFiles(configuration.AdminTLS),
 		AllowPlaintextTokens: configuration.AllowPlaintextTokens,
-		MaxConnections:       configuration.MaxConnections,
+		MemoryLimit:          n.resources.memoryLimit,
+		MaxConnections:       n.resources.maxConnections,
 		Registry:             newRegistry(n.transport, n.store, service),
 		Logger:               n.logger,
 	})
@@ -133,7 +139,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 	// core.New scans the store, and can block forever if Pebble fails in the background meanwhile.
 	go n.loop.Run(func() {
 		var err error
-		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: configuration.CacheSize})
+		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize})
 		if n.served.Node = n.core; err == nil {
 			n.core.AddReporter(n.served.reportReadiness)
 		}
@@ -167,10 +173,7 @@ func (n *Node) deliverMessages(batch []transport.Message) {
 
 // Submit implements api.Backend. Code on the event loop must not call it. A node that has stopped discards task.
 func (n *Node) Submit(task func(api.Operations)) {
-	n.loop.Run(func() {
-		n.gcTuner.countOperation()
-		task(&n.served)
-	})
+	n.loop.Run(func() { task(&n.served) })
 }
 
 // SetLayoutFrozen stops or resumes rotation and relocation on this node. A frozen layout removes the

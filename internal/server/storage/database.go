@@ -104,6 +104,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		// Pebble charges the active and the recycled memtable to the block cache. The rest is for filter and
 		// index blocks. Data blocks come from the kernel's page cache.
 		CacheSize:                   2*memTableSize + memTableSize*3/2,
+		MaxOpenFiles:                s.fileLimit,
 		MemTableSize:                uint64(memTableSize + memTableSlack),
 		MemTableStopWritesThreshold: 3,
 		// With small memtables and random keys, the defaults rewrite the whole base level for every 4 MiB written.

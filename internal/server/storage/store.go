@@ -27,6 +27,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheSize is the size of the node's cache of values and pages. Pebble's own memory grows with it.
 	CacheSize int64
+	// MaxOpenFiles limits the tables that stay open. Zero selects Pebble's default.
+	MaxOpenFiles int
 	// FileSystem is nil for that of the operating system.
 	FileSystem vfs.FS
 }
@@ -49,6 +51,7 @@ type Store struct {
 	database   *pebble.DB
 	diskID     wire.DiskID
 	cacheSize  int64
+	fileLimit  int
 
 	writes  *workQueue[writeRequest]
 	reads   *workQueue[readRequest]
@@ -135,6 +138,7 @@ func newStore(options Options) *Store {
 		loop:       options.Loop,
 		logger:     options.Logger,
 		cacheSize:  options.CacheSize,
+		fileLimit:  options.MaxOpenFiles,
 		writes:     newWorkQueue[writeRequest](),
 		reads:      newWorkQueue[readRequest](),
 		failure:    newFailureState(options.Directory),
