@@ -3,6 +3,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -28,6 +29,9 @@ const (
 type Config struct {
 	// Endpoints are the public URLs of the nodes. List all of them, or call RefreshEndpoints.
 	Endpoints []string
+	// ClusterID names the only cluster whose answers count. The default is the ID in Token. With neither, the client
+	// keeps to the first cluster that answers.
+	ClusterID string
 	// Token is the secret that authorizes writes. Reads never send it.
 	Token string
 	// AllowPlaintextTokens permits Token with http endpoints that are not on loopback.
@@ -65,6 +69,7 @@ type Client struct {
 	lifetime      context.Context
 	cancel        context.CancelFunc
 	endpoints     atomic.Pointer[[]*endpoint]
+	cluster       clusterBinding
 	refreshMutex  sync.Mutex
 	reads, writes trafficClass
 
@@ -85,6 +90,9 @@ func New(config Config) (*Client, error) {
 		config.DialContext = dialer.DialContext
 	}
 	client := &Client{config: config, reads: newTrafficClass(&readSchedule), writes: newTrafficClass(&writeSchedule)}
+	if err := client.cluster.setID(cmp.Or(config.ClusterID, publicapi.GetTokenClusterID(config.Token))); err != nil {
+		return nil, err
+	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.endpoints.Store(new([]*endpoint))
 	if err := client.setEndpoints(config.Endpoints); err != nil {
@@ -165,6 +173,7 @@ func (client *Client) setEndpoints(urls []string) error {
 		endpoint := removed[url]
 		if endpoint == nil {
 			endpoint = newEndpoint(client.lifetime, base, &client.config)
+			endpoint.cluster = &client.cluster
 		}
 		endpoint.endpointCount.Store(int64(len(urls)))
 		endpoint.pool.SetMaxConns(min(max(connectionBudget/len(urls), minConnections), maxConnections))

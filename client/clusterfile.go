@@ -8,6 +8,7 @@ import (
 
 // ClusterFile is the content of the cluster.json that "shiftkv dev" writes.
 type ClusterFile struct {
+	ClusterID string `json:"cluster_id"`
 	// Token has every role.
 	Token string        `json:"token"`
 	Nodes []ClusterNode `json:"nodes"`

@@ -38,6 +38,7 @@ type endpoint struct {
 	health
 	url, host, basePath string
 	config              *Config
+	cluster             *clusterBinding
 	pool                *fasthttp.HostClient
 	isClosed            atomic.Bool
 }
@@ -115,6 +116,9 @@ func (endpoint *endpoint) send(reply *reply, timeout time.Duration) {
 	endpoint.encodeRequest(reply.request, httpRequest)
 	httpRequest.SetUserValue(attemptKey{}, reply)
 	err := endpoint.pool.DoTimeout(httpRequest, httpResponse, timeout)
+	if err == nil {
+		err = endpoint.cluster.checkResponse(httpRequest, httpResponse)
+	}
 	if endpoint.isClosed.Load() {
 		endpoint.pool.CloseIdleConnections()
 	}
@@ -140,6 +144,9 @@ func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.
 	header.SetHost(endpoint.host)
 	header.SetRequestURI(endpoint.basePath + request.target)
 	header.Set(publicapi.RequestIDHeader, strconv.FormatUint(rand.Uint64(), 32))
+	if clusterID := endpoint.cluster.getID(); clusterID != "" {
+		header.Set(publicapi.ClusterIDHeader, clusterID)
+	}
 	if endpoint.config.DisableKeepAlives {
 		header.SetConnectionClose()
 	}

@@ -56,7 +56,7 @@ type reply struct {
 // isRejection reports whether every other node would respond with the same client error.
 func (reply *reply) isRejection() bool {
 	return reply.problem != nil && reply.status/100 == 4 && reply.status != http.StatusRequestTimeout &&
-		reply.status != http.StatusTooManyRequests && !errors.Is(reply.problem, publicapi.ErrUnknownPath)
+		reply.status != http.StatusTooManyRequests && reply.status != http.StatusMisdirectedRequest && !errors.Is(reply.problem, publicapi.ErrUnknownPath)
 }
 
 // isShardUnavailable reports that a node that reaches its peers got no answer for the key.

@@ -71,13 +71,19 @@ func checkRequestID(request *fasthttp.Request, response *fasthttp.Response) erro
 	if bytes.Equal(response.Header.Peek(publicapi.RequestIDHeader), request.Header.Peek(publicapi.RequestIDHeader)) {
 		return nil
 	}
-	switch string(response.Header.Peek(publicapi.ProblemHeader)) {
-	// A proxy sends the first, and a node sends the others if it has not read the request.
-	case "", publicapi.ErrOverloaded.Type, publicapi.ErrHeaderTooLarge.Type, publicapi.ErrMalformedRequest.Type:
-		if response.StatusCode() >= fasthttp.StatusBadRequest {
-			response.ResetBody()
-			return nil
-		}
+	if isRefusalWithoutAnswer(response) {
+		response.ResetBody()
+		return nil
 	}
 	return fmt.Errorf("HTTP status %d: %w", response.StatusCode(), errMismatchedResponse)
+}
+
+// isRefusalWithoutAnswer reports the error of a proxy, or one that a node may send before it has read the request.
+func isRefusalWithoutAnswer(response *fasthttp.Response) bool {
+	switch string(response.Header.Peek(publicapi.ProblemHeader)) {
+	case "", publicapi.ErrOverloaded.Type, publicapi.ErrHeaderTooLarge.Type, publicapi.ErrMalformedRequest.Type:
+		return response.StatusCode() >= fasthttp.StatusBadRequest
+	default:
+		return false
+	}
 }

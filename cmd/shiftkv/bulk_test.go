@@ -249,10 +249,12 @@ func TestBulkCommandsKeepToRolesAndPrefix(t *testing.T) {
 	}
 	cluster.requireRun(1, "limited to the prefix", "backup", "create", file, newsroom)
 	cluster.requireRun(0, "Saved 2 keys", "backup", "create", file, archivist)
+	initialGeneration, err := cluster.client.GetGeneration(t.Context(), 1)
+	requireNoError(t, err)
 	for _, token := range []string{archivist, administrator} {
 		cluster.requireRun(1, "needs the roles admin and write", "backup", "restore", file, token)
 	}
-	if generation, err := cluster.client.GetGeneration(t.Context(), 1); err != nil || generation != 0 {
+	if generation, err := cluster.client.GetGeneration(t.Context(), 1); err != nil || generation != initialGeneration {
 		t.Fatalf("after refused restores, got generation %d and error %v", generation, err)
 	}
 }

@@ -32,14 +32,16 @@ const (
 	maxAdminProbes        = 16
 )
 
+var errNoToken = errors.New("no token: set $" + tokenVariable + ", --token-file or --cluster")
+
 // Flags holds the connection flags of one command.
 type Flags struct {
 	flagSet *pflag.FlagSet
 
-	clusterFile, tokenFile, caFile string
-	endpoints, adminURLs           []string
-	allowPlaintextTokens           bool
-	timeout                        time.Duration
+	clusterFile, clusterID, tokenFile, caFile string
+	endpoints, adminURLs                      []string
+	allowPlaintextTokens                      bool
+	timeout                                   time.Duration
 }
 
 // AddFlags adds the connection flags to command. The variable of --admin-url is SHIFTKV_ADMIN_URL, and so on.
@@ -48,6 +50,7 @@ func AddFlags(command *cobra.Command, defaultTimeout time.Duration) *Flags {
 	flags := &Flags{flagSet: flagSet}
 	flagSet.StringVar(&flags.clusterFile, "cluster", "", "`FILE` with the URLs and the token of a local cluster (cluster.json)")
 	flagSet.StringSliceVar(&flags.endpoints, "endpoints", nil, "comma-separated public `URLs` of nodes")
+	flagSet.StringVar(&flags.clusterID, "cluster-id", "", "accept answers only from the cluster with this `ID` (default: the ID in the token)")
 	flagSet.StringSliceVar(&flags.adminURLs, "admin-url", nil, "comma-separated administration `URLs` of nodes")
 	flagSet.StringVar(&flags.tokenFile, "token-file", "", "`FILE` with the token, instead of $"+tokenVariable)
 	flagSet.StringVar(&flags.caFile, "ca-file", "", "`FILE` with the PEM certificates to trust, instead of the system's")
@@ -65,7 +68,9 @@ func getVariableName(flagName string) string {
 // Settings is the result of combining flags, environment variables and files.
 type Settings struct {
 	Endpoints, AdminURLs []string
-	Timeout              time.Duration
+	// ClusterID is empty if neither a flag, a file nor the token names the cluster.
+	ClusterID string
+	Timeout   time.Duration
 
 	getToken             func() (string, error)
 	tlsConfig            *tls.Config
@@ -73,7 +78,7 @@ type Settings struct {
 }
 
 // Load resolves the settings. A flag overrides its variable, and both override the cluster file, except
-// that --cluster overrides the variables that name URLs.
+// that --cluster overrides the variables that name URLs or the cluster ID.
 func (flags *Flags) Load() (Settings, error) {
 	if err := flags.applyEnvironment(); err != nil {
 		return Settings{}, err
@@ -92,7 +97,7 @@ func (flags *Flags) Load() (Settings, error) {
 		}
 	}
 	if len(settings.Endpoints) == 0 {
-		settings.Endpoints = cluster.GetEndpoints()
+		settings.Endpoints, settings.ClusterID = cluster.GetEndpoints(), cluster.ClusterID
 	}
 	if len(settings.AdminURLs) == 0 {
 		for _, node := range cluster.Nodes {
@@ -100,17 +105,31 @@ func (flags *Flags) Load() (Settings, error) {
 		}
 	}
 	settings.getToken = func() (string, error) { return flags.loadToken(cluster.Token) }
+	if settings.ClusterID, err = resolveClusterID(cmp.Or(flags.clusterID, settings.ClusterID), settings.getToken); err != nil {
+		return Settings{}, err
+	}
 	if flags.caFile != "" {
 		settings.tlsConfig, err = loadTLSConfig(flags.caFile)
 	}
 	return settings, err
 }
 
+func resolveClusterID(configuredID string, getToken func() (string, error)) (string, error) {
+	if configuredID != "" {
+		return publicapi.ParseClusterID(configuredID)
+	}
+	token, err := getToken()
+	if errors.Is(err, errNoToken) {
+		return "", nil
+	}
+	return publicapi.GetTokenClusterID(token), err
+}
+
 func (flags *Flags) applyEnvironment() error {
 	var errs []error
 	flags.flagSet.VisitAll(func(flag *pflag.Flag) {
 		name := getVariableName(flag.Name)
-		isOverridden := flag.Changed || (flags.flagSet.Changed("cluster") && (flag.Name == "endpoints" || flag.Name == "admin-url"))
+		isOverridden := flag.Changed || (flags.flagSet.Changed("cluster") && slices.Contains([]string{"endpoints", "admin-url", "cluster-id"}, flag.Name))
 		if value := os.Getenv(name); value != "" && !isOverridden {
 			if err := flag.Value.Set(value); err != nil {
 				errs = append(errs, fmt.Errorf("invalid value %q of $%s: %w", value, name, err))
@@ -132,7 +151,7 @@ func (flags *Flags) loadToken(clusterToken string) (string, error) {
 		}
 	}
 	if token = cmp.Or(token, clusterToken); token == "" {
-		return "", fmt.Errorf("no token: set $%s, --token-file or --cluster", tokenVariable)
+		return "", errNoToken
 	}
 	return strings.TrimSpace(token), nil
 }
@@ -166,7 +185,8 @@ func (settings Settings) newClient(token string) (*client.Client, error) {
 		return nil, errors.New("no endpoints: set --cluster or --endpoints")
 	}
 	return client.New(client.Config{
-		Endpoints: settings.Endpoints, Token: token, TLSConfig: settings.tlsConfig, AllowPlaintextTokens: settings.allowPlaintextTokens,
+		Endpoints: settings.Endpoints, ClusterID: settings.ClusterID, Token: token,
+		TLSConfig: settings.tlsConfig, AllowPlaintextTokens: settings.allowPlaintextTokens,
 	})
 }
 

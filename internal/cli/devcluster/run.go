@@ -116,7 +116,7 @@ func isNodeReady(ctx context.Context, httpClient *http.Client, baseURL string) b
 }
 
 func writeDescription(path string, layout *Layout, processes *processGroup) error {
-	description := client.ClusterFile{Token: layout.Token}
+	description := client.ClusterFile{ClusterID: fmt.Sprintf("%x", layout.Genesis.ClusterID), Token: layout.Token}
 	for _, process := range processes.processes {
 		description.Nodes = append(description.Nodes, client.ClusterNode{
 			ID:       int(process.layout.ID),

@@ -25,8 +25,8 @@ type createdToken struct {
 	adminapi.Token
 }
 
-func newSecret() (secret, hash string) {
-	secret = auth.NewSecret()
+func (s *session) newSecret() (secret, hash string) {
+	secret = auth.NewSecret(s.settings.ClusterID)
 	digest := auth.HashSecret(secret)
 	return secret, hex.EncodeToString(digest[:])
 }
@@ -92,7 +92,7 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 	}
 	secrets := make([]string, len(specifications))
 	for index := range specifications {
-		secrets[index], specifications[index].SHA256 = newSecret()
+		secrets[index], specifications[index].SHA256 = s.newSecret()
 	}
 	// The node checks every token before the first is created, and before the output file is.
 	if options.isDryRun || options.inputPath != "" || options.outputPath != "" {

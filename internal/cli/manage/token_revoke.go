@@ -121,7 +121,7 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 	request := options.request
 	var secret string
 	if options.newTokenPath != "" {
-		secret, request.ReplacementSHA256 = newSecret()
+		secret, request.ReplacementSHA256 = s.newSecret()
 	}
 	if secret == "" || request.IsDryRun {
 		return sendAction(ctx, s, adminapi.RevokeTokens, request)

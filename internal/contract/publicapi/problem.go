@@ -58,6 +58,7 @@ var (
 	ErrPreconditionFailed = newProblem("precondition-failed", http.StatusPreconditionFailed, "The current version does not satisfy the precondition")
 	ErrBodyTooLarge       = newProblem("body-too-large", http.StatusRequestEntityTooLarge, "The request body is too large")
 	ErrUnsupportedCoding  = newProblem("unsupported-encoding", http.StatusUnsupportedMediaType, "Content-Encoding is not supported")
+	ErrWrongCluster       = newProblem("wrong-cluster", http.StatusMisdirectedRequest, "The request is for another cluster")
 	ErrWriteIDReused      = newProblem("write-id-reused", http.StatusUnprocessableEntity, "The write ID was used for a different request on this key")
 	ErrRateLimited        = newProblem("rate-limited", http.StatusTooManyRequests, "The token's rate limit is exceeded")
 	ErrHeaderTooLarge     = newProblem("header-too-large", http.StatusRequestHeaderFieldsTooLarge, "The request line and headers are too large")

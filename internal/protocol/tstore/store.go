@@ -99,7 +99,11 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 			if g.address.Shard == wire.SystemShard {
 				records = directory.GetGenesisRecords(genesis)
 			}
-			g.installState(index.NewGenesisState(g.address.Shard, records, genesis.CreatedAt, s.config.ResultRetention))
+			state := index.NewGenesisState(g.address.Shard, records, genesis.CreatedAt, s.config.ResultRetention)
+			if state.Shard != wire.SystemShard {
+				state.Floors.Version = max(state.Floors.Version, genesis.FirstVersion)
+			}
+			g.installState(state)
 		}
 	}
 	s.registerHandlers()

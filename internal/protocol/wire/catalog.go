@@ -110,4 +110,6 @@ type Genesis struct {
 	// because every node derives the first groups from them.
 	LaterNodes   []Node
 	LaterVersion Version
+	// FirstVersion starts the version counter of each data shard, and never changes. Zero means 1.
+	FirstVersion Version
 }

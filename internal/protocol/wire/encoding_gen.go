@@ -2049,8 +2049,8 @@ func (z Generation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Genesis) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.ClusterID)[:])
 	o = msgp.AppendInt64(o, int64(z.CreatedAt))
 	o = msgp.AppendInt(o, z.ShardCount)
@@ -2084,6 +2084,7 @@ func (z *Genesis) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.LaterVersion))
+	o = msgp.AppendUint64(o, uint64(z.FirstVersion))
 	return
 }
 
@@ -2207,6 +2208,18 @@ func (z *Genesis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstVersion")
+				return
+			}
+			z.FirstVersion = Version(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2233,7 +2246,7 @@ func (z *Genesis) Msgsize() (s int) {
 	for za0004 := range z.LaterNodes {
 		s += z.LaterNodes[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

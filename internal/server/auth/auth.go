@@ -8,17 +8,16 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
-
-// secretPrefix lets secret scanners recognize a leaked token.
-const secretPrefix = "skv_"
 
 // ErrMalformedAuthorization reports an Authorization header that is not a bearer token.
 var ErrMalformedAuthorization = errors.New(`the Authorization header must have the form "Bearer TOKEN"`)
 
-// NewSecret returns a new secret with at least 128 bits of operating-system randomness.
-func NewSecret() string { return secretPrefix + rand.Text() }
+// NewSecret returns a new secret with at least 128 bits of operating-system randomness. It contains clusterID,
+// so that a client that has a token accepts no other cluster.
+func NewSecret(clusterID string) string { return publicapi.TokenPrefix + clusterID + "_" + rand.Text() }
 
 // HashSecret returns the hash that identifies secret in the catalog. A secret is random, not chosen by a
 // person, so it needs neither a salt nor a slow hash function.

@@ -7,8 +7,8 @@ import (
 )
 
 func TestNewSecretIsUniqueAndParses(t *testing.T) {
-	secret := NewSecret()
-	if secret == NewSecret() || len(secret) < 30 {
+	secret := NewSecret("")
+	if secret == NewSecret("") || len(secret) < 30 {
 		t.Fatalf("secret %q is repeated or short", secret)
 	}
 	for _, scheme := range []string{"Bearer ", "bearer ", "BEARER   "} {

@@ -44,7 +44,7 @@ func ParseGenesis(path string, content []byte) (wire.Genesis, error) {
 		return wire.Genesis{}, err
 	}
 	fields := file.readMapping(file.root, "format_version", "cluster_id", "created_at", "shard_count", "epoch",
-		"relocation_period", "tokens", "nodes", "later_roster")
+		"relocation_period", "tokens", "nodes", "later_roster", "first_version")
 	if version := fields.fields["format_version"]; version != nil && version.Value != strconv.Itoa(clusterFileVersion) {
 		// The other errors would only be differences between the formats.
 		return wire.Genesis{}, fmt.Errorf("%s:%d: format_version is %q, but this program reads only version %d: upgrade shiftkv",
@@ -64,9 +64,12 @@ func ParseGenesis(path string, content []byte) (wire.Genesis, error) {
 	for index, entry := range readRosterEntries(file, fields.readRequiredList("nodes")) {
 		genesis.Nodes = append(genesis.Nodes, entry.ToNode(wire.NodeID(index)))
 	}
+	genesis.FirstVersion = wire.Version(readOptional(fields, "first_version", parseVersion, 0))
 	genesis.LaterNodes, genesis.LaterVersion = readLaterRoster(file, fields.fields["later_roster"])
 	return genesis, file.getError()
 }
+
+func parseVersion(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }
 
 func readTokens(file *document, items []*yaml.Node) []wire.Token {
 	hashes := duplicateDetector[wire.Digest]{}
@@ -98,6 +101,7 @@ type encodedGenesis struct {
 	FormatVersion    int                  `yaml:"format_version"`
 	ClusterID        string               `yaml:"cluster_id"`
 	CreatedAt        string               `yaml:"created_at"`
+	FirstVersion     uint64               `yaml:"first_version,omitempty"`
 	ShardCount       int                  `yaml:"shard_count"`
 	Epoch            string               `yaml:"epoch"`
 	RelocationPeriod string               `yaml:"relocation_period"`
@@ -126,6 +130,7 @@ func FormatGenesis(genesis wire.Genesis) ([]byte, error) {
 		FormatVersion:    clusterFileVersion,
 		ClusterID:        hex.EncodeToString(genesis.ClusterID[:]),
 		CreatedAt:        formatTimestamp(genesis.CreatedAt),
+		FirstVersion:     uint64(genesis.FirstVersion),
 		ShardCount:       genesis.ShardCount,
 		Epoch:            settings.EpochDuration.String(),
 		RelocationPeriod: settings.RelocationPeriod.String(),

@@ -58,7 +58,7 @@ func (handler *publicHandler) serveStartGeneration(request *request, token wire.
 		return newProblemResponse(query.problem)
 	}
 	// A floor in the future would refuse every write until then, so it takes the earlier of two clocks.
-	floors := api.Floors{Version: wire.Version(generation << publicapi.GenerationShift), WriteIDTime: min(clientTime, clusterTime)}
+	floors := api.Floors{Version: handler.node.genesis.GetGenerationStart(wire.Generation(generation)), WriteIDTime: min(clientTime, clusterTime)}
 	_, err = callWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
 		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
 	})

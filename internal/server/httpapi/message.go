@@ -66,11 +66,14 @@ func (response *response) visitHeaders(set func(name, value string)) {
 		var buffer [24]byte
 		set("ETag", string(publicapi.AppendETag(buffer[:0], uint64(response.version))))
 	}
+	if response.contentType == valueContentType {
+		set(publicapi.SizeHeader, response.formatContentLength())
+	}
 	set("Cache-Control", "private, no-cache")
 	set("X-Content-Type-Options", "nosniff")
 	// A wildcard is safe because tokens are never cookies: a browser adds no credential by itself.
 	set("Access-Control-Allow-Origin", "*")
-	set("Access-Control-Expose-Headers", "ETag, Retry-After, "+publicapi.ProblemHeader)
+	set("Access-Control-Expose-Headers", "ETag, Retry-After, *")
 	for _, extra := range response.extraHeaders {
 		set(extra.name, extra.value)
 	}

@@ -16,6 +16,9 @@ const statusCacheDuration = 100 * time.Millisecond
 
 // nodeAccess is what the handlers of both listeners need from the backend.
 type nodeAccess struct {
+	genesis *wire.Genesis
+	// clusterID is genesis.ClusterID in hexadecimal.
+	clusterID string
 	// lifetime ends at shutdown. An operation never uses the context of its request: a client that
 	// disconnects would otherwise free its admission while the backend still works for it.
 	lifetime             context.Context

@@ -41,10 +41,7 @@ func (handler *publicHandler) serveRequest(request *request) response {
 	if !request.isContinued {
 		handler.metrics.requestCount.Add(1)
 	}
-	operation, result := handler.routeRequest(request)
-	if requestID, isPresent := request.headers.getHeader(publicapi.RequestIDHeader); isPresent {
-		result.extraHeaders = append(result.extraHeaders, header{publicapi.RequestIDHeader, string(requestID)})
-	}
+	operation, result := handler.routeBoundRequest(request)
 	if result.status != http.StatusContinue {
 		handler.metrics.recordResponse(operation, result.status, time.Since(startedAt))
 	}
@@ -98,7 +95,8 @@ func (handler *publicHandler) routeRequest(request *request) (string, response) 
 func newPreflightResponse() response {
 	return response{status: http.StatusNoContent, extraHeaders: []header{
 		{"Access-Control-Allow-Methods", "GET, HEAD, PUT, DELETE, POST"},
-		{"Access-Control-Allow-Headers", "Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, " + publicapi.WriteIDHeader},
+		{"Access-Control-Allow-Headers", "Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, " +
+			publicapi.WriteIDHeader + ", " + publicapi.RequestIDHeader + ", " + publicapi.ClusterIDHeader},
 		{"Access-Control-Max-Age", "86400"},
 	}}
 }

@@ -78,6 +78,7 @@ func Start(config Config) (*Server, error) {
 
 func (server *Server) bindListeners(lifetime context.Context, config Config) error {
 	node := &nodeAccess{lifetime: lifetime, backend: config.Backend, allowPlaintextTokens: config.AllowPlaintextTokens}
+	node.genesis, node.clusterID = &config.Genesis, fmt.Sprintf("%x", config.Genesis.ClusterID)
 	var err error
 	server.public, err = bindListener(lifetime, listenerConfig{
 		address: config.PublicListen, tlsFiles: config.PublicTLS, logger: config.Logger, useNetHTTP: config.UseNetHTTP,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
@@ -28,9 +29,12 @@ func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wi
 	if err := options.Validate(len(roster)); err != nil {
 		return wire.Genesis{}, "", err
 	}
-	token = auth.NewSecret()
+	var clusterID wire.ClusterID
+	_, _ = rand.Read(clusterID[:]) // crypto/rand.Read never fails.
+	token = auth.NewSecret(fmt.Sprintf("%x", clusterID))
 	now := wire.NewTimestamp(time.Now())
 	genesis = wire.Genesis{
+		ClusterID:  clusterID,
 		CreatedAt:  now,
 		ShardCount: cmp.Or(options.ShardCount, placement.GetShardCount(len(roster))),
 		Tokens:     []wire.Token{{Hash: auth.HashSecret(token), Roles: wire.AllRoles, Holder: firstTokenHolder, CreatedAt: now}},
@@ -39,7 +43,8 @@ func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wi
 			RelocationPeriod: cmp.Or(options.RelocationPeriod, config.DefaultRelocationPeriod),
 		},
 	}
-	_, _ = rand.Read(genesis.ClusterID[:]) // crypto/rand.Read never fails.
+	// A cluster that replaces another must not repeat its entity tags.
+	genesis.FirstVersion = genesis.GetGenerationStart(wire.Generation(publicapi.GetClockGeneration(now.ToTime())))
 	for index, entry := range roster {
 		genesis.Nodes = append(genesis.Nodes, entry.ToNode(wire.NodeID(index)))
 	}

@@ -1,9 +1,9 @@
 import { Call } from "./call.js";
-import { encodeKey, formatETag, formatKeyTarget, parseJSONObject } from "./encoding.js";
+import { encodeKey, formatKeyTarget, formatVersion, parseJSONObject, prependParameter } from "./encoding.js";
 import { awaitRead } from "./read.js";
 import type { Reply } from "./reply.js";
 import { READ_SCHEDULE, TrafficClass } from "./schedule.js";
-import { Transport, type Request } from "./transport.js";
+import { Transport } from "./transport.js";
 import type {
   CallOptions,
   ClientConfig,
@@ -35,14 +35,14 @@ export class Client {
     return awaitRead(this.startRead("GET", formatKeyTarget(encodeKey(key)), options), decodeItem);
   }
 
-  /** Like `get`, but transfers no value if `knownVersion` is current. In a browser it costs a CORS preflight. */
+  /** Like `get`, but transfers no value if `knownVersion` is current. */
   async getIfChanged(
     key: Key,
     knownVersion: bigint,
     options: CallOptions = {},
   ): Promise<Item | "not-modified" | undefined> {
-    const headers = { "If-None-Match": formatETag(knownVersion) };
-    return awaitRead(this.startRead("GET", formatKeyTarget(encodeKey(key)), options, headers), (reply) =>
+    const target = prependParameter(formatKeyTarget(encodeKey(key)), `known_version=${formatVersion(knownVersion)}`);
+    return awaitRead(this.startRead("GET", target, options), (reply) =>
       reply.status === 304 && reply.version === BigInt(knownVersion) ? ("not-modified" as const) : decodeItem(reply),
     );
   }
@@ -95,16 +95,13 @@ export class Client {
     this.transport.close();
   }
 
-  private startRead(
-    method: "GET" | "HEAD",
-    target: string,
-    options: CallOptions,
-    headers: Request["headers"] = {},
-  ): Call {
-    return new Call(this.transport, this.reads, { kind: "read", method, target, headers }, options);
+  private startRead(method: "GET" | "HEAD", target: string, options: CallOptions): Call {
+    return new Call(this.transport, this.reads, { kind: "read", method, target, headers: {} }, options);
   }
 }
 
-function decodeItem({ status, body, version }: Reply): Item | undefined {
-  return status === 200 && version !== undefined ? { value: body, version } : undefined;
+function decodeItem({ status, body, version, contentLength }: Reply): Item | undefined {
+  return status === 200 && version !== undefined && body.length === contentLength
+    ? { value: body, version }
+    : undefined;
 }

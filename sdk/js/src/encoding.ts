@@ -41,16 +41,22 @@ export function formatKeyTarget(key: Uint8Array): string {
   return `/v1/kv?key=${String.fromCharCode(...key).replace(/[^\w.~-]/g, escapeByte)}`;
 }
 
-export function formatETag(version: bigint): string {
-  if (parseVersion(String(version)) === undefined) {
-    throw new ShiftKVError("invalid-precondition", `version ${version} is not a positive integer`);
-  }
-  return `"${version}"`;
+/** A node accepts the parameters that replace headers only at the start of the query. */
+export function prependParameter(target: string, parameter: string): string {
+  return target.includes("?") ? target.replace("?", `?${parameter}&`) : `${target}?${parameter}`;
 }
 
-/** Returns the version in a strong entity tag. */
+/** Refuses a `number` that may have been rounded to another version. */
+export function formatVersion(version: bigint): string {
+  if (parseVersion(String(version)) === undefined || (typeof version === "number" && !Number.isSafeInteger(version))) {
+    throw new ShiftKVError("invalid-precondition", `version ${version} is not a positive bigint`);
+  }
+  return String(version);
+}
+
+/** Returns the version in an entity tag. A proxy that compresses a response makes its tag weak. */
 export function parseETag(tag: string | null): bigint | undefined {
-  return parseVersion(tag?.match(/^"(.*)"$/)?.[1]);
+  return parseVersion(tag?.match(/^(?:W\/)?"(.*)"$/)?.[1]);
 }
 
 /** Versions have 64 bits, so a `number` would round them. */

@@ -25,7 +25,7 @@ export async function decodeResponse(response: Response): Promise<Reply> {
   const { status, headers } = response;
   const body = new Uint8Array(await response.arrayBuffer());
   if (status < 400) {
-    const contentLength = parseInteger(headers.get("Content-Length"));
+    const contentLength = parseInteger(headers.get("Shiftkv-Size"));
     return { status, body, version: parseETag(headers.get("ETag")), contentLength, retryAfterMs: 0, isProblem: false };
   }
   const retryAfterMs = Math.min((parseInteger(headers.get("Retry-After")) ?? 0) * 1000, MAX_RETRY_AFTER_MS);
@@ -58,7 +58,7 @@ export function getReplyError(reply: Reply): ShiftKVError {
 
 /** Reports whether every other node would respond with the same client error. */
 export function isRejection({ isProblem, status, error }: Reply): boolean {
-  return isProblem && status < 500 && status !== 408 && status !== 429 && error?.code !== "unknown-path";
+  return isProblem && status < 500 && ![408, 421, 429].includes(status) && error?.code !== "unknown-path";
 }
 
 export function isShardFull(reply: Reply): boolean {

@@ -1,3 +1,5 @@
+import { ClusterBinding, createRequestId } from "./binding.js";
+import { prependParameter } from "./encoding.js";
 import { Endpoint, parseBaseURL } from "./endpoint.js";
 import { decodeNetworkError, decodeResponse, type Reply } from "./reply.js";
 import type { ClientConfig } from "./types.js";
@@ -18,6 +20,7 @@ export class Transport {
   readonly counters = { attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
   readonly closeListeners = new Set<() => void>();
+  readonly cluster: ClusterBinding;
   // A private field keeps the token out of console.log and JSON.stringify.
   readonly #config: ClientConfig;
 
@@ -26,6 +29,7 @@ export class Transport {
       throw new TypeError("token must contain only visible ASCII characters");
     }
     this.#config = { ...config };
+    this.cluster = new ClusterBinding(config.clusterId, config.token);
     this.setEndpoints(config.endpoints);
   }
 
@@ -59,9 +63,16 @@ export class Transport {
     this.closeListeners.add(abortRequest);
     endpoint.pendingCount++;
     try {
-      const response = await fetch(endpoint.url + request.target, {
+      const requestId = createRequestId();
+      // A header would cost a read a CORS preflight, and a new URL would cost a write its cached one.
+      const target =
+        request.kind === "read" ? prependParameter(request.target, `request_id=${requestId}`) : request.target;
+      const response = await fetch(endpoint.url + target, {
         method: request.method,
-        headers: request.kind === "write" ? { ...request.headers, Authorization: `Bearer ${token}` } : request.headers,
+        headers:
+          request.kind === "write"
+            ? { ...request.headers, ...this.cluster.getHeaders(requestId), Authorization: `Bearer ${token}` }
+            : request.headers,
         body: (request.body as BodyInit | undefined) ?? null,
         // The HTTP cache serializes concurrent reads of one URL. A write's response is never cached, and no-store
         // would make Chromium bypass its cache of preflights.
@@ -71,7 +82,7 @@ export class Transport {
         referrerPolicy: "no-referrer",
         signal: controller.signal,
       });
-      return await decodeResponse(response);
+      return this.cluster.checkReply(await decodeResponse(response), response.headers, requestId);
     } catch (cause) {
       return decodeNetworkError(cause);
     } finally {

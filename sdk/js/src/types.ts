@@ -7,6 +7,11 @@ export type Value = string | Uint8Array;
 export interface ClientConfig {
   /** The public URLs of the nodes. List all of them, or call `refreshEndpoints`. */
   endpoints: readonly string[];
+  /**
+   * The only cluster whose answers count. The default is the ID in `token`. With neither, the client keeps to the first
+   * cluster that answers.
+   */
+  clusterId?: string | undefined;
   /** The secret that authorizes writes. Reads never send it. */
   token?: string | undefined;
   /** Permits `token` with http endpoints that are not on loopback. */

@@ -1,6 +1,6 @@
 import type { Attempt, CompletedAttempt } from "./attempt.js";
 import { Call } from "./call.js";
-import { encodeKey, encodeValue, formatETag, formatKeyTarget, parseJSONObject, parseVersion } from "./encoding.js";
+import { encodeKey, encodeValue, formatKeyTarget, formatVersion, parseJSONObject, parseVersion } from "./encoding.js";
 import { ShiftKVError, WriteError } from "./errors.js";
 import { getReplyError, isRejection } from "./reply.js";
 import { TrafficClass, WRITE_SCHEDULE } from "./schedule.js";
@@ -188,7 +188,7 @@ function decodeResult({ reply }: CompletedAttempt): Result | undefined {
 function buildWriteRequest(key: Uint8Array, mutation: Mutation, writeId: string, options: WriteOptions): Request {
   const headers: Record<string, string> = { "Idempotency-Key": writeId };
   if (options.ifVersion !== undefined) {
-    headers["If-Match"] = formatETag(options.ifVersion);
+    headers["If-Match"] = `"${formatVersion(options.ifVersion)}"`;
   }
   if (options.ifAbsent) {
     headers["If-None-Match"] = "*";

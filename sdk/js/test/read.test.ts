@@ -199,7 +199,7 @@ test("unavailable does not count against an endpoint", async (t) => {
 
 test("an overloaded cluster gets attempts a quarter of the reference timeout apart", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url }) =>
-    url.search === "?key=slow" ? sleepFor(240).then(() => createValueResponse("v")) : undefined,
+    url.searchParams.get("key") === "slow" ? sleepFor(240).then(() => createValueResponse("v")) : undefined,
   );
   await runUntilSettled(client.get("slow"));
   const keys = Array.from({ length: 1000 }, (_, index) => `key-${index}`);

@@ -33,7 +33,7 @@ export function createFakeNetwork(t: TestContext, handleRequest: Handler, config
         };
         init.signal!.addEventListener("abort", () => reject(init.signal!.reason));
         Promise.resolve(handleRequest(request, requests.push(request) - 1)).then(
-          (response) => response && resolve(response),
+          (response) => response && resolve(addBindingHeaders(response, request)),
           reject,
         );
       }),
@@ -56,13 +56,23 @@ export function createFakeNetwork(t: TestContext, handleRequest: Handler, config
   return { client, requests, runUntilSettled };
 }
 
+export const CLUSTER_ID = "0123456789abcdef".repeat(2);
+
+/** Names the request and the cluster as a node does, unless the handler has named others. */
+function addBindingHeaders(response: Response, { url, headers }: SentRequest): Response {
+  const requestId = url.searchParams.get("request_id") ?? headers.get("Shiftkv-Request-Id")!;
+  response.headers.set("Shiftkv-Request-Id", response.headers.get("Shiftkv-Request-Id") ?? requestId);
+  response.headers.set("Shiftkv-Cluster-Id", response.headers.get("Shiftkv-Cluster-Id") ?? CLUSTER_ID);
+  return response;
+}
+
 export const listEndpoints = (count: number) =>
   Array.from({ length: count }, (_, index) => `https://node-${index}.test`);
 
 export const sleepFor = (duration: number) => new Promise((resolve) => setTimeout(resolve, duration));
 
-export const createValueResponse = (value: string, version = "7") =>
-  new Response(value, { headers: { ETag: `"${version}"` } });
+export const createValueResponse = (value: string, version = "7", headers = {}) =>
+  new Response(value, { headers: { ETag: `"${version}"`, "Shiftkv-Size": String(value.length), ...headers } });
 
 export const createOutcomeResponse = (outcome: string, version?: string) => Response.json({ outcome, version });
 

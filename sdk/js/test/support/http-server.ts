@@ -20,9 +20,11 @@ export async function startResettingNode() {
   const server = await startHTTPServer((request, response) =>
     request.resume().on("end", () => {
       response.setHeader("Access-Control-Allow-Origin", "*");
-      response.setHeader("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key");
+      response.setHeader("Access-Control-Allow-Headers", "Authorization, Content-Type, *");
       response.setHeader("Access-Control-Allow-Methods", "PUT");
-      response.setHeader("Access-Control-Expose-Headers", "Shiftkv-Problem");
+      response.setHeader("Access-Control-Expose-Headers", "*");
+      response.setHeader("Shiftkv-Request-Id", request.headers["shiftkv-request-id"] ?? "");
+      response.setHeader("Shiftkv-Cluster-Id", "0".repeat(32));
       const writeCount = request.method === "PUT" ? writeIds.push(request.headers["idempotency-key"]) : undefined;
       if (request.method === "OPTIONS") {
         response.writeHead(204).end();

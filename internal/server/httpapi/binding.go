@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"regexp"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+)
+
+// headerParameters matches the query parameters that replace headers, which would cost a browser a CORS preflight.
+// They lead the query, so that they are never an unencoded part of a key.
+var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?`)
+
+// routeBoundRequest refuses a request for another cluster, and names the cluster and the request in the response.
+func (handler *publicHandler) routeBoundRequest(request *request) (operation string, result response) {
+	moveParametersToHeaders(request)
+	if expected, isPresent := request.headers.getHeader(publicapi.ClusterIDHeader); isPresent && !bytes.EqualFold(expected, []byte(handler.node.clusterID)) {
+		operation, result = "other", newWrongClusterResponse(request, handler.node.clusterID)
+	} else {
+		operation, result = handler.routeRequest(request)
+	}
+	result.extraHeaders = append(slices.Grow(result.extraHeaders, 2), header{publicapi.ClusterIDHeader, handler.node.clusterID})
+	if requestID, isPresent := request.headers.getHeader(publicapi.RequestIDHeader); isPresent {
+		result.extraHeaders = append(result.extraHeaders, header{publicapi.RequestIDHeader, string(requestID)})
+	}
+	return operation, result
+}
+
+func newWrongClusterResponse(request *request, clusterID string) response {
+	problem := publicapi.ErrWrongCluster.WithDetail("this node belongs to cluster %s", clusterID)
+	if request.method != http.MethodPut && request.method != http.MethodDelete {
+		return newProblemResponse(problem)
+	}
+	if writeID, isPresent := request.headers.getHeader(publicapi.WriteIDHeader); isPresent {
+		return newWriteProblemResponse(problem, string(writeID[:min(len(writeID), maxEchoedWriteIDSize)]), api.OutcomeNotAttempted)
+	}
+	return newWriteProblemResponse(problem, publicapi.NewWriteID().String(), api.OutcomeFailed)
+}
+
+func moveParametersToHeaders(request *request) {
+	path, query := splitTarget(request.target)
+	if len(query) == 0 || bytes.HasPrefix(query, []byte("key=")) || bytes.HasPrefix(path, []byte(publicapi.KeyValuePath+"/")) {
+		return
+	}
+	if match := headerParameters.FindSubmatch(query); len(match[0]) > 0 {
+		request.target = slices.Concat(path, []byte("?"), query[len(match[0]):])
+		request.headers = parameterHeaders{headerReader: request.headers, requestID: match[1], knownVersion: match[2]}
+	}
+}
+
+// parameterHeaders overrides headers with the values of headerParameters.
+type parameterHeaders struct {
+	headerReader
+	requestID, knownVersion []byte
+}
+
+func (headers parameterHeaders) getHeader(name string) ([]byte, bool) {
+	switch {
+	case name == publicapi.RequestIDHeader && headers.requestID != nil:
+		return headers.requestID, true
+	case name == "If-None-Match" && headers.knownVersion != nil:
+		return slices.Concat([]byte(`"`), headers.knownVersion, []byte(`"`)), true
+	default:
+		return headers.headerReader.getHeader(name)
+	}
+}

@@ -1,0 +1,46 @@
+import { ShiftKVError } from "./errors.js";
+import type { Reply } from "./reply.js";
+
+const CLUSTER_ID_HEADER = "Shiftkv-Cluster-Id";
+const REQUEST_ID_HEADER = "Shiftkv-Request-Id";
+
+export function createRequestId(): string {
+  return Array.from(crypto.getRandomValues(new Uint32Array(2)), (word) => word.toString(36)).join("-");
+}
+
+export function parseClusterId(text: unknown): string {
+  if (typeof text !== "string" || !/^[\da-f]{32}$/i.test(text)) {
+    throw new TypeError("the cluster ID must have 32 hexadecimal digits");
+  }
+  return text.toLowerCase();
+}
+
+/** The ID of the only cluster whose responses count. Once set, it never changes. */
+export class ClusterBinding {
+  id: string | undefined;
+
+  constructor(clusterId: string | undefined, token: string | undefined) {
+    this.id = clusterId === undefined ? token?.match(/^skv_([\da-f]{32})_/)?.[1] : parseClusterId(clusterId);
+  }
+
+  getHeaders(requestId: string): Record<string, string> {
+    return { [REQUEST_ID_HEADER]: requestId, ...(this.id && { [CLUSTER_ID_HEADER]: this.id }) };
+  }
+
+  /** Reduces a reply to another request, or from another cluster, to a failure that says nothing about a key. */
+  checkReply(reply: Reply, headers: Headers, requestId: string): Reply {
+    if (headers.get(REQUEST_ID_HEADER) !== requestId) {
+      return discardReply(reply, `lacks the request's ${REQUEST_ID_HEADER}, so no node has answered this request`);
+    }
+    const clusterId = headers.get(CLUSTER_ID_HEADER);
+    this.id ??= clusterId ?? undefined;
+    return clusterId === this.id || reply.error?.code === "wrong-cluster"
+      ? reply
+      : discardReply(reply, `is from cluster ${JSON.stringify(clusterId)}, expected ${this.id}`);
+  }
+}
+
+function discardReply({ status, retryAfterMs }: Reply, reason: string): Reply {
+  const error = new ShiftKVError("unexpected-response", `the response with HTTP status ${status} ${reason}`);
+  return { status: 0, body: new Uint8Array(), retryAfterMs, isProblem: false, error };
+}

@@ -1,0 +1,62 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  CLUSTER_ID,
+  createFakeNetwork,
+  createOutcomeResponse,
+  createProblemResponse,
+  createValueResponse,
+} from "./support/fake-network.js";
+
+const OTHER_CLUSTER = { "Shiftkv-Cluster-Id": "f".repeat(32) };
+
+const responseFactories = {
+  value: () => createValueResponse("wrong"),
+  absence: () => createProblemResponse(404, "not-found"),
+  "saved write": () => createOutcomeResponse("saved", "7"),
+  "failed write": () => createProblemResponse(412, "precondition-failed", "failed"),
+};
+
+for (const [name, createResponse] of Object.entries(responseFactories)) {
+  for (const [header, value] of Object.entries({ ...OTHER_CLUSTER, "Shiftkv-Request-Id": "other" })) {
+    test(`${name} with another ${header} is no answer`, async (t) => {
+      const { client, runUntilSettled } = createFakeNetwork(
+        t,
+        () => {
+          const response = createResponse();
+          response.headers.set(header, value);
+          return response;
+        },
+        { token: `skv_${CLUSTER_ID}_SECRET` },
+      );
+      await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 200 })), { code: "timeout" });
+      await assert.rejects(runUntilSettled(client.put("key", "", { timeoutMs: 200 })), { outcome: "unknown" });
+    });
+  }
+}
+
+test("a client without a cluster ID keeps to the first cluster, and names it in writes", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ method }, index) =>
+    method === "PUT"
+      ? createOutcomeResponse("saved", "9")
+      : createValueResponse("", `${index + 1}`, index === 1 ? OTHER_CLUSTER : {}),
+  );
+  await runUntilSettled(client.get("key"));
+  assert.equal((await runUntilSettled(client.get("key")))?.version, 3n);
+  await runUntilSettled(client.put("key", ""));
+  assert.equal(requests.at(-1)?.headers.get("Shiftkv-Cluster-Id"), CLUSTER_ID);
+});
+
+test("a truncated value is no answer, and a weak entity tag is one", async (t) => {
+  let headers: object = { "Shiftkv-Size": "6" };
+  const { client, runUntilSettled } = createFakeNetwork(t, () => createValueResponse("value", "7", headers));
+  await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 200 })), { code: "timeout" });
+  headers = { ETag: 'W/"8"' };
+  assert.equal((await runUntilSettled(client.get("key")))?.version, 8n);
+});
+
+test("a version that was rounded to a number is refused", async (t) => {
+  const { client } = createFakeNetwork(t, () => undefined);
+  const ifVersion = (2 ** 60) as unknown as bigint;
+  await assert.rejects(client.put("key", "", { ifVersion }), { code: "invalid-precondition", outcome: "failed" });
+});
