@@ -67,7 +67,7 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 		return ctx.Response.StatusCode()
 	}
 	request := request{
-		connection:     connection,
+		origin:         origin{connection, time.Now()},
 		method:         string(ctx.Method()),
 		target:         ctx.Request.Header.RequestURI(),
 		headers:        fastHTTPHeaders{&ctx.Request.Header},
@@ -161,6 +161,10 @@ func encodeFastHTTPResponse(response *response, encoded *fasthttp.Response) {
 	// Normalization would spell ETag as Etag.
 	encoded.Header.DisableNormalizing()
 	response.visitHeaders(encoded.Header.Add)
+	if response.bodyStream != nil {
+		encoded.SetBodyStream(response.bodyStream, -1)
+		return
+	}
 	encoded.SetBodyRaw(response.body)
 	encoded.Header.SetContentLength(max(len(response.body), response.omittedBodySize))
 }

@@ -49,7 +49,7 @@ func TestExpectContinueOnAConnectionThatWasIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clientSocket, serverSocket := net.Pipe()
 		defer func() { _ = clientSocket.Close() }()
-		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: fakebackend.New()}, newRequestMetrics())
+		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: fakebackend.New()}, Config{}, newRequestMetrics())
 		adapter := newFastHTTPAdapter(handler, slog.New(slog.DiscardHandler))
 		adapter.server.NoDefaultDate = true
 		go adapter.serveConnection(newConnectionTable(1).add(&fakeSocket{Conn: serverSocket, remote: "127.0.0.1"}, time.Now()))

@@ -2,31 +2,36 @@ package httpapi
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 )
 
 // netHTTPAdapter serves HTTP/2 and HTTP/1.1 connections with net/http. It is the net.Listener of its own
 // server, because net/http has no other way to take a connection that is already open.
 type netHTTPAdapter struct {
-	handler     handler
-	server      *http.Server
-	address     net.Addr
-	accepted    chan net.Conn
-	closed      chan struct{}
-	closeOnce   sync.Once
-	streamCount atomic.Int32
+	handler   handler
+	server    *http.Server
+	address   net.Addr
+	accepted  chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+	// streams counts the HTTP/2 requests in progress beyond the first of each connection.
+	streams *admission.Pool[clientAddress, *connection]
 }
 
 type connectionContextKey struct{}
 
-func newNetHTTPAdapter(handler handler, address net.Addr, logger *slog.Logger) *netHTTPAdapter {
+func newNetHTTPAdapter(handler handler, address net.Addr, streamCount int, logger *slog.Logger) *netHTTPAdapter {
 	adapter := &netHTTPAdapter{handler: handler, address: address, accepted: make(chan net.Conn), closed: make(chan struct{})}
+	adapter.streams = admission.NewPool[clientAddress, *connection](streamCount)
 	adapter.server = &http.Server{
 		// There is no ServeMux, which would clean paths.
 		Handler:                      adapter,
@@ -41,8 +46,8 @@ func newNetHTTPAdapter(handler handler, address net.Addr, logger *slog.Logger) *
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreamsPerConnection,
 			MaxReadFrameSize:              16 << 10,
-			MaxReceiveBufferPerConnection: 64 << 10,
-			MaxReceiveBufferPerStream:     64 << 10,
+			MaxReceiveBufferPerConnection: maxStreamsPerConnection * streamWindowSize,
+			MaxReceiveBufferPerStream:     streamWindowSize,
 			WriteByteTimeout:              transferTimeout,
 		},
 		ConnContext: func(ctx context.Context, stream net.Conn) context.Context {
@@ -93,16 +98,23 @@ func (adapter *netHTTPAdapter) Addr() net.Addr { return adapter.address }
 // ServeHTTP implements http.Handler. net/http sends 100 Continue by itself, on the first read of the body.
 func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
 	connection, _ := httpRequest.Context().Value(connectionContextKey{}).(*connection)
-	defer adapter.streamCount.Add(-1)
-	if adapter.streamCount.Add(1) > maxStreams && connection.requestCount.Load() > 0 {
-		// This resets the stream. An error response could itself be blocked by the client's flow control.
-		panic(http.ErrAbortHandler)
-	}
-	connection.startRequest()
+	isFirst := connection.startRequest() == 1
 	defer connection.finishRequest()
+	if !isFirst {
+		if !adapter.streams.Acquire(connection.client, connection, 1, 0) {
+			connection.table.evictStalled(time.Now())
+			// This resets the stream. An error response could itself be blocked by the client's flow control.
+			panic(http.ErrAbortHandler)
+		}
+		defer adapter.streams.Release(connection.client, connection, 1)
+	}
+	if httpRequest.ProtoMajor == 2 && (httpRequest.Method == http.MethodGet || httpRequest.Header["Authorization"] == nil) {
+		// No route reads this body, and net/http would buffer a window of it.
+		_ = httpRequest.Body.Close()
+	}
 
 	request := request{
-		connection:       connection,
+		origin:           origin{connection, time.Now()},
 		method:           httpRequest.Method,
 		target:           []byte(httpRequest.RequestURI),
 		headers:          netHTTPHeaders(httpRequest.Header),
@@ -116,7 +128,7 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 	}
 	headers := writer.Header()
 	response.visitHeaders(func(name, value string) { headers[name] = []string{value} })
-	if response.status != http.StatusNotModified && response.status != http.StatusNoContent {
+	if response.status != http.StatusNotModified && response.status != http.StatusNoContent && response.bodyStream == nil {
 		headers.Set("Content-Length", response.formatContentLength())
 	}
 	if request.hasUnreadBody() && httpRequest.ProtoMajor == 1 {
@@ -125,7 +137,29 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 	}
 	writer.WriteHeader(response.status)
 	// An error means that the client went away.
-	_, _ = writer.Write(response.body)
+	sender := streamSender{writer, connection}
+	_, _ = sender.Write(response.body)
+	if response.bodyStream != nil {
+		_, _ = io.Copy(sender, response.bodyStream)
+	}
+}
+
+// streamSender flushes each write. net/http would otherwise send a short response after the handler has returned,
+// and a stream that the client's flow control blocks would then count against no limit.
+type streamSender struct {
+	writer     http.ResponseWriter
+	connection *connection
+}
+
+// Write implements io.Writer.
+func (sender streamSender) Write(buffer []byte) (int, error) {
+	sender.connection.startSend()
+	defer sender.connection.finishSend()
+	count, err := sender.writer.Write(buffer)
+	if err != nil {
+		return count, err
+	}
+	return count, http.NewResponseController(sender.writer).Flush()
 }
 
 // hasInvalidLength does a check that net/http omits for HTTP/2. It takes a malformed Content-Length for zero, uses

@@ -52,7 +52,7 @@ func runBenchmarkServer(encoded string) error {
 		return err
 	}
 	backend, result := fakebackend.New(), api.ReadResult{Version: 1, Value: make([]byte, options.ValueSize)}
-	queue := make(chan func(), 2*readAdmission.Capacity)
+	queue := make(chan func(), newMemoryLimits(0).readCount)
 	backend.OnRead = func(request api.ReadRequest, done func(api.ReadResult, error)) {
 		if options.ReadCost == 0 {
 			done(result, nil)

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"errors"
 	"io"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
@@ -14,6 +15,9 @@ var errLengthMismatch = errors.New("the length of the body differs from Content-
 func (request *request) readBody(limit int) ([]byte, *publicapi.Problem) {
 	var body []byte
 	var err error
+	// The time that the client takes to send the body does not count against the timeout of the operation.
+	age := request.getAge()
+	defer func() { request.arrivedAt = time.Now().Add(-age) }()
 	switch {
 	case request.hasInvalidLength:
 		err = errLengthMismatch

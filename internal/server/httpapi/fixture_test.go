@@ -101,6 +101,8 @@ type testResponse struct {
 	problem publicapi.Problem
 }
 
+func (f *fixture) getHandler() *publicHandler { return f.server.public.handler.(*publicHandler) }
+
 func (f *fixture) configureBackend(configure func()) {
 	f.backend.Submit(func(api.Operations) { configure() })
 }

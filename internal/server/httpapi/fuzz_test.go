@@ -93,7 +93,7 @@ func FuzzServeConnection(f *testing.F) {
 	f.Add(rawPut + adminAuthorization + "\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\nGET /v1/endpoints HTTP/1.0\r\n\r\n")
 	f.Add("POST /v1/resolve HTTP/1.1\r\nHost: test\r\n" + adminAuthorization + "\r\nContent-Length: 2\r\n\r\n{}")
 	f.Fuzz(func(t *testing.T, input string) {
-		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: fakebackend.New()}, newRequestMetrics())
+		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: fakebackend.New()}, Config{}, newRequestMetrics())
 		table := newConnectionTable(1)
 		socket := &scriptedSocket{fakeSocket: fakeSocket{remote: "127.0.0.1"}, input: strings.NewReader(input)}
 		connection := table.add(socket, time.Now())
@@ -101,8 +101,7 @@ func FuzzServeConnection(f *testing.F) {
 		if output := socket.output.String(); output != "" && !strings.HasPrefix(output, "HTTP/1.1 ") {
 			t.Errorf("output is not HTTP: %q", output)
 		}
-		if table.getCount() != 0 || !handler.responses.TryAcquire(connection.client, responseAdmission.Capacity+responseAdmission.Reserve) ||
-			!handler.writes.TryAcquire(wire.Digest{}, writeAdmission.Capacity+writeAdmission.Reserve) {
+		if table.getCount() != 0 || !handler.smallWrites.Acquire(wire.Digest{}, 1, newMemoryLimits(0).smallWriteBytes, 0) {
 			t.Error("the connection or its admission was not released")
 		}
 	})

@@ -15,9 +15,11 @@ type listenerConfig struct {
 	address        string
 	tlsFiles       TLSFiles
 	maxConnections int
-	useNetHTTP     bool
-	handler        handler
-	logger         *slog.Logger
+	// memoryLimit is Config.MemoryLimit for the public listener, and otherwise zero.
+	memoryLimit int64
+	useNetHTTP  bool
+	handler     handler
+	logger      *slog.Logger
 }
 
 // listener accepts connections, terminates TLS, and passes each connection to the adapter for its protocol.
@@ -26,6 +28,7 @@ type listener struct {
 	socket      net.Listener
 	tlsConfig   *tls.Config
 	connections *connectionTable
+	yielder     *pollerYielder
 	fastHTTP    *fastHTTPAdapter
 	netHTTP     *netHTTPAdapter
 }
@@ -36,17 +39,30 @@ func bindListener(ctx context.Context, config listenerConfig) (*listener, error)
 		return nil, err
 	}
 	// The idle timeout makes TCP keep-alive, and its four system calls for each connection, unnecessary.
-	socket, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", config.address)
+	listenConfig := net.ListenConfig{KeepAlive: -1, Control: configureListenSocket}
+	// Go listens with Multipath TCP by default, which lacks TCP_NOTSENT_LOWAT on older kernels.
+	listenConfig.SetMultipathTCP(false)
+	socket, err := listenConfig.Listen(ctx, "tcp", config.address)
 	if err != nil {
 		return nil, err
+	}
+	yielder, err := newPollerYielder()
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	connections := newConnectionTable(config.maxConnections)
+	connections.pacers = newPacers(yielder.yieldToPoller)
+	if config.memoryLimit != 0 {
+		connections.guard = newMemoryGuard(config.memoryLimit, config.maxConnections)
 	}
 	return &listener{
 		listenerConfig: config,
 		socket:         socket,
 		tlsConfig:      tlsConfig,
-		connections:    newConnectionTable(config.maxConnections),
+		connections:    connections,
+		yielder:        yielder,
 		fastHTTP:       newFastHTTPAdapter(config.handler, config.logger),
-		netHTTP:        newNetHTTPAdapter(config.handler, socket.Addr(), config.logger),
+		netHTTP:        newNetHTTPAdapter(config.handler, socket.Addr(), newMemoryLimits(config.memoryLimit).streamCount, config.logger),
 	}, nil
 }
 
@@ -85,7 +101,7 @@ func (listener *listener) acceptConnections() {
 }
 
 func (listener *listener) serveConnection(connection *connection) {
-	stream, useNetHTTP := net.Conn(connection), listener.useNetHTTP
+	stream := net.Conn(connection)
 	if listener.tlsConfig != nil {
 		tlsStream := tls.Server(connection, listener.tlsConfig)
 		if err := completeHandshake(tlsStream); err != nil {
@@ -93,9 +109,9 @@ func (listener *listener) serveConnection(connection *connection) {
 			return
 		}
 		stream, connection.isConfidential = tlsStream, true
-		useNetHTTP = useNetHTTP || tlsStream.ConnectionState().NegotiatedProtocol == http2Protocol
+		connection.isHTTP2 = tlsStream.ConnectionState().NegotiatedProtocol == http2Protocol
 	}
-	if useNetHTTP {
+	if listener.useNetHTTP || connection.isHTTP2 {
 		listener.netHTTP.serveConnection(stream)
 	} else {
 		listener.fastHTTP.serveConnection(stream)
@@ -113,6 +129,7 @@ func completeHandshake(stream *tls.Conn) error {
 }
 
 func (listener *listener) shutdown(ctx context.Context) error {
+	defer listener.yielder.closePipe()
 	_ = listener.socket.Close()
 	drained := listener.connections.startDrain()
 	// The only error is that of ctx, which the select below reports.

@@ -11,17 +11,14 @@ import (
 	"net/netip"
 	"os"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
 )
 
 const (
@@ -79,7 +76,7 @@ func TestMalformedHTTP(t *testing.T) {
 
 // holdReads makes each read wait until the test calls the function that it receives from the channel.
 func (f *fixture) holdReads() <-chan func() {
-	held := make(chan func(), 2*readAdmission.Capacity)
+	held := make(chan func(), newMemoryLimits(0).readCount)
 	f.configureBackend(func() {
 		f.backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) {
 			held <- func() { done(api.ReadResult{Version: 1, Value: []byte("v")}, nil) }
@@ -122,9 +119,9 @@ func TestShutdownEndsWithItsContext(t *testing.T) {
 }
 
 func TestOverloadIsRefusedWithRetryAfter(t *testing.T) {
-	f := startFixture(t, Config{MaxConnections: readAdmission.Capacity + 1})
+	f := startFixture(t, Config{})
 	held := f.holdReads()
-	for range readAdmission.Capacity {
+	for range newMemoryLimits(0).readCount/3 + 1 {
 		f.dialRaw().write(rawGet)
 		defer (<-held)()
 	}
@@ -194,8 +191,8 @@ func TestPlaintextTokenNeedsLoopbackOrPermission(t *testing.T) {
 	}{{"192.0.2.1", false, publicapi.ErrPlaintextToken}, {"192.0.2.1", true, nil}, {"::1", false, nil}} {
 		authorizer := newAuthorizer(&nodeAccess{lifetime: t.Context(), backend: f.backend, allowPlaintextTokens: test.isAllowed})
 		_, problem := authorizer.authorizeRequest(&request{
-			connection: newConnectionTable(1).add(&fakeSocket{remote: test.remote}, time.Now()),
-			headers:    netHTTPHeaders{"Authorization": {strings.TrimPrefix(adminAuthorization, "Authorization: ")}},
+			origin:  origin{newConnectionTable(1).add(&fakeSocket{remote: test.remote}, time.Now()), time.Now()},
+			headers: netHTTPHeaders{"Authorization": {strings.TrimPrefix(adminAuthorization, "Authorization: ")}},
 		}, wire.RoleWrite)
 		if (problem == nil) != (test.expected == nil) || (problem != nil && !problem.Is(test.expected)) {
 			t.Errorf("%+v: got %v", test, problem)
@@ -239,34 +236,6 @@ func TestGoClientResumesTLSSessions(t *testing.T) {
 	if !didResume.Load() {
 		t.Error("the second handshake did not resume")
 	}
-}
-
-func TestReadsOfAClientThatWaitsForResponseBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		backend, address := fakebackend.New(), clientAddress{}
-		values := map[string]string{"large": strings.Repeat("x", wire.MaxValueSize), "small": "v", "empty": ""}
-		for key, value := range values {
-			_, err := backend.WriteNow(api.WriteRequest{Key: key, Value: []byte(value)})
-			requireNoError(t, err)
-		}
-		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: backend}, newRequestMetrics())
-		handler.responses.TryAcquire(address, responseAdmission.Capacity)
-		if _, err := handler.readWithinBudget(address, api.ReadRequest{Key: "large"}); !errors.Is(err, api.ErrOverloaded) {
-			t.Errorf("expected ErrOverloaded, got %v", err)
-		}
-		var readers sync.WaitGroup
-		for _, key := range []string{"large", "large", "small", "empty", "absent"} {
-			readers.Go(func() {
-				result, err := handler.readWithinBudget(address, api.ReadRequest{Key: key})
-				if err != nil || string(result.Value) != values[key] || (result.chargedSize > 0) != (key == "large") {
-					t.Errorf("key %q: %d bytes, %d charged, error %v", key, len(result.Value), result.chargedSize, err)
-				}
-			})
-			synctest.Wait()
-		}
-		handler.responses.Release(address, responseAdmission.Capacity)
-		readers.Wait()
-	})
 }
 
 func TestCertificateReloads(t *testing.T) {

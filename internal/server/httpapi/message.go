@@ -19,8 +19,8 @@ type handler interface {
 
 // request is independent of the server library. Its slices are valid only until the handler returns.
 type request struct {
-	connection *connection
-	method     string
+	origin
+	method string
 	// target is the request target exactly as it was received.
 	target  []byte
 	headers headerReader
@@ -32,6 +32,8 @@ type request struct {
 	// isBodyWithheld means that the client waits for 100 Continue. A handler that needs the body returns
 	// that status, and is called again with isContinued.
 	isBodyWithheld, isContinued bool
+	// isRefused means that the node has no time for the request. A route that costs more than a refusal must refuse it.
+	isRefused bool
 	// isBodyRead is set by readBody.
 	isBodyRead bool
 }
@@ -48,6 +50,8 @@ type response struct {
 	// version is the ETag, unless it is zero.
 	version wire.Version
 	body    []byte
+	// bodyStream, unless nil, replaces body with one of unknown length.
+	bodyStream io.Reader
 	// omittedBodySize is the Content-Length of a response to HEAD that has no body.
 	omittedBodySize int
 	extraHeaders    []header
@@ -91,9 +95,20 @@ func newJSONResponse(document any) response {
 	return response{status: http.StatusOK, contentType: "application/json", body: append(body, '\n')}
 }
 
+// overloadedBody is encoded only once, because a flooded node sends little else.
+var overloadedBody = encodeProblem(publicapi.ErrOverloaded)
+
+func encodeProblem(problem *publicapi.Problem) []byte {
+	// A struct of strings and integers always encodes.
+	body, _ := json.Marshal(problem)
+	return append(body, '\n')
+}
+
 func newProblemResponse(problem *publicapi.Problem) response {
-	result := newJSONResponse(problem)
-	result.status, result.contentType = problem.Status, publicapi.ProblemContentType
+	result := response{status: problem.Status, contentType: publicapi.ProblemContentType, body: overloadedBody}
+	if problem != publicapi.ErrOverloaded {
+		result.body = encodeProblem(problem)
+	}
 	result.extraHeaders = append(make([]header, 0, 2), header{publicapi.ProblemHeader, problem.Type})
 	switch problem.Type {
 	case publicapi.ErrOverloaded.Type, publicapi.ErrRateLimited.Type, publicapi.ErrShardFull.Type:

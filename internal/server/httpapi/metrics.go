@@ -45,6 +45,9 @@ func registerMetrics(registry *prometheus.Registry, node *nodeAccess, metrics *r
 		prometheus.NewCounterFunc(
 			prometheus.CounterOpts{Name: "shiftkv_http_dropped_connections_total", Help: "Connections evicted or refused at the limit."},
 			func() float64 { return float64(connections.droppedCount.Load()) }),
+		prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "shiftkv_http_refused_handshakes_total", Help: "TLS handshakes refused for lack of processor time."},
+			func() float64 { return float64(connections.refusedHandshakeCount.Load()) }),
 	} {
 		if err := registry.Register(collector); err != nil {
 			return fmt.Errorf("register HTTP metrics: %w", err)

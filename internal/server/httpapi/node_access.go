@@ -77,7 +77,7 @@ func (authorizer authorizer) authorizeRequest(request *request, roles wire.Roles
 	if err != nil {
 		return wire.Token{}, publicapi.ErrUnauthenticated.WithDetail("%v", err)
 	}
-	if !authorizer.limiter.Acquire(request.connection.client, 1) {
+	if request.isRefused || !authorizer.limiter.Acquire(request.connection.client, 1) {
 		return wire.Token{}, publicapi.ErrOverloaded
 	}
 	defer authorizer.limiter.Release(request.connection.client, 1)

@@ -13,26 +13,32 @@ import (
 
 // publicHandler serves clients. Nothing that it sends depends on placement.
 type publicHandler struct {
-	node             *nodeAccess
-	metrics          *requestMetrics
-	authorizer       authorizer
-	reads, responses *admission.Limiter[clientAddress]
-	writes, imports  *admission.Limiter[wire.Digest]
-	scans            *admission.Limiter[wire.Digest]
-	tokenRates       *tokenRates
+	node       *nodeAccess
+	metrics    *requestMetrics
+	authorizer authorizer
+	reader     *keyReader
+	// responses counts the bytes of large responses other than values, until they are sent.
+	responses                *admission.Limiter[clientAddress]
+	batches                  *admission.Pool[clientAddress, *connection]
+	smallWrites, largeWrites *admission.Pool[wire.Digest, wire.ShardID]
+	imports, scans           *admission.Limiter[wire.Digest]
+	tokenRates               *tokenRates
 }
 
-func newPublicHandler(node *nodeAccess, metrics *requestMetrics) *publicHandler {
+func newPublicHandler(node *nodeAccess, config Config, metrics *requestMetrics) *publicHandler {
+	limits := newMemoryLimits(config.MemoryLimit)
 	return &publicHandler{
-		node:       node,
-		metrics:    metrics,
-		authorizer: newAuthorizer(node),
-		reads:      admission.NewLimiter[clientAddress](readAdmission),
-		responses:  admission.NewLimiter[clientAddress](responseAdmission),
-		writes:     admission.NewLimiter[wire.Digest](writeAdmission),
-		imports:    admission.NewLimiter[wire.Digest](importAdmission),
-		scans:      admission.NewLimiter[wire.Digest](scanAdmission),
-		tokenRates: newTokenRates(),
+		node:        node,
+		metrics:     metrics,
+		authorizer:  newAuthorizer(node),
+		reader:      newKeyReader(node, max(config.Genesis.ShardCount, 1), limits),
+		responses:   newByteLimiter(limits.mediumValueBytes),
+		batches:     admission.NewPool[clientAddress, *connection](limits.batchBytes),
+		smallWrites: admission.NewPool[wire.Digest, wire.ShardID](limits.smallWriteBytes),
+		largeWrites: admission.NewPool[wire.Digest, wire.ShardID](limits.largeWriteBytes),
+		imports:     admission.NewLimiter[wire.Digest](importAdmission),
+		scans:       admission.NewLimiter[wire.Digest](scanAdmission),
+		tokenRates:  newTokenRates(),
 	}
 }
 
@@ -40,6 +46,7 @@ func (handler *publicHandler) serveRequest(request *request) response {
 	startedAt := time.Now()
 	if !request.isContinued {
 		handler.metrics.requestCount.Add(1)
+		request.admitRequest()
 	}
 	operation, result := handler.routeBoundRequest(request)
 	if result.status != http.StatusContinue {
@@ -77,7 +84,15 @@ func (handler *publicHandler) routeRequest(request *request) (string, response) 
 			return "other", newMethodNotAllowedResponse("POST, OPTIONS")
 		}
 		return "resolve", handler.serveResolve(request)
+	case publicapi.BatchPath:
+		if request.method != http.MethodGet {
+			return "other", newMethodNotAllowedResponse("GET, OPTIONS")
+		}
+		return "batch", handler.serveBatch(request, query)
 	case publicapi.EndpointsPath:
+		if request.isRefused {
+			return "other", newProblemResponse(publicapi.ErrOverloaded)
+		}
 		serve = (*publicHandler).serveEndpoints
 	case publicapi.LivenessPath:
 		serve = (*publicHandler).serveLiveness

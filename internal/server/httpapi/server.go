@@ -31,7 +31,8 @@ type Config struct {
 	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. Set it only
 	// behind a proxy that terminates TLS, or on a test network.
 	AllowPlaintextTokens bool
-	// MemoryLimit is that of the whole process, and sizes the limits of the public listener. The default is 256 MiB.
+	// MemoryLimit is that of the whole process, and sizes the limits of the public listener. Zero sizes them
+	// for 256 MiB, and ignores the memory that the process uses.
 	MemoryLimit int64
 	// MaxConnections limits the connections of the public listener. The default follows MemoryLimit.
 	MaxConnections int
@@ -58,7 +59,6 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.New("both PublicListen and AdminListen must be set")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.MemoryLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	lifetime, cancel := context.WithCancel(context.Background())
 	server := &Server{metrics: newRequestMetrics(), cancel: cancel}
@@ -67,6 +67,7 @@ func Start(config Config) (*Server, error) {
 		for _, bound := range []*listener{server.public, server.admin} {
 			if bound != nil {
 				_ = bound.socket.Close()
+				bound.yielder.closePipe()
 			}
 		}
 		return nil, err
@@ -83,7 +84,8 @@ func (server *Server) bindListeners(lifetime context.Context, config Config) err
 	server.public, err = bindListener(lifetime, listenerConfig{
 		address: config.PublicListen, tlsFiles: config.PublicTLS, logger: config.Logger, useNetHTTP: config.UseNetHTTP,
 		maxConnections: cmp.Or(config.MaxConnections, GetDefaultMaxConnections(config.MemoryLimit)),
-		handler:        newPublicHandler(node, server.metrics),
+		memoryLimit:    config.MemoryLimit,
+		handler:        newPublicHandler(node, config, server.metrics),
 	})
 	if err != nil {
 		return fmt.Errorf("public listener: %w", err)

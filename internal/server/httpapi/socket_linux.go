@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,7 @@ import (
 // write that takes 20 µs. journal/speed.md has the measurements.
 type rawSocket struct {
 	*net.TCPConn
+	raw            syscall.RawConn
 	reader, writer rawTransfer
 }
 
@@ -41,7 +43,7 @@ func wrapSocket(socket net.Conn) net.Conn {
 	if err != nil {
 		return socket
 	}
-	wrapped := &rawSocket{TCPConn: stream}
+	wrapped := &rawSocket{TCPConn: stream, raw: raw}
 	wrapped.reader = rawTransfer{systemCall: unix.SYS_READ, await: raw.Read, attempt: wrapped.reader.runSystemCall}
 	wrapped.writer = rawTransfer{systemCall: unix.SYS_WRITE, await: raw.Write, attempt: wrapped.writer.runSystemCall}
 	return wrapped
@@ -96,4 +98,30 @@ func (socket *rawSocket) Write(buffer []byte) (totalCount int, err error) {
 		totalCount += count
 	}
 	return totalCount, err
+}
+
+// configureListenSocket is a net.ListenConfig.Control. Accepted sockets inherit the option.
+func configureListenSocket(_, _ string, raw syscall.RawConn) (optionErr error) {
+	if err := raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes)
+	}); err != nil {
+		return err
+	}
+	return os.NewSyscallError("setsockopt", optionErr)
+}
+
+// getInputAge returns the time since the kernel last received data for socket, or zero. It includes the wait in the
+// accept queue, in the poller and in the scheduler.
+func getInputAge(socket net.Conn) (age time.Duration) {
+	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {
+		// After an error, the age stays zero.
+		_ = wrapped.raw.Control(func(descriptor uintptr) {
+			var information unix.TCPInfo
+			size := uint32(unsafe.Sizeof(information))
+			_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+				uintptr(unsafe.Pointer(&information)), uintptr(unsafe.Pointer(&size)), 0)
+			age = time.Duration(information.Last_data_recv) * time.Millisecond
+		})
+	}
+	return age
 }

@@ -2,7 +2,16 @@
 
 package httpapi
 
-import "net"
+import (
+	"net"
+	"syscall"
+	"time"
+)
 
 // wrapSocket returns socket, because only Linux has a cheaper equivalent.
 func wrapSocket(socket net.Conn) net.Conn { return socket }
+
+func configureListenSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
+// getInputAge returns zero, because only Linux reports when data arrived.
+func getInputAge(net.Conn) time.Duration { return 0 }

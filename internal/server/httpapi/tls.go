@@ -35,9 +35,10 @@ func newTLSConfig(files TLSFiles, logger *slog.Logger) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		NextProtos:     []string{http2Protocol, "http/1.1"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return loader.getCertificate(time.Now()), nil },
+		MinVersion:         tls.VersionTLS12,
+		NextProtos:         []string{http2Protocol, "http/1.1"},
+		GetConfigForClient: admitHandshake,
+		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return loader.getCertificate(time.Now()), nil },
 	}, nil
 }
 

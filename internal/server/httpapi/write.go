@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 )
 
 // maxEchoedWriteIDSize limits how much of a malformed write ID is repeated in the response.
@@ -89,28 +90,27 @@ func checkValueHeaders(request *request) *publicapi.Problem {
 
 // submitWrite admits the write, reads its value and runs it. The outcome is empty if it was not submitted.
 func (handler *publicHandler) submitWrite(request *request, write api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
-	cost, bodyLimit := max(request.contentLength, minWriteCost), wire.MaxValueSize
+	size, bodyLimit := request.contentLength, wire.MaxValueSize
 	if write.IsDelete {
-		cost, bodyLimit = minWriteCost, maxIgnoredBodySize
-	} else if request.contentLength < 0 {
-		cost = wire.MaxValueSize
+		size, bodyLimit = 0, maxIgnoredBodySize
+	} else if size < 0 {
+		size = wire.MaxValueSize
 	}
-	if problem := handler.admitWrite(token, cost); problem != nil {
+	charge, problem := handler.admitWrite(request, token, write.Key, size)
+	if problem != nil {
 		return api.WriteResult{}, problem
 	}
-	defer func() { handler.writes.Release(token.Hash, cost) }()
+	defer charge.reduceSize(0)
 	body, problem := request.readBody(bodyLimit)
 	if problem != nil {
 		return api.WriteResult{}, problem
 	}
+	charge.reduceSize(max(len(body), maxSmallWriteSize))
 	if !write.IsDelete && len(body) > 0 {
 		write.Value = body
 	}
-	if excess := cost - max(len(body), minWriteCost); excess > 0 {
-		handler.writes.Release(token.Hash, excess)
-		cost -= excess
-	}
 	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+		write.Origin = request.getAPIOrigin()
 		operations.Write(write, done)
 	})
 	switch result.Outcome {
@@ -126,15 +126,32 @@ func (handler *publicHandler) submitWrite(request *request, write api.WriteReque
 	return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrOutcomeUnknown
 }
 
-// admitWrite charges cost to token in handler.writes, unless it returns a problem.
-func (handler *publicHandler) admitWrite(token wire.Token, cost int) *publicapi.Problem {
+// writeCharge is the memory that is reserved for one write.
+type writeCharge struct {
+	pool  *admission.Pool[wire.Digest, wire.ShardID]
+	token wire.Digest
+	shard wire.ShardID
+	size  int
+}
+
+func (charge *writeCharge) reduceSize(size int) {
+	charge.pool.Release(charge.token, charge.shard, charge.size-size)
+	charge.size = size
+}
+
+// admitWrite reserves memory for a value of size bytes.
+func (handler *publicHandler) admitWrite(request *request, token wire.Token, key string, size int) (*writeCharge, *publicapi.Problem) {
 	if !handler.tokenRates.allowWrites(token, time.Now(), 1) {
-		return newRateLimitProblem(token)
+		return nil, newRateLimitProblem(token)
 	}
-	if !handler.writes.Acquire(token.Hash, cost) {
-		return publicapi.ErrOverloaded
+	pool, shard := handler.largeWrites, wire.GetShard(key, handler.reader.shardCount)
+	if size <= maxSmallWriteSize {
+		pool, size = handler.smallWrites, maxSmallWriteSize
 	}
-	return nil
+	if maxWait := maxWriteAge - request.getAge(); maxWait <= 0 || !pool.Acquire(token.Hash, shard, size, maxWait) {
+		return nil, publicapi.ErrOverloaded
+	}
+	return &writeCharge{pool: pool, token: token.Hash, shard: shard, size: size}, nil
 }
 
 // serveResolve handles POST /v1/resolve. A refusal says nothing about the write, so its outcome is unknown.
@@ -154,22 +171,24 @@ func (handler *publicHandler) serveResolve(request *request) response {
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
-	result, problem := handler.submitResolve(api.ResolveRequest{ID: id, Key: key, TokenHash: token.Hash}, token)
+	result, problem := handler.submitResolve(request, api.ResolveRequest{ID: id, Key: key, TokenHash: token.Hash}, token)
 	if problem != nil {
 		return newWriteProblemResponse(problem, formatWriteID(id), api.OutcomeUnknown)
 	}
 	return newOutcomeResponse(id, result)
 }
 
-func (handler *publicHandler) submitResolve(resolve api.ResolveRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
+func (handler *publicHandler) submitResolve(request *request, resolve api.ResolveRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
 	if !strings.HasPrefix(resolve.Key, token.Prefix) {
 		return api.WriteResult{}, publicapi.ErrForbidden
 	}
-	if problem := handler.admitWrite(token, minWriteCost); problem != nil {
+	charge, problem := handler.admitWrite(request, token, resolve.Key, 0)
+	if problem != nil {
 		return api.WriteResult{}, problem
 	}
-	defer handler.writes.Release(token.Hash, minWriteCost)
+	defer charge.reduceSize(0)
 	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+		resolve.Origin = request.getAPIOrigin()
 		operations.Resolve(resolve, done)
 	})
 	if err == nil {

@@ -43,6 +43,24 @@ type waiter struct {
 	admitted chan struct{}
 }
 
+func (entry *waiter) awaitAdmission(maxWait time.Duration) {
+	timer := time.NewTimer(maxWait)
+	defer timer.Stop()
+	select {
+	case <-entry.admitted:
+	case <-timer.C:
+	}
+}
+
+func (entry *waiter) isAdmitted() bool {
+	select {
+	case <-entry.admitted:
+		return true
+	default:
+		return false
+	}
+}
+
 // NewLimiter returns an idle limiter.
 func NewLimiter[Key comparable](config Config) *Limiter[Key] {
 	return &Limiter[Key]{config: config, costs: make(map[Key]int)}
@@ -57,26 +75,18 @@ func (limiter *Limiter[Key]) TryAcquire(key Key, cost int) bool {
 
 // Acquire reports whether cost was charged to key within MaxWait. If so, the caller must Release it.
 func (limiter *Limiter[Key]) Acquire(key Key, cost int) bool {
+	return limiter.AcquireWithin(key, cost, limiter.config.MaxWait)
+}
+
+// AcquireWithin is like Acquire, with a timeout of its own.
+func (limiter *Limiter[Key]) AcquireWithin(key Key, cost int, maxWait time.Duration) bool {
 	if limiter.TryAcquire(key, cost) {
 		return true
 	}
 	entry := &waiter{cost: cost, admitted: make(chan struct{})}
 	limiter.enqueueWaiter(key, entry)
-	timer := time.NewTimer(limiter.config.MaxWait)
-	defer timer.Stop()
-	select {
-	case <-entry.admitted:
-		return true
-	case <-timer.C:
-		return !limiter.removeWaiter(key, entry)
-	}
-}
-
-// IsWaiting reports whether a call of Acquire with key is blocked.
-func (limiter *Limiter[Key]) IsWaiting(key Key) bool {
-	limiter.mutex.Lock()
-	defer limiter.mutex.Unlock()
-	return limiter.findQueue(key) >= 0
+	entry.awaitAdmission(maxWait)
+	return !limiter.removeWaiter(key, entry)
 }
 
 // Release returns all or part of the cost that key acquired.
@@ -84,12 +94,7 @@ func (limiter *Limiter[Key]) Release(key Key, cost int) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	limiter.totalCost -= cost
-	remaining := limiter.costs[key] - cost
-	if remaining == 0 {
-		delete(limiter.costs, key)
-	} else {
-		limiter.costs[key] = remaining
-	}
+	remaining := addCost(limiter.costs, key, -cost)
 	if index := limiter.findQueue(key); index >= 0 {
 		limiter.queues[index].cost = remaining
 	}
@@ -129,10 +134,8 @@ func (limiter *Limiter[Key]) enqueueWaiter(key Key, entry *waiter) {
 func (limiter *Limiter[Key]) removeWaiter(key Key, entry *waiter) bool {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	select {
-	case <-entry.admitted:
+	if entry.isAdmitted() {
 		return false
-	default:
 	}
 	index := limiter.findQueue(key)
 	queue := limiter.queues[index]

@@ -31,6 +31,8 @@ type Backend struct {
 	OnRead  func(api.ReadRequest, func(api.ReadResult, error))
 	OnWrite func(api.WriteRequest, func(api.WriteResult, error))
 	Status  api.NodeStatus
+	// FetchCount counts the deferred values that were fetched.
+	FetchCount int
 	// Shards is indexed by shard. A nil element is an unavailable shard.
 	Shards []*api.ShardStatus
 	// Imports and RaisedFloors record requests. ImportError, unless nil, fails every import.
@@ -104,6 +106,12 @@ func (backend *Backend) ReadNow(request api.ReadRequest) api.ReadResult {
 	item := backend.items[request.Key]
 	if request.OmitValue || request.KnownVersion == item.Version {
 		item.Value = nil
+	}
+	if request.DeferLargeValue && len(item.Value) > api.MaxAttachedValueSize {
+		return api.ReadResult{Version: item.Version, Size: item.Size, FetchValue: func(_ time.Duration, done func(api.ReadResult, error)) {
+			backend.FetchCount++
+			done(item, nil)
+		}}
 	}
 	return item
 }

@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+// PacerConfig configures a Pacer.
+type PacerConfig struct {
+	// Yield returns once all other work that is ready has had its turn on a processor.
+	Yield func()
+	// Quantum is the cost that one round admits.
+	Quantum int
+	// MaxWait lets a burst through. Once the queue has not been empty for that long, it is an overload: a waiter
+	// is then refused after OverloadWait, so that it tries another node.
+	MaxWait, OverloadWait time.Duration
+	// MaxEarlyRefusals limits the refusals of one round before MaxWait. Clients that repeat a refused request at
+	// once would otherwise lengthen the rounds, and with them the latency of all other work.
+	MaxEarlyRefusals int
+}
+
+// Pacer gives new work only the processor time that other work leaves. It admits one quantum, yields, and repeats.
+// Under overload the queue thus forms here, where it is fair and expires, and not in the scheduler or in the kernel.
+// It needs no estimate of the capacity. See journal/listener-overload.md.
+type Pacer[Key comparable] struct {
+	config PacerConfig
+
+	mutex sync.Mutex
+	// runRounds runs if and only if credit is not positive.
+	credit int
+	queues map[Key]*pacedQueue[Key]
+	// turns holds each *pacedQueue in the order of service, and arrivals each *pacedWaiter, oldest first.
+	turns, arrivals list.List
+}
+
+type pacedQueue[Key comparable] struct {
+	key     Key
+	turn    *list.Element
+	waiters []*pacedWaiter[Key]
+}
+
+type pacedWaiter[Key comparable] struct {
+	queue      *pacedQueue[Key]
+	arrival    *list.Element
+	arrivedAt  time.Time
+	cost       int
+	isAdmitted chan bool
+}
+
+// NewPacer returns an idle pacer, which has no goroutine and no timer.
+func NewPacer[Key comparable](config PacerConfig) *Pacer[Key] {
+	return &Pacer[Key]{config: config, credit: config.Quantum, queues: make(map[Key]*pacedQueue[Key])}
+}
+
+// Admit waits for the turn of key, and returns false if the work is refused. Clients take turns, and one with no
+// other waiter goes first: it is more likely to be a reader than a flood.
+func (pacer *Pacer[Key]) Admit(key Key, cost int) bool {
+	pacer.mutex.Lock()
+	if pacer.credit > 0 {
+		if pacer.credit -= cost; pacer.credit <= 0 {
+			go pacer.runRounds()
+		}
+		pacer.mutex.Unlock()
+		return true
+	}
+	queue := pacer.queues[key]
+	if queue == nil {
+		queue = &pacedQueue[Key]{key: key}
+		queue.turn, pacer.queues[key] = pacer.turns.PushFront(queue), queue
+	}
+	entry := &pacedWaiter[Key]{queue: queue, arrivedAt: time.Now(), cost: cost, isAdmitted: make(chan bool, 1)}
+	entry.arrival, queue.waiters = pacer.arrivals.PushBack(entry), append(queue.waiters, entry)
+	pacer.mutex.Unlock()
+	return <-entry.isAdmitted
+}
+
+func (pacer *Pacer[Key]) runRounds() {
+	for startedAt, hasCredit := time.Now(), false; !hasCredit; {
+		pacer.config.Yield()
+		pacer.mutex.Lock()
+		now := time.Now()
+		for pacer.credit += pacer.config.Quantum; pacer.credit > 0 && pacer.turns.Len() > 0; {
+			queue := pacer.turns.Front().Value.(*pacedQueue[Key])
+			pacer.credit -= queue.waiters[0].cost
+			pacer.turns.MoveToBack(queue.turn)
+			pacer.finishFirstWaiter(queue, true)
+		}
+		pacer.refuseExpiredWaiters(now, now.Sub(startedAt) >= pacer.config.MaxWait)
+		hasCredit = pacer.credit > 0
+		pacer.mutex.Unlock()
+	}
+}
+
+func (pacer *Pacer[Key]) refuseExpiredWaiters(now time.Time, isOverloaded bool) {
+	for refusalCount := 0; pacer.arrivals.Len() > 0; refusalCount++ {
+		oldest, maxWait := pacer.arrivals.Front().Value.(*pacedWaiter[Key]), pacer.config.MaxWait
+		if isOverloaded && refusalCount < pacer.config.MaxEarlyRefusals {
+			maxWait = pacer.config.OverloadWait
+		}
+		if now.Sub(oldest.arrivedAt) < maxWait {
+			return
+		}
+		pacer.finishFirstWaiter(oldest.queue, false)
+	}
+}
+
+func (pacer *Pacer[Key]) finishFirstWaiter(queue *pacedQueue[Key], isAdmitted bool) {
+	entry := queue.waiters[0]
+	pacer.arrivals.Remove(entry.arrival)
+	if queue.waiters = queue.waiters[1:]; len(queue.waiters) == 0 {
+		pacer.turns.Remove(queue.turn)
+		delete(pacer.queues, queue.key)
+	}
+	entry.isAdmitted <- isAdmitted
+}

@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestBatchHasAResultForEachKey(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		for _, entry := range [][2]string{{"a&b c", "<text>\n"}, {"\xff", "\x00"}, {"empty", ""}} {
+			f.send("PUT", "/v1/kv?key="+url.QueryEscape(entry[0]), entry[1], adminAuthorization).expectStatus(200)
+		}
+		f.configureBackend(func() {
+			f.backend.OnRead = func(request api.ReadRequest, done func(api.ReadResult, error)) {
+				if request.Key == "down" {
+					done(api.ReadResult{}, api.ErrUnavailable)
+				} else {
+					done(f.backend.ReadNow(request), nil)
+				}
+			}
+		})
+		f.send("GET", "/v1/batch?key=a%26b+c&if_none_match=9&key=%FF&key=empty&key=empty&if_none_match=3&key=absent&key=down", "").
+			expectStatus(200).expectHeader("Cache-Control", "private, no-cache").expectBody(`{"results":[` +
+			`{"key":"a&b c","status":200,"version":"1","value":"<text>\n"},` +
+			`{"key_base64":"/w==","status":200,"version":"2","value_base64":"AA=="},` +
+			`{"key":"empty","status":200,"version":"3","value":""},` +
+			`{"key":"empty","status":304,"version":"3"},` +
+			`{"key":"absent","status":404,"problem":"urn:shiftkv:problem:not-found"},` +
+			`{"key":"down","status":503,"problem":"urn:shiftkv:problem:unavailable"}]}` + "\n")
+		if count := f.server.GetClientRequestCount(); count != 3+6 {
+			f.Errorf("expected 3 writes and 6 reads, counted %d requests", count)
+		}
+	})
+}
+
+func TestBatchRefusesAMalformedQuery(t *testing.T) {
+	f := startFixture(t, Config{})
+	for _, query := range []string{
+		"", "?", "?key=a&b", "?key=a&", "?keys=a", "?if_none_match=1&key=a", "?key=a&if_none_match=x",
+		"?key=a&if_none_match=1&if_none_match=2", "?key=a" + strings.Repeat("&key=a", publicapi.MaxBatchKeys),
+	} {
+		f.send("GET", publicapi.BatchPath+query, "").expectProblem(publicapi.ErrMalformedRequest, "")
+	}
+	for _, key := range []string{"", "%zz", strings.Repeat("a", wire.MaxKeySize+1)} {
+		f.send("GET", "/v1/batch?key=a&key="+key, "").expectProblem(publicapi.ErrInvalidKey, "")
+	}
+	f.send("POST", "/v1/batch?key=a", "").expectProblem(publicapi.ErrMethodNotAllowed, "")
+}
+
+func TestBatchMayExceedTheMemoryForValues(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		f.getHandler().reader.largeValues.memory = newByteLimiter(encodedCopyCount * wire.MaxValueSize)
+		sizes := []int{wire.MaxValueSize, 1, api.MaxAttachedValueSize, api.MaxAttachedValueSize + 1, 100_000, 0, 5000, 9000}
+		query, values := url.Values{}, make([]string, publicapi.MaxBatchKeys)
+		for index := range values {
+			values[index] = strings.Repeat(string([]byte{byte(8 * index)}), sizes[index%len(sizes)])
+			query.Add("key", fmt.Sprint(index))
+			f.send("PUT", fmt.Sprint("/v1/kv/", index), values[index], adminAuthorization).expectStatus(200)
+		}
+		var batch publicapi.BatchResponse
+		requireNoError(f, json.Unmarshal([]byte(f.send("GET", "/v1/batch?"+query.Encode(), "").expectStatus(200).body), &batch))
+		for index, value := range values {
+			if result := batch.Results[index]; result.Status != 200 || string(result.GetValue()) != value {
+				f.Errorf("key %d: status %d with %d bytes, expected %d bytes", index, result.Status, len(result.GetValue()), len(value))
+			}
+		}
+	})
+}

@@ -1,0 +1,158 @@
+package httpapi
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Limits on discarding the rest of a refused request.
+	lingerTimeout  = 2 * time.Second
+	maxLingerBytes = 64 << 20
+	// sendProgressSize is what a client must receive in each evictableDuration, or its connection counts as stalled.
+	// At a lower rate, the largest value would miss transferTimeout anyway.
+	sendProgressSize = 64 << 10
+)
+
+// clientAddress is the unit of fairness: an IPv4 address, or the /64 prefix of an IPv6 address.
+type clientAddress [16]byte
+
+func newClientAddress(address netip.Addr) clientAddress {
+	result := address.As16()
+	if !address.Unmap().Is4() {
+		clear(result[8:])
+	}
+	return result
+}
+
+// connection is an accepted socket and its entry in a connectionTable.
+type connection struct {
+	net.Conn
+	table  *connectionTable
+	client clientAddress
+	// isConfidential is set for TLS and for loopback.
+	isConfidential, isHTTP2 bool
+	// clientCount points to the number of connections of client. The table's mutex guards it and index.
+	clientCount *int
+	index       int
+
+	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
+	requestCount, sendCount atomic.Int32
+	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or
+	// when sendProgressSize was last completed. Both are relative to the table's creation.
+	idleSince, sendProgressAt atomic.Int64
+	sentSize, receivedSize    atomic.Int64
+	// handshakeDelay is how long the ClientHello waited for this node. It adds to the age of the first request.
+	handshakeDelay time.Duration
+	hasHandshake   bool
+	hasHadRequest  atomic.Bool
+	// hasUnreadInput makes Close linger. isDrainedByNetHTTP exempts the connection from startDrain.
+	hasUnreadInput, isDrainedByNetHTTP atomic.Bool
+	// onResponseSent belongs to the goroutine that serves the connection with fasthttp.
+	onResponseSent func()
+}
+
+// getConnection returns the connection under a stream that a listener passed to an adapter.
+func getConnection(stream net.Conn) *connection {
+	if tlsStream, isTLS := stream.(*tls.Conn); isTLS {
+		stream = tlsStream.NetConn()
+	}
+	result, _ := stream.(*connection)
+	return result
+}
+
+// startRequest returns the number of requests in progress.
+func (connection *connection) startRequest() int32 { return connection.requestCount.Add(1) }
+
+func (connection *connection) finishRequest() {
+	connection.recordTime(&connection.idleSince)
+	connection.requestCount.Add(-1)
+}
+
+func (connection *connection) recordTime(field *atomic.Int64) {
+	field.Store(int64(time.Since(connection.table.createdAt)))
+}
+
+func (connection *connection) getTimeSince(field *atomic.Int64, now time.Time) time.Duration {
+	return max(now.Sub(connection.table.createdAt)-time.Duration(field.Load()), 0)
+}
+
+func (connection *connection) startSend() {
+	if connection.sendCount.Load() == 0 {
+		connection.recordTime(&connection.sendProgressAt)
+	}
+	connection.sendCount.Add(1)
+}
+
+func (connection *connection) finishSend() { connection.sendCount.Add(-1) }
+
+// isStalled reports whether the client has stopped receiving its responses.
+func (connection *connection) isStalled(now time.Time) bool {
+	return connection.sendCount.Load() > 0 && connection.getTimeSince(&connection.sendProgressAt, now) >= evictableDuration
+}
+
+// getIdleDuration returns how long the connection has waited for its client, or -1 if it serves a request. A
+// connection that has not sent complete headers is idle.
+func (connection *connection) getIdleDuration(now time.Time) time.Duration {
+	switch {
+	case connection.isStalled(now):
+		return connection.getTimeSince(&connection.sendProgressAt, now)
+	case connection.requestCount.Load() == 0:
+		return connection.getTimeSince(&connection.idleSince, now)
+	default:
+		return -1
+	}
+}
+
+// Read implements net.Conn. Input is what makes a connection's buffers grow. HTTP/2 input is also paced, because
+// frames such as PING and RST_STREAM cost CPU time without reaching a handler.
+func (connection *connection) Read(buffer []byte) (int, error) {
+	count, err := connection.Conn.Read(buffer)
+	if addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize) {
+		connection.table.evictForMemory(time.Now())
+		if connection.isHTTP2 {
+			connection.table.pacers.input.Admit(connection.client, 1)
+		}
+	}
+	return count, err
+}
+
+// Write implements net.Conn, and records the client's progress.
+func (connection *connection) Write(buffer []byte) (totalCount int, _ error) {
+	connection.startSend()
+	defer connection.finishSend()
+	for chunk := range slices.Chunk(buffer, sendProgressSize) {
+		count, err := connection.Conn.Write(chunk)
+		if totalCount += count; err != nil {
+			return totalCount, err
+		}
+		if addAndCheckBoundary(&connection.sentSize, count, sendProgressSize) {
+			connection.recordTime(&connection.sendProgressAt)
+		}
+	}
+	return totalCount, nil
+}
+
+// addAndCheckBoundary adds count to total, and reports whether that passed a multiple of interval.
+func addAndCheckBoundary(total *atomic.Int64, count int, interval int64) bool {
+	return total.Add(int64(count))%interval < int64(count)
+}
+
+// Close first discards unread input: closing a socket that has some sends a reset, and a client that is
+// still sending its body would see that instead of the response (RFC 9112, section 9.6).
+func (connection *connection) Close() error {
+	if socket, isTCP := connection.Conn.(interface{ CloseWrite() error }); isTCP && connection.hasUnreadInput.Swap(false) {
+		if socket.CloseWrite() == nil && connection.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+			_, _ = io.CopyN(io.Discard, connection, maxLingerBytes)
+		}
+	}
+	connection.table.mutex.Lock()
+	connection.table.remove(connection)
+	connection.table.mutex.Unlock()
+	return connection.Conn.Close()
+}

@@ -1,0 +1,183 @@
+package httpapi
+
+import (
+	"hash/maphash"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// evictableDuration is how long a connection must be idle or stalled before any client can displace it.
+	evictableDuration = time.Second
+	// evictionSampleSize bounds the connections that one eviction compares.
+	evictionSampleSize = 64
+	stallCheckInterval = 100 * time.Millisecond
+)
+
+// connectionTable limits the number of connections. One client may hold all of them, until another needs
+// one: a full table evicts from the client that has the most.
+type connectionTable struct {
+	createdAt  time.Time
+	hashSeed   maphash.Seed
+	pacers     *pacers
+	isDraining atomic.Bool
+	drained    chan struct{}
+	// droppedCount counts evicted and refused connections.
+	droppedCount, refusedHandshakeCount atomic.Uint64
+
+	mutex sync.Mutex
+	limit int
+	// guard, unless nil, adjusts limit.
+	guard           *memoryGuard
+	connections     []*connection
+	clientCounts    map[clientAddress]*int
+	stallsCheckedAt time.Time
+}
+
+func newConnectionTable(limit int) *connectionTable {
+	return &connectionTable{
+		limit: limit, createdAt: time.Now(), hashSeed: maphash.MakeSeed(), pacers: newPacers(runtime.Gosched),
+		drained: make(chan struct{}), clientCounts: make(map[clientAddress]*int),
+	}
+}
+
+// add returns nil if the table refuses socket, which the caller must then close.
+func (table *connectionTable) add(socket net.Conn, now time.Time) *connection {
+	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
+	address := remote.AddrPort().Addr()
+	added := &connection{Conn: socket, table: table, client: newClientAddress(address), isConfidential: address.IsLoopback()}
+	added.idleSince.Store(int64(now.Sub(table.createdAt)))
+
+	table.evictForMemory(now)
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.isDraining.Load() {
+		return nil
+	}
+	if len(table.connections) >= table.limit {
+		ownCount := 0
+		if count := table.clientCounts[added.client]; count != nil {
+			ownCount = *count
+		}
+		evicted := table.selectEviction(ownCount, now)
+		if evicted == nil {
+			table.droppedCount.Add(1)
+			return nil
+		}
+		table.evict(evicted)
+	}
+	if table.clientCounts[added.client] == nil {
+		table.clientCounts[added.client] = new(int)
+	}
+	added.clientCount, added.index = table.clientCounts[added.client], len(table.connections)
+	*added.clientCount++
+	table.connections = append(table.connections, added)
+	return added
+}
+
+// selectEviction makes room for a client with ownCount connections. From a sample, it returns the longest idle
+// connection of the client with the most. One that serves a request is evicted only to restore fair shares.
+func (table *connectionTable) selectEviction(ownCount int, now time.Time) *connection {
+	var selected *connection
+	var selectedIdleDuration time.Duration
+	for index := range min(len(table.connections), evictionSampleSize) {
+		if len(table.connections) > evictionSampleSize {
+			index = rand.IntN(len(table.connections))
+		}
+		candidate := table.connections[index]
+		count, idleDuration := *candidate.clientCount, candidate.getIdleDuration(now)
+		isEvictable := count > ownCount+1 || (idleDuration >= 0 && count > ownCount) || idleDuration >= evictableDuration
+		if isEvictable && (selected == nil || count > *selected.clientCount ||
+			(count == *selected.clientCount && idleDuration > selectedIdleDuration)) {
+			selected, selectedIdleDuration = candidate, idleDuration
+		}
+	}
+	return selected
+}
+
+// evictForMemory applies the limit of the guard.
+func (table *connectionTable) evictForMemory(now time.Time) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.guard != nil {
+		table.limit = table.guard.adjustLimit(table.limit, len(table.connections), now)
+	}
+	for len(table.connections) > table.limit {
+		// An ownCount of -1 makes every connection evictable.
+		table.evict(table.selectEviction(-1, now))
+	}
+}
+
+// evictStalled frees the memory and the streams of clients that have stopped receiving. Its callers lack those.
+func (table *connectionTable) evictStalled(now time.Time) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if now.Sub(table.stallsCheckedAt) < stallCheckInterval {
+		return
+	}
+	table.stallsCheckedAt = now
+	// remove changes only the current and the last element.
+	for _, candidate := range slices.Backward(table.connections) {
+		if candidate.isStalled(now) {
+			table.evict(candidate)
+		}
+	}
+}
+
+func (table *connectionTable) evict(evicted *connection) {
+	table.droppedCount.Add(1)
+	table.remove(evicted)
+	_ = evicted.Conn.Close()
+}
+
+// remove needs the mutex, and ignores a connection that it has already removed.
+func (table *connectionTable) remove(removed *connection) {
+	if removed.index < 0 {
+		return
+	}
+	lastIndex := len(table.connections) - 1
+	last := table.connections[lastIndex]
+	table.connections[removed.index], last.index = last, removed.index
+	table.connections[lastIndex], removed.index = nil, -1
+	table.connections = table.connections[:lastIndex]
+	if *removed.clientCount--; *removed.clientCount == 0 {
+		delete(table.clientCounts, removed.client)
+	}
+	if lastIndex == 0 && table.isDraining.Load() {
+		close(table.drained)
+	}
+}
+
+func (table *connectionTable) getCount() int {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return len(table.connections)
+}
+
+// startDrain closes idle connections, and returns a channel that is closed once no connection remains.
+func (table *connectionTable) startDrain() <-chan struct{} {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if !table.isDraining.Swap(true) && len(table.connections) == 0 {
+		close(table.drained)
+	}
+	for _, connection := range table.connections {
+		if connection.requestCount.Load() == 0 && !connection.isDrainedByNetHTTP.Load() {
+			_ = connection.Conn.Close()
+		}
+	}
+	return table.drained
+}
+
+func (table *connectionTable) closeAll() {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, connection := range table.connections {
+		_ = connection.Conn.Close()
+	}
+}
