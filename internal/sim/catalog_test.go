@@ -62,12 +62,47 @@ func TestRevokedTokenIsRefusedOnNodeWithStaleCatalog(t *testing.T) {
 		operations.Import(api.ImportRequest{ID: newPut().Request.ID, Entries: []api.ImportEntry{{Key: sim.GetKeyName(0)}}, TokenHash: token.Hash}, done)
 	})
 	f.require(err != nil && len(rejections.messages) > 0, "the import returned %+v after %d rejections", imported, len(rejections.messages))
+	replayed, err := runCall(f, stale, func(operations api.Operations, done func(api.WriteResult, error)) {
+		operations.Write(saved.Request, done)
+	})
+	f.require(err != nil, "the repetition of a saved write returned %+v", replayed)
+	resolved, err := runCall(f, stale, func(operations api.Operations, done func(api.WriteResult, error)) {
+		operations.Resolve(api.ResolveRequest{ID: saved.Request.ID, Key: saved.Request.Key, TokenHash: token.Hash}, done)
+	})
+	f.require(err != nil, "the resolution returned %+v", resolved)
+	f.requireConfirmations(stale, token, api.ErrUnavailable, api.ErrUnavailable, api.ErrUnavailable)
 	f.require(f.GetNode(stale).GetNodeStatus().CatalogVersion < version, "the catalog of node %d is not stale", stale)
 
 	f.removeRules(views)
+	f.requireConfirmations(stale, token, api.ErrUnauthenticated, api.ErrUnauthenticated, api.ErrUnauthenticated)
 	_, err = f.Attempt(stale, newPut())
 	f.require(errors.Is(err, api.ErrUnauthenticated), "the write on a refreshed catalog returned %v, expected ErrUnauthenticated", err)
 	f.requireValue(stale, 0, saved)
+}
+
+// requireConfirmations confirms token with each source in turn. expectedErrors is indexed by source.
+func (f *fixture) requireConfirmations(via wire.NodeID, token wire.Token, expectedErrors ...error) {
+	f.t.Helper()
+	for source, expected := range expectedErrors {
+		_, err := runCall(f, via, func(operations api.Operations, done func(wire.Token, error)) {
+			operations.ConfirmToken(token.Hash, api.TokenSource(source), done)
+		})
+		f.require(errors.Is(err, expected), "the confirmation by source %d returned %v, expected %v", source, err, expected)
+	}
+}
+
+func TestEachTokenSourceSurvivesTheOutageOfTheStricterOnes(t *testing.T) {
+	f := startFixture(t, newConfig())
+	token := f.Genesis.Tokens[0]
+	f.requireConfirmations(0, token, nil, nil, nil)
+	isUnavailable := map[wire.ShardID]bool{wire.SystemShard: true}
+	dropMessages(f, func(_ message, request *wire.BarrierRequest) bool { return isUnavailable[request.Group.Shard] })
+	f.requireConfirmations(0, token, api.ErrUnavailable, nil, nil)
+	isUnavailable[dataShard] = true
+	f.Crash(f.ListNodes()[5:]...)
+	f.requireConfirmations(0, token, api.ErrUnavailable, api.ErrUnavailable, nil)
+	f.Crash(4)
+	f.requireConfirmations(0, token, api.ErrUnavailable, api.ErrUnavailable, api.ErrUnavailable)
 }
 
 // Five nodes join, and the five original ones are drained and removed. Groups and objects must all move.

@@ -3,12 +3,10 @@ package connection
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -25,11 +23,6 @@ import (
 const (
 	// tokenVariable has no flag, because other users can read a process's arguments.
 	tokenVariable = "SHIFTKV_TOKEN"
-	// A node that is blocked costs adminProbeTimeout. After maxAdminProbes nodes, any answer ends the search.
-	adminProbeTimeout = time.Second
-	// slowAdminProbeTimeout covers a node that first waits for an unavailable system shard.
-	slowAdminProbeTimeout = 4 * time.Second
-	maxAdminProbes        = 16
 )
 
 var errNoToken = errors.New("no token: set $" + tokenVariable + ", --token-file or --cluster")
@@ -217,51 +210,4 @@ func (settings Settings) NewAdminClients() ([]*adminapi.Client, error) {
 		clients[index] = adminapi.NewClient(adminURL, token, options...)
 	}
 	return clients, nil
-}
-
-// ConnectAdmin returns a client for one of AdminURLs. Given several, it probes them in random order for a
-// node that is ready and not draining, and settles for one that answers.
-func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, error) {
-	clients, err := settings.NewAdminClients()
-	if err != nil {
-		return nil, err
-	}
-	if len(clients) == 1 {
-		return clients[0], nil
-	}
-	client, err := selectAdminClient(ctx, clients, adminProbeTimeout)
-	if err != nil && ctx.Err() == nil && !errors.Is(err, publicapi.ErrUnauthenticated) {
-		return selectAdminClient(ctx, clients, slowAdminProbeTimeout)
-	}
-	return client, err
-}
-
-func selectAdminClient(ctx context.Context, clients []*adminapi.Client, probeTimeout time.Duration) (*adminapi.Client, error) {
-	var answering *adminapi.Client
-	var lastErr error
-	for probeCount, index := range rand.Perm(len(clients)) {
-		isServing, err := probeNode(ctx, clients[index], probeTimeout)
-		if err == nil {
-			answering = clients[index]
-		} else if _, isRefusal := errors.AsType[*publicapi.Problem](lastErr); !isRefusal {
-			// The refusal of one node says more than the silence of another.
-			lastErr = err
-		}
-		if isServing || ctx.Err() != nil || probeCount >= maxAdminProbes && (answering != nil || errors.Is(lastErr, publicapi.ErrUnauthenticated)) {
-			break
-		}
-	}
-	if answering == nil {
-		return nil, lastErr
-	}
-	return answering, nil
-}
-
-func probeNode(ctx context.Context, candidate *adminapi.Client, timeout time.Duration) (isServing bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	defer candidate.Close()
-	status, err := candidate.GetNodeStatus(ctx)
-	isDraining := slices.ContainsFunc(status.Nodes, func(node adminapi.Node) bool { return node.ID == status.ID && node.IsDraining })
-	return status.IsReady && !isDraining, err
 }

@@ -75,7 +75,7 @@ func fetchStatus(ctx context.Context, flags *commonFlags) (adminapi.ClusterStatu
 
 // isDegraded ignores a missing leader, which every rotation causes for a moment.
 func isDegraded(shard adminapi.ShardStatus) bool {
-	return shard.IsAvailable && (len(shard.Members)-len(shard.ActiveMembers))*degradedShare >= len(shard.Members)
+	return shard.IsAvailable && len(shard.Members) > 0 && (len(shard.Members)-len(shard.ActiveMembers))*degradedShare >= len(shard.Members)
 }
 
 func countDegradedShards(status adminapi.ClusterStatus) int {
@@ -96,6 +96,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 	switch degradedCount, exposureAge := countDegradedShards(status), getExposureAge(status); {
 	case status.UnavailableShardCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkCritical}
+	case status.IsPlacementOmitted:
+		return exitError{adminapi.ErrPlacementOmitted, checkUnknown}
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationObstacle() != "":

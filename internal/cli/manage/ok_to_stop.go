@@ -62,6 +62,9 @@ until its group rotates. The answer is not a lock: stop nodes from one place at 
 }
 
 func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error {
+	if status.IsPlacementOmitted {
+		return adminapi.ErrPlacementOmitted
+	}
 	for _, id := range status.RefillingNodes {
 		if !slices.Contains(ids, id) {
 			return fmt.Errorf("node %d is still refilling a new disk", id)

@@ -43,6 +43,8 @@ type ClusterStatus struct {
 	IsRelocationPaused bool    `json:"relocation_paused"`
 	// RefillingNodes have a new disk, and do not have all of their copies back yet.
 	RefillingNodes []wire.NodeID `json:"refilling_nodes,omitempty"`
+	// IsPlacementOmitted means that no shard lists its members: the token has a prefix, or the system shard is unavailable.
+	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
 }
@@ -129,6 +131,8 @@ type NodeStatus struct {
 	IsReady        bool         `json:"is_ready"`
 	CatalogVersion wire.Version `json:"catalog_version,string"`
 	Nodes          []Node       `json:"nodes"`
+	// IsPlacementOmitted means that the fields below are empty, for the reasons of ClusterStatus.IsPlacementOmitted.
+	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
 	// Directory is indexed by shard. Index 0 is the system shard.
 	Directory  []GroupSummary `json:"directory"`
 	GroupCount int            `json:"group_count"`

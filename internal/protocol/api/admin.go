@@ -20,6 +20,19 @@ type Catalog struct {
 	InitialKeys iter.Seq[InitialKey]
 }
 
+// TokenSource says who confirms that a token has not been revoked.
+type TokenSource uint8
+
+// The sources, strictest first.
+const (
+	// SourceSystemShard knows every revocation from its commit on.
+	SourceSystemShard TokenSource = iota
+	// SourceAnyShard knows every complete revocation, and needs only one shard to be available.
+	SourceAnyShard
+	// SourceShardOrPeers is SourceAnyShard, or without any shard the newest catalog among at least half of the nodes.
+	SourceShardOrPeers
+)
+
 // InitialKey is the key in a node's roster file. It identifies a repeated addition after the node has replaced it.
 type InitialKey struct {
 	Key  wire.PublicKey

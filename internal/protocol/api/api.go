@@ -21,8 +21,12 @@ type Operations interface {
 	// and only if it could not.
 	Resolve(request ResolveRequest, done func(WriteResult, error))
 	// Authorize returns the token with the given hash, if it is valid and has one of roles. A token that
-	// this node does not know yet is looked up in the system shard.
+	// this node does not know yet is looked up in the system shard. A stale catalog may admit a revoked token:
+	// Write, Resolve and Import check it again, and every other use needs ConfirmToken.
 	Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Token, error))
+	// ConfirmToken checks a token against an answer that source gives after the call. It fails with
+	// ErrUnavailable if there is none.
+	ConfirmToken(hash wire.Digest, source TokenSource, done func(wire.Token, error))
 	// Scan returns one shard's next keys in order. Each key is at least as new as the start of the call.
 	Scan(request ScanRequest, done func(ScanResult, error))
 	// Import stores many keys by rewriting whole pages. After an error, any subset may have been stored.

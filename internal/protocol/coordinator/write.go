@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -189,7 +190,10 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 		return
 	}
 	deadline := c.getDeadline(WriteTimeout - request.Origin.Age)
-	c.AuthorizeKeys(request.TokenHash, []string{request.Key}, func(_ wire.Version, err error) {
+	c.AuthorizeAfter(c.RefreshRevocations, request.TokenHash, wire.RoleWrite, func(token wire.Token, err error) {
+		if err == nil && !strings.HasPrefix(request.Key, token.Prefix) {
+			err = api.ErrForbidden
+		}
 		if err != nil {
 			done(unknown, err)
 			return

@@ -79,6 +79,10 @@ func getResult(record wire.WriteRecord) wire.Result {
 }
 
 func (s *State) applyWrite(write *wire.Write) (wire.Result, *wire.Reference) {
+	// This precedes the write ID, so that a revoked token cannot read a recorded result.
+	if write.CatalogVersion < s.Floors.CatalogVersion {
+		return wire.Result{Status: wire.StatusCatalogOutdated}, nil
+	}
 	record := write.Record
 	outcome := wire.WriteRecord{ID: scopeWriteID(write.ID, record.Key), Fingerprint: write.Fingerprint}
 	if recorded, isSettled := s.findResult(outcome.ID); isSettled {
@@ -91,8 +95,6 @@ func (s *State) applyWrite(write *wire.Write) (wire.Result, *wire.Reference) {
 	switch {
 	case s.IsRestoring():
 		return wire.Result{Status: wire.StatusRestoring}, nil
-	case write.CatalogVersion < s.Floors.CatalogVersion:
-		return wire.Result{Status: wire.StatusCatalogOutdated}, nil
 	case record.Value != nil && record.Value.Epoch < s.Watermark:
 		return wire.Result{Status: wire.StatusBelowWatermark}, nil
 	case s.recentSize >= MaxRecentSize || s.results.Len() >= MaxResultCount:

@@ -208,8 +208,11 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // GetView returns the view of up to pageCount pages, from the one that covers key. It omits the records
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
-	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, IsRestoring: s.IsRestoring()}
+	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, CatalogFloor: s.Floors.CatalogVersion, IsRestoring: s.IsRestoring()}
 	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)
+	if afterVersion > 0 && afterVersion >= view.Version {
+		return view
+	}
 	s.visitRecent(view.Pages[0].Start, view.End, func(record *wire.Record) {
 		if record.Version > afterVersion {
 			view.Records = append(view.Records, *record)

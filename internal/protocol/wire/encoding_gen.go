@@ -5914,8 +5914,8 @@ func (z *VersionSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
 	for za0001 := range z.Pages {
@@ -5935,6 +5935,7 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendUint64(o, uint64(z.CatalogFloor))
 	o = msgp.AppendBool(o, z.IsRestoring)
 	return
 }
@@ -5947,8 +5948,8 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -6010,6 +6011,15 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Version = Version(zb0005)
 	}
+	{
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CatalogFloor")
+			return
+		}
+		z.CatalogFloor = Version(zb0006)
+	}
 	z.IsRestoring, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsRestoring")
@@ -6029,7 +6039,7 @@ func (z *View) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -98,6 +98,8 @@ type View struct {
 	Records []Record
 	// Version is the version counter.
 	Version Version
+	// CatalogFloor is the shard's Floors.CatalogVersion.
+	CatalogFloor Version
 	// IsRestoring means that the view may lack keys, so only an import may use it.
 	IsRestoring bool
 }

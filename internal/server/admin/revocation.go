@@ -15,8 +15,13 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
-// adminCacheDuration is how long a node may authorize an administrator from its own copy of the catalog.
-const adminCacheDuration = time.Second
+// firstFloorTimeout bounds the wait for the floors after a new revocation, so that an unavailable shard does not
+// delay the caller's next step.
+const firstFloorTimeout = 2 * time.Second
+
+// gossipDuration lets most nodes learn of a revocation, so that they refuse a write with 401. On a node that has not,
+// the shard refuses it, and its outcome is unknown.
+const gossipDuration = time.Second
 
 // RevokeTokens implements adminapi.RevokeTokens.
 func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request adminapi.RevokeTokensRequest) (adminapi.Revocation, error) {
@@ -40,9 +45,14 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	if err != nil || request.IsDryRun {
 		return revocation, err
 	}
-	cachesExpired := time.After(adminCacheDuration)
+	if len(revoked) > 0 && (request.ReplacementSHA256 != "" || !slices.Contains(revoked, actor)) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, firstFloorTimeout)
+		defer cancel()
+	}
+	gossipEnded := time.After(gossipDuration)
 	revocation.PendingShardCount = s.raiseCatalogFloors(ctx, version)
-	<-cachesExpired
+	<-gossipEnded
 	return revocation, nil
 }
 

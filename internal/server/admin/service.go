@@ -89,7 +89,7 @@ func (s *Service) updateCluster(ctx context.Context, actor wire.Token, plan func
 // CheckClusterScope refuses a token that is limited to a key prefix.
 func CheckClusterScope(actor wire.Token) error {
 	if actor.Prefix != "" {
-		return publicapi.ErrForbidden.WithDetail("this request affects the whole cluster, so it needs a token without a prefix")
+		return publicapi.ErrForbidden.WithDetail("this request concerns the whole cluster, so it needs a token without a prefix")
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"encoding/hex"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -134,8 +133,8 @@ func (s *Service) ExplainKey(ctx context.Context, actor wire.Token, request publ
 	if key == "" || len(key) > wire.MaxKeySize || request.Text != "" && len(request.Base64) > 0 {
 		return explanation, publicapi.ErrInvalidKey.WithDetail("expected one key of 1 to %d bytes", wire.MaxKeySize)
 	}
-	if !strings.HasPrefix(key, actor.Prefix) {
-		return explanation, publicapi.ErrForbidden
+	if err := CheckClusterScope(actor); err != nil {
+		return explanation, err
 	}
 	shard := wire.GetShard(key, s.Genesis.ShardCount)
 	explanation.Shard = s.getShardStatus(ctx, shard)

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -10,7 +9,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/common/expfmt"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -40,8 +38,11 @@ type adminRoute struct {
 	method string
 	// roles are the roles of which a token needs one.
 	roles wire.Roles
-	serve func(request *request, token wire.Token) response
+	// serve must confirm the token, which a stale catalog may have admitted.
+	serve adminRouteFunc
 }
+
+type adminRouteFunc func(request *request, token wire.Token) response
 
 func newAdminHandler(node *nodeAccess, config Config, metrics *requestMetrics) *adminHandler {
 	handler := &adminHandler{
@@ -51,9 +52,10 @@ func newAdminHandler(node *nodeAccess, config Config, metrics *requestMetrics) *
 	handler.layoutReaders, _ = lru.New[wire.Digest, time.Time](maxLayoutReaders) // It fails only for a size that is not positive.
 	handler.routes = map[string]adminRoute{
 		adminapi.MetricsPath: {http.MethodGet, wire.RoleMetrics | wire.RoleAdmin, handler.serveMetrics},
-		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.serveAuditLog},
+		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveAuditLog)},
 		adminapi.NodePath:    {http.MethodGet, wire.RoleAdmin, handler.serveNodeStatus},
-		adminapi.LayoutPath:  {http.MethodGet, wire.RoleAdmin, handler.serveLayout},
+		adminapi.LayoutPath:  {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveLayout)},
+		adminapi.StatusPath:  {http.MethodGet, wire.RoleAdmin, handler.serveClusterStatus},
 	}
 	handler.addOperationRoutes()
 	return handler
@@ -75,21 +77,25 @@ func (handler *adminHandler) serveRequest(request *request) response {
 	return route.serve(request, token)
 }
 
-func (handler *adminHandler) serveMetrics(*request, wire.Token) response {
-	families, err := handler.registry.Gather()
-	if err != nil {
-		return newProblemResponse(publicapi.ErrInternal.WithDetail("gather metrics: %v", err))
-	}
-	var body bytes.Buffer
-	for _, family := range families {
-		if _, err := expfmt.MetricFamilyToText(&body, family); err != nil {
-			return newProblemResponse(publicapi.ErrInternal.WithDetail("encode metrics: %v", err))
+// confirmAfter withholds the response of serve unless the system shard then confirms the token. A confirmation
+// before serve would not do: a revocation and a rotation can both pass while a node is paused.
+func (handler *adminHandler) confirmAfter(serve adminRouteFunc) adminRouteFunc {
+	return func(request *request, token wire.Token) response {
+		result := serve(request, token)
+		if result.status == http.StatusServiceUnavailable {
+			return result
 		}
+		if err := handler.node.confirmToken(token, api.SourceSystemShard); err != nil {
+			return newProblemResponse(getProblem(err))
+		}
+		return result
 	}
-	return response{status: http.StatusOK, contentType: string(expfmt.NewFormat(expfmt.TypeTextPlain)), body: body.Bytes()}
 }
 
 func (handler *adminHandler) serveLayout(request *request, token wire.Token) response {
+	if err := admin.CheckClusterScope(token); err != nil {
+		return newResultResponse(nil, err)
+	}
 	status, err := handler.node.getCachedStatus()
 	if err != nil {
 		return newProblemResponse(getProblem(err))
@@ -102,17 +108,9 @@ func (handler *adminHandler) serveLayout(request *request, token wire.Token) res
 	if problem := handler.auditLayoutRead(request, token); problem != nil {
 		return newProblemResponse(problem)
 	}
-	scan.Prefix = token.Prefix
 	ctx, cancel := handler.newContext()
 	defer cancel()
 	return newResultResponse(handler.service.ScanLayout(ctx, scan))
-}
-
-func (handler *adminHandler) serveNodeStatus(*request, wire.Token) response {
-	status, err := handler.node.getStatus()
-	document := admin.DescribeNodeStatus(status)
-	document.ClientRequestCount = handler.metrics.requestCount.Load()
-	return newResultResponse(document, err)
 }
 
 func parseLayoutQuery(query string, shardCount int) (api.ScanRequest, *publicapi.Problem) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
@@ -30,11 +31,11 @@ const (
 
 func (handler *adminHandler) addOperationRoutes() {
 	service := handler.service
-	addQuery(handler, adminapi.StatusPath, service.GetClusterStatus)
+	addHealthQuery(handler, adminapi.HealthPath, service.GetClusterHealth)
 	addQuery(handler, adminapi.TokensPath, service.ListTokens)
 	addQuery(handler, adminapi.RosterPath, service.ListNodes)
 	addQuery(handler, adminapi.SettingsPath, service.GetSettings)
-	addQuery(handler, adminapi.ClusterFilePath, service.ExportClusterFile)
+	addHealthQuery(handler, adminapi.ClusterFilePath, service.ExportClusterFile)
 	addAction(handler, adminapi.CreateTokens, service.CreateTokens)
 	addAction(handler, adminapi.RevokeTokens, service.RevokeTokens)
 	addAction(handler, adminapi.AddNodes, service.AddNodes)
@@ -45,7 +46,7 @@ func (handler *adminHandler) addOperationRoutes() {
 	addAction(handler, adminapi.RequestMaintenance, service.RequestMaintenance)
 	addAction(handler, adminapi.StartRestore, service.StartRestore)
 	addAction(handler, adminapi.FinishRestore, service.FinishRestore)
-	addAction(handler, adminapi.ExplainKey, service.ExplainKey)
+	addPlacementAction(handler, adminapi.ExplainKey, service.ExplainKey)
 }
 
 func getAdminProblem(err error) *publicapi.Problem {
@@ -67,11 +68,15 @@ func (handler *adminHandler) newContext() (context.Context, context.CancelFunc) 
 }
 
 func addQuery[Result any](handler *adminHandler, path string, query func(context.Context, wire.Token) (Result, error)) {
-	handler.routes[path] = adminRoute{http.MethodGet, wire.RoleAdmin, func(_ *request, token wire.Token) response {
-		ctx, cancel := handler.newContext()
-		defer cancel()
-		return newResultResponse(query(ctx, token))
-	}}
+	handler.routes[path] = adminRoute{http.MethodGet, wire.RoleAdmin, handler.confirmAfter(func(_ *request, token wire.Token) response {
+		return newResultResponse(runQuery(handler, token, query))
+	})}
+}
+
+func runQuery[Result any](handler *adminHandler, token wire.Token, query func(context.Context, wire.Token) (Result, error)) (Result, error) {
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	return query(ctx, token)
 }
 
 // decodeAction rejects unknown fields, so that a misspelled dry_run or prefix does not widen an action.
@@ -88,10 +93,27 @@ func decodeAction[Request any](body []byte) (input Request, _ *publicapi.Problem
 	return input, nil
 }
 
-func addAction[Request any, Result fmt.Stringer](
-	handler *adminHandler, action adminapi.Action[Request, Result], perform func(context.Context, wire.Token, Request) (Result, error),
-) {
-	handler.routes[action.Path] = adminRoute{http.MethodPost, wire.RoleAdmin, func(request *request, token wire.Token) response {
+type actionFunc[Request, Result any] = func(context.Context, wire.Token, Request) (Result, error)
+
+// addAction adds an action that runs only after the system shard has confirmed its token.
+func addAction[Request any, Result fmt.Stringer](handler *adminHandler, action adminapi.Action[Request, Result], perform actionFunc[Request, Result]) {
+	handler.routes[action.Path] = newActionRoute(handler, action.Name, api.SourceSystemShard, perform)
+}
+
+// addPlacementAction is addAction for a result that reveals placement.
+func addPlacementAction[Request any, Result fmt.Stringer](handler *adminHandler, action adminapi.Action[Request, Result], perform actionFunc[Request, Result]) {
+	route := newActionRoute(handler, action.Name, api.SourceSystemShard, perform)
+	route.serve = handler.confirmAfter(route.serve)
+	handler.routes[action.Path] = route
+}
+
+// addRecoveryAction is addAction for an action that makes an unavailable system shard available again.
+func addRecoveryAction[Request any, Result fmt.Stringer](handler *adminHandler, action adminapi.Action[Request, Result], perform actionFunc[Request, Result]) {
+	handler.routes[action.Path] = newActionRoute(handler, action.Name, api.SourceShardOrPeers, perform)
+}
+
+func newActionRoute[Request any, Result fmt.Stringer](handler *adminHandler, name string, source api.TokenSource, perform actionFunc[Request, Result]) adminRoute {
+	return adminRoute{http.MethodPost, wire.RoleAdmin, func(request *request, token wire.Token) response {
 		body, problem := request.readBody(adminapi.MaxActionSize)
 		if problem != nil {
 			return newProblemResponse(problem)
@@ -100,7 +122,11 @@ func addAction[Request any, Result fmt.Stringer](
 		if problem != nil {
 			return newProblemResponse(problem)
 		}
-		entry, problem := handler.startAuditEntry(request, token, action.Name, describeInput(input), adminapi.AuditStarted)
+		// The confirmation follows the body, which a client can withhold until after its revocation.
+		if err := handler.node.confirmToken(token, source); err != nil {
+			return newProblemResponse(getProblem(err))
+		}
+		entry, problem := handler.startAuditEntry(request, token, name, describeInput(input), adminapi.AuditStarted)
 		if problem != nil {
 			return newProblemResponse(problem)
 		}

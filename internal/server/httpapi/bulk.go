@@ -46,6 +46,9 @@ func (handler *publicHandler) serveBulkRoute(routes map[string]bulkRoute, reques
 	if problem != nil {
 		return route.operation, newProblemResponse(problem)
 	}
+	if err := handler.node.confirmBulkToken(token, route.roles); err != nil {
+		return route.operation, newProblemResponse(getProblem(err))
+	}
 	query := parseQueryParameters(string(queryText), route.parameters)
 	if query.problem != nil {
 		return route.operation, newProblemResponse(query.problem)

@@ -57,6 +57,21 @@ func (node *nodeAccess) getCachedStatus() (api.NodeStatus, error) {
 	return node.cachedStatus, nil
 }
 
+func (node *nodeAccess) confirmToken(token wire.Token, source api.TokenSource) error {
+	_, err := callWithTimeout(node, func(operations api.Operations, done func(wire.Token, error)) {
+		operations.ConfirmToken(token.Hash, source, done)
+	})
+	return err
+}
+
+// confirmBulkToken confirms the token of a bulk route. A route that only administrators may use changes the cluster.
+func (node *nodeAccess) confirmBulkToken(token wire.Token, routeRoles wire.Roles) error {
+	if routeRoles == wire.RoleAdmin {
+		return node.confirmToken(token, api.SourceSystemShard)
+	}
+	return node.confirmToken(token, api.SourceAnyShard)
+}
+
 // authorizer checks the tokens of one listener.
 type authorizer struct {
 	node    *nodeAccess
@@ -67,7 +82,7 @@ func newAuthorizer(node *nodeAccess) authorizer {
 	return authorizer{node: node, limiter: admission.NewLimiter[clientAddress](authorizationAdmission)}
 }
 
-// authorizeRequest returns the request's token, if it has one of roles.
+// authorizeRequest returns the request's token, if it has one of roles in this node's catalog, which may be stale.
 func (authorizer authorizer) authorizeRequest(request *request, roles wire.Roles) (wire.Token, *publicapi.Problem) {
 	header, isPresent := request.headers.getHeader("Authorization")
 	if isPresent && !request.connection.isConfidential && !authorizer.node.allowPlaintextTokens {

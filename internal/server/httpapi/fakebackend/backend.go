@@ -19,6 +19,8 @@ const (
 	AdminSecret = "admin-secret"
 	// NewsroomSecret may write the keys that start with "newsroom/", at 2 writes per second.
 	NewsroomSecret = "newsroom-secret"
+	// EditorSecret has the admin role for the keys that start with "newsroom/".
+	EditorSecret = "editor-secret"
 	// MetricsSecret has only the metrics role.
 	MetricsSecret = "metrics-secret"
 )
@@ -35,6 +37,8 @@ type Backend struct {
 	FetchCount int
 	// Shards is indexed by shard. A nil element is an unavailable shard.
 	Shards []*api.ShardStatus
+	// ConfirmationErrors has the error of ConfirmToken for each source.
+	ConfirmationErrors map[api.TokenSource]error
 	// Imports and RaisedFloors record requests. ImportError, unless nil, fails every import.
 	Imports      []api.ImportRequest
 	RaisedFloors []api.Floors
@@ -77,6 +81,7 @@ func New() *Backend {
 	for secret, token := range map[string]wire.Token{
 		AdminSecret:    {Roles: wire.AllRoles},
 		NewsroomSecret: {Roles: wire.RoleWrite, Prefix: "newsroom/", RateLimit: 2},
+		EditorSecret:   {Roles: wire.RoleAdmin, Prefix: "newsroom/"},
 		MetricsSecret:  {Roles: wire.RoleMetrics},
 	} {
 		token.Hash = auth.HashSecret(secret)

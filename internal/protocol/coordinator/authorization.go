@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// A node looks up unknown tokens at once while it does so less than lookupBurstRate times a second, and
+	// otherwise once each lookupInterval. That bounds what a flood of invalid tokens costs the system shard.
+	lookupBurstRate = 3
+	lookupInterval  = 500 * time.Millisecond
+	// maxRunningRefreshes bounds the concurrent reads of the catalog, and separately those of the floors.
+	maxRunningRefreshes = 3
+	// Each floorHedgeDelay without an answer, a read of the floors asks floorHedgeFactor times as many shards.
+	floorHedgeDelay  = 250 * time.Millisecond
+	floorHedgeFactor = 4
+)
+
+// refresher merges the requests that bring this node's catalog up to date.
+type refresher struct {
+	catalogReads, floorReads, tokenLookups rpc.Batcher[func(error)]
+	lookupRate                             rpc.Rate
+}
+
+func (c *Coordinator) initializeRefresher() {
+	initializeBatcher := func(batcher *rpc.Batcher[func(error)], maxRunning int, refresh func(done func(error))) {
+		batcher.Clock, batcher.MaxRunning = c.endpoint.Clock, maxRunning
+		batcher.RunBatch = func(waiters []func(error)) {
+			refresh(func(err error) {
+				for _, waiter := range waiters {
+					waiter(err)
+				}
+				batcher.FinishBatch()
+			})
+		}
+	}
+	r := &c.refresher
+	initializeBatcher(&r.catalogReads, maxRunningRefreshes, c.readCatalog)
+	initializeBatcher(&r.floorReads, maxRunningRefreshes, c.reachAnyFloor)
+	initializeBatcher(&r.tokenLookups, 1, func(done func(error)) {
+		if r.tokenLookups.Interval = 0; r.lookupRate.Add(c.endpoint.Clock.Now(), 1) > lookupBurstRate {
+			r.tokenLookups.Interval = lookupInterval
+		}
+		c.RefreshCatalog(done)
+	})
+}
+
+// RefreshCatalog brings this node's catalog up to a barrier of the system shard that starts after the call.
+func (c *Coordinator) RefreshCatalog(done func(error)) { c.refresher.catalogReads.Add(done) }
+
+// RefreshRevocations succeeds once this node's catalog has every revocation that was complete before the call.
+// A complete revocation is in the floor of every shard, so one available shard is enough.
+func (c *Coordinator) RefreshRevocations(done func(error)) { c.refresher.floorReads.Add(done) }
+
+func (c *Coordinator) readCatalog(done func(error)) {
+	catalog := c.directory.Catalog
+	c.groups.GetView(wire.SystemShard, "", catalog.Version, c.getDeadline(ReadTimeout), func(view *wire.View, err error) {
+		if err == nil {
+			catalog.Merge(view)
+		}
+		done(err)
+	})
+}
+
+// reachAnyFloor asks shards in random order, which spreads the load, until reachFloor succeeds for one.
+func (c *Coordinator) reachAnyFloor(done func(error)) {
+	shards, roundSize := c.endpoint.Random.Perm(c.directory.GetShardCount()+1), 1
+	race := &rpc.Race{Delay: floorHedgeDelay, Deadline: c.getDeadline(ReadTimeout), OnTimeout: func() { done(api.ErrUnavailable) }}
+	race.RunRound = func(int) {
+		asked := shards[:min(roundSize, len(shards))]
+		shards, roundSize = shards[len(asked):], roundSize*floorHedgeFactor
+		for _, shard := range asked {
+			c.reachFloor(wire.ShardID(shard), race.Deadline, func(isReached bool) {
+				if isReached && race.IsRunning() {
+					race.Finish()
+					done(nil)
+				}
+			})
+		}
+	}
+	c.endpoint.StartRace(race)
+}
+
+// reachFloor tries to bring the catalog up to the current catalog floor of shard.
+func (c *Coordinator) reachFloor(shard wire.ShardID, deadline time.Duration, done func(isReached bool)) {
+	if shard == wire.SystemShard {
+		c.RefreshCatalog(func(err error) { done(err == nil) })
+		return
+	}
+	c.groups.GetView(shard, "", math.MaxUint64, deadline, func(view *wire.View, err error) {
+		switch catalog := c.directory.Catalog; {
+		case err != nil || view.IsRestoring: // A shard that was reset has lost its floor.
+			done(false)
+		case catalog.Version >= view.CatalogFloor:
+			done(true)
+		default:
+			c.RefreshCatalog(func(error) { done(catalog.Version >= view.CatalogFloor) })
+		}
+	})
+}
+
+// Authorize implements api.Operations.
+func (c *Coordinator) Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Token, error)) {
+	if token, err := c.directory.Catalog.Authorize(hash, roles); !errors.Is(err, api.ErrUnauthenticated) {
+		done(token, err)
+		return
+	}
+	c.AuthorizeAfter(c.refresher.tokenLookups.Add, hash, roles, done)
+}
+
+// AuthorizeAfter checks a token against the catalog once refresh has succeeded.
+func (c *Coordinator) AuthorizeAfter(refresh func(done func(error)), hash wire.Digest, roles wire.Roles, done func(wire.Token, error)) {
+	refresh(func(err error) {
+		if err != nil {
+			done(wire.Token{}, err)
+		} else {
+			done(c.directory.Catalog.Authorize(hash, roles))
+		}
+	})
+}
+
+// AuthorizeKeys checks that a token may write every key, and returns the catalog version that says so.
+func (c *Coordinator) AuthorizeKeys(hash wire.Digest, keys []string, done func(wire.Version, error)) {
+	c.Authorize(hash, wire.RoleWrite, func(token wire.Token, err error) {
+		if err == nil && slices.ContainsFunc(keys, func(key string) bool { return !strings.HasPrefix(key, token.Prefix) }) {
+			err = api.ErrForbidden
+		}
+		done(c.directory.Catalog.Version, err)
+	})
+}

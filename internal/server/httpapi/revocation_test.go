@@ -1,0 +1,137 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
+)
+
+// tokenRoute is a valid request to a route that needs a token.
+type tokenRoute struct {
+	method, target, body string
+	// source is the weakest confirmation with which the route gives its whole answer.
+	source api.TokenSource
+	// isHealth lets the route answer without a confirmation. That answer lacks each text in placement.
+	isHealth  bool
+	placement []string
+}
+
+// Writes and resolutions have no row: the backend checks their tokens again, which the simulator tests.
+var publicTokenRoutes = []tokenRoute{
+	{method: "GET", target: "/v1/shards", source: api.SourceAnyShard},
+	{method: "GET", target: "/v1/keys", source: api.SourceAnyShard},
+	{method: "GET", target: "/v1/shards/scan?shard=1", source: api.SourceAnyShard},
+	{method: "POST", target: "/v1/import", source: api.SourceAnyShard},
+	{method: "GET", target: "/v1/shards/generation?shard=1", source: api.SourceAnyShard},
+	{method: "POST", target: fmt.Sprint("/v1/shards/generation?shard=1&generation=7&time=", time.Now().UnixMilli())},
+}
+
+var adminTokenRoutes = []tokenRoute{
+	{method: "GET", target: "/metrics", source: api.SourceAnyShard, isHealth: true, placement: []string{"shiftkv_groups", "shiftkv_peer_requests_total"}},
+	{method: "GET", target: "/v1/status", isHealth: true, placement: []string{`"members":[0`, `"active_members":[0`}},
+	{method: "GET", target: "/v1/node", isHealth: true, placement: []string{`"members":[0`, `"group_count":3`}},
+	{method: "GET", target: "/v1/nodes/health", source: api.SourceAnyShard, isHealth: true},
+	{method: "GET", target: "/v1/cluster-file", source: api.SourceAnyShard, isHealth: true},
+	{method: "GET", target: "/v1/layout?shard=1", placement: []string{"value_holders"}},
+	{method: "GET", target: "/v1/tokens"},
+	{method: "GET", target: "/v1/nodes"},
+	{method: "GET", target: "/v1/settings"},
+	{method: "GET", target: "/v1/audit"},
+	{method: "POST", target: "/v1/explain", body: `{"key": "newsroom/a"}`, placement: []string{"value_holders", `"members":[0`}},
+	{method: "POST", target: "/v1/tokens/create", body: "{}"},
+	{method: "POST", target: "/v1/tokens/revoke", body: "{}"},
+	{method: "POST", target: "/v1/nodes/add", body: "{}"},
+	{method: "POST", target: "/v1/nodes/drain", body: "{}"},
+	{method: "POST", target: "/v1/nodes/undrain", body: "{}"},
+	{method: "POST", target: "/v1/nodes/remove", body: "{}"},
+	{method: "POST", target: "/v1/nodes/rekey", body: "{}"},
+	{method: "POST", target: "/v1/maintenance", body: "{}"},
+	{method: "POST", target: "/v1/shards/restore/start", body: "{}"},
+	{method: "POST", target: "/v1/shards/restore/finish", body: "{}"},
+}
+
+func (route tokenRoute) getName() string {
+	path, _, _ := strings.Cut(route.target, "?")
+	return route.method + " " + path
+}
+
+func TestEveryTokenRouteHasARow(t *testing.T) {
+	requireRow := func(rows []tokenRoute, name string) {
+		if !slices.ContainsFunc(rows, func(row tokenRoute) bool { return row.getName() == name }) {
+			t.Errorf("the route %s has no row in revocation_test.go", name)
+		}
+	}
+	for path, route := range newAdminHandler(&nodeAccess{}, Config{}, nil).routes {
+		requireRow(adminTokenRoutes, route.method+" "+path)
+	}
+	for path, routes := range bulkRoutes {
+		for method := range routes {
+			requireRow(publicTokenRoutes, method+" "+path)
+		}
+	}
+}
+
+// visitTokenRoutes runs check for each route, on a server with one key whose confirmations fail with errs.
+func visitTokenRoutes(t *testing.T, secret string, errs map[api.TokenSource]error, check func(tokenRoute, testResponse)) {
+	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}})
+	f.send("PUT", "/v1/kv/newsroom/a", "v", adminAuthorization).expectStatus(http.StatusOK)
+	f.configureBackend(func() {
+		f.backend.Status.Directory, f.backend.Status.GroupCount = []api.GroupSummary{{Members: f.backend.Shards[0].Members}}, 3
+		f.backend.ConfirmationErrors = errs
+	})
+	for address, routes := range map[string][]tokenRoute{f.server.GetPublicAddress(): publicTokenRoutes, f.server.GetAdminAddress(): adminTokenRoutes} {
+		f.baseURL = "http://" + address
+		for _, route := range routes {
+			check(route, f.send(route.method, route.target, route.body, "Authorization: Bearer "+secret, "Content-Type: "+publicapi.EntriesContentType))
+		}
+	}
+}
+
+func (route tokenRoute) expectPlacement(response testResponse, isExpected bool) {
+	response.Helper()
+	for _, text := range route.placement {
+		if strings.Contains(response.body, text) != isExpected {
+			response.Errorf("%s: the presence of %q is not %t in %.300q", route.getName(), text, isExpected, response.body)
+		}
+	}
+}
+
+func TestNoRouteAcceptsRevokedTokenFromStaleCatalog(t *testing.T) {
+	errs := map[api.TokenSource]error{
+		api.SourceSystemShard: api.ErrUnauthenticated, api.SourceAnyShard: api.ErrUnauthenticated, api.SourceShardOrPeers: api.ErrUnauthenticated,
+	}
+	visitTokenRoutes(t, fakebackend.AdminSecret, errs, func(route tokenRoute, response testResponse) {
+		if response.status != http.StatusUnauthorized {
+			t.Errorf("%s returned %d, expected 401", route.getName(), response.status)
+		}
+	})
+}
+
+func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
+	errs := map[api.TokenSource]error{}
+	check := func(route tokenRoute, response testResponse) {
+		isConfirmed := errs[route.source] == nil
+		if (response.status != http.StatusServiceUnavailable) != (isConfirmed || route.isHealth) {
+			t.Errorf("with %d unavailable sources, %s returned %d: %.200q", len(errs), route.getName(), response.status, response.body)
+		}
+		route.expectPlacement(response, isConfirmed)
+	}
+	visitTokenRoutes(t, fakebackend.AdminSecret, errs, check)
+	for _, source := range []api.TokenSource{api.SourceSystemShard, api.SourceAnyShard, api.SourceShardOrPeers} {
+		errs[source] = api.ErrUnavailable
+		visitTokenRoutes(t, fakebackend.AdminSecret, errs, check)
+	}
+}
+
+// The keys of any prefix hash to every shard, so their placement is that of the whole cluster.
+func TestTokenWithPrefixSeesNoPlacement(t *testing.T) {
+	visitTokenRoutes(t, fakebackend.EditorSecret, nil, func(route tokenRoute, response testResponse) { route.expectPlacement(response, false) })
+}
