@@ -120,6 +120,21 @@ groups:
           summary: The node has found damaged data within the last hour.
           runbook: docs/runbook.md#lost-disk
 
+      - alert: ShiftkvCertificateExpiring
+        expr: (shiftkv_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A TLS certificate of the node has expired, or expires within 7 days.
+          runbook: docs/runbook.md#certificates-and-versions
+
+      - alert: ShiftkvVersionsDiffer
+        expr: count by (job) (count by (job, version) (shiftkv_build_info)) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The nodes have run different software versions for an hour.
+          runbook: docs/runbook.md#certificates-and-versions
+
       - alert: ShiftkvShardsUnavailable
         expr: max by (job) (shiftkv_unavailable_shards) > 0
         for: 2m

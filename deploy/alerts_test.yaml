@@ -296,3 +296,18 @@ tests:
             exp_annotations:
               summary: Relocation has been paused for an hour.
               runbook: docs/runbook.md#exposure
+
+  - name: an expiring certificate and an unfinished upgrade
+    interval: 1m
+    input_series:
+      - {series: 'shiftkv_certificate_expiry_timestamp_seconds{job="shiftkv", instance="a"}', values: 86400x70}
+      - {series: 'shiftkv_certificate_expiry_timestamp_seconds{job="shiftkv", instance="b"}', values: 8640000x70}
+      - {series: 'shiftkv_certificate_expiry_timestamp_seconds{job="shiftkv", instance="c"}', values: 0+0x70}
+      - {series: 'shiftkv_build_info{job="shiftkv", instance="a", version="v1"}', values: 1x70}
+      - {series: 'shiftkv_build_info{job="shiftkv", instance="b", version="v2"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", severity="warning"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="ShiftkvCertificateExpiring", instance="a"}', value: 1}
+          - {labels: '{alertname="ShiftkvVersionsDiffer"}', value: 1}

@@ -12,9 +12,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/labnode"
 )
 
-// version overrides the module version of the build. Set it with -ldflags "-X main.version=v1.2.3".
-var version string
-
 // The exit codes other than 0.
 const (
 	exitNotPassed = 1
@@ -30,7 +27,7 @@ func main() {
 	root := &cobra.Command{
 		Use:           "shiftkv-lab",
 		Short:         "Run attack and fault scenarios against real shiftkv processes",
-		Version:       release.GetVersion(version),
+		Version:       release.GetVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -14,9 +14,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
 )
 
-// version overrides the module version of the build. Set it with -ldflags "-X main.version=v1.2.3".
-var version string
-
 // exitCoder is an error that selects the exit code of the process.
 type exitCoder interface {
 	error
@@ -39,7 +36,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "shiftkv",
 		Short:         "A key-value store that answers correctly while an insider blocks a share of its servers",
-		Version:       release.GetVersion(version),
+		Version:       release.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -30,8 +30,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the health of every shard, and the exposure age",
 		Long: `Show the health of every shard, and the exposure age: the age of the oldest live placement.
 
-With --check, the exit code is 0 (healthy), 1 (a shard is degraded, no group can rotate, a node is refilling a new
-disk, or the exposure age is too high), 2 (a shard is unavailable) or 3 (the status could not be read).`,
+With --check, the exit code is 0 (healthy), 1 (the cluster serves, but needs attention), 2 (some reads or writes
+cannot succeed) or 3 (the status could not be read).`,
 		Args: cobra.NoArgs,
 	}
 	flags := addCommonFlags(command)
@@ -70,7 +70,7 @@ func fetchStatus(ctx context.Context, flags *commonFlags) (adminapi.ClusterStatu
 		return adminapi.ClusterStatus{}, err
 	}
 	defer admin.Close()
-	return admin.GetStatus(ctx)
+	return admin.GetStatusWithHealth(ctx)
 }
 
 // isDegraded ignores a missing leader, which every rotation causes for a moment.
@@ -93,11 +93,16 @@ func getExposureAge(status adminapi.ClusterStatus) time.Duration {
 }
 
 func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) error {
+	servingErr, nodeFaults := checkNodesCanServe(status), listNodeFaults(status)
 	switch degradedCount, exposureAge := countDegradedShards(status), getExposureAge(status); {
 	case status.UnavailableShardCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkCritical}
 	case status.IsPlacementOmitted:
 		return exitError{adminapi.ErrPlacementOmitted, checkUnknown}
+	case servingErr != nil:
+		return exitError{servingErr, checkCritical}
+	case len(nodeFaults) > 0:
+		return exitError{errors.New(nodeFaults[0]), checkWarning}
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationObstacle() != "":
@@ -118,6 +123,7 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 		qualifier = "at least "
 	}
 	printSizes(table, status)
+	printNodeHealth(table, status)
 	fmt.Fprintf(table, "Shards:\t%d data and 1 system; %d degraded, %d unavailable\n", status.ShardCount, degradedCount, status.UnavailableShardCount)
 	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
 	if len(status.RefillingNodes) > 0 {

@@ -84,6 +84,8 @@ func checkNodesExist(roster adminapi.Roster, ids []wire.NodeID) error {
 type probedNode struct {
 	adminapi.Node
 	IsReady bool `json:"is_ready"`
+	// Health is set only by "node list".
+	Health adminapi.NodeHealth `json:"health"`
 	// isRunning also covers a node that reports itself not ready because a third of its peers are down.
 	isRunning bool
 }
@@ -137,14 +139,24 @@ func newNodeListCommand() *cobra.Command {
 			return err
 		}
 		nodes := s.probeNodes(ctx, roster)
+		health, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
+		if err != nil {
+			return err
+		}
+		for _, reported := range health.Nodes {
+			if index, exists := slices.BinarySearchFunc(nodes, reported.ID, func(node probedNode, id wire.NodeID) int { return cmp.Compare(node.ID, id) }); exists {
+				nodes[index].Health = reported
+			}
+		}
 		if *isJSON {
 			return s.printJSON(map[string]any{"nodes": nodes})
 		}
 		table := newTable(s.output)
-		fmt.Fprintln(table, "ID\tSTATE\tREADY\tADDRESS\tPUBLIC URL\tHOST\tZONE")
+		fmt.Fprintln(table, "ID\tSTATE\tREADY\tADDRESS\tPUBLIC URL\tHOST\tZONE\tVERSION\tCERTIFICATE EXPIRY")
 		for _, node := range nodes {
-			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\t%s\n", node.ID, getNodeState(node.Node), node.IsReady, formatText(node.Address),
-				formatText(node.PublicURL), formatText(node.Host), formatText(cmp.Or(node.Zone, "-")))
+			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%s\n", node.ID, getNodeState(node.Node), node.IsReady, formatText(node.Address),
+				formatText(node.PublicURL), formatText(node.Host), formatText(cmp.Or(node.Zone, "-")),
+				formatText(cmp.Or(node.Health.SoftwareVersion, "-")), formatTime(node.Health.CertificateExpiresAt))
 		}
 		return table.Flush()
 	})

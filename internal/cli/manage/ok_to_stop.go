@@ -38,7 +38,7 @@ until its group rotates. The answer is not a lock: stop nodes from one place at 
 			return err
 		}
 		check := func() (bool, string, error) {
-			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
+			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
 			obstacle := checkGroupsCanSpare(status, ids)
 			if obstacle == nil {
 				obstacle = checkDownShare(s.probeNodes(ctx, roster), ids)
@@ -79,7 +79,7 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 			return fmt.Errorf("shard %d would have %d of %d members active, and needs %d", shard.Shard, len(remaining), len(shard.Members), requiredCount)
 		}
 	}
-	return nil
+	return status.CheckDisksCanSpare(ids)
 }
 
 // checkDownShare protects the copies. Groups are drawn again from the nodes that answer, so they stay healthy

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -22,6 +23,12 @@ type NodeHealth struct {
 	IsReachable    bool         `json:"is_reachable"`
 	IsReady        bool         `json:"is_ready"`
 	CatalogVersion wire.Version `json:"catalog_version,string"`
+
+	SoftwareVersion      string    `json:"software_version,omitempty"`
+	CertificateExpiresAt time.Time `json:"certificate_expires_at,omitzero"`
+	IsCertificateExpired bool      `json:"is_certificate_expired"`
+	IsDiskStalled        bool      `json:"is_disk_stalled"`
+	IsDiskFull           bool      `json:"is_disk_full"`
 }
 
 // GetClusterHealth describes every node. It needs no shard to be available.

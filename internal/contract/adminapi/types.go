@@ -47,6 +47,8 @@ type ClusterStatus struct {
 	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
+	// NodeHealth is set only by Client.GetStatusWithHealth.
+	NodeHealth []NodeHealth `json:"node_health,omitempty"`
 }
 
 // GetActiveNodeCount returns the node count from which the group size and the copy count follow, at least 1.

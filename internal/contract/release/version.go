@@ -1,10 +1,16 @@
 // Package release tells the programs which version they are.
 package release
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"sync"
+)
 
-// GetVersion returns linkedVersion unless it is empty, and otherwise the module version of the build.
-func GetVersion(linkedVersion string) string {
+// linkedVersion is set by scripts/release, with the linker's -X flag.
+var linkedVersion string
+
+// GetVersion returns the version of a release, and otherwise the module version of the build.
+var GetVersion = sync.OnceValue(func() string {
 	if linkedVersion != "" {
 		return linkedVersion
 	}
@@ -12,4 +18,4 @@ func GetVersion(linkedVersion string) string {
 		return info.Main.Version
 	}
 	return "(devel)"
-}
+})

@@ -7,6 +7,13 @@ type NodeReportRequest struct{}
 
 // NodeReport is the health of one node. It must reveal no placement, because a stale catalog may authorize its reader.
 type NodeReport struct {
+	SoftwareVersion string
+	// CertificateExpiresAt is zero for a node without TLS.
+	CertificateExpiresAt Timestamp
+	// IsDiskStalled means that a synced write for this report did not complete in time.
+	IsDiskStalled bool
+	IsDiskFull    bool
+
 	IsReady        bool
 	CatalogVersion Version
 }

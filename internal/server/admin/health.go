@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -24,6 +25,9 @@ func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
 	if report == nil {
 		return health
 	}
+	health.SoftwareVersion, health.CertificateExpiresAt = report.SoftwareVersion, convertTimestamp(report.CertificateExpiresAt)
+	health.IsCertificateExpired = report.CertificateExpiresAt != 0 && time.Now().After(health.CertificateExpiresAt)
+	health.IsDiskStalled, health.IsDiskFull = report.IsDiskStalled, report.IsDiskFull
 	health.IsReady, health.CatalogVersion = report.IsReady, report.CatalogVersion
 	return health
 }

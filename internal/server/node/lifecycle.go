@@ -17,6 +17,7 @@ const DrainTimeout = 10 * time.Second
 // servedOperations adds the lifecycle of the process to the readiness of the protocol code.
 type servedOperations struct {
 	*core.Node
+	store      *storage.Store
 	isStopping atomic.Bool
 }
 
@@ -24,7 +25,7 @@ type servedOperations struct {
 func (s *servedOperations) GetNodeStatus() api.NodeStatus {
 	status := s.Node.GetNodeStatus()
 	_, isInRoster := admin.FindNode(status.Nodes, status.ID)
-	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load()
+	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load() && !s.store.IsStalled()
 	return status
 }
 

@@ -9,14 +9,15 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/transport"
 )
 
-func newRegistry(peers *transport.Transport, store *storage.Store, service *admin.Service) *prometheus.Registry {
+func (n *Node) newRegistry(service *admin.Service) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collectors.NewGoCollector(),
 		&clusterCollector{service: service},
-		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addTransport(peers.GetCounters()) }),
-		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addStorage(store.GetStatistics()) }),
+		prometheus.CollectorFunc(n.collectProcessMetrics),
+		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addTransport(n.transport.GetCounters()) }),
+		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addStorage(n.store.GetStatistics()) }),
 	)
 	return registry
 }
@@ -68,5 +69,5 @@ func (sink metricSink) addStorage(statistics storage.Statistics) {
 	sink.addCounter("storage_failed_reads_total", "Point reads of a damaged or unreadable value.", statistics.FailedReadCount)
 	sink.addGauge("storage_queued_write_bytes", "Size of the writes that wait for the disk.", float64(statistics.QueuedWriteBytes))
 	sink.addGauge("storage_disk_bytes", "Size of the database's files.", float64(statistics.DiskBytes))
-	sink.addFlag("storage_overloaded", "1 if free space is low or the write queue is full.", statistics.IsOverloaded)
+	sink.addFlag("storage_overloaded", "1 if free space is low or the write queue is full or stalled.", statistics.IsOverloaded)
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -35,6 +36,8 @@ type Node struct {
 	resources resources
 
 	shutdownDelay time.Duration
+	// isListening is set after server. Peers can ask for a report before that.
+	isListening atomic.Bool
 	// stopAgent returns once the rosterAgent has ended.
 	stopAgent func()
 }
@@ -93,6 +96,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 	if err != nil {
 		return err
 	}
+	n.served.store = n.store
 	n.network.Network = n.transport
 	if err := n.startCore(configuration, loaded); err != nil {
 		return err
@@ -110,10 +114,11 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		AllowPlaintextTokens: configuration.AllowPlaintextTokens,
 		MemoryLimit:          n.resources.memoryLimit,
 		MaxConnections:       n.resources.maxConnections,
-		Registry:             newRegistry(n.transport, n.store, service),
+		Registry:             n.newRegistry(service),
 		Logger:               n.logger,
 	})
 	if err == nil {
+		n.isListening.Store(true)
 		n.startAgent(&rosterAgent{
 			service: service, configuration: configuration, logger: n.logger, privateKey: loaded.privateKey, setPrivateKey: n.transport.SetPrivateKey,
 		})
@@ -142,6 +147,8 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize})
 		if n.served.Node = n.core; err == nil {
 			n.core.AddReporter(n.served.reportReadiness)
+			n.core.AddReporter(n.reportDisk)
+			n.core.AddReporter(n.reportProcess)
 		}
 		results <- err
 	})

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,7 @@ type writeRequest struct {
 	mutations []env.Mutation
 	onDurable func()
 	size      int64
+	isProbe   bool
 }
 
 // Write implements env.Disk.
@@ -45,8 +47,13 @@ func (s *Store) Write(mutations []env.Mutation, onDurable func()) {
 			Cause: fmt.Errorf("more than %d MiB of writes are waiting for the disk", maxQueuedWriteBytes>>20)})
 	}
 	if s.GetFailure() == nil {
-		s.writes.add(writeRequest{mutations, onDurable, size})
+		s.writes.add(writeRequest{mutations: mutations, onDurable: onDurable, size: size})
 	}
+}
+
+// Probe is a Write that changes no key, but always checks the files, measures the free space, writes and syncs.
+func (s *Store) Probe(onDurable func()) {
+	s.writes.add(writeRequest{onDurable: onDurable, isProbe: true})
 }
 
 // IsOverloaded implements env.Disk.
@@ -105,7 +112,12 @@ func (s *Store) runWriter() {
 // commitGroup syncs only the last batch. That covers the earlier ones, because Pebble writes its log in order
 // and syncs a log file before it starts the next.
 func (s *Store) commitGroup(group []writeRequest, needsSync bool) error {
-	if time.Since(s.inventoryCheckedAt) >= inventoryInterval {
+	hasProbe := slices.ContainsFunc(group, func(request writeRequest) bool { return request.isProbe })
+	if hasProbe {
+		s.hasUnsyncedWrites = true
+		s.freeSpace.measureLevel()
+	}
+	if hasProbe || time.Since(s.inventoryCheckedAt) >= inventoryInterval {
 		if err := s.checkInventory(); err != nil {
 			return err
 		}

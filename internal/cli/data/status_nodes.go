@@ -1,0 +1,69 @@
+package data
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const maxListedNodes = 10
+
+func formatNodeList(ids []wire.NodeID) string {
+	if len(ids) > maxListedNodes {
+		return fmt.Sprintf("nodes %v and %d more", ids[:maxListedNodes], len(ids)-maxListedNodes)
+	}
+	return fmt.Sprintf("nodes %v", ids)
+}
+
+// listNodeFaults describes each kind of fault that a running node reports.
+func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
+	addFault := func(description string, hasFault func(adminapi.NodeHealth) bool) {
+		if ids := status.SelectNodes(hasFault); len(ids) > 0 {
+			faults = append(faults, formatNodeList(ids)+" "+description)
+		}
+	}
+	addFault("have a stalled disk", func(node adminapi.NodeHealth) bool { return node.IsDiskStalled })
+	addFault("have a full disk", func(node adminapi.NodeHealth) bool { return node.IsDiskFull })
+	addFault("have an expired TLS certificate", func(node adminapi.NodeHealth) bool { return node.IsCertificateExpired })
+	return faults
+}
+
+// checkNodesCanServe returns an error if the nodes' faults leave no way to write, or no node that clients trust.
+func checkNodesCanServe(status adminapi.ClusterStatus) error {
+	trusted := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsReachable && !node.IsCertificateExpired })
+	if len(status.NodeHealth) > 0 && len(trusted) == 0 {
+		return errors.New("every node that answered has an expired TLS certificate")
+	}
+	return status.CheckDisksAcceptWrites()
+}
+
+func printNodeHealth(table io.Writer, status adminapi.ClusterStatus) {
+	versionCounts := map[string]int{}
+	var expiring adminapi.NodeHealth
+	for _, node := range status.NodeHealth {
+		if node.IsReachable {
+			versionCounts[node.SoftwareVersion]++
+		}
+		if expiry := node.CertificateExpiresAt; !expiry.IsZero() && (expiring.CertificateExpiresAt.IsZero() || expiry.Before(expiring.CertificateExpiresAt)) {
+			expiring = node
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(versionCounts)) {
+		fmt.Fprintf(table, "Software:\t%q on %d of %d nodes\n", version, versionCounts[version], len(status.NodeHealth))
+	}
+	if !expiring.CertificateExpiresAt.IsZero() {
+		fmt.Fprintf(table, "Certificates:\tfirst expiry at %s, on node %d\n", expiring.CertificateExpiresAt.UTC().Format(time.RFC3339), expiring.ID)
+	}
+	if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable }); len(ids) > 0 {
+		fmt.Fprintf(table, "Unreachable:\t%s\n", formatNodeList(ids))
+	}
+	for _, fault := range listNodeFaults(status) {
+		fmt.Fprintf(table, "Fault:\t%s\n", fault)
+	}
+}

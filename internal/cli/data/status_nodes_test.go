@@ -1,0 +1,32 @@
+package data
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestFaultOfOneNodeWarnsAndOfAllNodesIsCritical(t *testing.T) {
+	for text, faulty := range map[string]adminapi.NodeHealth{
+		"have a stalled disk":             {IsDiskStalled: true},
+		"have a full disk":                {IsDiskFull: true},
+		"have an expired TLS certificate": {IsCertificateExpired: true},
+	} {
+		for expectedCode, nodes := range map[int][]adminapi.NodeHealth{checkWarning: {{}, {}, faulty}, checkCritical: {faulty, faulty, faulty}} {
+			for index := range nodes {
+				nodes[index].ID, nodes[index].IsReachable, nodes[index].IsReady = wire.NodeID(index), true, true
+			}
+			status := adminapi.ClusterStatus{NodeCount: len(nodes), NodeHealth: nodes}
+			var output strings.Builder
+			if err := printStatus(&output, status, false); err != nil || !strings.Contains(output.String(), "2] "+text) {
+				t.Errorf("got %q and %v, expected %q", output.String(), err, text)
+			}
+			if err, _ := errors.AsType[exitError](checkStatus(status, 0)); err.code != expectedCode {
+				t.Errorf("nodes that %s gave exit code %d, expected %d", text, err.code, expectedCode)
+			}
+		}
+	}
+}
