@@ -181,3 +181,13 @@ func setSocketOption(connection syscall.RawConn, set func(descriptor int) error)
 	controlErr := connection.Control(func(descriptor uintptr) { err = set(int(descriptor)) })
 	return errors.Join(controlErr, err)
 }
+
+// deferPortSelection makes connect, and not bind, select the source port of a stream. A port that bind selects
+// is unusable for every other destination, also during TIME_WAIT.
+func deferPortSelection(_, _ string, connection syscall.RawConn) error {
+	var optionErr error
+	controlErr := connection.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+	})
+	return errors.Join(controlErr, optionErr)
+}

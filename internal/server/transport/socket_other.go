@@ -2,6 +2,11 @@
 
 package transport
 
+import "syscall"
+
+// deferPortSelection does nothing, since only Linux has IP_BIND_ADDRESS_NO_PORT.
+func deferPortSelection(string, string, syscall.RawConn) error { return nil }
+
 // datagramWriter makes one system call for each datagram, since only Linux has sendmmsg.
 type datagramWriter struct{}
 

@@ -132,7 +132,7 @@ func (t *Transport) openStream(stream *outboundStream) (*streamConnection, error
 
 // dialStream closes the socket of a failed attempt when setup is cancelled.
 func (t *Transport) dialStream(setup context.Context, p *peer, s *session) (*streamConnection, error) {
-	dialer := net.Dialer{KeepAlive: -1}
+	dialer := net.Dialer{KeepAlive: -1, Control: deferPortSelection}
 	if local := t.GetAddress().Addr(); !local.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.AsSlice(), Zone: local.Zone()}
 	}
