@@ -107,7 +107,7 @@ func TestNodeWithoutClusterTimeDoesNotTrustItsClock(t *testing.T) {
 	f := startClockFixture(t)
 	f.Crash(2)
 	f.StepClock(2, time.Hour)
-	dropped := dropMessages(f, func(sent message, _ *wire.StatusRequest) bool { return sent.from == 2 && sent.to > 2 })
+	dropped := dropMessages(f, func(sent message, _ *wire.ClockRequest) bool { return sent.from == 2 && sent.to > 2 })
 	f.Restart(2)
 	f.RunFor(20 * time.Second)
 	_, err := runCall(f, 2, api.Operations.MeasureClusterTime)
@@ -120,15 +120,4 @@ func TestNodeWithoutClusterTimeDoesNotTrustItsClock(t *testing.T) {
 	f.require(errors.Is(err, api.ErrUnavailable), "the write returned %v, expected an error that clients retry", err)
 	f.StepClock(2, time.Hour)
 	f.requireCorrectClusterTime(2)
-}
-
-// A release without cluster time answers a request for its clock with a redirect.
-func TestClusterTimeAmongNodesOfEarlierRelease(t *testing.T) {
-	f := startClockFixture(t)
-	dropMessages(f, func(sent message, _ *wire.StatusRequest) bool {
-		reply := wire.Envelope{IsReply: true, RequestID: sent.RequestID, Body: &wire.Refusal{Reason: wire.RefusalWrongGroup}}
-		f.Schedule(0, func() { f.deliver(message{reply, sent.to, sent.from}) })
-		return true
-	})
-	f.requireCorrectClusterTime(0)
 }

@@ -87,12 +87,12 @@ func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done f
 			if _, hasReplied := origins[node]; hasReplied {
 				continue
 			}
-			race.Call(node, &wire.StatusRequest{}, func(reply wire.Value) {
-				wallTime, isValid := s.parseClockReply(reply)
+			race.Call(node, &wire.ClockRequest{}, func(body wire.Value) {
+				reply, isValid := body.(*wire.ClockReply)
 				if !isValid || clock.Now()-sentAt > maxClockRoundTrip {
 					return
 				}
-				origins[node] = wallTime.Add(-(sentAt + clock.Now()) / 2)
+				origins[node] = reply.WallTime.Add(-(sentAt + clock.Now()) / 2)
 				if origin, exists := findMajorityTime(slices.Collect(maps.Values(origins)), len(nodes)); exists {
 					race.Finish()
 					s.setClusterTime(origin)
@@ -104,16 +104,8 @@ func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done f
 	s.endpoint.StartRace(race)
 }
 
-// parseClockReply returns the responder's wall clock. A release without cluster time refuses the request, and
-// counts as agreeing with this node, so that a cluster of mixed releases can take a cutoff.
-func (s *Store) parseClockReply(reply wire.Value) (wallTime wire.Timestamp, isValid bool) {
-	switch reply := reply.(type) {
-	case *wire.ShardStatus:
-		return reply.GroupDrawnAt, true
-	case *wire.Refusal:
-		return s.endpoint.GetLocalTimestamp(), reply.Reason == wire.RefusalWrongGroup
-	}
-	return 0, false
+func (s *Store) handleClock(caller rpc.Caller, _ *wire.ClockRequest) {
+	caller.Reply(&wire.ClockReply{WallTime: s.endpoint.GetLocalTimestamp()})
 }
 
 func (s *Store) setClusterTime(origin wire.Timestamp) {

@@ -28,10 +28,6 @@ func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 }
 
 func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
-	if request.Group == (wire.GroupAddress{}) {
-		caller.Reply(&wire.ShardStatus{GroupDrawnAt: s.endpoint.GetLocalTimestamp()})
-		return
-	}
 	s.serveBehindBarrier(caller, request.Group, func(state *index.State) {
 		g, bounds := s.findGroup(request.Group), s.directory.GetPlacementBounds()
 		drawnAt := bounds.Correct(g.descriptor.DrawnAt)

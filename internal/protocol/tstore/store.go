@@ -120,6 +120,7 @@ func (s *Store) registerHandlers() {
 	rpc.Handle(s.endpoint, s.handleFollow)
 	rpc.Handle(s.endpoint, s.handleProbe)
 	rpc.Handle(s.endpoint, s.handlePrecopy)
+	rpc.Handle(s.endpoint, s.handleClock)
 	rpc.Handle(s.endpoint, s.handleStatus)
 	rpc.Handle(s.endpoint, s.handleView)
 	rpc.Handle(s.endpoint, s.handleDiagnosis)

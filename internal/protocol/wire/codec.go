@@ -99,6 +99,7 @@ var messageTypes = []Value{
 	new(StatusRequest), new(ShardStatus), new(GossipRequest), new(DirectoryUpdate), new(CatalogRequest),
 	new(NodeReportRequest), new(NodeReport),
 	new(DiagnosisRequest), new(Diagnosis),
+	new(ClockRequest), new(ClockReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -111,8 +111,7 @@ type RewriteRequest struct {
 	RelocateBefore Timestamp
 }
 
-// StatusRequest asks a member for its ShardStatus. With the zero Group, which names no group, it asks any node
-// for its wall clock, and the reply has only that time, as GroupDrawnAt.
+// StatusRequest asks a member for its ShardStatus.
 type StatusRequest struct {
 	Group GroupAddress
 }
