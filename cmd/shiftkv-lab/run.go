@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/lab/namespace"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/runner"
@@ -23,8 +23,6 @@ import (
 
 // loadGCPercent trades memory for fewer collections in the load generator, which show as client latency.
 const loadGCPercent = 400
-
-var stopSignals = []os.Signal{syscall.SIGINT, syscall.SIGTERM}
 
 type runFlags struct {
 	overrides                      scenario.Overrides
@@ -92,7 +90,7 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 		return err
 	}
 	options.Progress = command.ErrOrStderr()
-	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
+	ctx, stop := signal.NotifyContext(command.Context(), signals.CommandSignals...)
 	previousGCPercent := debug.SetGCPercent(loadGCPercent)
 	err = runner.Run(ctx, options)
 	debug.SetGCPercent(previousGCPercent)
@@ -108,9 +106,9 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 }
 
 func runInNamespace() error {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, stopSignals...)
-	code, err := namespace.Reexecute(os.Args[1:], signals)
+	received := make(chan os.Signal, 1)
+	signal.Notify(received, signals.CommandSignals...)
+	code, err := namespace.Reexecute(os.Args[1:], received)
 	if code != 0 {
 		return exitCodeError(code)
 	}

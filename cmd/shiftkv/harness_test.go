@@ -39,11 +39,17 @@ type process struct {
 
 func startProcess(t *testing.T, arguments ...string) *process {
 	t.Helper()
+	return startConfiguredProcess(t, func(*exec.Cmd) {}, arguments...)
+}
+
+func startConfiguredProcess(t *testing.T, configure func(*exec.Cmd), arguments ...string) *process {
+	t.Helper()
 	executable, err := os.Executable()
 	requireNoError(t, err)
 	started := &process{command: exec.Command(executable, arguments...), exited: make(chan struct{})}
 	started.command.Env = append(os.Environ(), runMainVariable+"=1")
 	started.command.Stdout, started.command.Stderr = &started.stdout, &started.stderr
+	configure(started.command)
 	requireNoError(t, started.command.Start())
 	go func() {
 		_ = started.command.Wait() // requireExit reads ProcessState.

@@ -4,15 +4,21 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/data"
 	"github.com/jorvik-press/shiftkv/internal/cli/manage"
 	"github.com/jorvik-press/shiftkv/internal/cli/setup"
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/contract/release"
 )
+
+// exitBrokenPipe is what a shell reports for a process that SIGPIPE has ended.
+const exitBrokenPipe = 128 + int(syscall.SIGPIPE)
 
 // exitCoder is an error that selects the exit code of the process.
 type exitCoder interface {
@@ -21,9 +27,14 @@ type exitCoder interface {
 }
 
 func main() {
+	// A write to a closed pipe then returns an error, so a command cleans up and a node keeps running.
+	signals.Discard(syscall.SIGPIPE)
 	err := newRootCommand().Execute()
 	if err == nil {
 		return
+	}
+	if cause, isPathError := errors.AsType[*fs.PathError](err); isPathError && cause.Path == os.Stdout.Name() && errors.Is(cause, syscall.EPIPE) {
+		os.Exit(exitBrokenPipe)
 	}
 	fmt.Fprintln(os.Stderr, "shiftkv:", err)
 	if coder, hasExitCode := errors.AsType[exitCoder](err); hasExitCode {

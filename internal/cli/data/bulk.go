@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 )
 
 const (
@@ -67,9 +66,8 @@ func (flags *bulkFlags) runWithCluster(command *cobra.Command, run func(context.
 		return err
 	}
 	defer cluster.Client.Close()
-	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signals.NewCommandContext(command.Context())
 	defer stop()
-	context.AfterFunc(ctx, stop)
 	if err := flags.connectCluster(ctx, &cluster); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 )
 
 const defaultTimeout = 10 * time.Second
@@ -65,7 +66,9 @@ func (flags *commonFlags) runWithClient(
 		return err
 	}
 	defer cluster.Close()
-	ctx, cancel := context.WithTimeout(command.Context(), settings.Timeout)
+	ctx, stop := signals.NewCommandContext(command.Context())
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
 	defer cancel()
 	return run(ctx, cluster)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -50,7 +51,13 @@ func setRunner(command *cobra.Command, run runFunc) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return run(command.Context(), &session{settings: settings, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, arguments)
+		ctx, stop := signals.NewCommandContext(command.Context())
+		defer stop()
+		err = run(ctx, &session{settings: settings, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, arguments)
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("interrupted, and the cluster continues what it has started: %w", err)
+		}
+		return err
 	}
 	return command
 }
@@ -141,7 +148,9 @@ func (s *session) waitUntil(ctx context.Context, check func() (isMet bool, progr
 		if err == nil && isMet {
 			return nil
 		}
-		if sleep(ctx, min(max(time.Since(startedAt)/10, minPollInterval), maxPollInterval)) != nil {
+		if err := sleep(ctx, min(max(time.Since(startedAt)/10, minPollInterval), maxPollInterval)); errors.Is(err, context.Canceled) {
+			return errors.New(lastProgress)
+		} else if err != nil {
 			return notMetError{fmt.Errorf("the timeout expired while waiting: %s", lastProgress)}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/node"
 )
@@ -49,6 +50,7 @@ func runClusterInit(command *cobra.Command, rosterPath, outputPath string, optio
 	if err != nil {
 		return err
 	}
+	defer signals.HoldFirst(command.Context())()
 	if err := config.WriteGenesis(outputPath, genesis); err != nil {
 		return err
 	}

@@ -2,10 +2,7 @@
 package setup
 
 import (
-	"context"
 	"fmt"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -44,11 +41,4 @@ func rejectZeroFlags(command *cobra.Command, names ...string) error {
 		}
 	}
 	return nil
-}
-
-// newStopContext ends at the first SIGINT or SIGTERM. A second signal then terminates the process.
-func newStopContext(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, stop := signal.NotifyContext(parent, syscall.SIGINT, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	return ctx, stop
 }

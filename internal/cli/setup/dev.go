@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/devcluster"
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
@@ -15,7 +16,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster",
-		Long: `Run a cluster on loopback, with one "shiftkv serve" process for each node, until SIGINT or SIGTERM.
+		Long: `Run a cluster on loopback, with one "shiftkv serve" process for each node, until SIGINT, SIGTERM or SIGHUP.
 
 An existing directory is resumed with its own node count, ports and settings. Once the cluster
 serves, DIR/cluster.json has its token, URLs and process IDs. A node that exits is not restarted.`,
@@ -29,7 +30,7 @@ serves, DIR/cluster.json has its token, URLs and process IDs. A node that exits 
 			if err != nil {
 				return err
 			}
-			ctx, stop := newStopContext(command.Context())
+			ctx, stop := signals.NewCommandContext(command.Context())
 			defer stop()
 			return devcluster.Run(ctx, options, executable, command.ErrOrStderr())
 		},

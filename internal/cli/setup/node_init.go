@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/node"
 )
@@ -50,6 +51,7 @@ func runNodeInit(command *cobra.Command, options node.InitializeOptions) (err er
 			return err
 		}
 	}
+	defer signals.HoldFirst(command.Context())()
 	entry, err := node.Initialize(options)
 	if err != nil {
 		return err

@@ -2,9 +2,11 @@ package setup
 
 import (
 	"log/slog"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/node"
 )
@@ -14,7 +16,7 @@ func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve --config FILE",
 		Short: "Run a node",
-		Long: `Run a node until SIGINT or SIGTERM. The log goes to standard error.
+		Long: `Run a node until SIGINT or SIGTERM. SIGHUP has no effect. The log goes to standard error.
 
 Exit code 78 means that a restart cannot help: the configuration is invalid, or the data
 directory is damaged or belongs to another node. The last message says what to do.`,
@@ -27,7 +29,8 @@ directory is damaged or belongs to another node. The last message says what to d
 }
 
 func runServe(command *cobra.Command, configPath string) error {
-	ctx, stop := newStopContext(command.Context())
+	signals.Discard(syscall.SIGHUP)
+	ctx, stop := signals.NewStopContext(command.Context())
 	defer stop()
 	configuration, err := config.LoadNode(configPath)
 	if err != nil {
