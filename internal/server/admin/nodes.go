@@ -93,6 +93,9 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		}
 	}
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+		if err := config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)); err != nil {
+			return update, adminapi.ErrRefused.WithDetail("%v", err)
+		}
 		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
 		return update, err
 	})
@@ -108,6 +111,9 @@ func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID
 		owner, isUsed, isLatest := findInitialKey(initialKeys, node.PublicKeys[0])
 		switch {
 		case index >= 0 && (slices.Contains(roster[index].PublicKeys, node.PublicKeys[0]) || isLatest && owner == roster[index].ID):
+			if err := planCorrection(&update, roster, index, node); err != nil {
+				return nil, update, err
+			}
 			ids = append(ids, roster[index].ID)
 			continue
 		case index >= 0 && slices.Contains(replaces, roster[index].ID):

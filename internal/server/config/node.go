@@ -25,6 +25,7 @@ type Node struct {
 	ClusterFile   string
 	DataDirectory string
 	AuditFile     string
+	PeerAddresses PeerAddresses
 	// PeerListen is empty if the node listens for peers on its roster address.
 	PeerListen   string
 	PublicListen string
@@ -66,7 +67,7 @@ func LoadNode(path string) (Node, error) {
 		_, err := parseText(text)
 		return ResolvePath(directory, text), err
 	}
-	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "audit_file", "shutdown_delay", "peer_listen",
+	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "audit_file", "shutdown_delay", "peer_listen", "peer_addresses",
 		"public_listen", "admin_listen", "memory_limit", "cache_size", "public_tls", "admin_tls", "allow_plaintext_tokens", "max_connections", "log_level")
 	node := Node{
 		KeyFile:              readOptional(fields, "key_file", parsePath, ResolvePath(directory, DefaultKeyFile)),
@@ -74,6 +75,7 @@ func LoadNode(path string) (Node, error) {
 		DataDirectory:        readOptional(fields, "data_directory", parsePath, ResolvePath(directory, DefaultDataDirectory)),
 		AuditFile:            readOptional(fields, "audit_file", parsePath, ResolvePath(directory, DefaultAuditFile)),
 		ShutdownDelay:        readOptional(fields, "shutdown_delay", newDurationParser(time.Millisecond), DefaultShutdownDelay),
+		PeerAddresses:        readPeerAddresses(fields),
 		PeerListen:           readOptional(fields, "peer_listen", ParseListenAddress, ""),
 		PublicListen:         readOptional(fields, "public_listen", ParseListenAddress, DefaultPublicListen),
 		AdminListen:          readOptional(fields, "admin_listen", ParseListenAddress, DefaultAdminListen),

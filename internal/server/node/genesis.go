@@ -48,7 +48,7 @@ func NewGenesis(roster []config.RosterEntry, options GenesisOptions) (genesis wi
 	for index, entry := range roster {
 		genesis.Nodes = append(genesis.Nodes, entry.ToNode(wire.NodeID(index)))
 	}
-	return genesis, token, nil
+	return genesis, token, config.CheckAddressFamily(genesis.Nodes)
 }
 
 // Validate checks the options for a cluster of nodeCount nodes.

@@ -30,6 +30,12 @@ func loadIdentity(configuration config.Node) (identity, error) {
 		return identity{}, fmt.Errorf(`no node in %s has the public key %s of %s: unless the node was removed, copy the output of "shiftkv cluster export" there`,
 			configuration.ClusterFile, config.FormatPublicKey(config.GetPublicKey(privateKey)), configuration.KeyFile)
 	}
+	self.Address = configuration.PeerAddresses.GetAddress(self)
+	if configuration.PeerAddresses != nil {
+		if err := config.CheckAddressFamily(configuration.PeerAddresses.ApplyToRoster(config.GetLatestRoster(genesis))); err != nil {
+			return identity{}, fmt.Errorf("peer_addresses: %w", err)
+		}
+	}
 	return identity{privateKey, genesis, self}, nil
 }
 

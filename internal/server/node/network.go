@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 // batchedNetwork holds the messages of a batch until the batch has ended. The flush of one batch runs
@@ -29,4 +30,15 @@ func (n *batchedNetwork) releaseMessages() {
 	}
 	clear(n.held)
 	n.held = n.held[:0]
+}
+
+// readdressedNetwork applies the configured addresses to each roster.
+type readdressedNetwork struct {
+	env.Network
+	addresses config.PeerAddresses
+}
+
+// SetRoster implements env.Network.
+func (n readdressedNetwork) SetRoster(nodes []wire.Node) {
+	n.Network.SetRoster(n.addresses.ApplyToRoster(nodes))
 }

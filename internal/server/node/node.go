@@ -97,7 +97,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		return err
 	}
 	n.served.store = n.store
-	n.network.Network = n.transport
+	n.network.Network = readdressedNetwork{n.transport, configuration.PeerAddresses}
 	if err := n.startCore(configuration, loaded); err != nil {
 		return err
 	}

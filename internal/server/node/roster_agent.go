@@ -51,6 +51,9 @@ type rosterAgent struct {
 // run returns when ctx ends.
 func (a *rosterAgent) run(ctx context.Context) {
 	a.savedNodes, a.savedVersion = config.GetLatestRoster(a.service.Genesis), max(1, a.service.Genesis.LaterVersion)
+	if status, err := a.service.GetNodeStatus(ctx); err == nil {
+		a.warnAboutEdits(status)
+	}
 	var loggedAt time.Time
 	for sleepUntilDone(ctx, rosterPollInterval) {
 		err := a.pollRoster(ctx)
@@ -76,19 +79,20 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var saveErr error
+	var updateErr error
 	if a.isSaveDue(status.CatalogVersion, len(status.Nodes), time.Now()) {
-		saveErr = a.saveRoster(status.Nodes, status.CatalogVersion)
+		updateErr = a.saveRoster(status.Nodes, status.CatalogVersion)
 	}
 	self, _ := admin.FindNode(status.Nodes, status.ID)
 	step := getNextStep(self)
+	updateErr = errors.Join(updateErr, a.correctOwnEntry(ctx, status))
 	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
-		return saveErr
+		return updateErr
 	}
 	if !sleepUntilDone(ctx, rand.N(contentionDelay*time.Duration(countNodesAtStep(status.Nodes, step)))) {
 		return nil
 	}
-	return errors.Join(saveErr, a.performStep(ctx, status.ID))
+	return errors.Join(updateErr, a.performStep(ctx, status.ID))
 }
 
 // performStep acts only on a linearizable catalog, and commits only if that catalog is still current.

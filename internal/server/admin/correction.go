@@ -1,0 +1,23 @@
+package admin
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// planCorrection gives roster[index] the public URL, the host and the zone of a repeated entry.
+func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, entry wire.Node) error {
+	node := &roster[index]
+	if node.PublicURL == entry.PublicURL && node.Host == entry.Host && node.Zone == entry.Zone {
+		return nil
+	}
+	if owner := slices.IndexFunc(roster, func(other wire.Node) bool { return other.ID != node.ID && other.PublicURL == entry.PublicURL }); owner >= 0 {
+		return adminapi.ErrRefused.WithDetail("the node at %s has the public URL of node %d", node.Address, roster[owner].ID)
+	}
+	node.PublicURL, node.Host, node.Zone = entry.PublicURL, entry.Host, entry.Zone
+	update.PutNodes = append(update.PutNodes, *node)
+	return nil
+}
