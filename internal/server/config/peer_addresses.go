@@ -47,10 +47,8 @@ func (overrides PeerAddresses) ApplyToRoster(nodes []wire.Node) []wire.Node {
 func CheckAddressFamily(nodes []wire.Node) error {
 	var first netip.AddrPort
 	for _, node := range nodes {
-		address, err := netip.ParseAddrPort(node.Address)
+		address, _ := netip.ParseAddrPort(node.Address) // ParsePeerAddress has checked it.
 		switch first = cmp.Or(first, address); {
-		case err != nil:
-			return err
 		case address.Addr().Zone() != "":
 			return fmt.Errorf("the address %s has an IPv6 zone: use a global or a unique local address", address)
 		case address.Addr().Is4() != first.Addr().Is4():
