@@ -1,19 +1,19 @@
-# The whole job, for several machines: 4,096 nodes with default settings, 150,000 reads/s and 5,000 writes/s,
-# and 2% crashing. 409 nodes are blocked for 10 minutes, and then 409 are flooded for 10 minutes. It holds a
-# tenth of the 200 million keys.
+# The whole job, for several machines: 4,096 nodes with default settings, 200 million keys, 150,000 reads/s and 5,000
+# writes/s. 409 nodes are blocked for 5 minutes, and then 409 are flooded for 5 minutes at 25 times their normal rate.
+# Meanwhile 2% crash, and one machine's nodes are all killed and restarted. The schedule takes 796 s.
 nodes: 4096
-duration: 20m10s
+duration: 10m
 
 schedule:
-  startup: 15s
-  preload: 345s
-  snapshot: 30s
+  startup: 30s
+  preload: 1s
+  snapshot: 25s
   rotation: 80s
   recovery: 20s
   final_read: 30s
 
 keys:
-  count: 20000000
+  count: 200000000
 
 workload:
   reads_per_node: 36.62
@@ -21,11 +21,12 @@ workload:
   ramp_up: 45s
 
 attacks:
-  - {mode: block, target: hottest, share: 0.1, duration: 10m}
-  - {mode: flood, target: hottest, share: 0.1, start: 10m10s}
+  - {mode: block, target: hottest, share: 0.1, duration: 5m}
+  - {mode: flood, target: hottest, share: 0.1, start: 5m, lossless_share: 0.5, flood_requests: distinct, flood_connections: 256}
 
 faults:
   - {kind: rolling_crash, share: 0.02, downtime: 10s}
+  - {kind: kill_machine, start: 150s, downtime: 20s}
 
 gates:
   promises: [A1, A3, A4, A5, A6, A7, A8]

@@ -20,7 +20,8 @@ func newCheckCommand() *cobra.Command {
 		Short: "Merge the output directories of all machines of a run, and write the report",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return checkRun(convertToDirectories(paths), partitionResults, cmp.Or(outputDirectory, paths[0]), command.OutOrStdout())
+			result, err := checkRun(convertToDirectories(paths), partitionResults, cmp.Or(outputDirectory, paths[0]), command.OutOrStdout())
+			return cmp.Or(err, requirePassed(result))
 		},
 	}
 	command.Flags().StringVar(&outputDirectory, "output-dir", "", "directory for the report (default: the first DIR)")
@@ -35,22 +36,28 @@ func convertToDirectories(paths []string) (directories []recording.Directory) {
 	return directories
 }
 
-func checkRun(directories []recording.Directory, partitionResults []string, outputDirectory string, output io.Writer) error {
+func checkRun(directories []recording.Directory, partitionResults []string, outputDirectory string, output io.Writer) (report.Report, error) {
 	input, err := recording.MergeDirectories(directories)
 	if err != nil {
-		return err
+		return report.Report{}, err
 	}
 	fmt.Fprintf(output, "checking %d operations\n", max(len(input.Operations), input.OperationCount))
 	if err := addPartitionResults(&input, partitionResults); err != nil {
-		return err
+		return report.Report{}, err
 	}
 	result := report.Evaluate(input)
 	if err := report.Write(outputDirectory, result); err != nil {
-		return err
+		return report.Report{}, err
 	}
 	fmt.Fprintf(output, "report: %s\n%s", filepath.Join(outputDirectory, "report.html"), report.FormatSummary(result))
-	if !result.IsPassed() {
-		return exitCodeError(exitNotPassed)
+	return result, nil
+}
+
+func requirePassed(results ...report.Report) error {
+	for _, result := range results {
+		if !result.IsPassed() {
+			return exitCodeError(exitNotPassed)
+		}
 	}
 	return nil
 }

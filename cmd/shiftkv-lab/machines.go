@@ -22,6 +22,9 @@ func (h machineHosts) isEmpty() bool {
 
 // assignMachines sets the topology of options. With target machines, it directs every attack at their nodes.
 func assignMachines(ctx context.Context, hosts machineHosts, machineIndex int, options *runner.Options) (err error) {
+	if options.Scenario.HasControl {
+		return errors.New("a scenario with with_control needs a single machine")
+	}
 	resolveHosts := func(names []string) []netip.Addr {
 		addresses, resolveErr := topology.ResolveHosts(ctx, names)
 		err = errors.Join(err, resolveErr)

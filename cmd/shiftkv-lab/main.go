@@ -31,7 +31,8 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newSplitCommand(), newCheckPartitionCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newSplitCommand(), newSummarizeCommand(),
+		newCheckPartitionCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand())
 	err := root.Execute()
 	if code, hasCode := errors.AsType[exitCodeError](err); hasCode {
 		os.Exit(int(code))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 )
@@ -71,6 +72,15 @@ func expectEqualReportFromPartitions(t *testing.T, output string, expected repor
 		t.Errorf("error %v; report (-whole +partitioned):\n%s", err, cmp.Diff(expected, actual))
 	}
 	runProgram(t, exitNotPassed, "check", output, "--partition-results", strings.Join(paths[1:], ","))
+	summary := filepath.Join(t.TempDir(), "summary")
+	runProgram(t, 0, "summarize", output, summary)
+	runProgram(t, exitError, "summarize", output, output)
+	runProgram(t, 0, "check", summary, "--partition-results", strings.Join(paths, ","))
+	// A summary rounds the samples, which may also decide between two nearly equal nodes or windows.
+	rounding := cmp.Options{cmpopts.EquateApprox(0.1, 0), cmpopts.IgnoreFields(report.LoadRatio{}, "Node", "WindowStart")}
+	if actual, err := report.Read(summary); err != nil || !cmp.Equal(expected.Load, actual.Load, rounding) {
+		t.Errorf("error %v; load (-whole +summarized):\n%s", err, cmp.Diff(expected.Load, actual.Load, rounding))
+	}
 }
 
 func TestRunPassesAndCheckFailsWithoutTheSamples(t *testing.T) {

@@ -31,6 +31,17 @@ func newSplitCommand() *cobra.Command {
 	return command
 }
 
+func newSummarizeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "summarize DIR NEW_DIR",
+		Short: "After the split, write the small part of DIR that \"check --partition-results\" needs to NEW_DIR",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			return recording.Directory(paths[0]).Summarize(recording.Directory(paths[1]))
+		},
+	}
+}
+
 func newCheckPartitionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "check-partition DIR...",

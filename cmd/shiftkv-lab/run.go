@@ -16,6 +16,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/lab/namespace"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
+	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/runner"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
@@ -90,17 +91,30 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 		return err
 	}
 	options.Progress = command.ErrOrStderr()
-	ctx, stop := signal.NotifyContext(command.Context(), signals.CommandSignals...)
-	previousGCPercent := debug.SetGCPercent(loadGCPercent)
-	err = runner.Run(ctx, options)
-	debug.SetGCPercent(previousGCPercent)
-	stop()
-	if err != nil {
+	switch {
+	case options.Topology.IsMultiMachine():
+		if err = recordRun(command.Context(), options); err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "recorded in %s; pass the directories of all machines to \"shiftkv-lab check\"\n", options.Output)
+		}
 		return err
+	case options.Scenario.HasControl:
+		return runWithControl(command, options)
+	default:
+		result, err := recordAndCheckRun(command, options)
+		return cmp.Or(err, requirePassed(result))
 	}
-	if options.Topology.IsMultiMachine() {
-		fmt.Fprintf(command.OutOrStdout(), "recorded in %s; pass the directories of all machines to \"shiftkv-lab check\"\n", options.Output)
-		return nil
+}
+
+func recordRun(ctx context.Context, options runner.Options) error {
+	ctx, stop := signal.NotifyContext(ctx, signals.CommandSignals...)
+	defer stop()
+	defer debug.SetGCPercent(debug.SetGCPercent(loadGCPercent))
+	return runner.Run(ctx, options)
+}
+
+func recordAndCheckRun(command *cobra.Command, options runner.Options) (report.Report, error) {
+	if err := recordRun(command.Context(), options); err != nil {
+		return report.Report{}, err
 	}
 	return checkRun([]recording.Directory{options.Output}, nil, string(options.Output), command.OutOrStdout())
 }

@@ -10,7 +10,7 @@ import (
 const (
 	// Each node's limit on idle connections is its share of idleConnectionBudget, but at least minIdleLimit. The
 	// budget leaves descriptors for new clients after an overload.
-	idleConnectionBudget, minIdleLimit = 8192, 4
+	idleConnectionBudget, minIdleLimit = 8192, 1
 	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
 	idleTimeout = 50 * time.Second
 )

@@ -27,6 +27,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
+// nodeMemoryLimit replaces the default, which assumes that a node has its machine to itself.
+const nodeMemoryLimit = 256 << 20
+
 // Cluster describes the files of one machine.
 type Cluster struct {
 	// Directory is an absolute path that only this run uses.
@@ -132,7 +135,7 @@ func (c Cluster) createNode(node topology.Node) (err error) {
 	}
 	return config.WriteNode(c.GetConfigPath(node.ID), config.Node{
 		ClusterFile: c.getClusterFilePath(), PublicListen: node.Public.String(), AdminListen: node.Admin.String(),
-		PublicTLS: publicTLS, AllowPlaintextTokens: c.Topology.IsMultiMachine() && !node.UsesTLS,
+		MemoryLimit: nodeMemoryLimit, PublicTLS: publicTLS, AllowPlaintextTokens: c.Topology.IsMultiMachine() && !node.UsesTLS,
 	})
 }
 

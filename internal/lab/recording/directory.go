@@ -20,6 +20,8 @@ func (d Directory) join(elements ...string) string {
 
 func (d Directory) getRecordPath() string { return d.join("run.json") }
 
+func (d Directory) getPackedSamplePath() string { return d.join("samples.bin.gz") }
+
 // GetSnapshotPath returns the path of the attacker's snapshot.
 func (d Directory) GetSnapshotPath() string { return d.join("snapshot.json.gz") }
 
@@ -50,7 +52,7 @@ func (d Directory) listNodeFiles(extension string) []string {
 
 // Reset removes the files of an earlier run, and no others, and creates the subdirectories.
 func (d Directory) Reset() error {
-	paths := append(d.ListHistoryPaths(), d.getRecordPath(), d.GetSnapshotPath(), d.join("report.json"), d.join("report.html"))
+	paths := append(d.ListHistoryPaths(), d.getRecordPath(), d.getPackedSamplePath(), d.GetSnapshotPath(), d.join("report.json"), d.join("report.html"))
 	for _, extension := range []string{"log", "jsonl", "pprof"} {
 		paths = append(paths, d.listNodeFiles(extension)...)
 	}

@@ -41,15 +41,11 @@ func MergeDirectories(directories []Directory) (report.Input, error) {
 	var historyPaths []string
 	for _, directory := range directories {
 		historyPaths = append(historyPaths, directory.ListHistoryPaths()...)
-		tornCount, err := directory.visitSamples(func(sample Sample) {
-			// The memory gate must also see a peak between two samples.
-			sample.ResidentBytes = max(sample.ResidentBytes, sample.PeakBytes)
-			input.Samples = append(input.Samples, sample.Sample)
-		})
+		tornCount, err := directory.visitSamples(func(sample report.Sample) { input.Samples = append(input.Samples, sample) })
 		if err != nil {
 			return report.Input{}, err
 		}
-		counts["torn counter samples"] += float64(tornCount)
+		counts[tornSampleCountName] += float64(tornCount)
 	}
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		if counts[name] != 0 {

@@ -10,6 +10,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 )
 
+const tornSampleCountName = "torn counter samples"
+
 // Sample is one line of a node's sample file.
 type Sample struct {
 	report.Sample
@@ -31,7 +33,7 @@ func AppendSample(writer io.Writer, sample Sample) error {
 }
 
 // visitSamples calls visit for each sample in the directory, and returns the number of torn lines.
-func (d Directory) visitSamples(visit func(Sample)) (tornCount int, err error) {
+func (d Directory) visitSamples(visit func(report.Sample)) (tornCount int, err error) {
 	for _, path := range d.listNodeFiles("jsonl") {
 		content, err := os.ReadFile(path)
 		if err != nil {
@@ -40,11 +42,13 @@ func (d Directory) visitSamples(visit func(Sample)) (tornCount int, err error) {
 		for line := range bytes.Lines(bytes.TrimSpace(content)) {
 			var sample Sample
 			if json.Unmarshal(line, &sample) == nil {
-				visit(sample)
+				// The memory gate must also see a peak between two samples.
+				sample.ResidentBytes = max(sample.ResidentBytes, sample.PeakBytes)
+				visit(sample.Sample)
 			} else {
 				tornCount++
 			}
 		}
 	}
-	return tornCount, nil
+	return tornCount, d.visitPackedSamples(visit)
 }

@@ -89,6 +89,9 @@ func (e *evaluation) evaluateControlGates() []Gate {
 	if total.count == 0 {
 		targeted = targeted.setInconclusive("no targeted read during the attack")
 	}
+	if e.input.IgnoresUntargetedReads {
+		return []Gate{targeted}
+	}
 	share := others.getSuccessShare()
 	untargeted := Gate{ID: "control-others", Description: "The other shards keep answering within 2 s", Limit: "99%"}.
 		setVerdict(share >= minUntargetedShare, share, "%.3f%% (%d misses in %d reads)", 100*share, others.failureCount, others.count)

@@ -22,6 +22,8 @@ type Input struct {
 	Gates []string `json:"gates,omitempty"`
 	// IsControl says that rotation and relocation were off, so the attack must make targeted reads fail.
 	IsControl bool `json:"is_control,omitempty"`
+	// IgnoresUntargetedReads leaves out the gate control-others.
+	IgnoresUntargetedReads bool `json:"ignores_untargeted_reads,omitempty"`
 	// MinSuccessShare, unless zero, is the least share of the load's operations that must succeed.
 	MinSuccessShare float64 `json:"min_success_share,omitempty"`
 	// MaxResidentBytes, unless zero, limits the resident memory of every node.

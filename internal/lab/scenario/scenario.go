@@ -25,6 +25,16 @@ type Scenario struct {
 	// HasStolenSecrets impersonates every node from outside the roster during the attack phase.
 	HasStolenSecrets bool     `yaml:"stolen_secrets"`
 	Probing          *Probing `yaml:"probing"`
+	// HasControl precedes the run with that of BuildControl.
+	HasControl bool `yaml:"with_control"`
+}
+
+// BuildControl returns the same load and attacks on a frozen layout, with no faults. It must show only that
+// targeted reads fail, because the run of s shows that the layout is the cause.
+func (s Scenario) BuildControl() Scenario {
+	s.Name, s.HasControl, s.Faults, s.Gates = s.Name+" (frozen layout)", false, nil, Gates{IgnoresUntargetedReads: true}
+	s.Cluster.IsLayoutFrozen, s.Schedule.WaitForExposure = true, false
+	return s
 }
 
 // Cluster configures the node processes.
@@ -299,6 +309,8 @@ type Gates struct {
 	// These are the least shares of all reads, and of the cold reads, that must meet their deadline.
 	MinTimelyReadShare     float64 `yaml:"min_timely_read_share"`
 	MinTimelyColdReadShare float64 `yaml:"min_timely_cold_read_share"`
+	// IgnoresUntargetedReads is set only by BuildControl.
+	IgnoresUntargetedReads bool `yaml:"-"`
 }
 
 // scaleShare rounds share * total down. The tolerance makes 0.29 * 100 equal 29.

@@ -1,0 +1,110 @@
+package recording
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/report"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// sampleColumn converts one field of a sample to and from a count of the column's unit.
+type sampleColumn struct {
+	getValue func(*report.Sample) int64
+	setValue func(*report.Sample, int64)
+}
+
+func newSampleColumn[Field ~int64 | ~uint64 | ~uint16](unit Field, getField func(*report.Sample) *Field) sampleColumn {
+	return sampleColumn{
+		getValue: func(sample *report.Sample) int64 { return int64(*getField(sample) / unit) },
+		setValue: func(sample *report.Sample, value int64) { *getField(sample) = Field(value) * unit },
+	}
+}
+
+// sampleColumns has the fields that a report uses. The counters are cumulative, so rounding errors do not add up.
+var sampleColumns = [...]sampleColumn{
+	newSampleColumn(1, func(s *report.Sample) *wire.NodeID { return &s.Node }),
+	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.Incarnation }),
+	newSampleColumn(history.Time(time.Millisecond), func(s *report.Sample) *history.Time { return &s.Time }),
+	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.ClientRequests }),
+	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.Counters.PeerRequests }),
+	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.Counters.PeerReadRequests }),
+	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.Counters.Rotations }),
+	newSampleColumn(1024, func(s *report.Sample) *uint64 { return &s.Counters.MaintenanceBytes }),
+	newSampleColumn(16, func(s *report.Sample) *uint64 { return &s.Packets }),
+	newSampleColumn(8192, func(s *report.Sample) *uint64 { return &s.Bytes }),
+	newSampleColumn(time.Millisecond, func(s *report.Sample) *time.Duration { return &s.CPUTime }),
+	newSampleColumn(4096, func(s *report.Sample) *uint64 { return &s.ResidentBytes }),
+}
+
+// packedSamples holds, for each column, the differences between consecutive samples.
+type packedSamples [len(sampleColumns)][]int64
+
+// Summarize writes what a report needs besides the history to destination, which must not exist.
+func (d Directory) Summarize(destination Directory) error {
+	record, err := d.ReadRecord()
+	if err != nil {
+		return err
+	}
+	var packed packedSamples
+	var previous report.Sample
+	tornCount, err := d.visitSamples(func(sample report.Sample) {
+		for index, column := range sampleColumns {
+			packed[index] = append(packed[index], column.getValue(&sample)-column.getValue(&previous))
+		}
+		previous = sample
+	})
+	if err != nil {
+		return err
+	}
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	if err := errors.Join(gob.NewEncoder(compressor).Encode(packed), compressor.Close(), os.Mkdir(string(destination), 0o750)); err != nil {
+		return err
+	}
+	writer := NewWriter(destination, record)
+	writer.AddCount(tornSampleCountName, tornCount)
+	return errors.Join(WriteFileAtomically(destination.getPackedSamplePath(), compressed.Bytes()), writer.Save(record.SavedAt))
+}
+
+// visitPackedSamples has no effect unless Summarize wrote the directory.
+func (d Directory) visitPackedSamples(visit func(report.Sample)) error {
+	compressed, err := os.ReadFile(d.getPackedSamplePath())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	packed, err := decodePackedSamples(compressed)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", d.getPackedSamplePath(), err)
+	}
+	var sample report.Sample
+	for rowIndex := range packed[0] {
+		for index, column := range sampleColumns {
+			column.setValue(&sample, column.getValue(&sample)+packed[index][rowIndex])
+		}
+		visit(sample)
+	}
+	return nil
+}
+
+func decodePackedSamples(compressed []byte) (packed packedSamples, err error) {
+	decompressor, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return packed, err
+	}
+	// Only a read to the end verifies the checksum.
+	var encoded bytes.Buffer
+	if _, err := encoded.ReadFrom(decompressor); err != nil {
+		return packed, err
+	}
+	err = gob.NewDecoder(&encoded).Decode(&packed)
+	return packed, err
+}
