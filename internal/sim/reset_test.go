@@ -118,10 +118,7 @@ func runResetScript(f *fixture) {
 	f.require(errors.Is(err, api.ErrMembersRemain), "a reset before the removal returned %v", err)
 	_, err = s.reset(wire.SystemShard)
 	f.require(errors.Is(err, api.ErrUnknownShard), "a reset of the system shard returned %v", err)
-	_, err = callNode(f, s.via, func(operations api.Operations, done func(wire.Version, error)) {
-		operations.UpdateCatalog(api.CatalogUpdate{DeleteNodes: lost}, done)
-	})
-	f.require(err == nil, "UpdateCatalog: %v", err)
+	s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})
 	f.RunFor(5 * time.Second)
 	generation, err := s.reset(dataShard)
 	f.require(err == nil && generation == 7, "ResetShard returned %d and %v", generation, err)

@@ -2,6 +2,7 @@ package data
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,7 +34,16 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	restore := adminapi.ShardRestore{
 		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
 	}
-	if restore, err = sendRestoreAction(ctx, flags, adminapi.StartRestore, restore); err != nil {
+	admin, err := connectAdmin(ctx, flags, cluster)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	err = cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
+		restore, err = adminapi.StartRestore.Send(ctx, admin, restore)
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("start the restore of shard %d: %w", shard, err)
 	}
 	cluster.Part = bulk.Part{Number: int(shard), Count: cluster.Sharding.ShardCount}
@@ -44,8 +54,8 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		return err
 	})
 	if err == nil {
-		restore.Time = wire.NewTimestamp(time.Now())
-		_, err = sendRestoreAction(ctx, flags, adminapi.FinishRestore, restore)
+		fmt.Fprintln(command.ErrOrStderr(), "Waiting until the leases of the removed nodes have expired.")
+		err = finishShardRestore(ctx, cluster, admin, restore)
 	}
 	if err != nil {
 		return fmt.Errorf("shard %d refuses clients until this command succeeds: %w", shard, err)
@@ -54,19 +64,27 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		totals.StoredCount, shard, totals.Generation, describeUnstoredEntries(totals.ImportTotals))
 }
 
-func sendRestoreAction(
-	ctx context.Context, flags *importFlags, action adminapi.Action[adminapi.ShardRestore, adminapi.ShardRestore], restore adminapi.ShardRestore,
-) (adminapi.ShardRestore, error) {
+func connectAdmin(ctx context.Context, flags *importFlags, cluster bulk.Cluster) (admin *adminapi.Client, err error) {
 	settings, err := flags.connection.Load()
 	if err != nil {
-		return restore, err
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
-	defer cancel()
-	admin, err := settings.ConnectAdmin(ctx)
-	if err != nil {
-		return restore, err
+	err = cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
+		admin, err = settings.ConnectAdmin(ctx)
+		return err
+	})
+	return admin, err
+}
+
+func finishShardRestore(ctx context.Context, cluster bulk.Cluster, admin *adminapi.Client, restore adminapi.ShardRestore) error {
+	for {
+		restore.Time = wire.NewTimestamp(time.Now())
+		err := cluster.RunRequest(ctx, func(ctx context.Context) error {
+			_, err := adminapi.FinishRestore.Send(ctx, admin, restore)
+			return err
+		})
+		if !errors.Is(err, adminapi.ErrFencePending) {
+			return err
+		}
 	}
-	defer admin.Close()
-	return action.Send(ctx, admin, restore)
 }

@@ -38,6 +38,9 @@ var (
 // ErrRefused reports an action that the state of the cluster does not allow. It has changed nothing.
 var ErrRefused = &publicapi.Problem{Type: "urn:shiftkv:problem:refused", Title: "The action is refused", Status: http.StatusConflict}
 
+// ErrFencePending is the answer to FinishRestore while the lost group may still hold leases. The node has waited.
+var ErrFencePending = &publicapi.Problem{Type: "urn:shiftkv:problem:fence-pending", Title: "The leases of the removed nodes have not expired", Status: http.StatusConflict}
+
 // Limits on one action.
 const (
 	MaxActionSize       = 8 << 20

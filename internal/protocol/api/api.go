@@ -44,6 +44,9 @@ type Operations interface {
 	// ErrMembersRemain while the roster has a majority of the old group. The shard then accepts only an
 	// administrator's imports, until RaiseFloors commits the returned generation as RestoredGeneration.
 	ResetShard(request ResetRequest, done func(wire.Generation, error))
+	// FenceShard returns the time until no group from before the last reset of shard can answer. The shard must
+	// not be opened earlier. It fails with ErrNoFenceQuorum, as does ResetShard.
+	FenceShard(shard wire.ShardID, done func(remaining time.Duration, err error))
 	// MeasureClusterTime returns the time of a majority of the nodes' clocks, or fails with ErrNoClusterTime.
 	MeasureClusterTime(done func(wire.Timestamp, error))
 	// CollectNodeReports asks every node of the roster for its report. It needs no shard to be available.
@@ -61,6 +64,7 @@ var (
 	ErrDiskFull           = errors.New("too few nodes have free disk space")
 	ErrUnknownShard       = errors.New("the cluster has no such shard")
 	ErrMembersRemain      = errors.New("a majority of the shard's group is still in the roster")
+	ErrNoFenceQuorum      = errors.New("half or more of the nodes are removed or do not answer, so they could still be serving the shard")
 	ErrUnauthenticated    = errors.New("the token is unknown, revoked or expired")
 	ErrForbidden          = errors.New("the token's roles or key prefix do not allow this request")
 	ErrPreconditionFailed = errors.New("the current version does not satisfy the precondition")

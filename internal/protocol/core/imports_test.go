@@ -25,13 +25,13 @@ var layers = [][]string{
 	{"api", "env", "index", "placement", "auth", "config", "lab/history"},
 	{"rpc", "eventloop", "transport", "sim/simenv"},
 	{"directory", "storage"},
-	{"pstore", "tstore"},
+	{"pstore", "tstore", "fence"},
 	{"coordinator", "maintenance"},
 	{"core"},
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "index", "placement", "rpc", "directory", "pstore", "tstore", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "index", "placement", "rpc", "directory", "pstore", "tstore", "fence", "coordinator", "maintenance", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{

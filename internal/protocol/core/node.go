@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/coordinator"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/fence"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/maintenance"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
@@ -61,7 +62,10 @@ type Node struct {
 	clusterID  wire.ClusterID
 	isReady    bool
 	contact    peerContact
-	reporters  []Reporter
+	lease      *fence.Lease
+	// fencedAt holds, by reset group, the time from which the group that it replaced cannot answer.
+	fencedAt  map[wire.GroupAddress]time.Duration
+	reporters []Reporter
 }
 
 var _ api.Operations = (*Node)(nil)
@@ -93,12 +97,17 @@ func New(environment env.Env, config Config) (*Node, error) {
 		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
 	})
 	n.OnPagedRead = n.maintainer.CountPagedRead
-	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: n.CountDemand}
+	n.fencedAt = map[wire.GroupAddress]time.Duration{}
+	n.lease = fence.NewLease(endpoint, shards.Catalog, fence.Hooks{
+		RefreshCatalog: n.RefreshCatalog, IsSystemLeader: func() bool { return store.GetLedState(wire.SystemShard) != nil },
+	})
+	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: n.CountDemand, HoldsLease: n.lease.IsHeld}
 	if err := store.Start(&config.Genesis); err != nil {
 		return nil, err
 	}
 	rpc.Handle(endpoint, n.handleReportRequest)
 	shards.StartGossip()
+	n.lease.StartRenewals()
 	store.StartClockMeasurements()
 	return n, n.startRefill(&config.Genesis, n.startReadinessCheck)
 }
@@ -146,7 +155,7 @@ func (n *Node) MeasureClusterTime(done func(wire.Timestamp, error)) { n.store.Me
 func (n *Node) GetNodeStatus() api.NodeStatus {
 	catalog := n.directory.Catalog
 	status := api.NodeStatus{
-		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected(),
+		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected() && n.lease.IsHeld(),
 		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
 		RefillingNodes: catalog.GetRefillingNodes(), IsRelocationPaused: catalog.Settings.IsRelocationPaused,
 		Time: n.endpoint.GetTimestamp(), ClockError: n.endpoint.GetClockError(),

@@ -42,6 +42,8 @@ type Catalog struct {
 	Version  wire.Version
 	Settings wire.Settings
 	Roster   *Roster
+	// FenceVersion is the version of the last node removal or shard reset.
+	FenceVersion wire.Version
 
 	endpoint *rpc.Endpoint
 	records  btree.Map[string, wire.Record]
@@ -120,7 +122,7 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 		addRecord(getNodeKey(refillKeyPrefix, id), nil)
 	}
 	for _, descriptor := range update.ResetGroups {
-		addRecord(string(binary.BigEndian.AppendUint16([]byte(resetKeyPrefix), uint16(descriptor.Group.Shard))), descriptor)
+		addRecord(getResetKey(descriptor.Group.Shard), descriptor)
 	}
 	for _, token := range update.PutTokens {
 		addRecord(getTokenKey(token.Hash), &token)
@@ -234,7 +236,7 @@ func (c *Catalog) rebuildRoster() {
 		roster.CopyCount = placement.MaxCopyCount
 	}
 	roster.GroupSize, roster.CopyCount = min(roster.GroupSize, nodeCount), min(roster.CopyCount, nodeCount)
-	c.Roster = roster
+	c.Roster, c.FenceVersion = roster, c.computeFenceVersion()
 	c.endpoint.SetRoster(roster.Nodes)
 }
 

@@ -97,6 +97,10 @@ func (g *group) flushProposals() {
 func (g *group) completeProposal(effect index.Effect) {
 	if caller, isPending := g.proposals.callers[effect.Nonce]; isPending {
 		delete(g.proposals.callers, effect.Nonce)
+		if refusal := g.checkLease(); refusal != nil {
+			caller.Reply(refusal)
+			return
+		}
 		caller.Reply(&wire.Result{Status: effect.Result.Status, Version: effect.Result.Version})
 	}
 }

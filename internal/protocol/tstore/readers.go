@@ -76,6 +76,9 @@ func (g *group) completeReader(reader Reader, refusal *wire.Refusal) {
 	if refusal == nil {
 		_, refusal = g.store.findActiveGroup(g.address)
 	}
+	if refusal == nil {
+		refusal = g.checkLease()
+	}
 	if refusal != nil {
 		reader.Done(nil, refusal)
 	} else {

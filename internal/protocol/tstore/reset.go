@@ -12,6 +12,7 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, d
 	descriptor := &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: shard, Epoch: epoch, ID: wire.GroupID(s.endpoint.Random.Uint64())},
 		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch, RollbackLimit: s.getRollbackLimit(),
+		CatalogVersion: s.directory.GetDescriptor(shard).CatalogVersion,
 	}
 	s.endpoint.StartRace(s.newProbeRace(func(members []wire.Member) {
 		if members == nil {
@@ -41,4 +42,12 @@ func (s *Store) MayBeRestoring(address wire.GroupAddress) bool {
 	}
 	g := s.findGroup(address)
 	return g != nil && !g.isRetired && (g.state == nil || g.state.IsRestoring())
+}
+
+// checkLease returns a refusal if a reset that this node has not heard of may have replaced the group.
+func (g *group) checkLease() *wire.Refusal {
+	if g.address.Shard == wire.SystemShard || g.store.Hooks.HoldsLease() {
+		return nil
+	}
+	return &wire.Refusal{Reason: wire.RefusalUnavailable}
 }

@@ -100,6 +100,7 @@ var messageTypes = []Value{
 	new(NodeReportRequest), new(NodeReport),
 	new(DiagnosisRequest), new(Diagnosis),
 	new(ClockRequest), new(ClockReply),
+	new(LeaseRequest), new(LeaseReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -36,6 +36,8 @@ type Descriptor struct {
 	RollbackLimit uint8
 	// StateDigest is the digest of the group's initial state. It is zero if no seal has recorded one.
 	StateDigest StateDigest
+	// CatalogVersion names the roster from which the group was drawn. A reset group has that of the lost group.
+	CatalogVersion Version
 }
 
 // GetNodes returns the members' node IDs.

@@ -79,7 +79,33 @@ func (s *Service) resetShard(
 		err = adminapi.ErrRefused.WithDetail(`%v; remove the lost ones of nodes %v with "shiftkv node remove --lost-shard %d --accept-data-loss"`,
 			err, status.Shards[request.Shard].Members, request.Shard)
 	}
-	return started, err
+	return started, explainFenceError(err)
+}
+
+func explainFenceError(err error) error {
+	if errors.Is(err, api.ErrNoFenceQuorum) {
+		return adminapi.ErrRefused.WithDetail("%v; start the roster's nodes that are down, or restore the backup into a new cluster", err)
+	}
+	return err
+}
+
+// waitForFence returns nil once the lost group of shard cannot answer any more.
+func (s *Service) waitForFence(ctx context.Context, shard wire.ShardID) error {
+	// maxWait leaves the rest of the request's timeout to the other steps.
+	const maxWait = 5 * time.Second
+	remaining, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(time.Duration, error)) { operations.FenceShard(shard, done) })
+	if err != nil {
+		return explainFenceError(err)
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(min(remaining, maxWait)):
+	}
+	if remaining > maxWait {
+		return adminapi.ErrFencePending.WithDetail("repeat the request on this node for %v", (remaining - maxWait).Round(time.Second))
+	}
+	return nil
 }
 
 // FinishRestore implements adminapi.FinishRestore. It opens the shard to clients, and completes there the
@@ -100,6 +126,9 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 	case status.Epoch.GetGeneration() != request.Generation:
 		return request, adminapi.ErrRefused.WithDetail("shard %d was reset in generation %d, not %d", request.Shard, status.Epoch.GetGeneration(), request.Generation)
 	case status.IsRestoring:
+		if err := s.waitForFence(ctx, request.Shard); err != nil {
+			return request, err
+		}
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
 		floors.WriteIDTime = max(request.Time, now)
 	}

@@ -1,0 +1,30 @@
+# Fencing the old group of a reset shard
+
+On 28 processes, 9 members of a group were paused and removed, and the shard was restored. Once resumed, they served the old value
+and acknowledged a write. Nobody can tell a partitioned majority anything, so it must stop by itself: that takes a lease.
+
+## Options
+
+Only the last two were built. The costs are estimates for 4,096 nodes.
+
+| Source of the lease | Verdict |
+|---|---|
+| None: tell removed nodes when they return | Fails in a partition, and races with their first answers after a pause. |
+| The system shard alone | Blocking 19 known nodes would stop all 256 shards. |
+| A random sample of peers | A removed third of the roster wins some sample by retrying. |
+| Fixed witnesses for each node | An insider blocks them, and a reset cannot finish if they were removed too. |
+| Each node polls half of the roster | 8 million requests for each renewal. |
+| One node proves that its catalog is current, and the others copy the proof | Chosen. |
+| The proof is a read of the system shard, or else a poll of half of the roster | Chosen. The poll alone would stop the surviving shards after the loss of most nodes. |
+
+A lease names no node, so it can be copied: the copy counts from the time of the request, and applies only to a catalog that has the
+giver's last removal or reset. Without that condition, a stale node of the roster would pass leases to removed ones. Tokens and
+settings do not count, so they never delay a renewal. A poll needs exactly half, so that one of two equal zones may be lost
+with the system shard. A reset therefore needs more than half.
+
+## Cost
+
+`go test ./internal/protocol/fence -run Every -v -nodes 4096`, 3 virtual minutes, with a lease of 30 s:
+
+| Fault | Shortest remaining lease of any node | Messages sent by a node each second |
+|---|---|---|
