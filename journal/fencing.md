@@ -28,3 +28,17 @@ with the system shard. A reset therefore needs more than half.
 
 | Fault | Shortest remaining lease of any node | Messages sent by a node each second |
 |---|---|---|
+| None, or 10% down | 13.9 s | 2.0 |
+| 10% down, with the system shard | 9.9 s | 4.3 |
+| 50% down, with the system shard | 9.1 s | 4.4 |
+| 67% down, system shard up | 7.9 s | 4.2 |
+
+A read costs two readings of the clock and no message. Of the simulator's 9 schedules, 8 fail without the lease check, 7 with a wait
+of 10 s instead of 36, and 1 without the condition on the catalog.
+
+## Limits
+
+- If half of the nodes are removed or unreachable, they cannot tell a reset from a lost zone, so no design can both keep them serving
+  and fence them. The reset is refused before it discards anything.
+- A machine whose monotonic and wall clocks both stand still, such as a frozen virtual machine, breaks the bound on clock rates.
+- Disks that are rolled back together beyond k can revive an old group of the system shard, which then gives leases.
