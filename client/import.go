@@ -15,6 +15,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
+// maxBatchSize is the default body limit of nginx, and also the size of the largest value.
+const maxBatchSize = 1 << 20
+
 // Entry is one key and its value.
 type Entry = entrycodec.Entry
 
@@ -22,6 +25,9 @@ type Entry = entrycodec.Entry
 type ImportOptions struct {
 	// IfAbsent skips the keys that exist.
 	IfAbsent bool
+	// RestoreGeneration, unless zero, imports into shards that StartRestore has closed. IsDelete then deletes the keys instead.
+	RestoreGeneration uint64
+	IsDelete          bool
 	// RequestTimeout bounds each request with its retries. The default is 2 minutes.
 	RequestTimeout time.Duration
 }
@@ -33,9 +39,12 @@ type ImportResult struct {
 	// SkippedCount counts the keys that IfAbsent skipped. After a retry, it includes those that the failed
 	// attempt had stored.
 	SkippedCount int
+	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value. Both omit the keys
+	// that a failed attempt had stored.
+	CreatedCount, OverwrittenCount int
 }
 
-// Import stores entries in order, in requests of about 1 MiB, and retries on other nodes. It is not atomic:
+// Import stores entries in order, in requests of up to 1 MiB, and retries on other nodes. It is not atomic:
 // after an error, the first ProcessedCount entries are saved, and any of the others may be. After a
 // success, no attempt of the call can take effect any more.
 //
@@ -64,8 +73,8 @@ func (client *Client) Import(ctx context.Context, entries []Entry, options Impor
 func countFittingEntries(entries []Entry) int {
 	size := 0
 	for index, entry := range entries {
-		if size += entry.GetSize(); index == publicapi.MaxImportEntries || size > publicapi.MaxImportBodySize {
-			return index
+		if size += entry.GetSize(); index == publicapi.MaxImportEntries || size > maxBatchSize {
+			return max(1, index)
 		}
 	}
 	return len(entries)
@@ -81,21 +90,38 @@ type importBatch struct {
 	cancelIDs []string
 }
 
+// encodeRequest moves the key of an entry that exceeds maxBatchSize into the query.
+func (batch *importBatch) encodeRequest() (url.Values, []byte) {
+	query := url.Values{"if_absent": {strconv.FormatBool(batch.options.IfAbsent)}, "delete": {strconv.FormatBool(batch.options.IsDelete)}}
+	if generation := batch.options.RestoreGeneration; generation != 0 {
+		query.Set("restore", strconv.FormatUint(generation, 10))
+	}
+	if first := batch.entries[0]; first.GetSize() > maxBatchSize {
+		query.Set("key", first.Key)
+		return query, first.Value
+	}
+	return query, entrycodec.Append(nil, batch.entries...)
+}
+
 func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(batch.options.RequestTimeout, defaultBulkTimeout))
 	defer cancel()
-	body := entrycodec.Append(nil, batch.entries...)
+	query, body := batch.encodeRequest()
 	var attemptID string
 	var result publicapi.ImportResponse
 	err := client.sendBulk(ctx, bulkRequest{
 		buildAttempt: func(previous *reply) (*request, error) {
+			if previous != nil && previous.status == http.StatusRequestEntityTooLarge {
+				return nil, fmt.Errorf("a proxy refused a body of %d bytes with HTTP status 413; its limit must be at least %d", len(body), maxBatchSize)
+			}
 			if previous != nil && !previous.isUnsent && (previous.problem == nil || previous.retryAfter == 0) {
 				if batch.cancelIDs = append(batch.cancelIDs, attemptID); len(batch.cancelIDs) > publicapi.MaxCancelIDs {
 					return nil, fmt.Errorf("%w in %d attempts; last failure: %w", ErrUnavailable, len(batch.cancelIDs), previous.getError())
 				}
 			}
 			attemptID = publicapi.NewWriteID().String()
-			query := url.Values{"id": {attemptID}, "cancel": {strings.Join(batch.cancelIDs, ",")}, "if_absent": {strconv.FormatBool(batch.options.IfAbsent)}}
+			query.Set("id", attemptID)
+			query.Set("cancel", strings.Join(batch.cancelIDs, ","))
 			return &request{
 				method: http.MethodPost, target: publicapi.ImportPath + "?" + query.Encode(),
 				body: body, contentType: publicapi.EntriesContentType, needsToken: true,
@@ -110,6 +136,8 @@ func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) err
 		batch.total.ProcessedCount += result.ProcessedCount
 		batch.total.StoredCount += result.StoredCount
 		batch.total.SkippedCount += result.SkippedCount
+		batch.total.CreatedCount += result.CreatedCount
+		batch.total.OverwrittenCount += result.OverwrittenCount
 	}
 	return err
 }

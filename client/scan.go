@@ -60,6 +60,8 @@ type ScanRequest struct {
 	Shard         int
 	Prefix, Start string
 	IncludeValues bool
+	// IsForRestore accepts a shard that is being restored, and so may lack keys.
+	IsForRestore bool
 }
 
 // ScanPage may be empty before the end. Its NextStart is ScanRequest.Start of the next page, or empty on the last.
@@ -70,6 +72,7 @@ type ScanPage = publicapi.ScanResponse
 func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, error) {
 	query := url.Values{
 		"shard": {strconv.Itoa(scan.Shard)}, "prefix": {scan.Prefix}, "start": {scan.Start}, "values": {strconv.FormatBool(scan.IncludeValues)},
+		"restore": {strconv.FormatBool(scan.IsForRestore)},
 	}
 	var page ScanPage
 	err := client.sendQuery(ctx, http.MethodGet, publicapi.ScanPath, query, func(body []byte) bool {

@@ -136,10 +136,7 @@ func TestImportResumesAfterInterruptAndNodeCrash(t *testing.T) {
 	cluster, values := startBulkCluster(t, 3), generateValues(1500)
 	arguments := []string{"import", cluster.writeFile("input", formatLines(t, values)), "--checkpoint", cluster.getPath("checkpoint")}
 	interrupted := cluster.startCommand(append(arguments, "--rate", "100")...)
-	waitUntil(t, "the checkpoint has progress", func() bool {
-		content, _ := os.ReadFile(cluster.getPath("checkpoint")) // It does not exist at first.
-		return bytes.Contains(content, []byte(`"key_counts":{"`))
-	})
+	cluster.waitForCheckpointProgress()
 	requireNoError(t, interrupted.command.Process.Signal(syscall.SIGINT))
 	interrupted.requireExit(t, 1, "resumes from")
 	cluster.requireRun(1, "remove it to start again", append(arguments, "--if-absent")...)
@@ -208,7 +205,7 @@ func TestBackupRestoresIntoClusterOfAnotherSize(t *testing.T) {
 	target.requireContent(map[string]string{"extra": "kept"})
 
 	clockGeneration := publicapi.GetClockGeneration(time.Now())
-	target.requireRun(0, "Kept 1 keys", "backup", "restore", file)
+	target.requireRun(0, "Kept 1 keys", "backup", "restore", file, "--overwrite")
 	requireValue(t, target.Nodes[0].URL, "extra", "kept")
 	first, err := target.client.Head(t.Context(), "empty")
 	if err != nil || first.Version>>40 < clockGeneration || first.Version <= extra.Version {
@@ -226,7 +223,7 @@ func TestBackupRestoresIntoClusterOfAnotherSize(t *testing.T) {
 		t.Fatalf("expected a later generation than that of version %d, got version %d and error %v", first.Version, second.Version, err)
 	}
 
-	target.requireRun(0, "Saved 300 keys", "backup", "create", file)
+	target.requireRun(0, "Saved 300 keys", "backup", "create", file, "--overwrite")
 	source.requireRun(0, "Restored 300 keys", "backup", "restore", file)
 	if third, err := source.client.Head(t.Context(), "empty"); err != nil || third.Version>>40 <= second.Version>>40 {
 		t.Fatalf("expected a later generation than the backup's version %d, got version %d and error %v", second.Version, third.Version, err)

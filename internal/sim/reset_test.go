@@ -48,20 +48,23 @@ func (s resetScript) write(request api.WriteRequest) (api.WriteResult, error) {
 	return callNode(s.fixture, s.via, func(operations api.Operations, done func(api.WriteResult, error)) { operations.Write(request, done) })
 }
 
-func (s resetScript) importKey(value []byte, ifAbsent bool) error {
+func (s resetScript) importKey(value []byte, generation wire.Generation) error {
 	request := api.ImportRequest{
-		ID: s.newWrite("").ID, Entries: []api.ImportEntry{{Key: "restored", Value: value}}, IfAbsent: ifAbsent, TokenHash: s.Genesis.Tokens[0].Hash,
+		ID: s.newWrite("").ID, Entries: []api.ImportEntry{{Key: "restored", Value: value}}, RestoreGeneration: generation, TokenHash: s.Genesis.Tokens[0].Hash,
 	}
 	_, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.ImportResult, error)) { operations.Import(request, done) })
 	return err
 }
 
-func (s resetScript) finishRestore(generation wire.Generation) {
+func (s resetScript) raiseFloors(floors api.Floors) {
 	_, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(struct{}, error)) {
-		operations.RaiseFloors(dataShard, api.Floors{RestoredGeneration: generation}, func(err error) { done(struct{}{}, err) })
+		operations.RaiseFloors(dataShard, floors, func(err error) { done(struct{}{}, err) })
 	})
 	s.require(err == nil, "RaiseFloors: %v", err)
-	s.RunFor(3 * time.Second)
+}
+
+func (s resetScript) finishRestore(generation wire.Generation) {
+	s.raiseFloors(api.Floors{RestoredGeneration: generation})
 }
 
 func (s resetScript) requireClientsRefused() {
@@ -83,7 +86,8 @@ func (s resetScript) requireClientsRefused() {
 	s.RunFor(10 * time.Second)
 	_, err = s.write(s.newWrite("early"))
 	s.require(errors.Is(err, api.ErrUnavailable), "a write returned %v", err)
-	s.require(errors.Is(s.importKey(nil, true), api.ErrUnavailable), "a conditional import was not refused")
+	s.require(errors.Is(s.importKey(nil, 0), api.ErrUnavailable), "an ordinary import was not refused")
+	s.require(errors.Is(s.importKey(nil, 6), api.ErrRestoreEnded), "the import of another restore was not refused")
 }
 
 func TestLostShardIsRestoredAlone(t *testing.T) {
@@ -128,7 +132,7 @@ func runResetScript(f *fixture) {
 	s.requireClientsRefused()
 
 	value := bytes.Repeat([]byte("v"), objectSize)
-	f.require(s.importKey(value, false) == nil, "the import failed")
+	f.require(s.importKey(value, generation) == nil, "the import failed")
 	// The first group keeps its import through a power loss with one empty disk, and the old members return.
 	emptied := f.GetNode(s.via).GetNodeStatus().Directory[dataShard].Members[0]
 	f.Crash(s.survivors...)
@@ -151,4 +155,19 @@ func runResetScript(f *fixture) {
 	f.require(errors.Is(err, api.ErrWriteIDExpired), "a write ID from before the reset returned %v", err)
 	_, err = s.write(s.newWrite("late"))
 	f.require(err == nil, "a write after the restore returned %v", err)
+}
+
+func TestLaggingMemberAnswersNoReadOfClosedShard(t *testing.T) {
+	f := startFixture(t, newConfig())
+	s, lagging := resetScript{fixture: f, via: f.getLeader(), survivors: f.ListNodes()}, f.getFollowers()[0]
+	generation := f.getStatus().Version.GetGeneration() + 1
+	stopped := f.stopReplication(lagging)
+	s.raiseFloors(api.Floors{Version: wire.Version(generation) << wire.VersionGenerationShift, RestoringGeneration: generation})
+	s.requireClientsRefused()
+	f.removeRules(stopped)
+	f.require(s.importKey([]byte("v"), generation) == nil, "the import failed")
+	s.finishRestore(generation)
+	f.require(errors.Is(s.importKey(nil, generation), api.ErrRestoreEnded), "a delayed import of the restore was not refused")
+	result, err := s.read(lagging, "restored")
+	f.require(err == nil && string(result.Value) == "v", "a read after the restore returned %+v and %v", result, err)
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,12 +17,23 @@ import (
 )
 
 // Create writes a backup of every key to path, atomically and durably. reportProgress receives key counts.
-func Create(ctx context.Context, cluster bulk.Cluster, path string, reportProgress func(keyCount int)) (Summary, error) {
+// Without mayReplaceAny, it keeps an earlier backup that the new one is no substitute for.
+func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAny bool, reportProgress func(keyCount int)) (Summary, error) {
 	if err := errors.Join(checkTokenPrefix(cluster), checkReplaceable(path)); err != nil {
 		return Summary{}, err
 	}
-	// This checks the token's role now, instead of after the scan.
-	if _, err := getGeneration(ctx, cluster); err != nil {
+	var previousKeyCount int64
+	if !mayReplaceAny {
+		var err error
+		if previousKeyCount, err = countPreviousKeys(path, cluster.Sharding.ClusterID); err != nil {
+			return Summary{}, newReplaceError(path, err)
+		}
+	}
+	states, err := getRestoreStates(ctx, cluster)
+	if err == nil && slices.ContainsFunc(states, isRestoring) {
+		err = errors.New("a restore of the cluster is not complete")
+	}
+	if err != nil {
 		return Summary{}, err
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
@@ -36,7 +45,7 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, reportProgre
 	if err != nil {
 		return Summary{}, err
 	}
-	output.summary = Summary{ClusterID: cluster.Sharding.ClusterID, StartedAt: time.Now().UTC()}
+	output.summary = Summary{ClusterID: cluster.Sharding.ClusterID, StartedAt: time.Now().UTC(), Generation: getMaxGeneration(states)}
 	var mutex sync.Mutex
 	err = cluster.ScanValues(ctx, "", func(entries []client.Entry) error {
 		mutex.Lock()
@@ -47,8 +56,13 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, reportProgre
 	if err != nil {
 		return Summary{}, err
 	}
-	if output.summary.Generation, err = getGeneration(ctx, cluster); err != nil {
+	switch finalStates, err := getRestoreStates(ctx, cluster); {
+	case err != nil:
 		return Summary{}, err
+	case !slices.Equal(finalStates, states):
+		return Summary{}, errors.New("a restore started during the backup")
+	case 2*output.summary.KeyCount < previousKeyCount:
+		return Summary{}, newReplaceError(path, fmt.Errorf("it has %d keys, and the cluster only %d", previousKeyCount, output.summary.KeyCount))
 	}
 	output.summary.FinishedAt = time.Now().UTC()
 	if err := output.finish(); err != nil {
@@ -67,39 +81,23 @@ func checkTokenPrefix(cluster bulk.Cluster) error {
 	return nil
 }
 
-// checkReplaceable accepts only a path that is free, an empty file or an earlier backup.
-func checkReplaceable(path string) error {
-	info, err := os.Lstat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+// getRestoreStates is indexed by shard.
+func getRestoreStates(ctx context.Context, cluster bulk.Cluster) ([]client.RestoreState, error) {
+	states := make([]client.RestoreState, cluster.Sharding.ShardCount+1)
+	err := cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) (err error) {
+		states[shard], err = cluster.Client.GetRestoreState(ctx, shard)
 		return err
-	case !info.Mode().IsRegular():
-		return fmt.Errorf("refusing to replace %q: it is not a regular file", path)
-	case info.Size() == 0:
-		return nil
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	if _, err = readHeader(file); err != nil {
-		err = fmt.Errorf("refusing to replace %q: %w", path, err)
-	}
-	return errors.Join(err, file.Close())
+	})
+	return states, explainForbidden(err)
 }
 
-// getGeneration returns the greatest generation of any shard.
-func getGeneration(ctx context.Context, cluster bulk.Cluster) (uint64, error) {
-	generations := make([]uint64, cluster.Sharding.ShardCount+1)
-	err := cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
-		return cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
-			generations[shard], err = cluster.Client.GetGeneration(ctx, shard)
-			return err
-		})
-	})
-	return slices.Max(generations), explainForbidden(err)
+func isRestoring(state client.RestoreState) bool { return state.IsRestoring }
+
+func getMaxGeneration(states []client.RestoreState) (generation uint64) {
+	for _, state := range states {
+		generation = max(generation, state.Generation)
+	}
+	return generation
 }
 
 func explainForbidden(err error) error {

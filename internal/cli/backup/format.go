@@ -35,7 +35,7 @@ type Summary struct {
 	ClusterID  string    `json:"cluster_id"`
 	StartedAt  time.Time `json:"started_at"`
 	FinishedAt time.Time `json:"finished_at"`
-	// Generation is the greatest generation of any shard, read after the last key.
+	// Generation is the greatest generation of any shard.
 	Generation uint64 `json:"generation"`
 	KeyCount   int64  `json:"key_count"`
 	// ByteCount is the total size of the keys and values.

@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
@@ -15,13 +14,15 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-// deleteParallelism bounds the deletions in progress in one shard.
-const deleteParallelism = 8
+// ErrNothingRestored marks the failure of a restore that has not changed the cluster.
+var ErrNothingRestored = errors.New("nothing was restored")
 
 // RestoreOptions modify Restore.
 type RestoreOptions struct {
 	bulk.ImportOptions
-	// DeleteExtraKeys deletes the keys that the backup lacks, unless they were written in the new generation.
+	// MayOverwrite accepts a cluster with other data than the backup's.
+	MayOverwrite bool
+	// DeleteExtraKeys implies MayOverwrite, and deletes the keys that the backup lacks.
 	DeleteExtraKeys bool
 }
 
@@ -35,97 +36,105 @@ type RestoreTotals struct {
 }
 
 type restorer struct {
-	cluster         bulk.Cluster
-	sorter          *shardsort.Sorter
-	deleteExtraKeys bool
-	generation      uint64
-
-	extraKeyCount, deletedCount atomic.Int64
+	cluster bulk.Cluster
+	sorter  *shardsort.Sorter
+	options RestoreOptions
 }
 
-// Restore stores a verified backup, whose entries are in sorter. Every run starts a new generation, also
-// one that resumes from a checkpoint.
+// Restore stores a verified backup, whose entries are in sorter. It closes every shard before it changes any, and
+// opens them once all are complete. Every run starts a new generation, also one that resumes from a checkpoint.
 func Restore(ctx context.Context, cluster bulk.Cluster, summary Summary, sorter *shardsort.Sorter, options RestoreOptions) (RestoreTotals, error) {
-	job := &restorer{cluster: cluster, sorter: sorter, deleteExtraKeys: options.DeleteExtraKeys}
-	if err := job.startGeneration(ctx, summary); err != nil {
-		return RestoreTotals{}, fmt.Errorf("start a new generation: %w", err)
-	}
-	// Extra keys go first, because scanning an empty cluster costs nothing.
-	err := cluster.VisitShards(ctx, job.findExtraKeys)
-	totals := RestoreTotals{Generation: job.generation, ExtraKeyCount: job.extraKeyCount.Load(), DeletedCount: job.deletedCount.Load()}
+	options.MayOverwrite = options.MayOverwrite || options.DeleteExtraKeys
+	job := &restorer{cluster: cluster, sorter: sorter, options: options}
+	states, err := getRestorableStates(ctx, cluster)
 	if err == nil {
-		totals.ImportTotals, err = cluster.Import(ctx, sorter, options.ImportOptions)
+		err = job.checkContent(ctx, summary, states)
 	}
-	return totals, err
-}
-
-func (job *restorer) startGeneration(ctx context.Context, summary Summary) error {
-	if err := checkTokenPrefix(job.cluster); err != nil {
-		return err
-	}
-	current, err := getGeneration(ctx, job.cluster)
 	if err != nil {
-		return err
+		return RestoreTotals{}, fmt.Errorf("%w: %w", ErrNothingRestored, err)
 	}
 	// The clock covers the generations that the source started after the backup.
-	job.generation = max(summary.Generation+1, current+1, publicapi.GetClockGeneration(time.Now()))
-	return explainForbidden(job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
-		return job.cluster.RunRequest(ctx, func(ctx context.Context) error {
-			return job.cluster.Client.StartGeneration(ctx, shard, job.generation)
-		})
-	}))
+	job.options.RestoreGeneration = max(summary.Generation+1, getMaxGeneration(states)+1, publicapi.GetClockGeneration(time.Now()))
+	totals, err := job.restoreShards(ctx)
+	return totals, explainForbidden(err)
 }
 
-// findExtraKeys merges the cluster's keys of one shard with the backup's.
-func (job *restorer) findExtraKeys(ctx context.Context, shard int) error {
-	reader, err := job.sorter.NewReader(shard, job.cluster.Parallelism)
-	if err != nil {
-		return err
+func getRestorableStates(ctx context.Context, cluster bulk.Cluster) ([]client.RestoreState, error) {
+	if err := checkTokenPrefix(cluster); err != nil {
+		return nil, err
 	}
-	var saved client.Entry
-	addedCount := 1
-	return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard}, func(entries []client.Entry) error {
-		var extraKeys []string
-		for _, entry := range entries {
-			for addedCount > 0 && saved.Key < entry.Key {
-				if saved, addedCount, err = reader.ReadEntry(); err != nil {
-					return err
-				}
-			}
-			if saved.Key != entry.Key {
-				extraKeys = append(extraKeys, entry.Key)
-			}
-		}
-		job.extraKeyCount.Add(int64(len(extraKeys)))
-		if !job.deleteExtraKeys {
-			return nil
-		}
-		return job.deleteKeys(ctx, extraKeys)
+	states, err := getRestoreStates(ctx, cluster)
+	if shard := slices.IndexFunc(states, func(state client.RestoreState) bool { return state.IsReset }); shard >= 0 {
+		err = fmt.Errorf("complete the restore with --shard %d first", shard)
+	}
+	return states, err
+}
+
+func (job *restorer) restoreShards(ctx context.Context) (totals RestoreTotals, err error) {
+	cluster := job.cluster
+	totals.Generation = job.options.RestoreGeneration
+	err = cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
+		return cluster.Client.StartRestore(ctx, shard, totals.Generation)
+	})
+	if err != nil {
+		return totals, err
+	}
+	// Extra keys go first, because scanning an empty cluster costs nothing.
+	if totals.ExtraKeyCount, err = job.processExtraKeys(ctx); err != nil {
+		return totals, err
+	}
+	if job.options.DeleteExtraKeys {
+		totals.DeletedCount = totals.ExtraKeyCount
+	}
+	if totals.ImportTotals, err = cluster.Import(ctx, job.sorter, job.options.ImportOptions); err != nil {
+		return totals, err
+	}
+	return totals, cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
+		return cluster.Client.FinishRestore(ctx, shard, totals.Generation)
 	})
 }
 
-func (job *restorer) deleteKeys(ctx context.Context, keys []string) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(deleteParallelism)
-	for _, key := range keys {
-		group.Go(func() error {
-			err := job.cluster.RunRequest(ctx, func(ctx context.Context) error { return job.deleteOldKey(ctx, key) })
-			if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrConflict) {
-				return fmt.Errorf("delete key %q: %w", key, err)
+// processExtraKeys counts the keys that the backup lacks, and with DeleteExtraKeys deletes them.
+func (job *restorer) processExtraKeys(ctx context.Context) (int64, error) {
+	var extraKeyCount atomic.Int64
+	deletion := client.ImportOptions{IsDelete: true, RestoreGeneration: job.options.RestoreGeneration, RequestTimeout: job.cluster.RequestTimeout}
+	err := job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+		saved, err := job.newCursor(shard)
+		if err != nil {
+			return err
+		}
+		return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IsForRestore: true}, func(entries []client.Entry) (err error) {
+			var extra []client.Entry
+			for _, entry := range entries {
+				if err := saved.seekKey(entry.Key); err != nil {
+					return err
+				}
+				if saved.entry.Key != entry.Key {
+					extra = append(extra, entry)
+				}
 			}
-			return nil
+			if extraKeyCount.Add(int64(len(extra))); job.options.DeleteExtraKeys {
+				_, err = job.cluster.Client.Import(ctx, extra, deletion)
+			}
+			return err
 		})
-	}
-	return group.Wait()
+	})
+	return extraKeyCount.Load(), err
 }
 
-func (job *restorer) deleteOldKey(ctx context.Context, key string) error {
-	metadata, err := job.cluster.Client.Head(ctx, key)
-	if err != nil || metadata.Version>>publicapi.GenerationShift >= job.generation {
-		return err
+// AbortRestore opens the shards that an incomplete restore has closed, and returns their count.
+func AbortRestore(ctx context.Context, cluster bulk.Cluster) (int64, error) {
+	states, err := getRestorableStates(ctx, cluster)
+	if err != nil {
+		return 0, err
 	}
-	if _, err = job.cluster.Client.Delete(ctx, key, client.IfVersion(metadata.Version)); err == nil {
-		job.deletedCount.Add(1)
-	}
-	return err
+	var openedCount atomic.Int64
+	err = cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
+		if !states[shard].IsRestoring {
+			return nil
+		}
+		openedCount.Add(1)
+		return cluster.Client.FinishRestore(ctx, shard, states[shard].Generation)
+	})
+	return openedCount.Load(), explainForbidden(err)
 }

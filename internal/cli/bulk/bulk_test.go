@@ -35,13 +35,13 @@ func TestCheckpointResumesOnlyItsOwnUnfinishedJob(t *testing.T) {
 	if _, err := OpenCheckpoint(path, "other job"); err == nil {
 		t.Error("another job accepted the checkpoint")
 	}
-	if checkpoint, err = OpenCheckpoint(path, "job"); err != nil || checkpoint.getKeyCount(3) != 7 {
+	if checkpoint, err = OpenCheckpoint(path, "job"); err != nil || checkpoint.GetKeyCount(3) != 7 {
 		t.Fatalf("got %+v and error %v", checkpoint, err)
 	}
 	if err := checkpoint.finish(nil); err != nil {
 		t.Fatal(err)
 	}
-	if checkpoint, err = OpenCheckpoint(path, "job"); err != nil || checkpoint.getKeyCount(3) != 0 {
+	if checkpoint, err = OpenCheckpoint(path, "job"); err != nil || checkpoint.GetKeyCount(3) != 0 {
 		t.Fatalf("after a success, got %+v and error %v", checkpoint, err)
 	}
 }

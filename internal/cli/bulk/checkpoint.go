@@ -55,7 +55,17 @@ func OpenCheckpoint(path, job string) (*Checkpoint, error) {
 	return checkpoint, nil
 }
 
-func (checkpoint *Checkpoint) getKeyCount(shard int) int64 {
+// LimitKeyCount makes an import repeat all but the first maxCount keys of shard.
+func (checkpoint *Checkpoint) LimitKeyCount(shard int, maxCount int64) {
+	checkpoint.mutex.Lock()
+	defer checkpoint.mutex.Unlock()
+	if checkpoint.state.KeyCounts[shard] > maxCount {
+		checkpoint.state.KeyCounts[shard] = maxCount
+	}
+}
+
+// GetKeyCount returns the number of leading keys of shard that an import skips.
+func (checkpoint *Checkpoint) GetKeyCount(shard int) int64 {
 	checkpoint.mutex.Lock()
 	defer checkpoint.mutex.Unlock()
 	return checkpoint.state.KeyCounts[shard]

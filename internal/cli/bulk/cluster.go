@@ -71,6 +71,13 @@ func (cluster Cluster) RunRequest(ctx context.Context, send func(context.Context
 	return send(ctx)
 }
 
+// RunShardRequests calls send for the shards of Part, each time with the timeout of one request.
+func (cluster Cluster) RunShardRequests(ctx context.Context, send func(ctx context.Context, shard int) error) error {
+	return cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+		return cluster.RunRequest(ctx, func(ctx context.Context) error { return send(ctx, shard) })
+	})
+}
+
 // ScanShard passes the pages of scan to visit, in key order.
 func (cluster Cluster) ScanShard(ctx context.Context, scan client.ScanRequest, visit func([]client.Entry) error) error {
 	for {

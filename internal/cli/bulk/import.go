@@ -15,6 +15,8 @@ import (
 // ImportOptions modify Import.
 type ImportOptions struct {
 	IfAbsent bool
+	// RestoreGeneration, unless zero, names the restore that has closed the shards.
+	RestoreGeneration uint64
 	// KeysPerSecond, unless zero, limits the rate over all shards.
 	KeysPerSecond int
 	Checkpoint    *Checkpoint
@@ -30,6 +32,9 @@ type ImportTotals struct {
 	RepeatedCount int64 `json:"repeated_count"`
 	// ResumedCount counts the keys that the checkpoint lists as complete.
 	ResumedCount int64 `json:"resumed_count"`
+	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value.
+	CreatedCount     int64 `json:"created_count"`
+	OverwrittenCount int64 `json:"overwritten_count"`
 }
 
 type importer struct {
@@ -62,13 +67,13 @@ func (cluster Cluster) Import(ctx context.Context, sorter *shardsort.Sorter, opt
 func (job *importer) importShard(ctx context.Context, shard int, reader *shardsort.Reader) error {
 	var batch []client.Entry
 	var unsent ImportTotals
-	batchSize, resumedCount := 0, job.options.Checkpoint.getKeyCount(shard)
+	batchSize, resumedCount := 0, job.options.Checkpoint.GetKeyCount(shard)
 	for keyIndex := int64(0); ctx.Err() == nil; keyIndex++ {
 		entry, addedCount, err := reader.ReadEntry()
 		if err != nil {
 			return err
 		}
-		if addedCount == 0 || len(batch) == job.limiter.Burst() || batchSize+entry.GetSize() > publicapi.MaxImportBodySize {
+		if addedCount == 0 || len(batch) == job.limiter.Burst() || batchSize+entry.GetSize() > client.MaxValueSize {
 			job.addTotals(unsent)
 			if err := job.sendBatch(ctx, shard, batch); err != nil || addedCount == 0 {
 				return err
@@ -89,8 +94,13 @@ func (job *importer) sendBatch(ctx context.Context, shard int, batch []client.En
 	if err := job.limiter.WaitN(ctx, len(batch)); err != nil {
 		return err
 	}
-	result, err := job.cluster.Client.Import(ctx, batch, client.ImportOptions{IfAbsent: job.options.IfAbsent, RequestTimeout: job.cluster.RequestTimeout})
-	job.addTotals(ImportTotals{StoredCount: int64(result.StoredCount), SkippedCount: int64(result.SkippedCount)})
+	result, err := job.cluster.Client.Import(ctx, batch, client.ImportOptions{
+		IfAbsent: job.options.IfAbsent, RestoreGeneration: job.options.RestoreGeneration, RequestTimeout: job.cluster.RequestTimeout,
+	})
+	job.addTotals(ImportTotals{
+		StoredCount: int64(result.StoredCount), SkippedCount: int64(result.SkippedCount),
+		CreatedCount: int64(result.CreatedCount), OverwrittenCount: int64(result.OverwrittenCount),
+	})
 	return errors.Join(err, job.options.Checkpoint.addKeyCount(shard, result.ProcessedCount))
 }
 
@@ -101,5 +111,7 @@ func (job *importer) addTotals(added ImportTotals) {
 	job.totals.SkippedCount += added.SkippedCount
 	job.totals.RepeatedCount += added.RepeatedCount
 	job.totals.ResumedCount += added.ResumedCount
+	job.totals.CreatedCount += added.CreatedCount
+	job.totals.OverwrittenCount += added.OverwrittenCount
 	job.options.ReportProgress(int(added.StoredCount + added.SkippedCount + added.RepeatedCount + added.ResumedCount))
 }

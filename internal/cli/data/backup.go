@@ -22,7 +22,7 @@ func newBackupCommand() *cobra.Command {
 		Use: "backup", Short: "Create, verify or restore a backup of all keys", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand())
+	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupAbortRestoreCommand())
 	return command
 }
 
@@ -33,18 +33,20 @@ func newBackupCreateCommand() *cobra.Command {
 		Long: `Write every key and value of a running cluster to a file. The token needs the role backup or admin.
 
 The backup has every write that was acknowledged before it started, or a newer one of the same key. It is
-not a snapshot across keys. FILE appears only when it is complete, and may replace an earlier backup.`,
+not a snapshot across keys. FILE appears only when it is complete, and may replace an earlier backup of
+the same cluster that has at most twice as many keys.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addBulkFlags(command)
 	flags.addParallelFlags(command)
+	mayReplaceAny := command.Flags().Bool("overwrite", false, "replace FILE even if it is a backup of another cluster, or of over twice as many keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if arguments[0] == "-" {
 			return errors.New("a backup cannot go to standard output, because it is written atomically; name a file")
 		}
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			progress := startProgress(command, "saving", -1)
-			summary, err := backup.Create(ctx, cluster, arguments[0], progress.addCount)
+			summary, err := backup.Create(ctx, cluster, arguments[0], *mayReplaceAny, progress.addCount)
 			progress.stopDrawing()
 			if err != nil {
 				return fmt.Errorf("create backup: %w", err)
@@ -96,15 +98,18 @@ func newBackupRestoreCommand() *cobra.Command {
 		Short: "Store the keys of a backup in a cluster of any size",
 		Long: `Store the keys of a backup in a cluster of any size. The token needs the roles admin and write.
 
-The whole file is verified before anything changes. Every key of the backup is overwritten, under a version
-greater than any before. Keys that the backup lacks are counted and kept, unless --delete-extra-keys is set.
+The whole file is verified before anything changes. A cluster with other data than the backup's needs
+--overwrite, or --delete-extra-keys. Clients get "unavailable" until the restore is complete: after a failure,
+run the command again.
 
 With --shard and --accept-data-loss, it restores only a shard that has lost its majority permanently. Remove
 the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writes since the backup are lost.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addImportFlags(command)
-	deleteExtraKeys := command.Flags().Bool("delete-extra-keys", false, "delete the cluster's keys that the backup lacks")
+	var options backup.RestoreOptions
+	command.Flags().BoolVar(&options.MayOverwrite, "overwrite", false, "restore over other data: changed keys get their old values, and deleted keys return")
+	command.Flags().BoolVar(&options.DeleteExtraKeys, "delete-extra-keys", false, "like --overwrite, and delete the cluster's keys that the backup lacks")
 	shard := command.Flags().Uint16("shard", 0, "restore only this lost data `SHARD`; needs the administration API")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --shard discards what is left of that shard")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
@@ -114,14 +119,14 @@ the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writ
 		}
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			if *acceptsDataLoss {
-				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard))
+				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard), options.MayOverwrite)
 			}
-			totals, err := restoreBackup(ctx, command, flags, cluster, arguments[0], *deleteExtraKeys)
+			totals, err := restoreBackup(ctx, command, flags, cluster, arguments[0], options)
 			if err != nil {
 				return err
 			}
-			details := describeUnstoredEntries(totals.ImportTotals)
-			if *deleteExtraKeys {
+			details := describeImportTotals(totals.ImportTotals)
+			if options.DeleteExtraKeys {
 				details += fmt.Sprintf("Deleted %d of %d keys that the backup lacks.\n", totals.DeletedCount, totals.ExtraKeyCount)
 			} else if totals.ExtraKeyCount > 0 {
 				details += fmt.Sprintf("Kept %d keys that the backup lacks. --delete-extra-keys deletes them.\n", totals.ExtraKeyCount)
@@ -132,7 +137,7 @@ the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writ
 	return command
 }
 
-func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, deleteExtraKeys bool) (totals backup.RestoreTotals, err error) {
+func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, options backup.RestoreOptions) (totals backup.RestoreTotals, err error) {
 	sorter, err := flags.newSorter(cluster)
 	if err != nil {
 		return totals, err
@@ -142,9 +147,37 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 	if err != nil {
 		return totals, fmt.Errorf("nothing was restored: %w", err)
 	}
-	err = flags.runImport(command, cluster, sorter, "restore", func(options bulk.ImportOptions) (err error) {
-		totals, err = backup.Restore(ctx, cluster, summary, sorter, backup.RestoreOptions{ImportOptions: options, DeleteExtraKeys: deleteExtraKeys})
-		return err
+	err = flags.runImport(command, cluster, sorter, "restore", func(importOptions bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
+		options.ImportOptions = importOptions
+		totals, err = backup.Restore(ctx, cluster, summary, sorter, options)
+		if err != nil && !errors.Is(err, backup.ErrNothingRestored) {
+			fmt.Fprintln(command.ErrOrStderr(), `Any shard that the restore has closed refuses clients until a restore succeeds: see "shiftkv status".`)
+		}
+		return totals.ImportTotals, err
 	})
 	return totals, err
+}
+
+func newBackupAbortRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "abort-restore --accept-data-loss",
+		Short: "Open a cluster whose restore cannot be completed",
+		Long:  "Open a cluster whose restore cannot be completed. It then serves a mix of its earlier keys and the restored ones.",
+		Args:  cobra.NoArgs,
+	}
+	flags := addBulkFlags(command)
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that keys of the backup may be absent or have other values")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !*acceptsDataLoss {
+			return errors.New("--accept-data-loss must be set: keys of the backup may be absent or have other values")
+		}
+		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+			openedCount, err := backup.AbortRestore(ctx, cluster)
+			if err != nil {
+				return err
+			}
+			return printResult(command, flags.isJSON, map[string]int64{"opened_count": openedCount}, "Opened %d shards.\n", openedCount)
+		})
+	}
+	return command
 }

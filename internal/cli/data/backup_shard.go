@@ -16,7 +16,7 @@ import (
 )
 
 // restoreShard resets a lost shard, imports its keys from the backup at path, and then opens it to clients.
-func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, shard wire.ShardID) error {
+func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, shard wire.ShardID, mayOverwrite bool) error {
 	sorter, err := flags.newSorter(cluster)
 	if err != nil {
 		return err
@@ -30,6 +30,9 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	})
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
+	}
+	if err := summary.CheckCluster(cluster.Sharding.ClusterID); err != nil && !mayOverwrite {
+		return fmt.Errorf("nothing was restored: %w; --overwrite accepts that", err)
 	}
 	restore := adminapi.ShardRestore{
 		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
@@ -49,9 +52,10 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	cluster.Part = bulk.Part{Number: int(shard), Count: cluster.Sharding.ShardCount}
 	totals := backup.RestoreTotals{Generation: uint64(restore.Generation)}
 	// A checkpoint of an earlier reset lists keys that the new state lacks, so the action names the generation.
-	err = flags.runImport(command, cluster, sorter, fmt.Sprintf("restore in generation %d", restore.Generation), func(options bulk.ImportOptions) (err error) {
+	err = flags.runImport(command, cluster, sorter, fmt.Sprintf("restore in generation %d", restore.Generation), func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
+		options.RestoreGeneration = totals.Generation
 		totals.ImportTotals, err = cluster.Import(ctx, sorter, options)
-		return err
+		return totals.ImportTotals, err
 	})
 	if err == nil {
 		fmt.Fprintln(command.ErrOrStderr(), "Waiting until the leases of the removed nodes have expired.")
@@ -61,7 +65,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		return fmt.Errorf("shard %d refuses clients until this command succeeds: %w", shard, err)
 	}
 	return printResult(command, flags.isJSON, totals, "Restored %d keys of shard %d in generation %d.\n%s",
-		totals.StoredCount, shard, totals.Generation, describeUnstoredEntries(totals.ImportTotals))
+		totals.StoredCount, shard, totals.Generation, describeImportTotals(totals.ImportTotals))
 }
 
 func connectAdmin(ctx context.Context, flags *importFlags, cluster bulk.Cluster) (admin *adminapi.Client, err error) {

@@ -75,15 +75,15 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	if command.ifAbsent {
 		action += " --if-absent"
 	}
-	err = command.flags.runImport(command.Command, cluster, sorter, action, func(options bulk.ImportOptions) (err error) {
+	err = command.flags.runImport(command.Command, cluster, sorter, action, func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
 		options.IfAbsent = command.ifAbsent
 		document.ImportTotals, err = cluster.Import(ctx, sorter, options)
-		return err
+		return document.ImportTotals, err
 	})
 	if err == nil {
 		document.ElapsedSeconds = time.Since(startedAt).Seconds()
 		err = printResult(command.Command, command.flags.isJSON, document, "Stored %d keys in %.1f s.\n%s",
-			document.StoredCount, document.ElapsedSeconds, describeUnstoredEntries(document.ImportTotals))
+			document.StoredCount, document.ElapsedSeconds, describeImportTotals(document.ImportTotals))
 	}
 	return errors.Join(err, rejected.getError())
 }
@@ -113,8 +113,9 @@ func sortLines(input io.Reader, cluster bulk.Cluster, sorter *shardsort.Sorter, 
 	}
 }
 
-func describeUnstoredEntries(totals bulk.ImportTotals) string {
+func describeImportTotals(totals bulk.ImportTotals) string {
 	var text strings.Builder
+	fmt.Fprintf(&text, "Created %d keys that were absent or deleted, and overwrote %d that had another value.\n", totals.CreatedCount, totals.OverwrittenCount)
 	if totals.SkippedCount > 0 {
 		fmt.Fprintf(&text, "Skipped %d keys that exist.\n", totals.SkippedCount)
 	}

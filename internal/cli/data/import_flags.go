@@ -1,12 +1,14 @@
 package data
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 )
@@ -47,7 +49,9 @@ func (flags *importFlags) newSorter(cluster bulk.Cluster) (*shardsort.Sorter, er
 }
 
 // runImport finishes sorter, opens the checkpoint and calls run. action names what a checkpoint is valid for.
-func (flags *importFlags) runImport(command *cobra.Command, cluster bulk.Cluster, sorter *shardsort.Sorter, action string, run func(bulk.ImportOptions) error) error {
+func (flags *importFlags) runImport(
+	command *cobra.Command, cluster bulk.Cluster, sorter *shardsort.Sorter, action string, run func(bulk.ImportOptions) (bulk.ImportTotals, error),
+) error {
 	if err := sorter.Finish(); err != nil {
 		return err
 	}
@@ -57,13 +61,15 @@ func (flags *importFlags) runImport(command *cobra.Command, cluster bulk.Cluster
 		return err
 	}
 	progress := startProgress(command, "importing", sorter.GetEntryCount())
-	err = run(bulk.ImportOptions{KeysPerSecond: flags.keysPerSecond, Checkpoint: checkpoint, ReportProgress: progress.addCount})
+	totals, err := run(bulk.ImportOptions{KeysPerSecond: flags.keysPerSecond, Checkpoint: checkpoint, ReportProgress: progress.addCount})
 	progress.stopDrawing()
-	switch {
-	case err == nil:
-	case flags.checkpointPath == "":
+	if err == nil || errors.Is(err, backup.ErrNothingRestored) {
+		return err
+	}
+	fmt.Fprint(command.ErrOrStderr(), describeImportTotals(totals))
+	if flags.checkpointPath == "" {
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again; with --checkpoint it can resume.")
-	default:
+	} else {
 		fmt.Fprintf(command.ErrOrStderr(), "Some keys may have been stored. The same command resumes from %q.\n", flags.checkpointPath)
 	}
 	return err

@@ -50,6 +50,9 @@ type ImportResponse struct {
 	ProcessedCount int `json:"processed_count"`
 	StoredCount    int `json:"stored_count"`
 	SkippedCount   int `json:"skipped_count"`
+	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value.
+	CreatedCount     int `json:"created_count"`
+	OverwrittenCount int `json:"overwritten_count"`
 }
 
 // KeysResponse is the body of GET /v1/keys.
@@ -98,7 +101,16 @@ func DecodeScanResponse(body []byte) (ScanResponse, error) {
 // GenerationResponse is the body of a successful GET or POST /v1/shards/generation.
 type GenerationResponse struct {
 	Generation *uint64 `json:"generation"`
+	// IsRestoring reports that the shard is closed to clients. IsReset adds that it is being restored alone.
+	IsRestoring bool `json:"is_restoring,omitempty"`
+	IsReset     bool `json:"is_reset,omitempty"`
 }
+
+// The values of the parameter "restore" of POST /v1/shards/generation.
+const (
+	RestoreStart  = "start"
+	RestoreFinish = "finish"
+)
 
 // The bits of a version from GenerationShift upward are its generation, which each restore raises.
 const (

@@ -59,6 +59,8 @@ type Operations interface {
 var (
 	ErrUnavailable        = errors.New("the shard or the copies did not answer before the timeout")
 	ErrNoClusterTime      = fmt.Errorf("no majority of the nodes reported the same time: %w", ErrUnavailable)
+	ErrRestoring          = fmt.Errorf("a restore is not complete: %w", ErrUnavailable)
+	ErrRestoreEnded       = errors.New("the shard is not being restored in this generation: another command has ended or replaced the restore")
 	ErrOverloaded         = errors.New("the node has too many requests in progress")
 	ErrShardFull          = errors.New("the shard's write buffer is full")
 	ErrDiskFull           = errors.New("too few nodes have free disk space")

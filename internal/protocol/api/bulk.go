@@ -10,7 +10,9 @@ type ScanRequest struct {
 	// Limit is the greatest number of entries to return. It must be positive.
 	Limit         int
 	IncludeValues bool
-	Origin        Origin
+	// IsForRestore accepts a shard that is being restored, and so may lack keys.
+	IsForRestore bool
+	Origin       Origin
 }
 
 // ScanResult is a run of consecutive keys. It may be shorter than the limit, or empty, before the end.
@@ -46,6 +48,10 @@ type ImportRequest struct {
 	// IfAbsent skips the keys that exist.
 	IfAbsent  bool
 	TokenHash wire.Digest
+	// RestoreGeneration is zero for open shards, and otherwise names their restore. It needs the admin role.
+	RestoreGeneration wire.Generation
+	// IsDelete deletes the keys of Entries.
+	IsDelete bool
 }
 
 // ImportEntry is one key and its value.
@@ -58,4 +64,7 @@ type ImportEntry struct {
 type ImportResult struct {
 	StoredCount  int
 	SkippedCount int
+	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value.
+	CreatedCount     int
+	OverwrittenCount int
 }

@@ -114,15 +114,15 @@ func (c *Coordinator) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		c.relayRead(caller, request)
 		return
 	}
-	// A member must not report a key as absent that a restore has yet to import.
-	if c.store.MayBeRestoring(request.Group) {
-		caller.Refuse(wire.RefusalUnavailable)
-		return
-	}
 	isHot, slotWidth := c.CountDemand(shard, request.Weight), c.computeSlotWidth(request)
 	c.store.PassBarrier(request.Group, tstore.Reader{From: caller.Node, Key: wire.HashKey(request.Key), Done: func(state *index.State, refusal *wire.Refusal) {
 		if refusal != nil {
 			caller.Reply(refusal)
+			return
+		}
+		// A member must not report a key as absent that a restore has yet to import.
+		if state.IsRestoring() {
+			caller.Refuse(wire.RefusalUnavailable)
 			return
 		}
 		c.resolveKey(state, request, caller.Class, func(reply *wire.ReadReply) {

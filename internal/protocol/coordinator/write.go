@@ -175,6 +175,8 @@ func getWriteResult(result wire.Result) (api.WriteResult, error) {
 		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrWriteIDReused
 	case wire.StatusIDExpired:
 		return api.WriteResult{Outcome: api.OutcomeExpired}, api.ErrWriteIDExpired
+	case wire.StatusRestoring:
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrRestoring
 	case wire.StatusFull:
 		return api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrShardFull
 	default:

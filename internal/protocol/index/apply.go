@@ -158,6 +158,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 func (s *State) applyFloors(floors *wire.Floors) {
 	s.Floors.CatalogVersion = max(s.Floors.CatalogVersion, floors.CatalogVersion)
 	s.Floors.Version = max(s.Floors.Version, floors.Version)
+	s.Floors.RestoringGeneration = max(s.Floors.RestoringGeneration, floors.RestoringGeneration)
 	s.Floors.RestoredGeneration = max(s.Floors.RestoredGeneration, floors.RestoredGeneration)
 	s.Floors.DivergedEpoch = max(s.Floors.DivergedEpoch, min(floors.DivergedEpoch, s.Epoch))
 	s.Floors.AcknowledgedEpoch = max(s.Floors.AcknowledgedEpoch, floors.AcknowledgedEpoch)
@@ -209,6 +210,9 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 	isImport := len(swap.ImportedKeys) > 0
 	if isImport && swap.CatalogVersion < s.Floors.CatalogVersion {
 		return wire.StatusCatalogOutdated
+	}
+	if isImport && swap.Version.GetGeneration() < s.Floors.RestoringGeneration {
+		return wire.StatusOutdated
 	}
 	var merged []*wire.Record
 	hasConflict := false

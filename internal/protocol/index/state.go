@@ -55,9 +55,10 @@ func NewResetState(descriptor *wire.Descriptor) *State {
 	})
 }
 
-// IsRestoring reports that the shard was reset and may still lack keys. Once false, it stays false in every
-// later state of the group.
-func (s *State) IsRestoring() bool { return s.Epoch.GetGeneration() > s.Floors.RestoredGeneration }
+// IsRestoring reports that a restore has started, after a reset or over the shard's keys, and is not complete.
+func (s *State) IsRestoring() bool {
+	return max(s.Epoch.GetGeneration(), s.Floors.RestoringGeneration) > s.Floors.RestoredGeneration
+}
 
 // LoadState builds a state from a snapshot, which it retains and does not modify.
 func LoadState(snapshot *wire.State) (*State, error) {

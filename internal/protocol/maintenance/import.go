@@ -1,6 +1,8 @@
 package maintenance
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -27,10 +29,7 @@ const (
 type shardImport struct {
 	maintainer *Maintainer
 	shard      wire.ShardID
-	id         wire.WriteID
-	ifAbsent   bool
-	// mayRestore allows the import into a shard that is being restored.
-	mayRestore bool
+	request    *api.ImportRequest
 	entries    []importEntry
 	// swapLimit is the number of entries to try in the next swap. A rejection halves it.
 	swapLimit      int
@@ -55,15 +54,17 @@ func (m *Maintainer) Import(request api.ImportRequest, authorize func(isRetry bo
 		byShard[shard] = append(byShard[shard], importEntry{ImportEntry: entry})
 	}
 	shards := slices.Sorted(maps.Keys(byShard))
-	_, adminError := m.directory.Catalog.Authorize(request.TokenHash, wire.RoleAdmin)
+	if _, err := m.directory.Catalog.Authorize(request.TokenHash, wire.RoleAdmin); err != nil && request.RestoreGeneration != 0 {
+		done(api.ImportResult{}, err)
+		return
+	}
 	var result api.ImportResult
 	rpc.RunParallel(len(shards), importShardParallelism, func(position int, done func(error)) {
 		entries := byShard[shards[position]]
 		slices.SortStableFunc(entries, func(first, second importEntry) int { return strings.Compare(first.Key, second.Key) })
 		task := &shardImport{
-			maintainer: m, shard: shards[position], id: request.ID, ifAbsent: request.IfAbsent, swapLimit: maxSwapEntries, result: &result, done: done,
-			mayRestore: adminError == nil && !request.IfAbsent,
-			entries:    slices.CompactFunc(entries, func(first, second importEntry) bool { return first.Key == second.Key }),
+			maintainer: m, shard: shards[position], request: &request, swapLimit: maxSwapEntries, result: &result, done: done,
+			entries: slices.CompactFunc(entries, func(first, second importEntry) bool { return first.Key == second.Key }),
 		}
 		task.authorize = func(done func(wire.Version, error)) { authorize(task.rejectionCount > 0, done) }
 		task.cancelAttempts(request.CancelIDs)
@@ -106,7 +107,7 @@ func (t *shardImport) importNextPage() {
 				t.done(err)
 				return
 			}
-			r.swap.CatalogVersion, r.swap.ImportID, r.parallelism = catalogVersion, t.id, importParallelism
+			r.swap.CatalogVersion, r.swap.ImportID, r.parallelism = catalogVersion, t.request.ID, importParallelism
 			t.commitEntries(r, entries)
 		})
 	})
@@ -116,8 +117,8 @@ func (t *shardImport) importNextPage() {
 func (t *shardImport) loadPage(done func(*rewrite, []importEntry, error)) {
 	m := t.maintainer
 	m.groups.GetView(t.shard, t.entries[0].Key, 0, m.newOperation(t.shard).Deadline, func(view *wire.View, err error) {
-		if err == nil && view.IsRestoring && !t.mayRestore {
-			err = api.ErrUnavailable
+		if err == nil {
+			err = checkRestore(view, t.request.RestoreGeneration)
 		}
 		if err != nil {
 			done(nil, nil, err)
@@ -131,16 +132,47 @@ func (t *shardImport) loadPage(done func(*rewrite, []importEntry, error)) {
 	})
 }
 
+// checkRestore accepts a view from the restore of generation, or for generation zero from an open shard.
+func checkRestore(view *wire.View, generation wire.Generation) error {
+	switch {
+	case generation == 0 && view.IsRestoring:
+		return api.ErrRestoring
+	case generation != 0 && (!view.IsRestoring || view.Version.GetGeneration() != generation):
+		return api.ErrRestoreEnded
+	}
+	return nil
+}
+
+func hasValue(record *wire.Record, value []byte) bool {
+	if record.Value != nil {
+		return record.Value.Digest == sha256.Sum256(value)
+	}
+	return bytes.Equal(record.Inline, value)
+}
+
+// selectEntries returns the entries to store over records, and what storing them does.
+func (t *shardImport) selectEntries(records []wire.Record, entries []importEntry) (selected []*importEntry, counts api.ImportResult) {
+	for position := range entries {
+		entry := &entries[position]
+		current, exists := slices.BinarySearchFunc(records, entry.Key, func(record wire.Record, key string) int { return strings.Compare(record.Key, key) })
+		switch {
+		case !exists:
+			counts.CreatedCount++
+		case t.request.IfAbsent:
+			continue
+		case !hasValue(&records[current], entry.Value):
+			counts.OverwrittenCount++
+		}
+		counts.StoredCount++
+		selected = append(selected, entry)
+	}
+	return selected, counts
+}
+
 func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 	m := t.maintainer
-	var selected []*importEntry
-	for position := range entries {
-		_, exists := slices.BinarySearchFunc(r.records, entries[position].Key, func(record wire.Record, key string) int { return strings.Compare(record.Key, key) })
-		if !exists || !t.ifAbsent {
-			selected = append(selected, &entries[position])
-		}
-	}
-	finish := func(err error) { t.finishSwap(len(entries), len(selected), err) }
+	selected, counts := t.selectEntries(r.records, entries)
+	finish := func(err error) { t.finishSwap(len(entries), counts, err) }
 	if len(selected) == 0 {
 		finish(nil)
 		return
@@ -161,15 +193,15 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 			finish(err)
 			return
 		}
-		r.addImportedRecords(selected)
+		r.addImportedRecords(selected, t.request.IsDelete)
 		r.commitPages(finish)
 	})
 }
 
-func (r *rewrite) addImportedRecords(entries []*importEntry) {
+func (r *rewrite) addImportedRecords(entries []*importEntry, isDelete bool) {
 	imported := make([]wire.Record, len(entries))
 	for position, entry := range entries {
-		imported[position] = wire.Record{Key: entry.Key, Version: r.view.Version + 1, Value: entry.reference}
+		imported[position] = wire.Record{Key: entry.Key, Version: r.view.Version + 1, IsTombstone: isDelete, Value: entry.reference}
 		if entry.reference == nil {
 			imported[position].Inline = entry.Value
 		}
@@ -179,11 +211,13 @@ func (r *rewrite) addImportedRecords(entries []*importEntry) {
 	r.records, r.superseded = merged, append(r.superseded, replaced...)
 }
 
-func (t *shardImport) finishSwap(entryCount, storedCount int, err error) {
+func (t *shardImport) finishSwap(entryCount int, counts api.ImportResult, err error) {
 	switch {
 	case err == nil:
-		t.result.StoredCount += storedCount
-		t.result.SkippedCount += entryCount - storedCount
+		t.result.StoredCount += counts.StoredCount
+		t.result.SkippedCount += entryCount - counts.StoredCount
+		t.result.CreatedCount += counts.CreatedCount
+		t.result.OverwrittenCount += counts.OverwrittenCount
 		t.entries, t.rejectionCount, t.swapLimit = t.entries[entryCount:], 0, maxSwapEntries
 		t.importNextPage()
 	case !errors.Is(err, errSwapRejected):

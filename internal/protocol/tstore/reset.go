@@ -34,16 +34,6 @@ func (g *group) installResetState() {
 	}
 }
 
-// MayBeRestoring reports that this member does not know the restore of its group at address to be complete.
-// A read may check it before its barrier, because a restore never starts again in one group.
-func (s *Store) MayBeRestoring(address wire.GroupAddress) bool {
-	if address.Epoch.GetGeneration() == 0 {
-		return false
-	}
-	g := s.findGroup(address)
-	return g != nil && !g.isRetired && (g.state == nil || g.state.IsRestoring())
-}
-
 // checkLease returns a refusal if a reset that this node has not heard of may have replaced the group.
 func (g *group) checkLease() *wire.Refusal {
 	if g.address.Shard == wire.SystemShard || g.store.Hooks.HoldsLease() {

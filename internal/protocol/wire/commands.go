@@ -63,12 +63,14 @@ type Floors struct {
 	Version Version
 	// WriteIDTime expires the write IDs that are older.
 	WriteIDTime Timestamp
-	// RestoredGeneration ends the restore of a shard that was reset in this generation or an earlier one.
+	// RestoredGeneration ends a restore that started in this generation or an earlier one.
 	RestoredGeneration Generation
 	// DivergedEpoch is the newest epoch in which a node found that replicas of the shard differ. The shard
 	// reports that until an administrator raises AcknowledgedEpoch to it.
 	DivergedEpoch     Epoch
 	AcknowledgedEpoch Epoch
+	// RestoringGeneration closes the shard to clients until RestoredGeneration reaches it.
+	RestoringGeneration Generation
 }
 
 // CatalogChange stores Records in the system shard, under one new version.
@@ -127,7 +129,8 @@ func EncodeCommand(command *Command) []byte {
 	case command.Write != nil:
 		header[0] = byte(ScopeOneKey)
 		binary.BigEndian.PutUint64(header[1:], uint64(HashKey(command.Write.Record.Key)))
-	case command.Seal != nil, command.Catalog != nil, command.Swap != nil && len(command.Swap.ImportedKeys) > 0:
+	case command.Seal != nil, command.Catalog != nil, command.Swap != nil && len(command.Swap.ImportedKeys) > 0,
+		command.Floors != nil && max(command.Floors.RestoringGeneration, command.Floors.RestoredGeneration) > 0:
 		header[0] = byte(ScopeAllKeys)
 	}
 	return AppendValue(header, command)

@@ -50,6 +50,9 @@ func (e Epoch) GetGeneration() Generation { return Generation(e >> epochGenerati
 // Version grows with each write of a key. Zero means that the key is absent.
 type Version uint64
 
+// GetGeneration returns the generation in which v was assigned.
+func (v Version) GetGeneration() Generation { return Generation(v >> VersionGenerationShift) }
+
 // ClusterID is drawn at random when a cluster is created.
 type ClusterID [16]byte
 

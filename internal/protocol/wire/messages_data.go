@@ -100,7 +100,7 @@ type View struct {
 	Version Version
 	// CatalogFloor is the shard's Floors.CatalogVersion.
 	CatalogFloor Version
-	// IsRestoring means that the view may lack keys, so only an import may use it.
+	// IsRestoring means that the view may lack keys, so only a restore may use it.
 	IsRestoring bool
 }
 
@@ -139,7 +139,7 @@ type ShardStatus struct {
 	Watermark     Epoch
 	// Version is the version counter: no key of the shard has a greater version.
 	Version Version
-	// IsRestoring means that the shard was reset, and serves no client yet.
+	// IsRestoring means that the shard serves no client until its restore is complete.
 	IsRestoring bool
 	// RollbackLimit is the group's k.
 	RollbackLimit int

@@ -24,6 +24,11 @@ func CheckRestoreToken(actor wire.Token) *publicapi.Problem {
 	return nil
 }
 
+// IsResetGeneration reports whether a shard's current generation started with a reset, and not with the restore of all shards.
+func IsResetGeneration(epoch wire.Epoch, version wire.Version) bool {
+	return epoch.GetGeneration() == version.GetGeneration()
+}
+
 // checkRestore returns the cluster time with which it has compared request.Time.
 func (s *Service) checkRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (wire.Timestamp, error) {
 	if problem := CheckRestoreToken(actor); problem != nil {
@@ -53,6 +58,8 @@ func (s *Service) StartRestore(ctx context.Context, actor wire.Token, request ad
 	case err != nil:
 	case status.Shards[request.Shard].IsAvailable:
 		err = adminapi.ErrRefused.WithDetail("shard %d is available, so it is not lost", request.Shard)
+	case status.Shards[request.Shard].IsRestoring && !IsResetGeneration(status.Shards[request.Shard].Epoch, status.Shards[request.Shard].Version):
+		err = adminapi.ErrRefused.WithDetail("shard %d is part of a restore of all shards, so it is not lost", request.Shard)
 	case status.Shards[request.Shard].IsRestoring:
 		request.Generation = status.Shards[request.Shard].Epoch.GetGeneration()
 	default:

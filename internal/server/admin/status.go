@@ -74,7 +74,7 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		return adminapi.ShardStatus{Shard: shard, Error: err.Error()}
 	}
 	if status.IsRestoring {
-		return adminapi.ShardStatus{Shard: shard, IsRestoring: true, Epoch: status.Epoch, Error: "the restore of the shard is not complete"}
+		return adminapi.ShardStatus{Shard: shard, IsRestoring: true, Epoch: status.Epoch, Version: status.Version, Error: "the restore of the shard is not complete"}
 	}
 	return adminapi.ShardStatus{
 		Shard:                  shard,

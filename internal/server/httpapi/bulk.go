@@ -28,11 +28,11 @@ type bulkRoute struct {
 var bulkRoutes = map[string]map[string]bulkRoute{
 	publicapi.ShardsPath: {http.MethodGet: {"other", listRoles, nil, (*publicHandler).serveShards}},
 	publicapi.KeysPath:   {http.MethodGet: {"list", listRoles, []string{"prefix", "after", "limit"}, (*publicHandler).serveKeys}},
-	publicapi.ScanPath:   {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values"}, (*publicHandler).serveScan}},
-	publicapi.ImportPath: {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "id", "cancel"}, (*publicHandler).serveImport}},
+	publicapi.ScanPath:   {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values", "restore"}, (*publicHandler).serveScan}},
+	publicapi.ImportPath: {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "id", "cancel", "key", "restore", "delete"}, (*publicHandler).serveImport}},
 	publicapi.GenerationPath: {
 		http.MethodGet:  {"other", wire.RoleAdmin | wire.RoleBackup, []string{"shard"}, (*publicHandler).serveGeneration},
-		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "generation", "time"}, (*publicHandler).serveStartGeneration},
+		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "generation", "time", "restore"}, (*publicHandler).serveStartGeneration},
 	},
 }
 

@@ -62,7 +62,7 @@ func TestImportAndScan(t *testing.T) {
 		f.configureBackend(func() { f.backend.Status.ShardCount = 1 })
 		f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization, entriesHeader, "Expect: 100-continue").expectStatus(http.StatusOK)
 		f.send(http.MethodPost, "/v1/import?if_absent=true", encodeKeys("a", "\xff"), adminAuthorization, entriesHeader).
-			expectBody(`{"processed_count":2,"stored_count":1,"skipped_count":1}` + "\n")
+			expectBody(`{"processed_count":2,"stored_count":1,"skipped_count":1,"created_count":0,"overwritten_count":0}` + "\n")
 		// More requests than scanAdmission has room for show that each one releases its admission.
 		for range 5 {
 			f.send(http.MethodGet, "/v1/keys?limit=1", "", adminAuthorization).
@@ -98,7 +98,7 @@ func TestRefusedImportStoresNothing(t *testing.T) {
 func TestImportCountsEachKeyAgainstTokenRate(t *testing.T) {
 	f := startFixture(t, Config{})
 	f.send(http.MethodPost, "/v1/import", strings.Repeat(encodeKeys("newsroom/a"), 100), prefixedTokenLine, entriesHeader).
-		expectBody(`{"processed_count":2,"stored_count":2,"skipped_count":0}` + "\n")
+		expectBody(`{"processed_count":2,"stored_count":2,"skipped_count":0,"created_count":0,"overwritten_count":0}` + "\n")
 }
 
 func TestStartGenerationValidatesFloors(t *testing.T) {

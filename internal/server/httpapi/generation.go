@@ -20,13 +20,34 @@ func (handler *publicHandler) serveGeneration(_ *request, _ wire.Token, query *q
 	if query.problem != nil {
 		return newProblemResponse(query.problem)
 	}
-	status, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.ShardStatus, error)) {
-		operations.GetShardStatus(shard, done)
-	})
+	current, err := handler.getGeneration(shard)
 	if err != nil {
 		return newProblemResponse(getProblem(err))
 	}
-	return newJSONResponse(publicapi.GenerationResponse{Generation: new(uint64(status.Version) >> publicapi.GenerationShift)})
+	return newJSONResponse(current)
+}
+
+func (handler *publicHandler) getGeneration(shard wire.ShardID) (publicapi.GenerationResponse, error) {
+	status, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.ShardStatus, error)) {
+		operations.GetShardStatus(shard, done)
+	})
+	return publicapi.GenerationResponse{
+		Generation: new(uint64(status.Version.GetGeneration())), IsRestoring: status.IsRestoring,
+		IsReset: status.IsRestoring && admin.IsResetGeneration(status.Epoch, status.Version),
+	}, err
+}
+
+// checkGenerationChange leaves a reset shard to the administration API, which fences its old group before it opens it.
+func (handler *publicHandler) checkGenerationChange(shard wire.ShardID, floors api.Floors) *publicapi.Problem {
+	switch current, err := handler.getGeneration(shard); {
+	case err != nil:
+		return getProblem(err)
+	case current.IsReset:
+		return publicapi.ErrPreconditionFailed.WithDetail("shard %d is being restored alone", shard)
+	case floors.RestoredGeneration != 0 && uint64(floors.RestoredGeneration) != *current.Generation:
+		return getProblem(api.ErrRestoreEnded)
+	}
+	return nil
 }
 
 // serveStartGeneration handles POST /v1/shards/generation. It needs the write role too, so that a restore
@@ -59,11 +80,23 @@ func (handler *publicHandler) serveStartGeneration(request *request, token wire.
 	}
 	// A floor in the future would refuse every write until then, so it takes the earlier of two clocks.
 	floors := api.Floors{Version: handler.node.genesis.GetGenerationStart(wire.Generation(generation)), WriteIDTime: min(clientTime, clusterTime)}
+	switch query.values.Get("restore") {
+	case "":
+	case publicapi.RestoreStart:
+		floors.RestoringGeneration = wire.Generation(generation)
+	case publicapi.RestoreFinish:
+		floors = api.Floors{RestoredGeneration: wire.Generation(generation)}
+	default:
+		return newProblemResponse(publicapi.ErrMalformedRequest.WithDetail("restore must be %s or %s", publicapi.RestoreStart, publicapi.RestoreFinish))
+	}
+	if problem := handler.checkGenerationChange(shard, floors); problem != nil {
+		return newProblemResponse(problem)
+	}
 	_, err = callWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
 		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
 	})
 	if err != nil {
 		return newProblemResponse(getProblem(err))
 	}
-	return newJSONResponse(publicapi.GenerationResponse{Generation: &generation})
+	return newJSONResponse(publicapi.GenerationResponse{Generation: &generation, IsRestoring: floors.RestoringGeneration != 0})
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,11 +27,15 @@ const (
 func (handler *publicHandler) serveImport(request *request, token wire.Token, query *queryParameters) response {
 	template := api.ImportRequest{
 		ID: wire.WriteID(publicapi.NewWriteID()), CancelIDs: query.getWriteIDs("cancel", publicapi.MaxCancelIDs),
-		IfAbsent: query.getBoolean("if_absent"), TokenHash: token.Hash,
+		IfAbsent: query.getBoolean("if_absent"), IsDelete: query.getBoolean("delete"), TokenHash: token.Hash,
 	}
 	if ids := query.getWriteIDs("id", 1); len(ids) == 1 {
 		template.ID = ids[0]
 	}
+	if query.values.Has("restore") || template.IsDelete {
+		template.RestoreGeneration = wire.Generation(query.getPositiveInteger("restore", publicapi.MaxGeneration))
+	}
+	key := query.getKey("key")
 	switch {
 	case query.problem != nil:
 		return newProblemResponse(query.problem)
@@ -42,7 +47,7 @@ func (handler *publicHandler) serveImport(request *request, token wire.Token, qu
 		return newProblemResponse(publicapi.ErrOverloaded)
 	}
 	defer handler.imports.Release(token.Hash, 1)
-	entries, problem := readImportEntries(request, token)
+	entries, problem := readImportEntries(request, token, key)
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
@@ -53,7 +58,8 @@ func (handler *publicHandler) serveImport(request *request, token wire.Token, qu
 	return newJSONResponse(result)
 }
 
-func readImportEntries(request *request, token wire.Token) ([]entrycodec.Entry, *publicapi.Problem) {
+// readImportEntries takes the body as the value of key, unless key is empty.
+func readImportEntries(request *request, token wire.Token, key string) ([]entrycodec.Entry, *publicapi.Problem) {
 	if contentType, _ := request.headers.getHeader("Content-Type"); string(contentType) != publicapi.EntriesContentType {
 		return nil, publicapi.ErrMalformedRequest.WithDetail("Content-Type must be %s", publicapi.EntriesContentType)
 	}
@@ -61,7 +67,11 @@ func readImportEntries(request *request, token wire.Token) ([]entrycodec.Entry, 
 	if problem != nil {
 		return nil, problem
 	}
-	entries, err := entrycodec.Decode(body, publicapi.MaxImportEntries)
+	entries := []entrycodec.Entry{{Key: key, Value: body}}
+	err := entries[0].Validate()
+	if key == "" {
+		entries, err = entrycodec.Decode(body, publicapi.MaxImportEntries)
+	}
 	if err != nil {
 		return nil, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
@@ -104,6 +114,8 @@ func (handler *publicHandler) importEntries(entries []entrycodec.Entry, step api
 		total.ProcessedCount += stepSize
 		total.StoredCount += result.StoredCount
 		total.SkippedCount += result.SkippedCount
+		total.CreatedCount += result.CreatedCount
+		total.OverwrittenCount += result.OverwrittenCount
 		entries = entries[stepSize:]
 		stepSize = max(1, int(time.Duration(stepSize)*importStepDuration/max(time.Since(startedAt), time.Millisecond)))
 	}
@@ -112,7 +124,7 @@ func (handler *publicHandler) importEntries(entries []entrycodec.Entry, step api
 
 // getImportProblem never reports a step that has started as refused for load: it may still commit a page.
 func getImportProblem(err error) *publicapi.Problem {
-	if problem := getProblem(err); problem.Status < http.StatusInternalServerError {
+	if problem := getProblem(err); problem.Status < http.StatusInternalServerError || errors.Is(err, api.ErrRestoring) {
 		return problem
 	}
 	return publicapi.ErrOutcomeUnknown

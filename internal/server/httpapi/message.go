@@ -148,6 +148,10 @@ func getProblem(err error) *publicapi.Problem {
 		return publicapi.ErrWriteIDExpired
 	case errors.Is(err, api.ErrWriteIDInFuture):
 		return publicapi.ErrInvalidWriteID.WithDetail("%v", api.ErrWriteIDInFuture)
+	case errors.Is(err, api.ErrRestoring):
+		return publicapi.ErrUnavailable.WithDetail("a restore of the shard is not complete")
+	case errors.Is(err, api.ErrRestoreEnded):
+		return publicapi.ErrPreconditionFailed.WithDetail("%v", api.ErrRestoreEnded)
 	case errors.Is(err, api.ErrNoClusterTime):
 		return publicapi.ErrUnavailable.WithDetail("no majority of the nodes reported the same time: check their clocks and connections")
 	default:

@@ -15,7 +15,7 @@ import (
 func (handler *publicHandler) serveScan(_ *request, token wire.Token, query *queryParameters) response {
 	scan := api.ScanRequest{
 		Shard: handler.getShardParameter(query), Prefix: query.getPrefix(token), Start: query.getKey("start"),
-		Limit: query.getLimit(), IncludeValues: query.getBoolean("values"),
+		Limit: query.getLimit(), IncludeValues: query.getBoolean("values"), IsForRestore: query.getBoolean("restore"),
 	}
 	return handler.runAdmittedScan(token, query, func() response {
 		result, err := handler.scanShard(scan)

@@ -119,9 +119,9 @@ func (handler *publicHandler) submitWrite(request *request, write api.WriteReque
 	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
 		return result, getProblem(err)
 	}
-	if errors.Is(err, api.ErrShardFull) {
+	if errors.Is(err, api.ErrShardFull) || errors.Is(err, api.ErrRestoring) {
 		// The outcome stays unknown, because a duplicate of the rejected proposal may still commit.
-		return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrShardFull
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, getProblem(err)
 	}
 	return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrOutcomeUnknown
 }

@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
+)
+
+// cursor passes over the backup's entries of one shard, in key order.
+type cursor struct {
+	reader *shardsort.Reader
+	// entry has an empty key after the last one.
+	entry client.Entry
+}
+
+func (job *restorer) newCursor(shard int) (*cursor, error) {
+	reader, err := job.sorter.NewReader(shard, job.cluster.Parallelism)
+	if err != nil {
+		return nil, err
+	}
+	saved := &cursor{reader: reader}
+	return saved, saved.readNextEntry()
+}
+
+func (c *cursor) readNextEntry() error {
+	entry, addedCount, err := c.reader.ReadEntry()
+	if c.entry = entry; addedCount == 0 {
+		c.entry = client.Entry{}
+	}
+	return err
+}
+
+// seekKey skips the entries before key.
+func (c *cursor) seekKey(key string) (err error) {
+	for err == nil && c.entry.Key != "" && c.entry.Key < key {
+		err = c.readNextEntry()
+	}
+	return err
+}
+
+func newOtherDataError(key, difference string) error {
+	return fmt.Errorf("the cluster has other data than the backup (the key %q %s); --overwrite restores over it", key, difference)
+}
+
+// comparison describes a shard up to its first difference from the backup.
+type comparison struct {
+	// equalCount counts the backup's leading entries that the shard has. absentKey is the first that it lacks, if any.
+	equalCount int64
+	absentKey  string
+	hasKeys    bool
+}
+
+// checkContent refuses other data without MayOverwrite, and limits the checkpoint to what the closed shards really
+// have. An absent key counts as deleted, except in a closed shard, and in an empty cluster other than the backup's.
+func (job *restorer) checkContent(ctx context.Context, summary Summary, states []client.RestoreState) error {
+	var hasKeys atomic.Bool
+	var absentKey atomic.Pointer[string]
+	checkpoint := job.options.Checkpoint
+	err := job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+		if !states[shard].IsRestoring {
+			checkpoint.LimitKeyCount(shard, 0)
+		}
+		if job.options.MayOverwrite && checkpoint.GetKeyCount(shard) == 0 {
+			return nil
+		}
+		result, err := job.compareShard(ctx, shard)
+		if err != nil {
+			return err
+		}
+		checkpoint.LimitKeyCount(shard, result.equalCount)
+		hasKeys.CompareAndSwap(false, result.hasKeys)
+		if result.absentKey != "" && !states[shard].IsRestoring {
+			absentKey.Store(&result.absentKey)
+		}
+		return nil
+	})
+	if key := absentKey.Load(); err == nil && key != nil && (hasKeys.Load() || summary.ClusterID == job.cluster.Sharding.ClusterID) {
+		return newOtherDataError(*key, "is absent, and may have been deleted")
+	}
+	return err
+}
+
+func (job *restorer) compareShard(ctx context.Context, shard int) (result comparison, err error) {
+	saved, err := job.newCursor(shard)
+	if err != nil {
+		return result, err
+	}
+	result.absentKey = saved.entry.Key
+	err = job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IncludeValues: true, IsForRestore: true}, func(entries []client.Entry) (err error) {
+		result.hasKeys = true
+		for _, entry := range entries {
+			err = saved.seekKey(entry.Key)
+			switch isEqual := saved.entry.Key == entry.Key && bytes.Equal(saved.entry.Value, entry.Value); {
+			case err != nil:
+			case !isEqual && !job.options.MayOverwrite:
+				err = newOtherDataError(entry.Key, "has a value that the backup lacks")
+			case isEqual && entry.Key == result.absentKey:
+				err = saved.readNextEntry()
+				result.equalCount, result.absentKey = result.equalCount+1, saved.entry.Key
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return result, err
+}
