@@ -18,11 +18,21 @@ truncation, and missing or reordered frames. The test flips every bit of a small
 Restore verifies and sorts in the same pass, and stores only from its own sorted copy. Verifying first and reading again
 would let the file change in between. The price is temporary disk of the backup's size.
 
-## Keys that the backup lacks
+## Restoring over data
 
-Deleting them by default would turn a restore into the wrong cluster into the loss of everything. Refusing a cluster that has
-keys would refuse the usual case, the repair of bad writes, and every second run after a failure. So they are kept, and
-the result says how many. `--delete-extra-keys` deletes only versions from before the new generation, conditionally.
+The first design restored into open shards, and accepted any cluster. An interrupted restore then answered 404 for saved keys while
+`status` was healthy, and a restore revived a revoked key record without a word. Now a floor closes every shard before the first
+change. Its entry counts as every key for barriers, and members check it after the barrier, so a lagging member cannot answer.
+
+Refusing every cluster that has keys would also refuse each second run after a failure, and teach operators to always pass the flag.
+So the restore compares values, and stops at the first difference. That costs one read of what is already there. The same pass limits the
+checkpoint to the keys that a closed shard really has, because an old checkpoint would skip keys that have changed since.
+
+Extra keys are kept by default, or a restore into the wrong cluster would lose everything. They are deleted by page swaps while the shard is
+closed. Deleting them after it opens would leave them visible after an interruption.
+
+`create` reads only the last kilobyte of the file that it replaces. Besides the cluster ID it compares key counts, because a nightly
+backup after an accidental mass deletion would destroy the only copy. Half is an arbitrary threshold.
 
 ## Floors
 
@@ -45,8 +55,7 @@ state that every node follows, so the reset's descriptor is a catalog record. Th
 
 - **Forcing a quorum from the survivors** keeps more data, but nobody can say which acknowledged writes it lacks.
 - **Removing every old member** would take 17 nodes out of a 26-node cluster, 8 of them healthy. A minority cannot answer a
-  barrier, so the rule is that less than a majority remains in the roster. Neither rule stops a revived majority of removed
-  nodes from answering its own clients; only leases would, and no safety argument here uses a clock.
+  barrier, so the rule is that less than a majority remains in the roster. [Leases](fencing.md) stop the removed nodes.
 - **A flag for "restoring"** could be cleared by a delayed command of an earlier restore. A floor that holds the restored
   generation is idempotent and fenced, and the epoch already says which generation needs one.
 - **The generation at bit 40 of the epoch**, as in versions, overflows a descriptor's revision (twice the epoch) in 2040. It is at bit 32.
