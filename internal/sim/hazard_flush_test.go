@@ -153,7 +153,7 @@ func TestImportDuringWriteKeepsTheWrite(t *testing.T) {
 			}
 			f.releaseMessages(proposals)
 			result, err := imported.wait(f)
-			f.require(err == nil && result == api.ImportResult{StoredCount: 2, SkippedCount: 1}, "Import returned %+v and %v", result, err)
+			f.require(err == nil && result == api.ImportResult{StoredCount: 2, SkippedCount: 1, CreatedCount: 2}, "Import returned %+v and %v", result, err)
 			f.RunFor(deletionTimeout)
 			f.requireValues(writes)
 			importedVersion := f.getEntry(2).Version
