@@ -78,12 +78,13 @@ func TestDisksAreReplacedInTurnWithoutLosingACopy(t *testing.T) {
 		c.nodes[slot].stop(t)
 		requireNoError(t, os.RemoveAll(c.getNodePath(slot, "data")))
 		c.startNode(slot)
-		c.waitUntilReady(slot)
-		c.runCommand("rotate")
 		if slot == 0 {
+			c.waitForStatus(c.getURL(slot)+"/readyz", http.StatusServiceUnavailable)
+			c.runCommand("rotate")
 			c.startCommand(c.token, "status --check").requireExit(t, 1, "refilling")
-			c.startCommand(c.token, "node ok-to-stop 1").requireExit(t, 2, "node 0 is still refilling")
+			c.startCommand(c.token, "node ok-to-stop 1").requireExit(t, 2, "nodes [0] are still verifying or refilling")
 		}
+		c.waitUntilReady(slot)
 	}
 	stopLoad()
 }

@@ -159,7 +159,7 @@ func TestTokensLeaveCapacityForOtherRecords(t *testing.T) {
 		tokenCount++
 		f.require(err == nil && tokenCount < 100, "token %d returned %v", tokenCount, err)
 	}
-	f.updateCatalog(api.CatalogUpdate{StartRefills: []wire.NodeID{0, 1, 2, 3, 4, 5, 6, 7}})
+	f.updateCatalog(api.CatalogUpdate{StartAbsences: []wire.NodeID{0, 1, 2, 3, 4, 5, 6, 7}})
 	f.updateCatalog(api.CatalogUpdate{DeleteTokens: []wire.Digest{{1, 0}}, PutTokens: []wire.Token{{Hash: wire.Digest{2}, Roles: wire.AllRoles}}})
 }
 

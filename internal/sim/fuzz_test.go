@@ -24,7 +24,7 @@ const (
 	// maxFuzzEventCount ends a run whose input has made the cluster very busy, as a tiny epoch does.
 	maxFuzzEventCount = 200_000
 	// messageKindCount is the number of message types of wire.FormatVersion.
-	messageKindCount = 36
+	messageKindCount = 46
 )
 
 func ignoreResult[Result any](Result, error) {}
@@ -50,6 +50,13 @@ func newFuzzCluster() *sim.Cluster {
 	}
 	cluster.Schedule(2*time.Second, func() { cluster.Isolate(follower()) })
 	cluster.Schedule(3*time.Second, cluster.Heal)
+	cluster.Schedule(3200*time.Millisecond, func() {
+		draining := cluster.Genesis.Nodes[4]
+		draining.IsDraining = true
+		sim.StartCall(cluster, 0, func(operations api.Operations, done func(wire.Version, error)) {
+			operations.UpdateCatalog(api.CatalogUpdate{PutNodes: []wire.Node{draining}, StartAbsences: []wire.NodeID{2, 3}}, done)
+		}, ignoreResult)
+	})
 	cluster.Schedule(4*time.Second, func() { cluster.Restart(follower()) })
 	cluster.Schedule(6*time.Second, func() { cluster.Restart(cluster.ListNodes()...) })
 	return cluster

@@ -107,8 +107,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationObstacle() != "":
 		return exitError{errors.New("no group can rotate"), checkWarning}
-	case len(status.RefillingNodes) > 0:
-		return exitError{fmt.Errorf("nodes %v are refilling new disks", status.RefillingNodes), checkWarning}
+	case status.CheckCopies() != nil:
+		return exitError{status.CheckCopies(), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
 	default:
@@ -126,9 +126,7 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	printNodeHealth(table, status)
 	fmt.Fprintf(table, "Shards:\t%d data and 1 system; %d degraded, %d unavailable\n", status.ShardCount, degradedCount, status.UnavailableShardCount)
 	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
-	if len(status.RefillingNodes) > 0 {
-		fmt.Fprintf(table, "Refilling:\tnodes %v; replace no other disk yet\n", status.RefillingNodes)
-	}
+	printMissingCopies(table, status)
 	if status.IsRelocationPaused {
 		fmt.Fprintln(table, "Relocation:\tpaused")
 	}
@@ -160,7 +158,7 @@ func printSizes(table io.Writer, status adminapi.ClusterStatus) {
 		fmt.Fprintf(table, ", %d of them joining or draining", status.InactiveNodeCount)
 	}
 	nodeCount := status.GetActiveNodeCount()
-	copyCount := min(nodeCount, placement.MaxCopyCount)
+	copyCount := status.GetCopyCount()
 	fmt.Fprintf(table, "\nGroup size:\t%d\n", placement.GetGroupSize(nodeCount, status.ShardCount))
 	fmt.Fprintf(table, "Copies:\t%d, of which a write needs %d\n", copyCount, placement.GetRequiredCopyCount(nodeCount, copyCount))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestRefillingNodeIsShownAndFailsTheCheck(t *testing.T) {
-	status := adminapi.ClusterStatus{NodeCount: 5, RefillingNodes: []wire.NodeID{3}}
+	status := adminapi.ClusterStatus{NodeCount: 5, NodeHealth: []adminapi.NodeHealth{{ID: 3, IsReachable: true, IsReady: true, IsRefilling: true}}}
 	var output strings.Builder
 	if err := printStatus(&output, status, false); err != nil || !strings.Contains(output.String(), "nodes [3]") {
 		t.Errorf("got %q and %v", output.String(), err)
@@ -52,5 +52,19 @@ func TestStatusShowsSizesAndTheCostOfTheShardCount(t *testing.T) {
 	joining := formatStatus(adminapi.ClusterStatus{NodeCount: 256, InactiveNodeCount: 240, ShardCount: 8})
 	if !strings.Contains(joining, "Group size: 16") || strings.Contains(joining, "Shard count") {
 		t.Errorf("expected the sizes of 16 nodes, got %q", joining)
+	}
+}
+
+func TestShortfallIsShownAndFailsTheCheckAtHalfOfTheCopies(t *testing.T) {
+	for minCopyCount, isHealthy := range map[int]bool{8: false, 9: true} {
+		shard := adminapi.ShardStatus{Copies: adminapi.CopySummary{MinCopyCount: minCopyCount, UnderReplicatedPageCount: 7}}
+		status := adminapi.ClusterStatus{NodeCount: 64, Shards: []adminapi.ShardStatus{shard, shard}}
+		var output strings.Builder
+		if err := printStatus(&output, status, false); err != nil || !strings.Contains(output.String(), "in 14 pages") {
+			t.Errorf("got %q and %v", output.String(), err)
+		}
+		if err := checkStatus(status, 0); (err == nil) != isHealthy {
+			t.Errorf("the check with %d copies returned %v", minCopyCount, err)
+		}
 	}
 }

@@ -202,7 +202,7 @@ func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNode
 	if limit := getUndrainedLimit(len(selectIDs(roster, isActive))); len(undrained) > limit {
 		return fmt.Errorf("%d nodes would lose their disks at once, and the limit in this cluster is %d: replace fewer at a time", len(undrained), limit)
 	}
-	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
+	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,8 @@ func newOKToStopCommand() *cobra.Command {
 		Use:   "ok-to-stop ID...",
 		Short: "Check that the cluster can spare these nodes",
 		Long: `Check that each group of these nodes keeps a recovery quorum of active members without them,
-that no other node is refilling a new disk, and that at most 12% of the nodes would be down.
+that every other node has verified or refilled its copies since its start, that no object has lost
+half of its copies, and that at most 12% of the nodes would be down.
 
 The exit code is 0 if so, 2 if not, and 1 after an error. A member that has restarted is not active
 until its group rotates. The answer is not a lock: stop nodes from one place at a time.`,
@@ -41,7 +42,7 @@ until its group rotates. The answer is not a lock: stop nodes from one place at 
 			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
 			obstacle := checkGroupsCanSpare(status, ids)
 			if obstacle == nil {
-				obstacle = checkDownShare(s.probeNodes(ctx, roster), ids)
+				obstacle = checkDownShare(markUnreachableNodes(s.probeNodes(ctx, roster), status.NodeHealth), ids)
 			}
 			if obstacle != nil {
 				return false, obstacle.Error(), err
@@ -65,10 +66,8 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 	if status.IsPlacementOmitted {
 		return adminapi.ErrPlacementOmitted
 	}
-	for _, id := range status.RefillingNodes {
-		if !slices.Contains(ids, id) {
-			return fmt.Errorf("node %d is still refilling a new disk", id)
-		}
+	if err := status.CheckCopies(ids...); err != nil {
+		return err
 	}
 	for _, shard := range status.Shards {
 		if !shard.IsAvailable {
@@ -80,6 +79,18 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 		}
 	}
 	return status.CheckDisksCanSpare(ids)
+}
+
+// markUnreachableNodes counts a node as down if it did not report on its copies, even if it has become ready since.
+func markUnreachableNodes(nodes []probedNode, health []adminapi.NodeHealth) []probedNode {
+	isReachable := map[wire.NodeID]bool{}
+	for _, node := range health {
+		isReachable[node.ID] = node.IsReachable
+	}
+	for index, node := range nodes {
+		nodes[index].IsReady = node.IsReady && isReachable[node.ID]
+	}
+	return nodes
 }
 
 // checkDownShare protects the copies. Groups are drawn again from the nodes that answer, so they stay healthy

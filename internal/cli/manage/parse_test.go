@@ -90,7 +90,7 @@ func TestObjectDependsOnHalfOfItsHolders(t *testing.T) {
 }
 
 func TestOnlyTheRefillingNodeMayStopDuringARefill(t *testing.T) {
-	status := adminapi.ClusterStatus{RefillingNodes: []wire.NodeID{3}}
+	status := adminapi.ClusterStatus{NodeHealth: []adminapi.NodeHealth{{ID: 3, IsReachable: true, IsReady: true, IsRefilling: true}}}
 	if checkGroupsCanSpare(status, []wire.NodeID{1}) == nil || checkGroupsCanSpare(status, []wire.NodeID{3}) != nil {
 		t.Fatal("expected a refusal for node 1, and none for node 3")
 	}

@@ -112,7 +112,7 @@ func calculateForShards(input Input, shardCount int) Plan {
 			ObjectWithRegionsBlocked: placement.GetTargetedLossOdds(nodeCount, requiredCount, true),
 			ZoneLossStall:            placement.GetZoneStallOdds(nodeCount, shardCount, groupSize, input.ZoneCount, 0),
 			ZoneLossUnderAttackStall: placement.GetZoneStallOdds(nodeCount, shardCount, groupSize, input.ZoneCount, placement.DownShare),
-			ObjectInLostZone:         placement.GetCopyLossOdds(nodeCount, (nodeCount+input.ZoneCount-1)/input.ZoneCount, requiredCount),
+			ObjectInLostZone:         placement.GetZoneLossOdds(nodeCount, (nodeCount+input.ZoneCount-1)/input.ZoneCount, requiredCount),
 			RecoveryWait:             placement.GetRecoveryWaitOdds(nodeCount, shardCount, groupSize),
 		},
 	}

@@ -29,6 +29,8 @@ type NodeHealth struct {
 	IsCertificateExpired bool      `json:"is_certificate_expired"`
 	IsDiskStalled        bool      `json:"is_disk_stalled"`
 	IsDiskFull           bool      `json:"is_disk_full"`
+	// IsRefilling is set until the node has verified or refilled its copies since its start.
+	IsRefilling bool `json:"is_refilling"`
 }
 
 // GetClusterHealth describes every node. It needs no shard to be available.

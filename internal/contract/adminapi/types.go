@@ -41,10 +41,10 @@ type ClusterStatus struct {
 	// is available.
 	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
 	IsRelocationPaused bool    `json:"relocation_paused"`
-	// RefillingNodes have a new disk, and do not have all of their copies back yet.
-	RefillingNodes []wire.NodeID `json:"refilling_nodes,omitempty"`
 	// IsPlacementOmitted means that no shard lists its members: the token has a prefix, or the system shard is unavailable.
 	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
+	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.
+	AbsentNodes []wire.NodeID `json:"absent_nodes,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
 	// NodeHealth is set only by Client.GetStatusWithHealth.
@@ -110,7 +110,8 @@ type ShardStatus struct {
 	// RollbackLimit is k, the number of members that may have an old or empty disk.
 	RollbackLimit int `json:"rollback_limit"`
 	// DivergedEpoch, unless zero, is the newest unacknowledged epoch in which replicas differed.
-	DivergedEpoch wire.Epoch `json:"diverged_epoch,omitempty"`
+	DivergedEpoch wire.Epoch  `json:"diverged_epoch,omitempty"`
+	Copies        CopySummary `json:"copies"`
 }
 
 // IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.

@@ -50,9 +50,9 @@ type CatalogUpdate struct {
 	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.
 	PutInitialKeys    []InitialKey
 	DeleteInitialKeys []wire.PublicKey
-	// StartRefills and FinishRefills change NodeStatus.RefillingNodes.
-	StartRefills  []wire.NodeID
-	FinishRefills []wire.NodeID
+	// StartAbsences and EndAbsences change NodeStatus.AbsentNodes.
+	StartAbsences []wire.NodeID
+	EndAbsences   []wire.NodeID
 	// ResetGroups replace the groups of their shards. Only Operations.ResetShard may set them.
 	ResetGroups []*wire.Descriptor
 	// Settings, unless nil, replaces the settings.
@@ -85,8 +85,8 @@ type NodeStatus struct {
 	// Nodes is the roster, sorted by ID.
 	Nodes              []wire.Node
 	IsRelocationPaused bool
-	// RefillingNodes have a new disk, and do not have all of their copies back yet.
-	RefillingNodes []wire.NodeID
+	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.
+	AbsentNodes []wire.NodeID
 	// Directory is this node's cache of the groups, indexed by shard. Index 0 is the system shard.
 	Directory  []GroupSummary
 	GroupCount int

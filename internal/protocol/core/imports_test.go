@@ -22,7 +22,8 @@ const (
 // that is not listed belongs to the surface, above all of them.
 var layers = [][]string{
 	{"wire"},
-	{"api", "env", "index", "placement", "auth", "config", "lab/history"},
+	{"placement"},
+	{"api", "env", "index", "auth", "config", "lab/history"},
 	{"rpc", "eventloop", "transport", "sim/simenv"},
 	{"directory", "storage"},
 	{"pstore", "tstore", "fence"},

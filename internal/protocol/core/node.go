@@ -60,6 +60,7 @@ type Node struct {
 	store      *tstore.Store
 	maintainer *maintenance.Maintainer
 	clusterID  wire.ClusterID
+	hasNewDisk bool
 	isReady    bool
 	contact    peerContact
 	lease      *fence.Lease
@@ -82,6 +83,9 @@ func New(environment env.Env, config Config) (*Node, error) {
 	objects := pstore.New(endpoint, shards, pstore.Config{
 		CacheSize: config.CacheSize, DeletionDelay: cmp.Or(tuning.DeletionDelay, defaultDeletionDelay),
 	})
+	if err := objects.LoadHolderStates(); err != nil {
+		return nil, err
+	}
 	store := tstore.New(endpoint, shards, tstore.Config{
 		CompactionBytes: cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
 		ResultRetention: cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
@@ -96,6 +100,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 	n.maintainer = maintenance.New(endpoint, shards, objects, store, groups, maintenance.Config{
 		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
 	})
+	groups.GetReceipts = objects.GetReceipts
 	n.OnPagedRead = n.maintainer.CountPagedRead
 	n.fencedAt = map[wire.GroupAddress]time.Duration{}
 	n.lease = fence.NewLease(endpoint, shards.Catalog, fence.Hooks{
@@ -109,7 +114,9 @@ func New(environment env.Env, config Config) (*Node, error) {
 	shards.StartGossip()
 	n.lease.StartRenewals()
 	store.StartClockMeasurements()
-	return n, n.startRefill(&config.Genesis, n.startReadinessCheck)
+	n.monitorAbsences(nil)
+	n.startReadinessCheck()
+	return n, n.startRefill(&config.Genesis)
 }
 
 // HandleMessage handles a message from an authenticated peer. The node may retain payload.
@@ -155,9 +162,9 @@ func (n *Node) MeasureClusterTime(done func(wire.Timestamp, error)) { n.store.Me
 func (n *Node) GetNodeStatus() api.NodeStatus {
 	catalog := n.directory.Catalog
 	status := api.NodeStatus{
-		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected() && n.lease.IsHeld(),
+		ID: n.endpoint.Self, ClusterID: n.clusterID, ShardCount: n.directory.GetShardCount(), IsReady: n.isReady && n.isConnected() && n.lease.IsHeld() && !n.isAwaitingRefill(),
 		CatalogVersion: catalog.Version, Nodes: catalog.Roster.Nodes, GroupCount: n.store.GetGroupCount(),
-		RefillingNodes: catalog.GetRefillingNodes(), IsRelocationPaused: catalog.Settings.IsRelocationPaused,
+		AbsentNodes: catalog.Roster.AbsentNodes, IsRelocationPaused: catalog.Settings.IsRelocationPaused,
 		Time: n.endpoint.GetTimestamp(), ClockError: n.endpoint.GetClockError(),
 		Counters: n.endpoint.Counters, Directory: make([]api.GroupSummary, n.directory.GetShardCount()+1),
 	}

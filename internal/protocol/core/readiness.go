@@ -19,7 +19,7 @@ const (
 )
 
 // startReadinessCheck reads from the shards in turn, each until it answers from a group that was drawn at
-// random, and then reports the node as ready.
+// random and has verified this node's receipt, and then reports the node as ready.
 func (n *Node) startReadinessCheck() {
 	clock, shardCount := n.endpoint.Clock, n.directory.GetShardCount()+1
 	deadline, first, hasAnswer := clock.Now()+readinessTimeout, n.endpoint.Random.IntN(shardCount), false
@@ -28,7 +28,7 @@ func (n *Node) startReadinessCheck() {
 		shard := wire.ShardID((first + offset) % shardCount)
 		n.CheckShard(shard, func(isServing bool) {
 			hasAnswer = hasAnswer || isServing
-			if isServing && n.directory.GetDescriptor(shard).Group.Epoch > 1 || clock.Now() >= deadline {
+			if isServing && n.directory.GetDescriptor(shard).Group.Epoch > 1 && n.maintainer.IsVerified(shard) || clock.Now() >= deadline {
 				done(nil)
 			} else {
 				clock.RunAfter(readinessRetryDelay, func() { waitForShard(offset, done) })

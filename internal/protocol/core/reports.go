@@ -32,7 +32,10 @@ func (n *Node) handleReportRequest(caller rpc.Caller, _ *wire.NodeReportRequest)
 
 // CollectNodeReports implements api.Operations.
 func (n *Node) CollectNodeReports(done func([]api.ReportedNode, error)) {
-	roster := n.directory.Catalog.Roster.Nodes
+	n.collectReports(n.directory.Catalog.Roster.Nodes, done)
+}
+
+func (n *Node) collectReports(roster []wire.Node, done func([]api.ReportedNode, error)) {
 	nodes := make([]api.ReportedNode, len(roster))
 	rpc.RunParallel(len(roster), maxConcurrentReports, func(index int, done func(error)) {
 		nodes[index].Node = roster[index]

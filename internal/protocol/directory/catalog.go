@@ -22,7 +22,7 @@ import (
 const (
 	nodeKeyPrefix     = "node/"
 	initialKeyPrefix  = "key/"
-	refillKeyPrefix   = "refill/"
+	absenceKeyPrefix  = "absence/"
 	resetKeyPrefix    = "reset/"
 	tokenKeyPrefix    = "token/"
 	settingsKey       = "settings"
@@ -32,7 +32,7 @@ const (
 // maxEpochDuration keeps multiples of the epoch duration within the range of time.Duration.
 const maxEpochDuration = 365 * 24 * time.Hour
 
-// reservedCatalogSize is the part of index.MaxCatalogSize that new tokens cannot use. A node with a new disk,
+// reservedCatalogSize is the part of index.MaxCatalogSize that new tokens cannot use. An absent node,
 // a new node and the reset of a shard each need a record.
 const reservedCatalogSize = 2 << 20
 
@@ -74,6 +74,11 @@ type Roster struct {
 	NextNodeID  wire.NodeID
 	HostCount   int
 	ZoneCount   int
+	// AbsentNodes have not answered for many epochs. Holders leaves them out, and the draining ones.
+	AbsentNodes []wire.NodeID
+	Holders     *placement.HolderSet
+	// HasLeavingNode reports a draining node that is not about to join.
+	HasLeavingNode bool
 }
 
 // FindNode returns the node with the given ID, or nil.
@@ -115,11 +120,11 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	for _, key := range update.DeleteInitialKeys {
 		addRecord(getInitialKeyName(key), nil)
 	}
-	for _, id := range update.StartRefills {
-		addRecord(getNodeKey(refillKeyPrefix, id), &id)
+	for _, id := range update.StartAbsences {
+		addRecord(getNodeKey(absenceKeyPrefix, id), &id)
 	}
-	for _, id := range update.FinishRefills {
-		addRecord(getNodeKey(refillKeyPrefix, id), nil)
+	for _, id := range update.EndAbsences {
+		addRecord(getNodeKey(absenceKeyPrefix, id), nil)
 	}
 	for _, descriptor := range update.ResetGroups {
 		addRecord(getResetKey(descriptor.Group.Shard), descriptor)
@@ -236,6 +241,7 @@ func (c *Catalog) rebuildRoster() {
 		roster.CopyCount = placement.MaxCopyCount
 	}
 	roster.GroupSize, roster.CopyCount = min(roster.GroupSize, nodeCount), min(roster.CopyCount, nodeCount)
+	c.setHolders(roster)
 	c.Roster, c.FenceVersion = roster, c.computeFenceVersion()
 	c.endpoint.SetRoster(roster.Nodes)
 }
@@ -260,16 +266,6 @@ func (c *Catalog) HasCapacityForTokens(records []wire.Record) bool {
 		size += index.GetRecordSize(&record)
 	}
 	return size <= index.MaxCatalogSize
-}
-
-// GetRefillingNodes returns the nodes of the roster that are restoring their copies on a new disk.
-func (c *Catalog) GetRefillingNodes() (ids []wire.NodeID) {
-	c.visitRecords(refillKeyPrefix, func(record wire.Record) {
-		if id := wire.NodeID(0); decodeRecord(record, &id) && c.Roster.FindNode(id) != nil {
-			ids = append(ids, id)
-		}
-	})
-	return ids
 }
 
 // GetSnapshot takes constant time: the snapshot shares the records copy-on-write, and decodes tokens on demand.

@@ -37,6 +37,8 @@ func (s *State) Apply(entry wire.Entry) Effect {
 		return Effect{Result: wire.Result{Status: wire.StatusMalformed}}
 	}
 	effect := Effect{Nonce: command.Nonce}
+	s.storeReceipts(command.Receipts...)
+	s.applyPageCopies(command.PageCopies)
 	switch {
 	case command.Write != nil:
 		effect.Result, effect.Superseded = s.applyWrite(command.Write)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -29,7 +30,8 @@ type State struct {
 	recent     *btree.Map[string, *wire.Record]
 	results    *btree.BTreeG[wire.WriteRecord]
 	recentSize int
-	// itemHashSum is the sum of hashItem over pages, recent and results.
+	receipts   []uint64
+	// itemHashSum is the sum of hashItem over pages, recent, results and receipts.
 	itemHashSum    uint64
 	encodingBuffer []byte
 }
@@ -91,6 +93,9 @@ func newState(snapshot *wire.State) *State {
 		state.results.Load(result)
 		state.itemHashSum += state.hashItem(&snapshot.Results[index])
 	}
+	for node, sequence := range snapshot.Receipts {
+		state.storeReceipts(wire.Receipt{Node: wire.NodeID(node), Sequence: sequence})
+	}
 	return state
 }
 
@@ -110,14 +115,16 @@ func (s *State) GetSnapshot() *wire.State {
 	for _, record := range s.recent.Values() {
 		snapshot.Recent = append(snapshot.Recent, *record)
 	}
+	snapshot.Receipts = slices.Clone(s.receipts)
 	return snapshot
 }
 
-// Clone returns an independent copy in constant time.
+// Clone returns an independent copy, in a time that depends only on the node count.
 func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer = nil
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
+	clone.receipts = slices.Clone(s.receipts)
 	return &clone
 }
 

@@ -1,82 +1,137 @@
 package maintenance
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	// refillPageInterval limits a refill to 200 pages a second.
-	refillPageInterval = 5 * time.Millisecond
-	refillRetryDelay   = time.Second
-	// maxRefillAttempts bounds the attempts at one page in one pass. A page may change under an attempt.
-	maxRefillAttempts = 3
-	// refillPassDelay separates two passes, when the first could not read every object.
-	refillPassDelay = 30 * time.Second
+	// refillDelay lets the writes that stored a copy on the previous disk commit before the first round.
+	refillDelay = 5 * time.Second
+	// Each of refillRangeParallelism ranges inspects at most refillBatchSize pages in refillBatchInterval: 2,000 a second in all.
+	refillRangeParallelism = 2
+	refillBatchSize        = 32
+	refillBatchInterval    = 32 * time.Millisecond
+	refillParallelism      = 8
+	// Each round without progress adds refillRetryDelay before the next, up to stalledRoundCount times.
+	refillRetryDelay  = time.Second
+	stalledRoundCount = 3
 )
 
-// RefillCopies restores every live copy that a reference expects on this node, by a pass over all pages.
-// It repeats the pass until one is complete, and then calls done. It never changes a reference.
-func (m *Maintainer) RefillCopies(done func()) {
-	isComplete := true
-	var refillFrom func(shard wire.ShardID, start string, attemptCount int)
-	refillFrom = func(shard wire.ShardID, start string, attemptCount int) {
-		switch {
-		case m.directory.HasShard(shard):
-		case isComplete:
-			done()
-			return
-		default:
-			m.endpoint.Clock.RunAfter(refillPassDelay, func() { m.RefillCopies(done) })
-			return
-		}
-		m.refillPage(shard, start, func(end string, err error) {
-			switch {
-			case errors.Is(err, errNoView):
-				m.endpoint.Clock.RunAfter(refillRetryDelay, func() { refillFrom(shard, start, attemptCount) })
-			case err != nil && attemptCount < maxRefillAttempts:
-				m.endpoint.Clock.RunAfter(refillRetryDelay, func() { refillFrom(shard, start, attemptCount+1) })
-			default:
-				if isComplete = isComplete && err == nil; end == "" {
-					shard++
-				}
-				m.endpoint.Clock.RunAfter(refillPageInterval, func() { refillFrom(shard, end, 1) })
-			}
-		})
-	}
-	refillFrom(1, "", 1)
+// refill restores the copies that references expect on this node, and changes no reference. Each round
+// repeats only the key ranges that the previous one could not complete.
+type refill struct {
+	// rangeCounts has the number of unfinished ranges of each shard that is being refilled.
+	rangeCounts map[wire.ShardID]int
+	nextRound   []keyRange
+	// idleRoundCount counts the rounds that have ended since a batch was last completed.
+	idleRoundCount int
 }
 
-var errNoView = errors.New("the shard did not answer")
+// keyRange has no upper bound if end is empty.
+type keyRange struct {
+	shard      wire.ShardID
+	start, end string
+}
 
-// refillPage restores this node's copies of the page that covers start, and of the values in its range.
-func (m *Maintainer) refillPage(shard wire.ShardID, start string, done func(end string, err error)) {
-	m.groups.GetView(shard, start, 0, m.newOperation(shard).Deadline, func(view *wire.View, err error) {
-		if err != nil {
-			done("", errNoView)
+// IsRefillStalled reports that all that remains of the refill has been unreachable for several rounds.
+func (m *Maintainer) IsRefillStalled() bool { return m.refill.idleRoundCount >= stalledRoundCount }
+
+// RefillShard restores every copy that a reference of shard expects on this node.
+func (m *Maintainer) RefillShard(shard wire.ShardID) {
+	r := &m.refill
+	if len(r.rangeCounts) == 0 {
+		m.endpoint.Logger.Warn("the data directory is new or an old image: the node refills its copies from its peers")
+		*r = refill{rangeCounts: map[wire.ShardID]int{}}
+		m.endpoint.Clock.RunAfter(refillDelay, m.runRefillRound)
+	}
+	if r.rangeCounts[shard] == 0 {
+		m.objects.SetNeedsRefill(shard, true)
+		r.addRange(keyRange{shard: shard})
+	}
+}
+
+func (r *refill) addRange(keys keyRange) {
+	r.rangeCounts[keys.shard]++
+	r.nextRound = append(r.nextRound, keys)
+}
+
+func (m *Maintainer) runRefillRound() {
+	r, ranges := &m.refill, m.refill.nextRound
+	r.nextRound = nil
+	rpc.RunParallel(len(ranges), refillRangeParallelism, func(index int, done func(error)) {
+		shard := ranges[index].shard
+		m.refillRange(ranges[index], func() {
+			if r.rangeCounts[shard]--; r.rangeCounts[shard] == 0 {
+				delete(r.rangeCounts, shard)
+				m.objects.SetNeedsRefill(shard, false)
+			}
+			done(nil)
+		})
+	}, func(error) {
+		if len(r.nextRound) == 0 {
+			m.endpoint.Logger.Info("the data directory has been refilled")
+			m.OnRefilled()
 			return
 		}
-		m.objects.LoadView(m.newOperation(shard), view, func(records []wire.Record, _ []*wire.Reference, failure error) {
-			references := []*wire.Reference{&view.Pages[0].Object}
-			for _, record := range records {
-				references = append(references, record.Value)
+		r.idleRoundCount = min(r.idleRoundCount+1, stalledRoundCount)
+		m.endpoint.Clock.RunAfter(time.Duration(r.idleRoundCount)*refillRetryDelay, m.runRefillRound)
+	})
+}
+
+// refillRange leaves the parts of keys that fail to the next round.
+func (m *Maintainer) refillRange(keys keyRange, done func()) {
+	m.getInventory(keys.shard, keys.start, refillBatchSize, func(inventory *wire.InventoryReply) {
+		if inventory == nil {
+			m.refill.addRange(keys)
+			done()
+			return
+		}
+		m.objects.VerifySequence(keys.shard, inventory.Sequence)
+		m.restoreInventory(keys.shard, inventory, func(isComplete bool) {
+			batch, isLast := keys, inventory.End == "" || keys.end != "" && inventory.End >= keys.end
+			if !isLast {
+				batch.end, keys.start = inventory.End, inventory.End
 			}
-			references = slices.DeleteFunc(references, func(reference *wire.Reference) bool {
-				return reference == nil || !slices.Contains(reference.Holders.GetNodes(), m.endpoint.Self)
-			})
-			rpc.RunParallel(len(references), copyParallelism, func(index int, done func(error)) {
-				m.objects.RestoreCopy(m.newOperation(shard), references[index], func(isRestored bool) {
-					if !isRestored {
-						failure = api.ErrUnavailable
-					}
-					done(nil)
-				})
-			}, func(error) { done(view.End, failure) })
+			if isComplete {
+				m.refill.idleRoundCount = 0
+			} else {
+				m.refill.addRange(batch)
+			}
+			if isLast {
+				done()
+			} else {
+				m.endpoint.Clock.RunAfter(refillBatchInterval, func() { m.refillRange(keys, done) })
+			}
 		})
+	})
+}
+
+// restoreInventory restores this node's copies of the pages of inventory, and of the values in their key range.
+func (m *Maintainer) restoreInventory(shard wire.ShardID, inventory *wire.InventoryReply, done func(isComplete bool)) {
+	held, isComplete := slices.Clone(inventory.Values), true
+	rpc.RunParallel(len(inventory.Pages), refillParallelism, func(index int, done func(error)) {
+		page := &inventory.Pages[index]
+		if slices.Contains(page.Holders.GetNodes(), m.endpoint.Self) {
+			held = append(held, *page)
+		}
+		m.objects.InspectPage(m.newOperation(shard), page, true, func(inspection *wire.InspectPageReply, err error) {
+			if err != nil {
+				isComplete = false
+			} else {
+				held = append(held, inspection.Values...)
+			}
+			done(nil)
+		})
+	}, func(error) {
+		rpc.RunParallel(len(held), refillParallelism, func(index int, done func(error)) {
+			m.objects.RestoreCopy(m.newOperation(shard), &held[index], func(isRestored bool) {
+				isComplete = isComplete && isRestored
+				done(nil)
+			})
+		}, func(error) { done(isComplete) })
 	})
 }

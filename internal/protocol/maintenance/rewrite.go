@@ -39,6 +39,9 @@ type Config struct {
 
 // Maintainer schedules the rewrites of the shards that this node leads, and runs rewrites for any leader.
 type Maintainer struct {
+	// OnRefilled runs when no shard needs a refill any more. It must be set before StartVerification.
+	OnRefilled func()
+
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
 	objects   *pstore.Store
@@ -48,15 +51,19 @@ type Maintainer struct {
 
 	schedules    map[wire.ShardID]*schedule
 	runningCount int
+	refill       refill
 }
 
-// New registers the handler for rewrites.
+// New registers the handlers.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *tstore.Client, config Config) *Maintainer {
 	m := &Maintainer{
 		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
 		schedules: map[wire.ShardID]*schedule{},
 	}
 	rpc.Handle(endpoint, m.handleRewrite)
+	rpc.Handle(endpoint, m.handleRepair)
+	rpc.Handle(endpoint, m.handleInventory)
+	objects.OnUnverifiedPut = func(shard wire.ShardID) { m.verifyShard(shard, func(bool) {}) }
 	return m
 }
 
@@ -89,36 +96,43 @@ func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 	})
 }
 
-func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteRequest) {
-	if m.runningCount >= maxRunningRewrites || len(request.View.Pages) == 0 || !m.directory.HasShard(request.View.Shard) {
+// serveRewrite runs work on the records of view, and sends reply if it succeeds.
+func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire.Value, work func(r *rewrite, done func(error))) {
+	if m.runningCount >= maxRunningRewrites || len(view.Pages) == 0 || !m.directory.HasShard(view.Shard) {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}
 	m.runningCount++
 	finish := func(err error) {
-		m.runningCount--
-		if err != nil {
+		if m.runningCount--; err != nil {
 			caller.Refuse(wire.RefusalUnavailable)
-			return
-		}
-		if request.RelocateBefore == 0 {
-			m.endpoint.Counters.Flushes++
 		} else {
-			m.endpoint.Counters.Relocations++
+			caller.Reply(reply)
 		}
-		caller.Reply(&wire.Acknowledgement{})
 	}
-	m.loadRewrite(&request.View, func(r *rewrite, err error) {
+	m.loadRewrite(view, func(r *rewrite, err error) {
 		if err != nil {
 			finish(err)
-			return
+		} else {
+			work(r, finish)
 		}
+	})
+}
+
+func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteRequest) {
+	m.serveRewrite(caller, &request.View, &wire.Acknowledgement{}, func(r *rewrite, done func(error)) {
 		r.relocateValues(request.RelocateBefore, func(isComplete bool) {
 			r.commitPages(func(err error) {
-				if err == nil && !isComplete {
+				switch {
+				case err != nil:
+				case !isComplete:
 					err = api.ErrUnavailable
+				case request.RelocateBefore == 0:
+					m.endpoint.Counters.Flushes++
+				default:
+					m.endpoint.Counters.Relocations++
 				}
-				finish(err)
+				done(err)
 			})
 		})
 	})
@@ -201,6 +215,8 @@ func (m *Maintainer) storePage(operation pstore.Operation, page *wire.Page, reco
 	m.objects.Put(operation, page.Start, index.EncodePage(records), func(reference *wire.Reference, err error) {
 		if err == nil {
 			page.Object, page.OldestEpoch, page.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
+			copies := m.getPageCopies(page.Start, reference, records)
+			page.MinCopyCount, page.CountedVersion = copies.MinCopyCount, copies.CountedVersion
 			bounds := m.directory.GetPlacementBounds()
 			for _, record := range records {
 				if record.Value != nil {

@@ -44,6 +44,7 @@ type schedule struct {
 	nextScanAt     time.Duration
 	// readCounts counts the lookups in each page that this leader served: a sample of the shard's reads.
 	readCounts map[wire.Seed]int
+	repair     repairSchedule
 }
 
 // CountPagedRead notes a lookup in page, if this node schedules the shard.
@@ -64,6 +65,7 @@ func (m *Maintainer) Schedule(state *index.State) {
 		s = &schedule{
 			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{},
 			scanCredit: m.endpoint.Random.Float64(), priorityCredit: m.endpoint.Random.Float64(), creditedAt: now,
+			repair: repairSchedule{failureCounts: map[wire.Seed]int{}},
 		}
 		m.schedules[state.Shard] = s
 		m.dropScheduleLater(state.Shard, s)
@@ -72,6 +74,7 @@ func (m *Maintainer) Schedule(state *index.State) {
 	if now >= s.nextScanAt && !m.store.IsLayoutFrozen {
 		m.scheduleRelocations(s, state)
 	}
+	m.scheduleRepairs(s, state)
 }
 
 func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
@@ -207,8 +210,7 @@ func (m *Maintainer) getJobView(s *schedule, state *index.State, page *wire.Page
 
 // startJob has a random node rewrite page, so that the leader does not carry the shard's whole traffic.
 func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, relocateBefore wire.Timestamp) {
-	nodes := m.directory.Catalog.Roster.Order
-	if s.busyUntil[page.Object.Seed] != 0 || len(nodes) == 0 {
+	if s.busyUntil[page.Object.Seed] != 0 {
 		return
 	}
 	request := &wire.RewriteRequest{View: *m.getJobView(s, state, page), RelocateBefore: relocateBefore}
@@ -233,14 +235,21 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 			m.Schedule(current)
 		}
 	}
-	m.findWorker(nodes, func(worker wire.NodeID) {
+	m.callWorker(request, timeout, func(reply wire.Value) {
+		_, isRewritten := reply.(*wire.Acknowledgement)
+		finishJob(isRewritten)
+	})
+}
+
+// callWorker sends request to a random node, and passes done its reply, or nil after timeout.
+func (m *Maintainer) callWorker(request wire.Value, timeout time.Duration, done func(wire.Value)) {
+	m.findWorker(func(worker wire.NodeID) {
 		race := &rpc.Race{Class: wire.ClassMaintenance, Delay: timeout, Deadline: m.endpoint.Clock.Now() + timeout}
-		race.OnTimeout = func() { finishJob(false) }
+		race.OnTimeout = func() { done(nil) }
 		race.RunRound = func(int) {
 			race.Call(worker, request, func(reply wire.Value) {
 				race.Finish()
-				_, isRewritten := reply.(*wire.Acknowledgement)
-				finishJob(isRewritten)
+				done(reply)
 			})
 		}
 		m.endpoint.StartRace(race)
@@ -249,11 +258,14 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 
 // findWorker passes done a random node that answers a probe now, or else this node. A job is too costly
 // to hedge, and one that went to a blocked node would hold its page until it timed out.
-func (m *Maintainer) findWorker(nodes []wire.NodeID, done func(wire.NodeID)) {
+func (m *Maintainer) findWorker(done func(wire.NodeID)) {
 	race := &rpc.Race{Class: wire.ClassMaintenance, Latency: &m.endpoint.RoundTrip, Deadline: m.endpoint.Clock.Now() + 4*m.endpoint.RoundTrip.GetTimeout()}
 	race.OnTimeout = func() { done(m.endpoint.Self) }
 	race.RunRound = func(int) {
-		node := nodes[m.endpoint.Random.IntN(len(nodes))]
+		node := m.endpoint.Self
+		if nodes := m.directory.Catalog.Roster.Order; len(nodes) > 0 {
+			node = nodes[m.endpoint.Random.IntN(len(nodes))]
+		}
 		if m.endpoint.IsSuspected(node) {
 			node = m.endpoint.Self
 		}

@@ -17,9 +17,17 @@ func getAnyOdds(count int, odds float64) float64 {
 	return math.Abs(math.Expm1(float64(count) * math.Log1p(-min(odds, 1))))
 }
 
-// GetCopyLossOdds returns the odds that copyCount uniformly placed copies are all on downCount given nodes.
-func GetCopyLossOdds(nodeCount, downCount, copyCount int) float64 {
+// getCopyLossOdds returns the odds that copyCount uniformly placed copies are all on downCount given nodes.
+func getCopyLossOdds(nodeCount, downCount, copyCount int) float64 {
 	return min(1, GetHypergeometricTail(nodeCount, downCount, copyCount, copyCount))
+}
+
+// GetZoneLossOdds returns the odds that one object has all of its copies in a zone of zoneSize nodes.
+func GetZoneLossOdds(nodeCount, zoneSize, copyCount int) float64 {
+	if GetMinCopiesOutsideZone(nodeCount, zoneSize, copyCount) > 0 {
+		return 0
+	}
+	return getCopyLossOdds(nodeCount, zoneSize, copyCount)
 }
 
 // GetTargetedLossOdds returns the odds that one object has no reachable copy when DownShare of the nodes are
@@ -34,7 +42,7 @@ func GetTargetedLossOdds(nodeCount, copyCount int, blocksRegions bool) float64 {
 	if downCount < copyCount {
 		return 0
 	}
-	return GetCopyLossOdds(nodeCount-knownNodeCount, downCount-knownNodeCount, copyCount-knownCopyCount)
+	return getCopyLossOdds(nodeCount-knownNodeCount, downCount-knownNodeCount, copyCount-knownCopyCount)
 }
 
 // GetZoneMemberLimit returns the most members that SelectMembers takes from one zone while others have candidates.

@@ -13,7 +13,7 @@ const (
 	// maxQueuedDeletions bounds one generation of deletions. The watermark collects what does not fit.
 	maxQueuedDeletions = 1 << 18
 	// deletionsPerNotice keeps a notice within one datagram.
-	deletionsPerNotice = 36
+	deletionsPerNotice = 35
 	// sweepEpochs is the number of epochs between two sweeps below the watermarks.
 	sweepEpochs = 5
 )
@@ -32,18 +32,18 @@ type collector struct {
 // DeleteLater deletes the copies of a superseded object after a delay, so that reads in progress finish.
 func (s *Store) DeleteLater(shard wire.ShardID, reference *wire.Reference) {
 	for _, holder := range reference.Holders.GetNodes() {
-		s.queueDeletion(holder, getObjectID(shard, reference), reference.Size)
+		s.queueDeletion(holder, wire.Deletion{Object: getObjectID(shard, reference), Size: reference.Size})
 	}
 }
 
-func (s *Store) queueDeletion(holder wire.NodeID, object wire.ObjectID, size uint32) {
+func (s *Store) queueDeletion(holder wire.NodeID, deletion wire.Deletion) {
 	c := &s.collector
 	if c.filling == nil {
 		c.filling = map[wire.NodeID][]wire.Deletion{}
 		s.endpoint.Clock.RunAfter(c.delay, s.scheduleDeletions)
 	}
 	if c.fillingCount < maxQueuedDeletions {
-		c.filling[holder] = append(c.filling[holder], wire.Deletion{Object: object, Size: size})
+		c.filling[holder] = append(c.filling[holder], deletion)
 		c.fillingCount++
 	}
 }

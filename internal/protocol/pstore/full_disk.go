@@ -46,7 +46,7 @@ func (p *put) reportFullDisks() {
 	// Retries would otherwise fill the remaining disks with copies that are in no reference.
 	for _, target := range p.targets {
 		if target.isContacted && !target.isFull {
-			p.store.queueDeletion(target.node, p.request.Object, p.reference.Size)
+			p.deleteUnlistedCopy(target)
 		}
 	}
 	p.done(nil, api.ErrDiskFull)

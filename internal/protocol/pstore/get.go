@@ -19,7 +19,7 @@ const pageFetchThreshold = 3
 func (s *Store) escalate(operation Operation, reference *wire.Reference, request wire.Value, replySize int,
 	accept func(from wire.NodeID, reply wire.Value, lacking []wire.NodeID) bool, fail func(),
 ) {
-	holders := reference.Holders.GetNodes()
+	holders := slices.DeleteFunc(reference.Holders.GetNodes(), s.directory.Catalog.Roster.IsRemoved)
 	if local := slices.Index(holders, s.endpoint.Self); local >= 0 {
 		holders[0], holders[local] = holders[local], holders[0]
 	} else if len(holders) > 0 {

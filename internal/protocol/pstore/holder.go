@@ -14,9 +14,9 @@ func (s *Store) handlePut(caller rpc.Caller, request *wire.PutRequest) {
 		caller.Reply(refusal)
 		return
 	}
-	s.endpoint.Disk.Write([]env.Mutation{{Key: getDiskKey(request.Object), Value: request.Data}}, func() {
-		caller.Reply(&wire.Acknowledgement{})
-	})
+	if s.directory.HasShard(request.Object.Shard) {
+		s.syncCopy(caller, request.Object, request.Data)
+	}
 }
 
 // readCopy passes this node's verified copy to serve, or refuses the request.
@@ -55,9 +55,12 @@ func (s *Store) handleLookup(caller rpc.Caller, request *wire.LookupRequest) {
 }
 
 func (s *Store) handleDelete(_ rpc.Caller, notice *wire.DeleteNotice) {
-	mutations := make([]env.Mutation, len(notice.Objects))
-	for index, deletion := range notice.Objects {
-		mutations[index] = env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(deletion.Object), DeletedSize: deletion.Size}
+	mutations := make([]env.Mutation, 0, len(notice.Objects))
+	for _, deletion := range notice.Objects {
+		// A repair may have listed this holder since the notice was sent. The watermark collects the copy otherwise.
+		if object := deletion.Object; !deletion.IsUnlisted || s.directory.HasShard(object.Shard) && object.Epoch > s.shards[object.Shard].AddedEpoch {
+			mutations = append(mutations, env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(object), DeletedSize: deletion.Size})
+		}
 	}
 	s.endpoint.Disk.Write(mutations, nil)
 }

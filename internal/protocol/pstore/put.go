@@ -14,6 +14,10 @@ const (
 	maxTargetFactor = 4
 	// transferRate is the bytes per second that a hedge delay allows for a large object.
 	transferRate = 20 << 20
+	// zoneRoundCount bounds the rounds that a put waits for copies in other zones, which may be down.
+	zoneRoundCount = 3
+	// maxZoneDrawCount draws all miss a sixteenth of the nodes with odds of 4e-15.
+	maxZoneDrawCount = 512
 )
 
 // put is one object that is being stored.
@@ -23,6 +27,7 @@ type put struct {
 	request   *wire.PutRequest
 	reference *wire.Reference
 	sequence  *placement.HolderSequence
+	holderSet *placement.HolderSet
 	// targets is in sequence order. It includes suspected nodes, which are contacted only as a last resort.
 	targets []*target
 	// The put ends at copyCount synced copies, or at requiredCount once no other is expected.
@@ -52,7 +57,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 		Epoch: descriptor.Group.Epoch, PlacedAt: s.endpoint.GetPlacementTime(descriptor.DrawnAt),
 	}
 	p := &put{
-		store: s, reference: reference, done: done,
+		store: s, reference: reference, holderSet: roster.Holders, done: done,
 		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data, FreesSpace: operation.FreesSpace},
 		sequence:  roster.Order.NewHolderSequence(name, reference.Seed),
 		copyCount: roster.CopyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), roster.CopyCount),
@@ -79,7 +84,11 @@ func (p *put) runRound(round int) {
 	for _, target := range p.targets {
 		target.isExpected = false
 	}
-	if p.finishIfStored() {
+	if p.syncedCount >= p.requiredCount {
+		if round < zoneRoundCount {
+			p.contactOtherZones()
+		}
+		p.finishIfStored()
 		return
 	}
 	missingCount := p.copyCount - p.syncedCount
@@ -90,6 +99,7 @@ func (p *put) runRound(round int) {
 	for missingCount > 0 && p.contactNextNode() {
 		missingCount--
 	}
+	p.contactOtherZones()
 	for _, target := range p.targets {
 		if missingCount > 0 && !target.isSynced && !target.isExpected {
 			p.sendCopy(target)
@@ -115,6 +125,24 @@ func (p *put) contactNextNode() bool {
 	return false
 }
 
+// contactOtherZones sends further copies while too many of the expected ones are in one zone. They replace no
+// copy, because an attacker can block the whole of a small zone.
+func (p *put) contactOtherZones() {
+	var holders []wire.NodeID
+	for _, target := range p.targets {
+		if target.isSynced || target.isExpected {
+			holders = append(holders, target.node)
+		}
+	}
+	for drawCount := 0; drawCount < maxZoneDrawCount && p.holderSet.GetZoneDeficit(holders) > 0; drawCount++ {
+		if node, exists := p.sequence.DrawNext(); exists && p.holderSet.ReducesZoneDeficit(holders, node) && !p.store.endpoint.IsSuspected(node) {
+			next := &target{node: node, isExpected: true}
+			holders, p.targets = append(holders, node), append(p.targets, next)
+			p.sendCopy(next)
+		}
+	}
+}
+
 func (p *put) sendCopy(to *target) {
 	to.isContacted = true
 	p.race.Call(to.node, p.request, func(reply wire.Value) {
@@ -123,11 +151,12 @@ func (p *put) sendCopy(to *target) {
 		}
 		wasExpected := to.isExpected
 		to.isExpected = false
-		if _, isSynced := reply.(*wire.Acknowledgement); isSynced && !to.isSynced {
+		if isSynced := p.store.recordReceipt(p.request.Object.Shard, to.node, reply); isSynced && !to.isSynced {
 			to.isSynced = true
 			p.syncedCount++
 		} else if !isSynced && wasExpected {
 			p.contactNextNode()
+			p.contactOtherZones()
 		}
 		p.finishIfStored()
 	})
@@ -137,23 +166,27 @@ func (p *put) finishIfStored() bool {
 	if p.syncedCount < p.requiredCount {
 		return false
 	}
-	holders := make([]wire.NodeID, 0, p.syncedCount)
+	holders, isAnyExpected := make([]wire.NodeID, 0, p.syncedCount), false
 	for _, target := range p.targets {
-		if target.isExpected && p.round == 0 && p.syncedCount < p.copyCount {
-			return false
-		}
-		if target.isSynced {
+		if isAnyExpected = isAnyExpected || target.isExpected; target.isSynced {
 			holders = append(holders, target.node)
 		}
+	}
+	if isAnyExpected && (p.round == 0 && p.syncedCount < p.copyCount || p.holderSet.GetZoneDeficit(holders) > 0) {
+		return false
 	}
 	p.race.Finish()
 	p.reference.Holders = wire.NewHolders(holders)
 	// A late copy is in no reference, so nothing will ever read it.
 	for _, target := range p.targets {
 		if target.isContacted && !target.isSynced {
-			p.store.queueDeletion(target.node, p.request.Object, p.reference.Size)
+			p.deleteUnlistedCopy(target)
 		}
 	}
 	p.done(p.reference, nil)
 	return true
+}
+
+func (p *put) deleteUnlistedCopy(on *target) {
+	p.store.queueDeletion(on.node, wire.Deletion{Object: p.request.Object, Size: p.reference.Size, IsUnlisted: true})
 }

@@ -22,6 +22,9 @@ type Config struct {
 
 // Store is one node's part of the p-store: it holds copies, and puts and gets objects for this node.
 type Store struct {
+	// OnUnverifiedPut must lead to VerifySequence or DropWaitingPuts for the shard.
+	OnUnverifiedPut func(wire.ShardID)
+
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
 	cache     *cache
@@ -29,6 +32,9 @@ type Store struct {
 	fetches    map[wire.Seed][]func([]byte, error)
 	putLatency rpc.Latency
 	collector  collector
+	// shards is indexed by shard.
+	shards          []shardState
+	waitingPutCount int
 }
 
 // Operation holds what every put and get needs to know about its purpose.
@@ -52,6 +58,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	rpc.Handle(endpoint, s.handleGet)
 	rpc.Handle(endpoint, s.handleLookup)
 	rpc.Handle(endpoint, s.handleDelete)
+	rpc.Handle(endpoint, s.handleAddCopy)
+	rpc.Handle(endpoint, s.handleInspectPage)
 	s.scheduleSweep()
 	return s
 }

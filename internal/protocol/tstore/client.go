@@ -29,6 +29,9 @@ const (
 
 // Client sends requests to a shard's current group, from any node. It follows redirects and hedges.
 type Client struct {
+	// GetReceipts returns the receipts that a proposal must carry. By default it returns none.
+	GetReceipts func(wire.ShardID) (receipts []wire.Receipt, onCommitted func())
+
 	store     *Store
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
@@ -55,7 +58,8 @@ type leaderHint struct {
 // NewClient returns a client on the node of store.
 func NewClient(store *Store) *Client {
 	return &Client{
-		store: store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
+		GetReceipts: func(wire.ShardID) ([]wire.Receipt, func()) { return nil, func() {} },
+		store:       store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]breaker, store.directory.GetShardCount()+1),
 		readLatency:     rpc.Latency{Minimum: 65 * time.Millisecond, Maximum: 600 * time.Millisecond},
 		proposalLatency: rpc.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond},
@@ -244,7 +248,8 @@ func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
 // After ErrUnavailable the command may still commit, at any later time.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
-	command.Nonce = c.endpoint.Random.Uint64() | 1
+	receipts, onCommitted := c.GetReceipts(shard)
+	command.Nonce, command.Receipts = c.endpoint.Random.Uint64()|1, receipts
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
 	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, isLeaderUnresponsive bool) {
@@ -253,6 +258,7 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 			switch reply := body.(type) {
 			case *wire.Result:
 				race.Finish()
+				onCommitted()
 				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
 				done(*reply, nil)
 			case *wire.Refusal:

@@ -10,8 +10,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// serveBehindBarrier runs serve with a state that is current for every key, or refuses caller.
-func (s *Store) serveBehindBarrier(caller rpc.Caller, address wire.GroupAddress, serve func(*index.State)) {
+// ServeBehindBarrier runs serve with a state that is current for every key, or refuses caller.
+func (s *Store) ServeBehindBarrier(caller rpc.Caller, address wire.GroupAddress, serve func(*index.State)) {
 	s.PassBarrier(address, Reader{From: caller.Node, NeedsAllKeys: true, Done: func(state *index.State, refusal *wire.Refusal) {
 		if refusal != nil {
 			caller.Reply(refusal)
@@ -22,13 +22,13 @@ func (s *Store) serveBehindBarrier(caller rpc.Caller, address wire.GroupAddress,
 }
 
 func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
-	s.serveBehindBarrier(caller, request.Group, func(state *index.State) {
+	s.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
 		caller.Reply(state.GetView(request.Key, 1, request.AfterVersion))
 	})
 }
 
 func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
-	s.serveBehindBarrier(caller, request.Group, func(state *index.State) {
+	s.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
 		g, bounds := s.findGroup(request.Group), s.directory.GetPlacementBounds()
 		drawnAt := bounds.Correct(g.descriptor.DrawnAt)
 		status := &wire.ShardStatus{
@@ -51,6 +51,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 				status.PendingRelocationCount++
 			}
 		}
+		status.Copies = state.GetCopyShortfall(s.directory.Catalog.Roster.Holders).GetSummary()
 		g.findActiveMembers(func(active []wire.NodeID) {
 			status.ActiveMembers = active
 			caller.Reply(status)

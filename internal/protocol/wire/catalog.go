@@ -94,6 +94,8 @@ type Settings struct {
 	// RelocatePrefix, relocate now, ahead of the periodic scan and of its rate limit.
 	RelocateBefore Timestamp
 	RelocatePrefix string
+	// RepairBefore exempts the missing copies of objects that were placed before this time from the rate limit.
+	RepairBefore Timestamp
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

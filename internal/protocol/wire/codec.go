@@ -95,6 +95,8 @@ var messageTypes = []Value{
 	new(RecoveryRequest), new(RecoveryReply), new(ProbeRequest), new(ProbeReply), new(PrecopyRequest),
 	new(FollowRequest), new(FollowReply), new(ProposeRequest),
 	new(PutRequest), new(GetRequest), new(GetReply), new(LookupRequest), new(LookupReply), new(DeleteNotice),
+	new(PutReply), new(AddCopyRequest), new(InventoryRequest), new(InventoryReply),
+	new(InspectPageRequest), new(InspectPageReply), new(RepairRequest), new(RepairReply),
 	new(ReadRequest), new(ReadReply), new(ViewRequest), new(View), new(RewriteRequest),
 	new(StatusRequest), new(ShardStatus), new(GossipRequest), new(DirectoryUpdate), new(CatalogRequest),
 	new(NodeReportRequest), new(NodeReport),

@@ -18,6 +18,9 @@ type Command struct {
 	Floors  *Floors
 	Catalog *CatalogChange
 	Seal    *Descriptor
+	// PageCopies is set in place of a pointer. Receipts may accompany any command.
+	PageCopies []PageCopies
+	Receipts   []Receipt
 }
 
 // Write stores Record, under a version that the state machine assigns.

@@ -10,7 +10,7 @@ type ObjectID struct {
 	Seed  Seed
 }
 
-// PutRequest asks a node to sync a copy.
+// PutRequest asks a node to sync a copy. The reply is a PutReply.
 type PutRequest struct {
 	Object ObjectID
 	Data   []byte `msg:"Data,zerocopy"`
@@ -49,6 +49,8 @@ type DeleteNotice struct {
 type Deletion struct {
 	Object ObjectID
 	Size   uint32
+	// IsUnlisted means that the object may be live, and that its first reference does not list this holder.
+	IsUnlisted bool
 }
 
 // ReadRequest asks a member or a relay for the current state of Key.
@@ -145,6 +147,7 @@ type ShardStatus struct {
 	RollbackLimit int
 	// DivergedEpoch is Floors.DivergedEpoch, or zero if an administrator has acknowledged it.
 	DivergedEpoch Epoch
+	Copies        CopySummary
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.

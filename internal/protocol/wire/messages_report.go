@@ -16,4 +16,6 @@ type NodeReport struct {
 
 	IsReady        bool
 	CatalogVersion Version
+	// IsRefilling is set until the process has verified its copies, and restored those that its disk lacks.
+	IsRefilling bool
 }

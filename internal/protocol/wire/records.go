@@ -70,6 +70,9 @@ type Page struct {
 	// OldestEpoch and OldestPlacedAt are the minimums over the object and the values that it refers to.
 	OldestEpoch    Epoch
 	OldestPlacedAt Timestamp
+	// MinCopyCount is the least copy count of the same objects, in the holder set of version CountedVersion.
+	MinCopyCount   uint8
+	CountedVersion Version
 }
 
 // WriteRecord is the recorded result of a write ID.
@@ -127,4 +130,6 @@ type State struct {
 	Results   []WriteRecord
 	// Successor is not nil once the group is sealed.
 	Successor *Descriptor
+	// Receipts has the sequence of the newest committed receipt of each node, indexed by its ID.
+	Receipts []uint64
 }

@@ -43,7 +43,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		NodeCount:          len(node.Nodes),
 		InactiveNodeCount:  len(node.Nodes) - countActiveNodes(node.Nodes, nil),
 		ShardCount:         node.ShardCount,
-		RefillingNodes:     node.RefillingNodes,
+		AbsentNodes:        node.AbsentNodes,
 		IsRelocationPaused: node.IsRelocationPaused,
 		Shards:             make([]adminapi.ShardStatus, node.ShardCount+1),
 	}
@@ -93,6 +93,7 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		ResultCount:            status.ResultCount,
 		RollbackLimit:          status.RollbackLimit,
 		DivergedEpoch:          status.DivergedEpoch,
+		Copies:                 adminapi.CopySummary(status.Copies),
 		Watermark:              status.Watermark,
 		Version:                status.Version,
 	}

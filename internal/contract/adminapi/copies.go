@@ -1,0 +1,55 @@
+package adminapi
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// CopySummary is wire.CopySummary in JSON.
+type CopySummary struct {
+	HolderVersion            wire.Version `json:"holder_version,string"`
+	MinCopyCount             int          `json:"min_copy_count"`
+	UnderReplicatedPageCount int          `json:"under_replicated_page_count"`
+	UncountedPageCount       int          `json:"uncounted_page_count"`
+}
+
+// GetCopyCount returns the number of copies that an object has while every node is up.
+func (status ClusterStatus) GetCopyCount() int {
+	return min(status.GetActiveNodeCount(), placement.MaxCopyCount)
+}
+
+// SummarizeCopies returns the totals of the available shards.
+func (status ClusterStatus) SummarizeCopies() CopySummary {
+	total := CopySummary{MinCopyCount: status.GetCopyCount()}
+	for _, shard := range status.Shards {
+		total.UncountedPageCount += shard.Copies.UncountedPageCount
+		if total.UnderReplicatedPageCount += shard.Copies.UnderReplicatedPageCount; shard.Copies.UnderReplicatedPageCount > 0 {
+			total.MinCopyCount = min(total.MinCopyCount, shard.Copies.MinCopyCount)
+		}
+	}
+	return total
+}
+
+// ListRefillingNodes returns the nodes that have not yet verified or refilled their copies, apart from ignored.
+func (status ClusterStatus) ListRefillingNodes(ignored ...wire.NodeID) (ids []wire.NodeID) {
+	for _, node := range status.NodeHealth {
+		if node.IsRefilling && !slices.Contains(ignored, node.ID) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+// CheckCopies returns an error while a node other than ignored may lack copies, or an object has lost half of its copies.
+func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
+	if ids := status.ListRefillingNodes(ignored...); len(ids) > 0 {
+		return fmt.Errorf("nodes %v are still verifying or refilling their copies", ids)
+	}
+	if count := status.SummarizeCopies().MinCopyCount; count < placement.GetMajority(status.GetCopyCount()) {
+		return fmt.Errorf("an object has only %d of %d copies", count, status.GetCopyCount())
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package directory
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// setHolders fills the fields of roster that say whose copies count.
+func (c *Catalog) setHolders(roster *Roster) {
+	version := wire.Version(1)
+	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
+		if record.IsTombstone {
+			version = max(version, record.Version)
+		}
+	})
+	for _, node := range roster.Nodes {
+		if node.IsDraining && node.PendingSteps&wire.StepJoin == 0 {
+			record, _ := c.records.Get(getNodeKey(nodeKeyPrefix, node.ID))
+			roster.HasLeavingNode, version = true, max(version, record.Version)
+		}
+	}
+	c.visitRecords(absenceKeyPrefix, func(record wire.Record) {
+		version = max(version, record.Version)
+		if id := wire.NodeID(0); decodeRecord(record, &id) && roster.FindNode(id) != nil {
+			roster.AbsentNodes = append(roster.AbsentNodes, id)
+		}
+	})
+	roster.Holders = placement.NewHolderSet(roster.Nodes, roster.AbsentNodes, roster.CopyCount, version)
+}
+
+// IsRemoved reports whether id was in the roster, and has left it.
+func (r *Roster) IsRemoved(id wire.NodeID) bool {
+	return !r.Holders.HasNode(id) && id < r.NextNodeID && r.FindNode(id) == nil
+}

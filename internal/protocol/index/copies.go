@@ -1,0 +1,80 @@
+package index
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// storeReceipts runs whatever the result of a command is, because a receipt is a fact about a disk.
+func (s *State) storeReceipts(receipts ...wire.Receipt) {
+	for index, receipt := range receipts {
+		if previous := s.GetReceiptSequence(receipt.Node); receipt.Sequence > previous {
+			s.receipts = append(s.receipts, make([]uint64, max(0, int(receipt.Node)+1-len(s.receipts)))...)
+			s.receipts[receipt.Node] = receipt.Sequence
+			s.itemHashSum += (receipt.Sequence - previous) * s.hashItem(&receipts[index].Node)
+		}
+	}
+}
+
+// GetReceiptSequence returns the sequence of the newest committed receipt of node, or zero.
+func (s *State) GetReceiptSequence(node wire.NodeID) uint64 {
+	if int(node) >= len(s.receipts) {
+		return 0
+	}
+	return s.receipts[node]
+}
+
+// applyPageCopies ignores the updates of pages that were replaced.
+func (s *State) applyPageCopies(updates []wire.PageCopies) {
+	for _, update := range updates {
+		if page := *s.FindPage(update.Start); page.Object.Seed == update.Seed {
+			page.Object.Holders, page.MinCopyCount, page.CountedVersion = update.Holders, update.MinCopyCount, update.CountedVersion
+			s.storePage(&page)
+		}
+	}
+}
+
+// CopyShortfall lists the pages that need a count or a repair.
+type CopyShortfall struct {
+	Uncounted []*wire.Page
+	// ByCopyCount has, at each index below the target count, the pages whose key range has that least copy count.
+	ByCopyCount   [][]*wire.Page
+	holderVersion wire.Version
+}
+
+// GetCopyShortfall compares the page table and recent with holders.
+func (s *State) GetCopyShortfall(holders *placement.HolderSet) CopyShortfall {
+	missingCounts := map[*wire.Page]int{}
+	s.visitRecent("", "", func(record *wire.Record) {
+		if missingCount := holders.TargetCount - holders.GetMinCopyCount([]wire.Record{*record}); missingCount > 0 {
+			page := s.FindPage(record.Key)
+			missingCounts[page] = max(missingCounts[page], missingCount)
+		}
+	})
+	shortfall := CopyShortfall{ByCopyCount: make([][]*wire.Page, holders.TargetCount), holderVersion: holders.Version}
+	for _, page := range s.pages.Values() {
+		count := holders.TargetCount - missingCounts[page]
+		switch {
+		case page.RecordCount == 0:
+		case page.CountedVersion < holders.Version:
+			shortfall.Uncounted = append(shortfall.Uncounted, page)
+		default:
+			count = min(count, int(page.MinCopyCount))
+		}
+		if count < holders.TargetCount {
+			shortfall.ByCopyCount[count] = append(shortfall.ByCopyCount[count], page)
+		}
+	}
+	return shortfall
+}
+
+// GetSummary returns the totals of the shortfall.
+func (c CopyShortfall) GetSummary() wire.CopySummary {
+	summary := wire.CopySummary{HolderVersion: c.holderVersion, MinCopyCount: len(c.ByCopyCount), UncountedPageCount: len(c.Uncounted)}
+	for count, pages := range c.ByCopyCount {
+		if summary.UnderReplicatedPageCount += len(pages); len(pages) > 0 {
+			summary.MinCopyCount = min(summary.MinCopyCount, count)
+		}
+	}
+	return summary
+}

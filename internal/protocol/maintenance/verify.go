@@ -1,0 +1,110 @@
+package maintenance
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	verifyParallelism = 8
+	verifyRetryDelay  = 200 * time.Millisecond
+	// reverifyDelay lets every rewrite commit that has a receipt of the previous process.
+	reverifyDelay = relocateTimeout
+)
+
+// StartVerification compares this node's disk with its receipt in every shard, now and again after
+// reverifyDelay, and refills the shards in which the disk is behind.
+func (m *Maintainer) StartVerification() {
+	m.verifyShards(m.listDataShards(), func() {
+		m.endpoint.Clock.RunAfter(reverifyDelay, func() { m.verifyShards(m.listDataShards(), func() {}) })
+	})
+}
+
+// listDataShards returns the shards in random order, so that nodes that start together ask different groups.
+func (m *Maintainer) listDataShards() (shards []wire.ShardID) {
+	for _, offset := range m.endpoint.Random.Perm(m.directory.GetShardCount()) {
+		shards = append(shards, wire.ShardID(offset+1))
+	}
+	return shards
+}
+
+// verifyShards calls done once each of shards has answered.
+func (m *Maintainer) verifyShards(shards []wire.ShardID, done func()) {
+	var failed []wire.ShardID
+	rpc.RunParallel(len(shards), verifyParallelism, func(index int, done func(error)) {
+		m.verifyShard(shards[index], func(isAnswered bool) {
+			if !isAnswered {
+				failed = append(failed, shards[index])
+			}
+			done(nil)
+		})
+	}, func(error) {
+		if len(failed) == 0 {
+			done()
+		} else {
+			m.endpoint.Clock.RunAfter(verifyRetryDelay, func() { m.verifyShards(failed, done) })
+		}
+	})
+}
+
+func (m *Maintainer) verifyShard(shard wire.ShardID, done func(isAnswered bool)) {
+	m.getInventory(shard, "", 0, func(inventory *wire.InventoryReply) {
+		if inventory == nil {
+			m.objects.DropWaitingPuts(shard)
+		} else {
+			m.objects.VerifySequence(shard, inventory.Sequence)
+		}
+		if m.objects.NeedsRefill(shard) {
+			m.RefillShard(shard)
+		}
+		done(inventory != nil)
+	})
+}
+
+// IsVerified reports whether this process has compared its disk with its receipt in shard.
+func (m *Maintainer) IsVerified(shard wire.ShardID) bool { return m.objects.IsVerified(shard) }
+
+// HasAllCopies reports whether this process has verified or refilled its copies of every shard.
+func (m *Maintainer) HasAllCopies() bool {
+	for offset := range m.directory.GetShardCount() {
+		if shard := wire.ShardID(offset + 1); !m.objects.IsVerified(shard) || m.objects.NeedsRefill(shard) {
+			return false
+		}
+	}
+	return true
+}
+
+// getInventory passes done nil if the shard does not answer.
+func (m *Maintainer) getInventory(shard wire.ShardID, start string, pageCount uint8, done func(*wire.InventoryReply)) {
+	m.groups.CallMember(tstore.MemberCall{
+		Shard: shard, Class: wire.ClassMaintenance, Deadline: m.newOperation(shard).Deadline,
+		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+			return &wire.InventoryRequest{Group: group, Start: start, PageCount: pageCount}
+		},
+		Done: func(reply wire.Value) {
+			inventory, _ := reply.(*wire.InventoryReply)
+			done(inventory)
+		},
+	})
+}
+
+func (m *Maintainer) handleInventory(caller rpc.Caller, request *wire.InventoryRequest) {
+	m.store.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
+		reply := &wire.InventoryReply{Sequence: state.GetReceiptSequence(caller.Node)}
+		if request.PageCount > 0 {
+			view := state.GetView(request.Start, int(request.PageCount), 0)
+			reply.Values, reply.End = pstore.ListHeldValues(view.Records, caller.Node), view.End
+			for _, page := range view.Pages {
+				if page.RecordCount > 0 {
+					reply.Pages = append(reply.Pages, page.Object)
+				}
+			}
+		}
+		caller.Reply(reply)
+	})
+}

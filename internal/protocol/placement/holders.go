@@ -1,0 +1,109 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// GetMinCopiesOutsideZone returns how many copies of every object must be outside a zone of zoneSize nodes: half
+// of what uniform placement puts there, from 1 to 4. It is 0 if under a sixteenth of the nodes are outside,
+// because a copy of every object would overload them.
+func GetMinCopiesOutsideZone(nodeCount, zoneSize, copyCount int) int {
+	outsideCount := nodeCount - zoneSize
+	if outsideCount*MaxCopyCount < nodeCount {
+		return 0
+	}
+	return min(max(copyCount*outsideCount/nodeCount/2, 1), 4)
+}
+
+// HolderSet is the immutable set of the nodes whose copies count: those that are neither draining nor absent.
+type HolderSet struct {
+	// Version is the catalog version at which a node last left the set, or returned from an absence.
+	Version wire.Version
+	// TargetCount is the number of copies that each object should have in the set.
+	TargetCount int
+	// zones is indexed by node ID. Zones are numbered from 1, and 0 is a node outside the set.
+	zones []uint16
+	// minOutsideCounts is indexed by zone.
+	minOutsideCounts []int
+}
+
+// NewHolderSet returns the set for a roster. nodes and absent are sorted by ID.
+func NewHolderSet(nodes []wire.Node, absent []wire.NodeID, copyCount int, version wire.Version) *HolderSet {
+	set, zoneNumbers, zoneSizes, nodeCount := &HolderSet{Version: version}, map[string]uint16{}, []int{0}, 0
+	for _, node := range nodes {
+		if _, isAbsent := slices.BinarySearch(absent, node.ID); isAbsent || node.IsDraining {
+			continue
+		}
+		if zoneNumbers[node.Zone] == 0 {
+			zoneNumbers[node.Zone], zoneSizes = uint16(len(zoneSizes)), append(zoneSizes, 0)
+		}
+		set.zones = append(set.zones, make([]uint16, max(0, int(node.ID)+1-len(set.zones)))...)
+		set.zones[node.ID] = zoneNumbers[node.Zone]
+		zoneSizes[zoneNumbers[node.Zone]]++
+		nodeCount++
+	}
+	set.TargetCount, set.minOutsideCounts = min(copyCount, nodeCount), []int{0}
+	for _, zoneSize := range zoneSizes[1:] {
+		set.minOutsideCounts = append(set.minOutsideCounts, GetMinCopiesOutsideZone(nodeCount, zoneSize, set.TargetCount))
+	}
+	return set
+}
+
+func (s *HolderSet) getZone(node wire.NodeID) uint16 {
+	if int(node) >= len(s.zones) {
+		return 0
+	}
+	return s.zones[node]
+}
+
+// HasNode reports whether a copy on node counts.
+func (s *HolderSet) HasNode(node wire.NodeID) bool { return s.getZone(node) != 0 }
+
+func (s *HolderSet) countOutsideZone(holders []wire.NodeID, zone uint16) (count int) {
+	for _, holder := range holders {
+		if holderZone := s.getZone(holder); holderZone != 0 && holderZone != zone {
+			count++
+		}
+	}
+	return count
+}
+
+// GetZoneDeficit returns how many further copies holders need to meet GetMinCopiesOutsideZone, summed over their zones.
+func (s *HolderSet) GetZoneDeficit(holders []wire.NodeID) (deficit int) {
+	visited := make([]uint16, 0, MaxCopyCount)
+	for _, holder := range holders {
+		if zone := s.getZone(holder); !slices.Contains(visited, zone) {
+			visited = append(visited, zone)
+			deficit += max(0, s.minOutsideCounts[zone]-s.countOutsideZone(holders, zone))
+		}
+	}
+	return deficit
+}
+
+// ReducesZoneDeficit reports whether a further copy on node lowers the zone deficit of holders.
+func (s *HolderSet) ReducesZoneDeficit(holders []wire.NodeID, node wire.NodeID) bool {
+	return s.GetZoneDeficit(append(slices.Clip(holders), node)) < s.GetZoneDeficit(holders)
+}
+
+// NeedsCopyOn reports whether a further copy on node brings holders closer to TargetCount, or to no zone deficit.
+func (s *HolderSet) NeedsCopyOn(holders []wire.NodeID, node wire.NodeID) bool {
+	return s.HasNode(node) && !slices.Contains(holders, node) && (s.countOutsideZone(holders, 0) < s.TargetCount || s.ReducesZoneDeficit(holders, node))
+}
+
+// CountCopies returns the number of holders in the set, up to TargetCount. With a zone deficit it stays below that.
+func (s *HolderSet) CountCopies(holders []wire.NodeID) int {
+	return min(s.countOutsideZone(holders, 0), s.TargetCount-min(1, s.GetZoneDeficit(holders)))
+}
+
+// GetMinCopyCount returns the least CountCopies of the values of records, or TargetCount if none has a reference.
+func (s *HolderSet) GetMinCopyCount(records []wire.Record) int {
+	count := s.TargetCount
+	for _, record := range records {
+		if record.Value != nil {
+			count = min(count, s.CountCopies(record.Value.Holders.GetNodes()))
+		}
+	}
+	return count
+}

@@ -1,0 +1,138 @@
+package pstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	holderStateDiskPrefix = "holder/"
+	// maxWaitingPuts bounds the copies that wait in memory for the verification of their shard.
+	maxWaitingPuts = 16
+)
+
+// shardState detects an old disk without reading the index.
+//
+// A holder numbers the copies that it syncs for a shard, and stores the number in the same write. The sender
+// commits that receipt in the shard, at the latest with the reference. A disk holds a prefix of its writes, so it
+// has every listed copy if its number is not below the committed one. A process syncs no copy before it has
+// compared the two, because new receipts would hide the difference.
+type shardState struct {
+	wire.HolderState
+	isVerified  bool
+	waitingPuts []func()
+	// uncommitted has the newest receipt that this node has received from each holder, sorted by node.
+	uncommitted []wire.Receipt
+}
+
+// LoadHolderStates reads the disk. It must be called before the node handles a message.
+func (s *Store) LoadHolderStates() error {
+	s.shards = make([]shardState, s.directory.GetShardCount()+1)
+	for shard := range s.shards {
+		s.shards[shard].Shard = wire.ShardID(shard)
+	}
+	s.shards[wire.SystemShard].isVerified = true
+	return s.endpoint.Disk.Scan([]byte(holderStateDiskPrefix), func(key, value []byte) error {
+		var stored wire.HolderState
+		if err := wire.DecodeDiskRecord(value, &stored); err != nil {
+			return fmt.Errorf("holder record %q: %w", key, err)
+		}
+		if !s.directory.HasShard(stored.Shard) {
+			return fmt.Errorf("holder record %q names shard %d, which the cluster does not have", key, stored.Shard)
+		}
+		s.shards[stored.Shard].HolderState = stored
+		return nil
+	})
+}
+
+func (state *shardState) getMutation() env.Mutation {
+	key := binary.BigEndian.AppendUint16([]byte(holderStateDiskPrefix), uint16(state.Shard))
+	return env.Mutation{Key: key, Value: wire.EncodeDiskRecord(&state.HolderState)}
+}
+
+// IsVerified reports whether this process has called VerifySequence for shard.
+func (s *Store) IsVerified(shard wire.ShardID) bool { return s.shards[shard].isVerified }
+
+// NeedsRefill reports whether the disk is known to be older than the references of shard.
+func (s *Store) NeedsRefill(shard wire.ShardID) bool { return s.shards[shard].NeedsRefill }
+
+// SetNeedsRefill stores the result of NeedsRefill.
+func (s *Store) SetNeedsRefill(shard wire.ShardID, needsRefill bool) {
+	s.shards[shard].NeedsRefill = needsRefill
+	s.endpoint.Disk.Write([]env.Mutation{s.shards[shard].getMutation()}, nil)
+}
+
+// VerifySequence compares the disk with the sequence of this node's newest committed receipt in shard.
+func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) {
+	state := &s.shards[shard]
+	if state.isVerified = true; committed > state.Sequence {
+		state.Sequence = committed
+		s.SetNeedsRefill(shard, true)
+	}
+	for _, resume := range state.waitingPuts {
+		resume()
+	}
+	s.DropWaitingPuts(shard)
+}
+
+// DropWaitingPuts frees the copies that wait for the verification of shard.
+func (s *Store) DropWaitingPuts(shard wire.ShardID) {
+	s.waitingPutCount -= len(s.shards[shard].waitingPuts)
+	s.shards[shard].waitingPuts = nil
+}
+
+// syncCopy stores a copy, and replies with its receipt.
+func (s *Store) syncCopy(caller rpc.Caller, object wire.ObjectID, data []byte) {
+	switch state := &s.shards[object.Shard]; {
+	case !state.isVerified && s.waitingPutCount >= maxWaitingPuts:
+		caller.Refuse(wire.RefusalOverloaded)
+	case !state.isVerified:
+		s.waitingPutCount++
+		if state.waitingPuts = append(state.waitingPuts, func() { s.syncCopy(caller, object, data) }); len(state.waitingPuts) == 1 {
+			s.OnUnverifiedPut(object.Shard)
+		}
+	default:
+		state.Sequence++
+		reply := &wire.PutReply{Sequence: state.Sequence}
+		s.endpoint.Disk.Write([]env.Mutation{{Key: getDiskKey(object), Value: data}, state.getMutation()}, func() { caller.Reply(reply) })
+	}
+}
+
+func findReceipt(receipts []wire.Receipt, node wire.NodeID) (index int, exists bool) {
+	return slices.BinarySearchFunc(receipts, node, func(receipt wire.Receipt, node wire.NodeID) int { return cmp.Compare(receipt.Node, node) })
+}
+
+// recordReceipt reports whether reply confirms a synced copy, and if so keeps its receipt for the next proposal.
+func (s *Store) recordReceipt(shard wire.ShardID, holder wire.NodeID, reply wire.Value) bool {
+	synced, isSynced := reply.(*wire.PutReply)
+	if isSynced {
+		state := &s.shards[shard]
+		index, exists := findReceipt(state.uncommitted, holder)
+		if !exists {
+			state.uncommitted = slices.Insert(state.uncommitted, index, wire.Receipt{Node: holder})
+		}
+		state.uncommitted[index].Sequence = max(state.uncommitted[index].Sequence, synced.Sequence)
+	}
+	return isSynced
+}
+
+// GetReceipts returns the receipts that every proposal to shard must carry, until one of them calls onCommitted.
+func (s *Store) GetReceipts(shard wire.ShardID) (receipts []wire.Receipt, onCommitted func()) {
+	state := &s.shards[shard]
+	receipts = slices.Clone(state.uncommitted)
+	return receipts, func() {
+		state.uncommitted = slices.DeleteFunc(state.uncommitted, func(receipt wire.Receipt) bool {
+			index, exists := findReceipt(receipts, receipt.Node)
+			return exists && receipts[index].Sequence >= receipt.Sequence
+		})
+		if len(state.uncommitted) == 0 {
+			state.uncommitted = nil
+		}
+	}
+}
