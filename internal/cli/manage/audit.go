@@ -17,7 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
-// auditPageTimeout bounds the wait for a silent node, of which an attack always causes some.
+// auditPageTimeout bounds the wait for an unresponsive node, of which an attack always causes some.
 const auditPageTimeout = 8 * time.Second
 
 func newAuditCommand() *cobra.Command {
@@ -26,14 +26,26 @@ func newAuditCommand() *cobra.Command {
 		Short: "Show who did what, when, and with which outcome",
 		Long: `Show the administrative actions, oldest first.
 
-Each node records the actions that it served. This merges the logs of all nodes in --admin-url or
---cluster, and exits with 1, after printing the rest, if one of them did not answer.`,
+The cluster replicates the latest 2,000 or so actions, whichever node served them. Older ones are read
+from the audit files of the nodes in --admin-url or --cluster. The exit code is 2, after the output, if
+the replicated log has evicted a part of the requested period, and 1 if it could not be read.`,
 	}
 	since := command.Flags().Duration("since", 0, "show only the actions of this last period, such as 24h")
 	holder := command.Flags().String("holder", "", "show only the actions of this person")
 	isJSON := command.Flags().Bool("json", false, "print each action as a line of JSON")
 	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
-		entries, readErr := s.readAuditLogs(ctx)
+		replicated, readErr := callAdmin(ctx, s, (*adminapi.Client).GetClusterAuditLog)
+		if readErr != nil && !isTransient(readErr) {
+			return readErr
+		}
+		fileEntries, err := s.readAuditFiles(ctx)
+		if err != nil {
+			return err
+		}
+		if readErr == nil {
+			readErr = s.reportAuditCoverage(replicated, *since)
+		}
+		entries := mergeAuditEntries(slices.Concat(replicated.Entries, fileEntries))
 		entries = slices.DeleteFunc(entries, func(entry adminapi.AuditEntry) bool {
 			return *since > 0 && time.Since(entry.Time) > *since || *holder != "" && !admin.IsSamePerson(entry.Holder, *holder)
 		})
@@ -44,8 +56,25 @@ Each node records the actions that it served. This merges the logs of all nodes 
 	})
 }
 
-// readAuditLogs returns the last entry of each action, also after an error.
-func (s *session) readAuditLogs(ctx context.Context) ([]adminapi.AuditEntry, error) {
+// reportAuditCoverage says where log starts, unless that is before the period since, and fails if it has evicted entries.
+func (s *session) reportAuditCoverage(log adminapi.ClusterAuditLog, since time.Duration) error {
+	start := time.Now()
+	if len(log.Entries) > 0 {
+		start = log.Entries[0].Time
+	}
+	switch {
+	case since > 0 && time.Since(start) > since:
+	case log.EvictedEntryCount > 0:
+		return notMetError{fmt.Errorf("the output may lack actions before %s: %d entries remain only in the audit files of the nodes that served them",
+			formatTime(start), log.EvictedEntryCount)}
+	default:
+		s.reportf("The replicated log has the actions of all nodes since %s. Any action before an upgrade is only in its node's audit file.", formatTime(start))
+	}
+	return nil
+}
+
+// readAuditFiles reports each file that it cannot read whole.
+func (s *session) readAuditFiles(ctx context.Context) (entries []adminapi.AuditEntry, _ error) {
 	clients, err := s.settings.NewAdminClients()
 	if err != nil {
 		return nil, err
@@ -63,21 +92,32 @@ func (s *session) readAuditLogs(ctx context.Context) ([]adminapi.AuditEntry, err
 		})
 	}
 	_ = reads.Wait() // errs has the errors.
-	actions := map[string]adminapi.AuditEntry{}
 	for index, log := range logs {
-		if log.DamagedLineCount > 0 {
-			s.reportf("Damaged lines in the audit log at %s: %d", formatText(s.settings.AdminURLs[index]), log.DamagedLineCount)
+		if errs[index] != nil {
+			s.reportf("Cannot read the audit file of a node: %v", errs[index])
 		}
-		for _, entry := range log.Entries {
-			if entry.Outcome == adminapi.AuditStarted {
-				entry.Outcome = adminapi.AuditUnknown
-			}
+		if log.DamagedLineCount > 0 {
+			s.reportf("Damaged lines in the audit file at %s: %d", formatText(s.settings.AdminURLs[index]), log.DamagedLineCount)
+		}
+		entries = append(entries, log.Entries...)
+	}
+	return entries, nil
+}
+
+// mergeAuditEntries returns one entry for each action, oldest first: its last one that has an outcome, if there is one.
+func mergeAuditEntries(entries []adminapi.AuditEntry) []adminapi.AuditEntry {
+	actions := map[string]adminapi.AuditEntry{}
+	for _, entry := range entries {
+		if _, exists := actions[entry.ID]; entry.Outcome != adminapi.AuditStarted {
+			actions[entry.ID] = entry
+		} else if !exists {
+			entry.Outcome = adminapi.AuditUnknown
 			actions[entry.ID] = entry
 		}
 	}
 	return slices.SortedFunc(maps.Values(actions), func(first, second adminapi.AuditEntry) int {
 		return cmp.Or(first.Time.Compare(second.Time), cmp.Compare(first.ID, second.ID))
-	}), errors.Join(errs...)
+	})
 }
 
 func readAuditLog(ctx context.Context, client *adminapi.Client) (log adminapi.AuditPage, _ error) {

@@ -152,11 +152,11 @@ func newNodeListCommand() *cobra.Command {
 			return s.printJSON(map[string]any{"nodes": nodes})
 		}
 		table := newTable(s.output)
-		fmt.Fprintln(table, "ID\tSTATE\tREADY\tADDRESS\tPUBLIC URL\tHOST\tZONE\tVERSION\tCERTIFICATE EXPIRY")
+		fmt.Fprintln(table, "ID\tSTATE\tREADY\tADDRESS\tPUBLIC URL\tHOST\tZONE\tVERSION\tCERTIFICATE EXPIRY\tADDED BY")
 		for _, node := range nodes {
-			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%s\n", node.ID, getNodeState(node.Node), node.IsReady, formatText(node.Address),
+			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.ID, getNodeState(node.Node), node.IsReady, formatText(node.Address),
 				formatText(node.PublicURL), formatText(node.Host), formatText(cmp.Or(node.Zone, "-")),
-				formatText(cmp.Or(node.Health.SoftwareVersion, "-")), formatTime(node.Health.CertificateExpiresAt))
+				formatText(cmp.Or(node.Health.SoftwareVersion, "-")), formatTime(node.Health.CertificateExpiresAt), formatText(cmp.Or(node.AddedBy, "-")))
 		}
 		return table.Flush()
 	})

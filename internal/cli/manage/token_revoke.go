@@ -66,7 +66,7 @@ func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke [ID...]",
 		Short: "Revoke tokens, and wait until no shard accepts them",
-		Long: `Revoke tokens, print them, and wait until no shard accepts a write with them.
+		Long: `Revoke tokens, print them, and wait until no shard accepts them.
 
 "shiftkv token list" shows the IDs. After an interruption, --finish completes the revocation.`,
 		Args: cobra.ArbitraryArgs,
@@ -81,29 +81,37 @@ func newTokenRevokeCommand() *cobra.Command {
 		if len(ids)+len(options.request.Holders) == 0 && !options.request.Expired && options.newTokenPath == "" && !*isFinish {
 			return errors.New("name the tokens to revoke: give their IDs, --holder or --expired")
 		}
-		return s.revokeTokens(ctx, *options, *isJSON)
+		revocation, err := s.startRevocation(ctx, *options, *isJSON)
+		if err != nil || options.request.IsDryRun {
+			return err
+		}
+		return s.finishRevocation(ctx, revocation)
 	})
 }
 
-// revokeTokens prints the revoked tokens, and returns nil once the revocation is complete. If it replaces the
-// caller's token, the session continues with the new one.
-func (s *session) revokeTokens(ctx context.Context, options revokeOptions, isJSON bool) error {
+// startRevocation commits the revocation, and prints its tokens. If it replaces the caller's token, the session
+// continues with the new one.
+func (s *session) startRevocation(ctx context.Context, options revokeOptions, isJSON bool) (adminapi.Revocation, error) {
 	if options.request.ReplacementHolder != "" && options.newTokenPath == "" {
-		return errors.New("--new-holder needs --new-token-file")
+		return adminapi.Revocation{}, errors.New("--new-holder needs --new-token-file")
 	}
 	revocation, err := s.commitRevocation(ctx, options)
 	if err != nil {
-		return err
+		return revocation, err
 	}
 	if isJSON {
 		err = s.printJSON(revocation)
 	} else if len(revocation.Tokens) > 0 {
 		err = printTokens(s.output, revocation.Tokens)
 	}
-	if err != nil || options.request.IsDryRun {
+	if options.request.IsDryRun {
 		s.reportf("Tokens that would be revoked: %d. Nothing has changed.", len(revocation.Tokens))
-		return err
 	}
+	return revocation, err
+}
+
+// finishRevocation returns nil once every shard has confirmed revocation.
+func (s *session) finishRevocation(ctx context.Context, revocation adminapi.Revocation) error {
 	if revocation.PendingShardCount > 0 {
 		err := s.waitUntil(ctx, func() (bool, string, error) {
 			pending, err := sendAction(ctx, s, adminapi.RevokeTokens, adminapi.RevokeTokensRequest{})

@@ -45,6 +45,7 @@ var ErrFencePending = &publicapi.Problem{Type: "urn:shiftkv:problem:fence-pendin
 const (
 	MaxActionSize       = 8 << 20
 	MaxTokensPerRequest = 1000
+	MaxFirstPrefixes    = 256
 )
 
 // TokenSpecification describes a token to create. The caller generates the secret, and sends only its hash.
@@ -138,6 +139,8 @@ type MaintenanceRequest struct {
 	Relocate bool `json:"relocate"`
 	// Prefix limits Relocate, and replaces the prefix of any earlier request.
 	Prefix string `json:"prefix"`
+	// FirstPrefixes are the keys that Relocate moves first, in order.
+	FirstPrefixes []string `json:"first_prefixes,omitempty"`
 	// Cutoff selects what was placed before it. The default is now, plus an allowance for clock skew.
 	Cutoff time.Time `json:"cutoff,omitzero"`
 	// Pause, unless nil, pauses or resumes relocation.
@@ -170,36 +173,4 @@ type Roster struct {
 // ClusterFile is the body of GET /v1/cluster-file.
 type ClusterFile struct {
 	Content string `json:"content"`
-}
-
-// The outcomes of an AuditEntry.
-const (
-	// AuditStarted precedes each action. Without a later entry of the same ID, the outcome is unknown.
-	AuditStarted   = "started"
-	AuditSucceeded = "succeeded"
-	AuditRefused   = "refused"
-	AuditUnknown   = "unknown"
-)
-
-// AuditEntry is one line of a node's audit log.
-type AuditEntry struct {
-	ID      string      `json:"id"`
-	Time    time.Time   `json:"time"`
-	Node    wire.NodeID `json:"node"`
-	Holder  string      `json:"holder"`
-	TokenID string      `json:"token_id"`
-	Address string      `json:"address"`
-	Action  string      `json:"action"`
-	Detail  string      `json:"detail"`
-	Outcome string      `json:"outcome"`
-	// Result summarizes the result or the error.
-	Result string `json:"result,omitempty"`
-}
-
-// AuditPage is the body of GET /v1/audit.
-type AuditPage struct {
-	Entries          []AuditEntry `json:"entries"`
-	DamagedLineCount int          `json:"damaged_line_count"`
-	// NextOffset continues the log. It is zero at its end.
-	NextOffset int64 `json:"next_offset"`
 }

@@ -59,6 +59,9 @@ func (restore ShardRestore) String() string {
 
 func (request MaintenanceRequest) String() string {
 	text := fmt.Sprintf("rotate=%t relocate=%t prefix=%s", request.Rotate, request.Relocate, request.Prefix)
+	if len(request.FirstPrefixes) > 0 {
+		text += fmt.Sprintf(" first_prefixes=%.200q", request.FirstPrefixes)
+	}
 	if request.Pause != nil {
 		text += fmt.Sprintf(" pause=%t", *request.Pause)
 	}

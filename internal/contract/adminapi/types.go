@@ -155,6 +155,9 @@ type Node struct {
 	// PublicKeys has one key in hexadecimal, or two during a replacement.
 	PublicKeys   []string `json:"public_keys"`
 	PendingSteps []string `json:"pending_steps,omitempty"`
+	// AddedBy and SponsorToken are those of wire.Node. A request cannot set them.
+	AddedBy      string `json:"added_by,omitempty"`
+	SponsorToken string `json:"sponsor_token,omitempty"`
 }
 
 // The names of wire.NodeSteps.

@@ -18,6 +18,14 @@ type Catalog struct {
 	Settings wire.Settings
 	// InitialKeys likewise decodes the keys with which nodes entered the roster, in the order of their entry.
 	InitialKeys iter.Seq[InitialKey]
+	// GetAuditLog returns the log as of Version. Any goroutine may call it.
+	GetAuditLog func() AuditLog
+}
+
+// AuditLog holds the latest values of CatalogUpdate.AuditEntry, oldest first, and counts the earlier ones.
+type AuditLog struct {
+	Entries      [][]byte
+	EvictedCount uint64
 }
 
 // TokenSource says who confirms that a token has not been revoked.
@@ -57,6 +65,8 @@ type CatalogUpdate struct {
 	ResetGroups []*wire.Descriptor
 	// Settings, unless nil, replaces the settings.
 	Settings *wire.Settings
+	// AuditEntry, unless empty, is appended to the audit log. The protocol does not interpret it.
+	AuditEntry []byte
 }
 
 // ResetRequest asks to replace the lost state of a data shard by an empty one.

@@ -21,7 +21,7 @@ func (c *Coordinator) GetCatalog(isLinearizable bool, done func(api.Catalog, err
 // UpdateCatalog implements api.Operations. After ErrUnavailable the update may still take effect. A token
 // that replaces a revoked one may use the reserve of the catalog.
 func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
-	change := &wire.CatalogChange{ExpectedVersion: update.ExpectedVersion, Records: directory.EncodeUpdate(update)}
+	change := &wire.CatalogChange{ExpectedVersion: update.ExpectedVersion, Records: directory.EncodeUpdate(update), AuditEntry: update.AuditEntry}
 	if len(update.PutTokens) > 0 && len(update.DeleteTokens) == 0 && !c.directory.Catalog.HasCapacityForTokens(change.Records) {
 		done(0, api.ErrShardFull)
 		return

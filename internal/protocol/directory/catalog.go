@@ -33,8 +33,8 @@ const (
 const maxEpochDuration = 365 * 24 * time.Hour
 
 // reservedCatalogSize is the part of index.MaxCatalogSize that new tokens cannot use. An absent node,
-// a new node and the reset of a shard each need a record.
-const reservedCatalogSize = 2 << 20
+// a new node and the reset of a shard each need a record, and the audit log takes up to 4.2 MiB.
+const reservedCatalogSize = 7 << 20
 
 // Catalog is this node's copy of the system shard, as of Version. Tombstones are kept, so any node can
 // give any other the records after a version. Only the catalog changes its exported fields.
@@ -54,7 +54,7 @@ type Catalog struct {
 	// laterNodes replaces the roster while Version is below laterVersion.
 	laterNodes   []wire.Node
 	laterVersion wire.Version
-	// onChange runs after a merge that changed more than tokens.
+	// onChange runs after a merge that changed more than tokens and the audit log.
 	onChange func()
 }
 
@@ -168,15 +168,15 @@ func (c *Catalog) Merge(view *wire.View) {
 		return
 	}
 	var mutations []env.Mutation
-	hasOnlyTokens := c.Version >= c.laterVersion
+	isRosterUnchanged := c.Version >= c.laterVersion
 	for _, record := range view.Records {
 		c.records.Set(record.Key, record)
-		hasOnlyTokens = hasOnlyTokens && strings.HasPrefix(record.Key, tokenKeyPrefix)
+		isRosterUnchanged = isRosterUnchanged && (strings.HasPrefix(record.Key, tokenKeyPrefix) || strings.HasPrefix(record.Key, index.AuditKeyPrefix))
 		mutations = append(mutations, env.Mutation{Key: []byte(catalogDiskPrefix + record.Key), Value: wire.EncodeDiskRecord(&record)})
 	}
 	c.Version = view.Version
 	c.endpoint.Disk.Write(mutations, func() {})
-	if !hasOnlyTokens {
+	if !isRosterUnchanged {
 		c.rebuildRoster()
 		c.onChange()
 	}
@@ -280,6 +280,7 @@ func (c *Catalog) GetSnapshot() api.Catalog {
 	}
 	return api.Catalog{
 		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings,
+		GetAuditLog: func() api.AuditLog { return getAuditLog(records) },
 		InitialKeys: func(yield func(api.InitialKey) bool) { slices.Values(listInitialKeys(records, c.genesisNodes))(yield) },
 	}
 }

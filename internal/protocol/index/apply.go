@@ -140,9 +140,9 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version {
 		return s.recordResult(wire.WriteRecord{ID: change.ID, Status: wire.StatusPreconditionFailed})
 	}
-	addedSize := 0
-	for index := range change.Records {
-		if record := &change.Records[index]; !record.IsTombstone && s.FindRecent(record.Key) == nil {
+	addedSize, records := 0, slices.Concat(change.Records, s.getAuditRecords(change.AuditEntry))
+	for index := range records {
+		if record := &records[index]; !record.IsTombstone && s.FindRecent(record.Key) == nil {
 			addedSize += GetRecordSize(record)
 		}
 	}
@@ -150,7 +150,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	s.Floors.Version++
-	for _, record := range change.Records {
+	for _, record := range records {
 		record.Version = s.Floors.Version
 		s.storeRecord(&record)
 	}

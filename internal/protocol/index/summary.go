@@ -63,7 +63,10 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 
 // NeedsUrgentRelocation reports whether settings ask to relocate the range ahead of the periodic scan.
 func (r *Range) NeedsUrgentRelocation(settings wire.Settings) bool {
-	prefix := settings.RelocatePrefix
-	hasPrefix := strings.HasPrefix(r.Page.Start, prefix) || r.Page.Start < prefix && (r.End == "" || prefix < r.End)
-	return hasPrefix && r.OldestPlacedAt < settings.RelocateBefore
+	return r.OverlapsPrefix(settings.RelocatePrefix) && r.OldestPlacedAt < settings.RelocateBefore
+}
+
+// OverlapsPrefix reports whether the range can hold a key that starts with prefix.
+func (r *Range) OverlapsPrefix(prefix string) bool {
+	return strings.HasPrefix(r.Page.Start, prefix) || r.Page.Start < prefix && (r.End == "" || prefix < r.End)
 }

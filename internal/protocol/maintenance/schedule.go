@@ -45,6 +45,8 @@ type schedule struct {
 	// readCounts counts the lookups in each page that this leader served: a sample of the shard's reads.
 	readCounts map[wire.Seed]int
 	repair     repairSchedule
+	// urgentAttemptCounts counts the urgent relocations of each page. One that succeeds changes the seed.
+	urgentAttemptCounts map[wire.Seed]int
 }
 
 // CountPagedRead notes a lookup in page, if this node schedules the shard.
@@ -63,7 +65,7 @@ func (m *Maintainer) Schedule(state *index.State) {
 	if s == nil || s.epoch != state.Epoch {
 		// Random initial credit keeps the mean rate when it is below one relocation an epoch.
 		s = &schedule{
-			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{},
+			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{}, urgentAttemptCounts: map[wire.Seed]int{},
 			scanCredit: m.endpoint.Random.Float64(), priorityCredit: m.endpoint.Random.Float64(), creditedAt: now,
 			repair: repairSchedule{failureCounts: map[wire.Seed]int{}},
 		}
@@ -173,14 +175,12 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 	}
 	ranges = slices.DeleteFunc(ranges, func(summary index.Range) bool { return summary.OldestPlacedAt == index.NeverPlaced })
 	slices.SortStableFunc(ranges, func(first, second index.Range) int { return cmp.Compare(first.OldestPlacedAt, second.OldestPlacedAt) })
+	m.startUrgentJobs(s, state, ranges)
 	var mostRead *wire.Page
 	for position, summary := range ranges {
 		switch readCount := s.readCounts[summary.Page.Object.Seed]; {
 		case s.relocationCount >= maxRelocationJobs:
 			return
-		case summary.NeedsUrgentRelocation(settings) && m.endpoint.HasPassed(settings.RelocateBefore):
-			s.nextScanAt = now + planInterval
-			m.startJob(s, state, summary.Page, settings.RelocateBefore)
 		case m.takeScanTurn(s, summary, position == 0):
 			m.startJob(s, state, summary.Page, index.NeverPlaced)
 		case m.getAge(summary) > settings.EpochDuration && readCount > 0 && (mostRead == nil || readCount > s.readCounts[mostRead.Object.Seed]):

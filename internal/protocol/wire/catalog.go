@@ -33,6 +33,10 @@ type Node struct {
 	IsDraining bool
 	// PendingSteps is what the node has been asked to do. The node clears each step that it completes.
 	PendingSteps NodeSteps
+	// AddedBy is the holder of the token that added the node. SponsorToken is the ID of that token, or of the last one
+	// that decided to keep the node. Both are empty for a node of the first cluster file, or of format version 1.
+	AddedBy      string
+	SponsorToken string
 }
 
 // NodeSteps is a set of steps that a node performs by itself. The protocol packages ignore it.
@@ -79,6 +83,8 @@ type Token struct {
 	ExpiresAt Timestamp
 	// RateLimit is the number of writes per second that each node admits. Zero means no limit.
 	RateLimit uint32
+	// UnnamedOrigin is the ID of the last token in the chain that took its holder's name from its own issuer or user.
+	UnnamedOrigin string
 }
 
 // Settings control maintenance in the whole cluster.
@@ -96,6 +102,8 @@ type Settings struct {
 	RelocatePrefix string
 	// RepairBefore exempts the missing copies of objects that were placed before this time from the rate limit.
 	RepairBefore Timestamp
+	// FirstPrefixes are the keys that this relocation moves first, in order.
+	FirstPrefixes PrefixList
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

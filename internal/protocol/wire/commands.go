@@ -82,6 +82,8 @@ type CatalogChange struct {
 	// ExpectedVersion, unless zero, must equal the catalog's version.
 	ExpectedVersion Version
 	Records         []Record
+	// AuditEntry, unless empty, is appended to the audit log.
+	AuditEntry []byte
 }
 
 // Status is the result of a command.

@@ -427,8 +427,8 @@ func (z *Cancel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.ExpectedVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
@@ -439,6 +439,7 @@ func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.AuditEntry)
 	return
 }
 
@@ -492,6 +493,14 @@ func (z *CatalogChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AuditEntry, bts, err = msgp.ReadBytesBytes(bts, z.AuditEntry)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditEntry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -510,6 +519,7 @@ func (z *CatalogChange) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.AuditEntry)
 	return
 }
 
@@ -3606,8 +3616,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint16(o, uint16(z.ID))
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendString(o, z.PublicURL)
@@ -3619,6 +3629,8 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Zone)
 	o = msgp.AppendBool(o, z.IsDraining)
 	o = msgp.AppendUint8(o, uint8(z.PendingSteps))
+	o = msgp.AppendString(o, z.AddedBy)
+	o = msgp.AppendString(o, z.SponsorToken)
 	return
 }
 
@@ -3716,6 +3728,22 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AddedBy, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AddedBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SponsorToken, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SponsorToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3730,7 +3758,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.PublicURL) + msgp.ArrayHeaderSize + (len(z.PublicKeys) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.PublicURL) + msgp.ArrayHeaderSize + (len(z.PublicKeys) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.BoolSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.AddedBy) + msgp.StringPrefixSize + len(z.SponsorToken)
 	return
 }
 
@@ -4284,6 +4312,34 @@ func (z *PrecopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PrecopyRequest) Msgsize() (s int) {
 	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint16Size)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PrefixList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PrefixList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PrefixList(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PrefixList) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 
@@ -5862,8 +5918,8 @@ func (z *Seed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -5871,6 +5927,7 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.RelocateBefore))
 	o = msgp.AppendString(o, z.RelocatePrefix)
 	o = msgp.AppendInt64(o, int64(z.RepairBefore))
+	o = msgp.AppendString(o, string(z.FirstPrefixes))
 	return
 }
 
@@ -5951,6 +6008,18 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstPrefixes")
+				return
+			}
+			z.FirstPrefixes = PrefixList(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5965,7 +6034,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes))
 	return
 }
 
@@ -6829,8 +6898,8 @@ func (z Timestamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendUint8(o, uint8(z.Roles))
 	o = msgp.AppendString(o, z.Prefix)
@@ -6839,6 +6908,7 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.CreatedAt))
 	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
 	o = msgp.AppendUint32(o, z.RateLimit)
+	o = msgp.AppendString(o, z.UnnamedOrigin)
 	return
 }
 
@@ -6927,6 +6997,14 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnnamedOrigin, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnnamedOrigin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6941,7 +7019,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin)
 	return
 }
 

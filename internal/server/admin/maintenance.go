@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -69,10 +71,23 @@ func (s *Service) GetSettings(ctx context.Context, _ wire.Token) (adminapi.Setti
 	return describeSettings(catalog.Settings), err
 }
 
+// CheckMaintenancePrefixes refuses too many prefixes, or one that no key can have.
+func CheckMaintenancePrefixes(request adminapi.MaintenanceRequest) error {
+	if len(request.FirstPrefixes) > adminapi.MaxFirstPrefixes {
+		return fmt.Errorf("got %d prefixes to relocate first, expected at most %d", len(request.FirstPrefixes), adminapi.MaxFirstPrefixes)
+	}
+	for _, prefix := range append([]string{request.Prefix}, request.FirstPrefixes...) {
+		if len(prefix) > wire.MaxKeySize || !utf8.ValidString(prefix) {
+			return fmt.Errorf("invalid prefix %.50q: expected at most %d bytes of UTF-8", prefix, wire.MaxKeySize)
+		}
+	}
+	return nil
+}
+
 // RequestMaintenance implements adminapi.RequestMaintenance.
 func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, request adminapi.MaintenanceRequest) (adminapi.Settings, error) {
-	if len(request.Prefix) > wire.MaxKeySize {
-		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("the prefix is longer than %d bytes", wire.MaxKeySize)
+	if err := CheckMaintenancePrefixes(request); err != nil {
+		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
 	var settings wire.Settings
 	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
@@ -113,6 +128,7 @@ func planCutoffs(settings wire.Settings, request adminapi.MaintenanceRequest, no
 	}
 	if request.Relocate {
 		settings.RelocateBefore, settings.RelocatePrefix = max(settings.RelocateBefore, cutoff), request.Prefix
+		settings.FirstPrefixes = wire.NewPrefixList(request.FirstPrefixes)
 	}
 	return settings, nil
 }

@@ -29,7 +29,7 @@ func DescribeNodes(nodes []wire.Node) []adminapi.Node {
 	for index, node := range nodes {
 		documents[index] = adminapi.Node{
 			ID: node.ID, Address: node.Address, PublicURL: node.PublicURL, PublicKeys: config.FormatPublicKeys(node.PublicKeys),
-			Host: node.Host, Zone: node.Zone, IsDraining: node.IsDraining,
+			Host: node.Host, Zone: node.Zone, IsDraining: node.IsDraining, AddedBy: node.AddedBy, SponsorToken: node.SponsorToken,
 		}
 		for bit, name := range stepNames {
 			if node.PendingSteps&(1<<bit) != 0 {
@@ -91,6 +91,7 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		if nodes[index], err = parseNode(document); err != nil {
 			return added, publicapi.ErrMalformedRequest.WithDetail("the node at index %d is invalid: %v", index, err)
 		}
+		recordSponsor(&nodes[index], actor)
 	}
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		if err := config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)); err != nil {

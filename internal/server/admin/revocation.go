@@ -77,6 +77,10 @@ func isKnownTo(token wire.Token, person string) bool {
 	return IsSamePerson(token.Holder, person) || containsPerson(getIssuers(token), person)
 }
 
+func isKnownToAny(token wire.Token, people []string) bool {
+	return slices.ContainsFunc(people, func(person string) bool { return isKnownTo(token, person) })
+}
+
 func selectTokens(catalog api.Catalog, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp) (selected []wire.Token, err error) {
 	unmatchedIDs := map[string]bool{}
 	for _, id := range request.IDs {
@@ -84,7 +88,7 @@ func selectTokens(catalog api.Catalog, actor wire.Token, request adminapi.Revoke
 	}
 	for token := range catalog.Tokens {
 		id, isInScope := GetTokenID(token.Hash), strings.HasPrefix(token.Prefix, actor.Prefix)
-		isNamed := unmatchedIDs[id] || slices.ContainsFunc(request.Holders, func(person string) bool { return isKnownTo(token, person) })
+		isNamed := unmatchedIDs[id] || isKnownToAny(token, request.Holders)
 		if isNamed && !isInScope {
 			return nil, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", id)
 		}
@@ -113,8 +117,16 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	if err := checkHolder(request.ReplacementHolder); err != nil {
 		return token, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
-	issuers := slices.DeleteFunc(getChain(actor), func(name string) bool { return containsPerson(request.Holders, name) })
-	token.Holder, token.Issuer, token.CreatedAt = cmp.Or(request.ReplacementHolder, actor.Holder), strings.Join(issuers, issuerSeparator), now
+	issuers := getIssuers(actor)
+	if token.Holder = cmp.Or(request.ReplacementHolder, actor.Holder); !IsSamePerson(token.Holder, actor.Holder) {
+		// A person could otherwise escape their offboarding by giving their token another name.
+		issuers, token.UnnamedOrigin = getChain(actor), GetTokenID(token.Hash)
+	}
+	remaining := slices.DeleteFunc(slices.Clone(issuers), func(name string) bool { return containsPerson(request.Holders, name) })
+	if len(remaining) < len(issuers) {
+		token.UnnamedOrigin = GetTokenID(token.Hash)
+	}
+	token.Issuer, token.CreatedAt = strings.Join(remaining, issuerSeparator), now
 	if containsPerson(request.Holders, token.Holder) {
 		return token, adminapi.ErrRefused.WithDetail("the replacement of your token needs a holder other than %q: set --new-holder", token.Holder)
 	}

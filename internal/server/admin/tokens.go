@@ -143,6 +143,7 @@ func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now
 		return token, publicapi.ErrMalformedRequest.WithDetail("invalid sha256: %v", err)
 	}
 	token.Holder, token.Issuer = cmp.Or(token.Holder, actor.Holder), strings.Join(getChain(actor), issuerSeparator)
+	token.UnnamedOrigin = getUnnamedOrigin(actor)
 	if err := checkRights(token, actor); err != nil {
 		return token, publicapi.ErrForbidden.WithDetail("cannot create the token of %q: %v", token.Holder, err)
 	}

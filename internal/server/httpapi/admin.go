@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -32,6 +33,8 @@ type adminHandler struct {
 	auditLog   *audit.Log
 	// layoutReaders holds the time of each token's last audit entry for a read of the layout.
 	layoutReaders *lru.Cache[wire.Digest, time.Time]
+	// pendingOutcomeCount counts the audit entries that wait for the system shard.
+	pendingOutcomeCount atomic.Int32
 }
 
 type adminRoute struct {
@@ -105,11 +108,11 @@ func (handler *adminHandler) serveLayout(request *request, token wire.Token) res
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
-	if problem := handler.auditLayoutRead(request, token); problem != nil {
-		return newProblemResponse(problem)
-	}
 	ctx, cancel := handler.newContext()
 	defer cancel()
+	if err := handler.auditLayoutRead(ctx, request, token); err != nil {
+		return newResultResponse(nil, err)
+	}
 	return newResultResponse(handler.service.ScanLayout(ctx, scan))
 }
 

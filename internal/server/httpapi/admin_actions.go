@@ -3,13 +3,10 @@ package httpapi
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
-	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -18,15 +15,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
 const (
 	// adminTimeout covers a read and an update of the catalog, and one request to each shard.
 	adminTimeout = 20 * time.Second
-	// layoutAuditInterval is the least time between two audit entries for one token's reads of the layout.
-	layoutAuditInterval = time.Minute
-	maxLayoutReaders    = 256
 )
 
 func (handler *adminHandler) addOperationRoutes() {
@@ -36,6 +29,8 @@ func (handler *adminHandler) addOperationRoutes() {
 	addQuery(handler, adminapi.RosterPath, service.ListNodes)
 	addQuery(handler, adminapi.SettingsPath, service.GetSettings)
 	addHealthQuery(handler, adminapi.ClusterFilePath, service.ExportClusterFile)
+	addQuery(handler, adminapi.ClusterAuditPath, service.GetClusterAuditLog)
+	addAction(handler, adminapi.ReviewAccess, service.ReviewAccess)
 	addAction(handler, adminapi.CreateTokens, service.CreateTokens)
 	addAction(handler, adminapi.RevokeTokens, service.RevokeTokens)
 	addAction(handler, adminapi.AddNodes, service.AddNodes)
@@ -123,101 +118,21 @@ func newActionRoute[Request any, Result fmt.Stringer](handler *adminHandler, nam
 			return newProblemResponse(problem)
 		}
 		// The confirmation follows the body, which a client can withhold until after its revocation.
-		if err := handler.node.confirmToken(token, source); err != nil {
-			return newProblemResponse(getProblem(err))
-		}
-		entry, problem := handler.startAuditEntry(request, token, name, describeInput(input), adminapi.AuditStarted)
-		if problem != nil {
-			return newProblemResponse(problem)
+		entry := adminapi.AuditEntry{Action: name, Detail: describeInput(input), Outcome: adminapi.AuditStarted}
+		err := handler.logAuditEntry(request, token, source, &entry)
+		if err != nil {
+			return newResultResponse(nil, err)
 		}
 		ctx, cancel := handler.newContext()
 		defer cancel()
-		result, err := perform(ctx, token, input)
+		if source == api.SourceSystemShard {
+			err = handler.service.ReplicateAuditEntry(ctx, entry)
+		}
+		var result Result
+		if err == nil {
+			result, err = perform(ctx, token, input)
+		}
 		handler.finishAuditEntry(entry, result, err)
 		return newResultResponse(result, err)
 	}}
-}
-
-func describeInput(input any) string {
-	if key, isKey := input.(publicapi.JSONKey); isKey {
-		return fmt.Sprintf("key=%.1024s", key.Text+string(key.Base64))
-	}
-	return fmt.Sprintf("%.32768s", fmt.Sprint(input))
-}
-
-// startAuditEntry returns a problem if the entry is not durable. The action must not run then.
-func (handler *adminHandler) startAuditEntry(request *request, token wire.Token, action, detail, outcome string) (adminapi.AuditEntry, *publicapi.Problem) {
-	status, err := handler.node.getCachedStatus()
-	if err != nil {
-		return adminapi.AuditEntry{}, getProblem(err)
-	}
-	entry := adminapi.AuditEntry{
-		ID: rand.Text(), Time: time.Now().UTC(), Node: status.ID, Holder: token.Holder, TokenID: admin.GetTokenID(token.Hash),
-		Address: request.connection.RemoteAddr().String(), Action: action, Detail: detail, Outcome: outcome,
-	}
-	if err := handler.appendAuditEntry(entry); err != nil {
-		return entry, publicapi.ErrInternal.WithDetail("this node cannot write its audit log, so it has done nothing: %v", err)
-	}
-	return entry, nil
-}
-
-func (handler *adminHandler) finishAuditEntry(entry adminapi.AuditEntry, result fmt.Stringer, err error) {
-	entry.Outcome, entry.Result = adminapi.AuditSucceeded, result.String()
-	if err != nil {
-		problem := getAdminProblem(err)
-		entry.Outcome, entry.Result = adminapi.AuditRefused, problem.Title+". "+problem.Detail
-		if problem.Status >= http.StatusInternalServerError {
-			entry.Outcome = adminapi.AuditUnknown
-		}
-	}
-	// The action has run, and its first entry stays in the log with an unknown outcome.
-	_ = handler.appendAuditEntry(entry)
-}
-
-// appendAuditEntry also copies a final entry to the node's log, from which it may be shipped off the machine.
-func (handler *adminHandler) appendAuditEntry(entry adminapi.AuditEntry) error {
-	if entry.Outcome != adminapi.AuditStarted {
-		handler.logger.Info("administrative action", "action", entry.Action, "holder", entry.Holder, "token_id", entry.TokenID,
-			"detail", entry.Detail, "outcome", entry.Outcome, "result", entry.Result)
-	}
-	if handler.auditLog == nil {
-		return nil
-	}
-	err := handler.auditLog.Append(entry)
-	if err != nil {
-		handler.logger.Error("cannot write the audit log", "error", err)
-	}
-	return err
-}
-
-// auditLayoutRead records that token reads placements. One scan has too many requests to record each.
-func (handler *adminHandler) auditLayoutRead(request *request, token wire.Token) *publicapi.Problem {
-	if auditedAt, _ := handler.layoutReaders.Get(token.Hash); time.Since(auditedAt) < layoutAuditInterval {
-		return nil
-	}
-	_, problem := handler.startAuditEntry(request, token, "layout.read", "", adminapi.AuditSucceeded)
-	if problem == nil {
-		handler.layoutReaders.Add(token.Hash, time.Now())
-	}
-	return problem
-}
-
-func (handler *adminHandler) serveAuditLog(request *request, token wire.Token) response {
-	if err := admin.CheckClusterScope(token); err != nil || handler.auditLog == nil {
-		return newResultResponse(adminapi.AuditPage{}, err)
-	}
-	_, query := splitTarget(request.target)
-	parameters, err := url.ParseQuery(string(query))
-	var offset uint64
-	if err == nil && parameters.Has("offset") {
-		offset, err = strconv.ParseUint(parameters.Get("offset"), 10, 62)
-	}
-	if err != nil {
-		return newProblemResponse(publicapi.ErrMalformedRequest.WithDetail("offset must be an integer that is not negative"))
-	}
-	page, err := handler.auditLog.ReadPage(int64(offset))
-	if err != nil {
-		return newProblemResponse(publicapi.ErrInternal.WithDetail("read the audit log: %v", err))
-	}
-	return newJSONResponse(page)
 }

@@ -45,6 +45,8 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "GET", target: "/v1/nodes"},
 	{method: "GET", target: "/v1/settings"},
 	{method: "GET", target: "/v1/audit"},
+	{method: "GET", target: "/v1/audit/cluster"},
+	{method: "POST", target: "/v1/access/review", body: "{}"},
 	{method: "POST", target: "/v1/explain", body: `{"key": "newsroom/a"}`, placement: []string{"value_holders", `"members":[0`}},
 	{method: "POST", target: "/v1/tokens/create", body: "{}"},
 	{method: "POST", target: "/v1/tokens/revoke", body: "{}"},

@@ -150,7 +150,8 @@ func (a *rosterAgent) saveRoster(nodes []wire.Node, version wire.Version) error 
 	genesis := a.service.Genesis
 	genesis.LaterNodes, genesis.LaterVersion = slices.Clone(nodes), version
 	for index := range genesis.LaterNodes {
-		genesis.LaterNodes[index].PendingSteps = 0
+		node := &genesis.LaterNodes[index]
+		node.PendingSteps, node.AddedBy, node.SponsorToken = 0, "", ""
 	}
 	if !reflect.DeepEqual(genesis.LaterNodes, a.savedNodes) {
 		a.savedAt = time.Now()

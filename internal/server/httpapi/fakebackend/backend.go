@@ -39,6 +39,9 @@ type Backend struct {
 	Shards []*api.ShardStatus
 	// ConfirmationErrors has the error of ConfirmToken for each source.
 	ConfirmationErrors map[api.TokenSource]error
+	// AuditEntries is the replicated audit log. UpdateError, unless nil, fails every update of the catalog.
+	AuditEntries [][]byte
+	UpdateError  error
 	// Imports and RaisedFloors record requests. ImportError, unless nil, fails every import.
 	Imports      []api.ImportRequest
 	RaisedFloors []api.Floors

@@ -15,5 +15,17 @@ func (backend *Backend) ConfirmToken(hash wire.Digest, source api.TokenSource, d
 
 // GetCatalog implements api.Operations.
 func (backend *Backend) GetCatalog(_ bool, done func(api.Catalog, error)) {
-	done(api.Catalog{Version: 1, Nodes: backend.Status.Nodes, Tokens: maps.Values(backend.tokens), InitialKeys: slices.Values([]api.InitialKey{})}, nil)
+	log := api.AuditLog{Entries: slices.Clone(backend.AuditEntries)}
+	done(api.Catalog{
+		Version: 1, Nodes: backend.Status.Nodes, Tokens: maps.Values(backend.tokens), InitialKeys: slices.Values([]api.InitialKey{}),
+		GetAuditLog: func() api.AuditLog { return log },
+	}, nil)
+}
+
+// UpdateCatalog implements api.Operations. It stores only the audit entry.
+func (backend *Backend) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
+	if backend.UpdateError == nil && len(update.AuditEntry) > 0 {
+		backend.AuditEntries = append(backend.AuditEntries, update.AuditEntry)
+	}
+	done(1, backend.UpdateError)
 }

@@ -1,0 +1,38 @@
+package index
+
+import (
+	"encoding/binary"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// The audit log is a ring of records in the system shard, so an eviction leaves no tombstone. The state machine
+// assigns the slots, so an append conflicts with no other change of the catalog.
+const (
+	// AuditKeyPrefix is also the key of the record that counts all entries ever appended.
+	AuditKeyPrefix    = "audit/"
+	AuditCapacity     = 4096
+	MaxAuditEntrySize = 1024
+)
+
+// GetAuditKey returns the key of the entry with the given sequence number, which starts at zero.
+func GetAuditKey(sequence uint64) string {
+	return string(binary.BigEndian.AppendUint16([]byte(AuditKeyPrefix), uint16(sequence%AuditCapacity)))
+}
+
+// DecodeAuditCount decodes the record at AuditKeyPrefix, which is nil or empty before the first entry.
+func DecodeAuditCount(record *wire.Record) (count uint64) {
+	if record != nil {
+		count, _ = binary.Uvarint(record.Inline)
+	}
+	return count
+}
+
+// getAuditRecords returns the records that append entry, or none if it is empty.
+func (s *State) getAuditRecords(entry []byte) []wire.Record {
+	if len(entry) == 0 {
+		return nil
+	}
+	count := DecodeAuditCount(s.FindRecent(AuditKeyPrefix))
+	return []wire.Record{{Key: GetAuditKey(count), Inline: entry}, {Key: AuditKeyPrefix, Inline: binary.AppendUvarint(nil, count+1)}}
+}

@@ -1,0 +1,55 @@
+package maintenance
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// urgentPage is a page that the settings ask to relocate now, with the criteria of its priority.
+type urgentPage struct {
+	page         *wire.Page
+	attemptCount int
+	// prefixIndex is the index of the page's first prefix in Settings.FirstPrefixes, or their count if it has none.
+	prefixIndex int
+	readCount   int
+}
+
+// compareUrgency puts a page last once its relocation has failed, so that blocked pages cannot occupy every job.
+func compareUrgency(first, second urgentPage) int {
+	return cmp.Or(first.attemptCount-second.attemptCount, first.prefixIndex-second.prefixIndex, second.readCount-first.readCount)
+}
+
+// selectUrgentPages returns the most urgent pages of ranges, at most limit. Ties keep the order of ranges.
+func (s *schedule) selectUrgentPages(ranges []index.Range, settings wire.Settings, limit int) (selected []urgentPage) {
+	prefixes := settings.FirstPrefixes.GetPrefixes()
+	for _, summary := range ranges {
+		if !summary.NeedsUrgentRelocation(settings) {
+			continue
+		}
+		seed := summary.Page.Object.Seed
+		candidate := urgentPage{summary.Page, s.urgentAttemptCounts[seed], slices.IndexFunc(prefixes, summary.OverlapsPrefix), s.readCounts[seed]}
+		if candidate.prefixIndex < 0 {
+			candidate.prefixIndex = len(prefixes)
+		}
+		selected = append(selected, candidate)
+		slices.SortStableFunc(selected, compareUrgency)
+		selected = selected[:min(len(selected), limit)]
+	}
+	return selected
+}
+
+// startUrgentJobs fills the free relocation jobs with what the settings ask for now.
+func (m *Maintainer) startUrgentJobs(s *schedule, state *index.State, ranges []index.Range) {
+	settings := m.directory.Catalog.Settings
+	if s.relocationCount >= maxRelocationJobs || !m.endpoint.HasPassed(settings.RelocateBefore) {
+		return
+	}
+	for _, urgent := range s.selectUrgentPages(ranges, settings, maxRelocationJobs-s.relocationCount) {
+		s.nextScanAt = m.endpoint.Clock.Now() + planInterval
+		s.urgentAttemptCounts[urgent.page.Object.Seed]++
+		m.startJob(s, state, urgent.page, settings.RelocateBefore)
+	}
+}

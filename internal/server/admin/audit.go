@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// ReplicateAuditEntry appends entry to the audit log in the system shard. After an error, it may still be appended.
+func (s *Service) ReplicateAuditEntry(ctx context.Context, entry adminapi.AuditEntry) error {
+	encoded, err := encodeAuditEntry(entry)
+	if err == nil {
+		_, err = s.CommitUpdate(ctx, 0, api.CatalogUpdate{AuditEntry: encoded})
+	}
+	return err
+}
+
+// encodeAuditEntry truncates the longest texts of entry until it fits index.MaxAuditEntrySize.
+func encodeAuditEntry(entry adminapi.AuditEntry) ([]byte, error) {
+	for maxLength := index.MaxAuditEntrySize; ; maxLength = maxLength * 7 / 8 {
+		encoded, err := json.Marshal(entry, jsontext.AllowInvalidUTF8(true))
+		if err != nil || len(encoded) <= index.MaxAuditEntrySize || maxLength == 0 {
+			return encoded, err
+		}
+		for _, text := range []*string{&entry.Detail, &entry.Result} {
+			if truncated := fmt.Sprintf("%.*s", maxLength, *text); truncated != *text {
+				*text = truncated + "..."
+			}
+		}
+	}
+}
+
+// GetClusterAuditLog returns the current replicated audit log.
+func (s *Service) GetClusterAuditLog(ctx context.Context, actor wire.Token) (adminapi.ClusterAuditLog, error) {
+	if err := CheckClusterScope(actor); err != nil {
+		return adminapi.ClusterAuditLog{}, err
+	}
+	catalog, err := s.GetCatalog(ctx, true)
+	if err != nil {
+		return adminapi.ClusterAuditLog{}, err
+	}
+	stored := catalog.GetAuditLog()
+	log := adminapi.ClusterAuditLog{Entries: make([]adminapi.AuditEntry, len(stored.Entries)), EvictedEntryCount: stored.EvictedCount}
+	for position, encoded := range stored.Entries {
+		if err := json.Unmarshal(encoded, &log.Entries[position]); err != nil {
+			return log, publicapi.ErrInternal.WithDetail("decode audit entry %d: %v", position, err)
+		}
+	}
+	return log, nil
+}
