@@ -27,6 +27,8 @@ type Operations interface {
 	// ConfirmToken checks a token against an answer that source gives after the call. It fails with
 	// ErrUnavailable if there is none.
 	ConfirmToken(hash wire.Digest, source TokenSource, done func(wire.Token, error))
+	// IsTokenKnown reports whether Authorize would answer without a lookup.
+	IsTokenKnown(hash wire.Digest) bool
 	// Scan returns one shard's next keys in order. Each key is at least as new as the start of the call.
 	Scan(request ScanRequest, done func(ScanResult, error))
 	// Import stores many keys by rewriting whole pages. After an error, any subset may have been stored.

@@ -48,6 +48,8 @@ type ImportRequest struct {
 	// IfAbsent skips the keys that exist.
 	IfAbsent  bool
 	TokenHash wire.Digest
+	// Origin.Age shortens no timeout, because each page has its own.
+	Origin Origin
 	// RestoreGeneration is zero for open shards, and otherwise names their restore. It needs the admin role.
 	RestoreGeneration wire.Generation
 	// IsDelete deletes the keys of Entries.

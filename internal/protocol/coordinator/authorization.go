@@ -107,6 +107,12 @@ func (c *Coordinator) reachFloor(shard wire.ShardID, deadline time.Duration, don
 	})
 }
 
+// IsTokenKnown implements api.Operations.
+func (c *Coordinator) IsTokenKnown(hash wire.Digest) bool {
+	_, err := c.directory.Catalog.Authorize(hash, wire.AllRoles)
+	return !errors.Is(err, api.ErrUnauthenticated)
+}
+
 // Authorize implements api.Operations.
 func (c *Coordinator) Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Token, error)) {
 	if token, err := c.directory.Catalog.Authorize(hash, roles); !errors.Is(err, api.ErrUnauthenticated) {

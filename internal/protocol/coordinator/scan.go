@@ -27,7 +27,7 @@ func (c *Coordinator) Scan(request api.ScanRequest, done func(api.ScanResult, er
 		return
 	}
 	request.Start = max(request.Start, request.Prefix)
-	operation := pstore.Operation{Shard: request.Shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(bulkTimeout)}
+	operation := pstore.Operation{Shard: request.Shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(bulkTimeout - request.Origin.Age)}
 	c.scanPage(operation, request, maxReadRestarts, done)
 }
 

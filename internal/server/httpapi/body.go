@@ -18,6 +18,8 @@ func (request *request) readBody(limit int) ([]byte, *publicapi.Problem) {
 	// The time that the client takes to send the body does not count against the timeout of the operation.
 	age := request.getAge()
 	defer func() { request.arrivedAt = time.Now().Add(-age) }()
+	request.connection.uploadCount.Add(1)
+	defer request.connection.uploadCount.Add(-1)
 	switch {
 	case request.hasInvalidLength:
 		err = errLengthMismatch

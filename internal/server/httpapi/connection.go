@@ -42,7 +42,7 @@ type connection struct {
 	index       int
 
 	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
-	requestCount, sendCount atomic.Int32
+	requestCount, uploadCount, sendCount atomic.Int32
 	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or
 	// when sendProgressSize was last completed. Both are relative to the table's creation.
 	idleSince, sendProgressAt atomic.Int64
@@ -109,15 +109,19 @@ func (connection *connection) getIdleDuration(now time.Time) time.Duration {
 	}
 }
 
-// Read implements net.Conn. Input is what makes a connection's buffers grow. HTTP/2 input is also paced, because
-// frames such as PING and RST_STREAM cost CPU time without reaching a handler.
+// Read implements net.Conn. Input is what makes a connection's buffers grow, and HTTP/2 frames such as PING and
+// RST_STREAM cost memory and CPU time without reaching a handler. So HTTP/2 input needs admission too, unless it is
+// an upload that has been admitted.
 func (connection *connection) Read(buffer []byte) (int, error) {
 	count, err := connection.Conn.Read(buffer)
-	if addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize) {
-		connection.table.evictForMemory(time.Now())
-		if connection.isHTTP2 {
-			connection.table.pacers.input.Admit(connection.client, 1)
-		}
+	if connection.uploadCount.Load() > 0 || !addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize) {
+		return count, err
+	}
+	table := connection.table
+	if isShort := table.evictForMemory(time.Now()); connection.isHTTP2 && (isShort || !table.pacers.input.Admit(connection.client, 1)) {
+		table.droppedCount.Add(1)
+		_ = connection.Close()
+		return 0, net.ErrClosed
 	}
 	return count, err
 }

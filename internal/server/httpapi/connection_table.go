@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"hash/maphash"
 	"math/rand/v2"
 	"net"
@@ -16,6 +17,8 @@ const (
 	evictableDuration = time.Second
 	// evictionSampleSize bounds the connections that one eviction compares.
 	evictionSampleSize = 64
+	// shareResolution is the number of steps in which an eviction compares the clients' shares of the table.
+	shareResolution    = 16
 	stallCheckInterval = 100 * time.Millisecond
 )
 
@@ -30,10 +33,8 @@ type connectionTable struct {
 	// droppedCount counts evicted and refused connections.
 	droppedCount, refusedHandshakeCount atomic.Uint64
 
-	mutex sync.Mutex
-	limit int
-	// guard, unless nil, adjusts limit.
-	guard           *memoryGuard
+	mutex           sync.Mutex
+	guard           memoryGuard
 	connections     []*connection
 	clientCounts    map[clientAddress]*int
 	stallsCheckedAt time.Time
@@ -41,7 +42,7 @@ type connectionTable struct {
 
 func newConnectionTable(limit int) *connectionTable {
 	return &connectionTable{
-		limit: limit, createdAt: time.Now(), hashSeed: maphash.MakeSeed(), pacers: newPacers(runtime.Gosched),
+		guard: newMemoryGuard(limit), createdAt: time.Now(), hashSeed: maphash.MakeSeed(), pacers: newPacers(runtime.Gosched),
 		drained: make(chan struct{}), clientCounts: make(map[clientAddress]*int),
 	}
 }
@@ -59,7 +60,7 @@ func (table *connectionTable) add(socket net.Conn, now time.Time) *connection {
 	if table.isDraining.Load() {
 		return nil
 	}
-	if len(table.connections) >= table.limit {
+	if len(table.connections) >= table.guard.limit {
 		ownCount := 0
 		if count := table.clientCounts[added.client]; count != nil {
 			ownCount = *count
@@ -81,9 +82,10 @@ func (table *connectionTable) add(socket net.Conn, now time.Time) *connection {
 }
 
 // selectEviction makes room for a client with ownCount connections. From a sample, it returns the longest idle
-// connection of the client with the most. One that serves a request is evicted only to restore fair shares.
+// connection of the client with the largest share. One that serves a request is evicted only to restore fair shares.
 func (table *connectionTable) selectEviction(ownCount int, now time.Time) *connection {
 	var selected *connection
+	var selectedShare int
 	var selectedIdleDuration time.Duration
 	for index := range min(len(table.connections), evictionSampleSize) {
 		if len(table.connections) > evictionSampleSize {
@@ -92,25 +94,25 @@ func (table *connectionTable) selectEviction(ownCount int, now time.Time) *conne
 		candidate := table.connections[index]
 		count, idleDuration := *candidate.clientCount, candidate.getIdleDuration(now)
 		isEvictable := count > ownCount+1 || (idleDuration >= 0 && count > ownCount) || idleDuration >= evictableDuration
-		if isEvictable && (selected == nil || count > *selected.clientCount ||
-			(count == *selected.clientCount && idleDuration > selectedIdleDuration)) {
-			selected, selectedIdleDuration = candidate, idleDuration
+		// A few more connections are no reason to prefer a busy one to an idle one.
+		share := count * shareResolution / len(table.connections)
+		if isEvictable && (selected == nil || cmp.Or(cmp.Compare(share, selectedShare), cmp.Compare(idleDuration, selectedIdleDuration)) > 0) {
+			selected, selectedShare, selectedIdleDuration = candidate, share, idleDuration
 		}
 	}
 	return selected
 }
 
-// evictForMemory applies the limit of the guard.
-func (table *connectionTable) evictForMemory(now time.Time) {
+// evictForMemory applies the limit of the guard, and reports whether the process is short of memory.
+func (table *connectionTable) evictForMemory(now time.Time) bool {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.guard != nil {
-		table.limit = table.guard.adjustLimit(table.limit, len(table.connections), now)
-	}
-	for len(table.connections) > table.limit {
+	table.guard.updateLimit(len(table.connections), now)
+	for len(table.connections) > table.guard.limit {
 		// An ownCount of -1 makes every connection evictable.
 		table.evict(table.selectEviction(-1, now))
 	}
+	return table.guard.isShort
 }
 
 // evictStalled frees the memory and the streams of clients that have stopped receiving. Its callers lack those.

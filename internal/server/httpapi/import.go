@@ -51,7 +51,7 @@ func (handler *publicHandler) serveImport(request *request, token wire.Token, qu
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
-	result, problem := handler.importEntries(entries, template, token)
+	result, problem := handler.importEntries(request.origin, entries, template, token)
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
@@ -82,7 +82,7 @@ func readImportEntries(request *request, token wire.Token, key string) ([]entryc
 }
 
 // importEntries stores a prefix of entries that is not empty, unless entries is. It sets step.Entries.
-func (handler *publicHandler) importEntries(entries []entrycodec.Entry, step api.ImportRequest, token wire.Token) (publicapi.ImportResponse, *publicapi.Problem) {
+func (handler *publicHandler) importEntries(origin origin, entries []entrycodec.Entry, step api.ImportRequest, token wire.Token) (publicapi.ImportResponse, *publicapi.Problem) {
 	var total publicapi.ImportResponse
 	deadline := time.Now().Add(importDuration)
 	for stepSize := firstImportStepSize; len(entries) > 0; {
@@ -106,6 +106,7 @@ func (handler *publicHandler) importEntries(entries []entrycodec.Entry, step api
 		}
 		// There is no timeout here: the admission must last as long as the operation does.
 		result, err := api.Call(handler.node.lifetime, handler.node.backend, func(operations api.Operations, done func(api.ImportResult, error)) {
+			step.Origin = origin.getAPIOrigin()
 			operations.Import(step, done)
 		})
 		if err != nil {

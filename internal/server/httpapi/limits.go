@@ -46,8 +46,9 @@ const (
 )
 
 var (
-	// authorizationAdmission counts token checks, by client address. An unknown token costs a remote read.
-	authorizationAdmission = admission.Config{Capacity: 64, Reserve: 32, ReserveThreshold: 2, MaxWait: 500 * time.Millisecond}
+	// authorizationAdmission counts the lookups of unknown tokens, by client address. Each lookup brings the whole
+	// catalog up to date, so a flood of them makes a new, valid token known too.
+	authorizationAdmission = admission.Config{Capacity: 192, Reserve: 64, ReserveThreshold: 2}
 	// importAdmission counts import requests, by token. Each holds its body, and the copies that it sends.
 	importAdmission = admission.Config{Capacity: 2, Reserve: 1, ReserveThreshold: 1, MaxWait: 3 * time.Second}
 	// scanAdmission counts list and scan requests until their responses are sent, by token.

@@ -25,14 +25,15 @@ const (
 )
 
 // serveKeys handles GET /v1/keys.
-func (handler *publicHandler) serveKeys(_ *request, token wire.Token, query *queryParameters) response {
+func (handler *publicHandler) serveKeys(request *request, token wire.Token, query *queryParameters) response {
 	prefix, after, limit := query.getPrefix(token), query.getKey("after"), query.getLimit()
 	return handler.runAdmittedScan(token, query, func() response {
 		status, err := handler.node.getCachedStatus()
 		if err != nil {
 			return newProblemResponse(getProblem(err))
 		}
-		page, err := listKeys(handler.scanShard, status.ShardCount, prefix, after, limit)
+		scanShard := func(scan api.ScanRequest) (api.ScanResult, error) { return handler.scanShard(request.origin, scan) }
+		page, err := listKeys(scanShard, status.ShardCount, prefix, after, limit)
 		if err != nil {
 			return newProblemResponse(getProblem(err))
 		}

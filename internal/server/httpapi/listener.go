@@ -15,11 +15,10 @@ type listenerConfig struct {
 	address        string
 	tlsFiles       TLSFiles
 	maxConnections int
-	// memoryLimit is Config.MemoryLimit for the public listener, and otherwise zero.
-	memoryLimit int64
-	useNetHTTP  bool
-	handler     handler
-	logger      *slog.Logger
+	memoryLimit    int64
+	useNetHTTP     bool
+	handler        handler
+	logger         *slog.Logger
 }
 
 // listener accepts connections, terminates TLS, and passes each connection to the adapter for its protocol.
@@ -52,9 +51,6 @@ func bindListener(ctx context.Context, config listenerConfig) (*listener, error)
 	}
 	connections := newConnectionTable(config.maxConnections)
 	connections.pacers = newPacers(yielder.yieldToPoller)
-	if config.memoryLimit != 0 {
-		connections.guard = newMemoryGuard(config.memoryLimit, config.maxConnections)
-	}
 	return &listener{
 		listenerConfig: config,
 		socket:         socket,

@@ -5,45 +5,56 @@ import (
 	"time"
 )
 
-const memoryCheckInterval = 20 * time.Millisecond
+const memoryCheckInterval = 10 * time.Millisecond
 
 // memoryGuard lowers the limit on connections while the process is short of memory. memoryPerConnection suits a
-// reader, but a client can make the buffers of crypto/tls and net/http several times larger, and no budget counts those.
+// reader, but a client can make the buffers of crypto/tls and net/http many times larger, and no budget counts those.
 type memoryGuard struct {
-	// maxLiveSize leaves the garbage collector room within the memory limit.
-	maxLiveSize    uint64
-	readMemory     func() (liveSize, collectionCount uint64)
+	readMemory     func() memoryUsage
 	maxConnections int
 
+	limit           int
+	isShort         bool
 	checkedAt       time.Time
 	collectionCount uint64
 }
 
-func newMemoryGuard(memoryLimit int64, maxConnections int) *memoryGuard {
-	return &memoryGuard{maxLiveSize: uint64(memoryLimit)/4*3 - 24<<20, readMemory: readLiveMemory, maxConnections: maxConnections}
+// memoryUsage has sizes in bytes. liveSize is that of the last garbage collection, and limit is Go's soft limit.
+type memoryUsage struct {
+	liveSize, totalSize, limit, collectionCount uint64
 }
 
-func readLiveMemory() (liveSize, collectionCount uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+func newMemoryGuard(maxConnections int) memoryGuard {
+	return memoryGuard{readMemory: readMemoryUsage, maxConnections: maxConnections, limit: maxConnections}
+}
+
+func readMemoryUsage() memoryUsage {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() + samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	getValue := func(index int) uint64 { return samples[index].Value.Uint64() }
+	return memoryUsage{liveSize: getValue(0) + getValue(1), totalSize: getValue(2) - getValue(3), limit: getValue(4), collectionCount: getValue(5)}
 }
 
-// adjustLimit returns the new limit of a table that has connectionCount connections. It takes one step for each garbage
-// collection, because only that shows the effect of the last. Its floor keeps a node serving whose memory has other uses.
-func (guard *memoryGuard) adjustLimit(limit, connectionCount int, now time.Time) int {
+// updateLimit takes one step for each garbage collection, because only that shows the effect of the last step. Its
+// floor keeps a node serving whose memory has other uses.
+func (guard *memoryGuard) updateLimit(connectionCount int, now time.Time) {
 	if now.Sub(guard.checkedAt) < memoryCheckInterval {
-		return limit
+		return
 	}
-	liveSize, collectionCount := guard.readMemory()
-	isNew := collectionCount != guard.collectionCount
-	guard.checkedAt, guard.collectionCount = now, collectionCount
-	if !isNew {
-		return limit
+	usage := guard.readMemory()
+	// With less room, the garbage collector would run all the time.
+	maxLiveSize := usage.limit / 5 * 4
+	guard.checkedAt, guard.isShort = now, usage.liveSize > maxLiveSize || usage.totalSize > usage.limit+usage.limit/64
+	if usage.collectionCount == guard.collectionCount {
+		return
 	}
-	limit = connectionCount - connectionCount/8
-	if liveSize < guard.maxLiveSize {
-		limit = connectionCount + int((guard.maxLiveSize-liveSize)/(memoryPerConnection/2))
+	limit := connectionCount - connectionCount/8
+	if usage.liveSize <= maxLiveSize {
+		limit = connectionCount + int((maxLiveSize-usage.liveSize)/(memoryPerConnection/2))
 	}
-	return min(max(limit, guard.maxConnections/16, 1), guard.maxConnections)
+	guard.collectionCount, guard.limit = usage.collectionCount, min(max(limit, guard.maxConnections/16, 1), guard.maxConnections)
 }

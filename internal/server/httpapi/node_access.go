@@ -92,12 +92,22 @@ func (authorizer authorizer) authorizeRequest(request *request, roles wire.Roles
 	if err != nil {
 		return wire.Token{}, publicapi.ErrUnauthenticated.WithDetail("%v", err)
 	}
-	if request.isRefused || !authorizer.limiter.Acquire(request.connection.client, 1) {
+	if request.isRefused {
 		return wire.Token{}, publicapi.ErrOverloaded
 	}
-	defer authorizer.limiter.Release(request.connection.client, 1)
+	client := request.connection.client
 	token, err := callWithTimeout(authorizer.node, func(operations api.Operations, done func(wire.Token, error)) {
-		operations.Authorize(hash, roles, done)
+		switch {
+		case operations.IsTokenKnown(hash):
+			operations.Authorize(hash, roles, done)
+		case authorizer.limiter.TryAcquire(client, 1):
+			operations.Authorize(hash, roles, func(token wire.Token, err error) {
+				authorizer.limiter.Release(client, 1)
+				done(token, err)
+			})
+		default:
+			done(wire.Token{}, api.ErrOverloaded)
+		}
 	})
 	if err != nil {
 		return wire.Token{}, getProblem(err)

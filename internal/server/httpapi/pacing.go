@@ -33,17 +33,12 @@ type pacers struct {
 
 func newPacers(yield func()) *pacers {
 	processorCount := runtime.GOMAXPROCS(0)
-	newPacer := func(quantum int, maxWait, overloadWait time.Duration) *admission.Pacer[clientAddress] {
+	newPacer := func(quantum int) *admission.Pacer[clientAddress] {
 		return admission.NewPacer[clientAddress](admission.PacerConfig{
-			Yield: yield, Quantum: quantum * processorCount, MaxWait: maxWait, OverloadWait: overloadWait, MaxEarlyRefusals: refusalQuantum * processorCount,
+			Yield: yield, Quantum: quantum * processorCount, MaxWait: maxBurstWait, OverloadWait: maxOverloadWait, MaxEarlyRefusals: refusalQuantum * processorCount,
 		})
 	}
-	return &pacers{
-		handshakes:        newPacer(1, maxBurstWait, maxOverloadWait),
-		anonymousRequests: newPacer(requestQuantum, maxBurstWait, maxOverloadWait),
-		tokenRequests:     newPacer(requestQuantum, maxBurstWait, maxOverloadWait),
-		input:             newPacer(1, idleTimeout, idleTimeout),
-	}
+	return &pacers{handshakes: newPacer(1), anonymousRequests: newPacer(requestQuantum), tokenRequests: newPacer(requestQuantum), input: newPacer(1)}
 }
 
 // admitHandshake is a tls.Config.GetConfigForClient, which runs after the ClientHello has arrived and before any

@@ -12,13 +12,13 @@ import (
 )
 
 // serveScan handles GET /v1/shards/scan.
-func (handler *publicHandler) serveScan(_ *request, token wire.Token, query *queryParameters) response {
+func (handler *publicHandler) serveScan(request *request, token wire.Token, query *queryParameters) response {
 	scan := api.ScanRequest{
 		Shard: handler.getShardParameter(query), Prefix: query.getPrefix(token), Start: query.getKey("start"),
 		Limit: query.getLimit(), IncludeValues: query.getBoolean("values"), IsForRestore: query.getBoolean("restore"),
 	}
 	return handler.runAdmittedScan(token, query, func() response {
-		result, err := handler.scanShard(scan)
+		result, err := handler.scanShard(request.origin, scan)
 		if err != nil {
 			return newProblemResponse(getProblem(err))
 		}
@@ -45,8 +45,9 @@ func (handler *publicHandler) runAdmittedScan(token wire.Token, query *queryPara
 	return result
 }
 
-func (handler *publicHandler) scanShard(scan api.ScanRequest) (api.ScanResult, error) {
+func (handler *publicHandler) scanShard(origin origin, scan api.ScanRequest) (api.ScanResult, error) {
 	return callWithTimeout(handler.node, func(operations api.Operations, done func(api.ScanResult, error)) {
+		scan.Origin = origin.getAPIOrigin()
 		operations.Scan(scan, done)
 	})
 }

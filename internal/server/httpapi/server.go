@@ -31,8 +31,7 @@ type Config struct {
 	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. Set it only
 	// behind a proxy that terminates TLS, or on a test network.
 	AllowPlaintextTokens bool
-	// MemoryLimit is that of the whole process, and sizes the limits of the public listener. Zero sizes them
-	// for 256 MiB, and ignores the memory that the process uses.
+	// MemoryLimit is that of the whole process, and sizes the limits of the public listener. The default is 256 MiB.
 	MemoryLimit int64
 	// MaxConnections limits the connections of the public listener. The default follows MemoryLimit.
 	MaxConnections int

@@ -32,6 +32,8 @@ type Pacer[Key comparable] struct {
 	queues map[Key]*pacedQueue[Key]
 	// turns holds each *pacedQueue in the order of service, and arrivals each *pacedWaiter, oldest first.
 	turns, arrivals list.List
+	// roundDuration is a moving average.
+	roundDuration time.Duration
 }
 
 type pacedQueue[Key comparable] struct {
@@ -53,8 +55,7 @@ func NewPacer[Key comparable](config PacerConfig) *Pacer[Key] {
 	return &Pacer[Key]{config: config, credit: config.Quantum, queues: make(map[Key]*pacedQueue[Key])}
 }
 
-// Admit waits for the turn of key, and returns false if the work is refused. Clients take turns, and one with no
-// other waiter goes first: it is more likely to be a reader than a flood.
+// Admit waits for the turn of key, and returns false if the work is refused. Clients take turns.
 func (pacer *Pacer[Key]) Admit(key Key, cost int) bool {
 	pacer.mutex.Lock()
 	if pacer.credit > 0 {
@@ -67,7 +68,11 @@ func (pacer *Pacer[Key]) Admit(key Key, cost int) bool {
 	queue := pacer.queues[key]
 	if queue == nil {
 		queue = &pacedQueue[Key]{key: key}
-		queue.turn, pacer.queues[key] = pacer.turns.PushFront(queue), queue
+		queue.turn, pacer.queues[key] = pacer.turns.PushBack(queue), queue
+		// If not all waiters can be served in time, a client with no other goes first: it is the least likely to be a flood.
+		if time.Duration(pacer.arrivals.Len()/pacer.config.Quantum)*pacer.roundDuration > pacer.config.OverloadWait {
+			pacer.turns.MoveToFront(queue.turn)
+		}
 	}
 	entry := &pacedWaiter[Key]{queue: queue, arrivedAt: time.Now(), cost: cost, isAdmitted: make(chan bool, 1)}
 	entry.arrival, queue.waiters = pacer.arrivals.PushBack(entry), append(queue.waiters, entry)
@@ -77,9 +82,11 @@ func (pacer *Pacer[Key]) Admit(key Key, cost int) bool {
 
 func (pacer *Pacer[Key]) runRounds() {
 	for startedAt, hasCredit := time.Now(), false; !hasCredit; {
+		roundStartedAt := time.Now()
 		pacer.config.Yield()
 		pacer.mutex.Lock()
 		now := time.Now()
+		pacer.roundDuration += (now.Sub(roundStartedAt) - pacer.roundDuration) / 8
 		for pacer.credit += pacer.config.Quantum; pacer.credit > 0 && pacer.turns.Len() > 0; {
 			queue := pacer.turns.Front().Value.(*pacedQueue[Key])
 			pacer.credit -= queue.waiters[0].cost

@@ -33,6 +33,8 @@ type Backend struct {
 	OnRead  func(api.ReadRequest, func(api.ReadResult, error))
 	OnWrite func(api.WriteRequest, func(api.WriteResult, error))
 	Status  api.NodeStatus
+	// OnUnknownToken, unless nil, replaces the lookup of a token that the backend does not know.
+	OnUnknownToken func(done func(wire.Token, error))
 	// FetchCount counts the deferred values that were fetched.
 	FetchCount int
 	// Shards is indexed by shard. A nil element is an unavailable shard.
@@ -166,9 +168,17 @@ func (backend *Backend) Resolve(request api.ResolveRequest, done func(api.WriteR
 	done(backend.results[key].result, nil)
 }
 
+// IsTokenKnown implements api.Operations.
+func (backend *Backend) IsTokenKnown(hash wire.Digest) bool {
+	_, exists := backend.tokens[hash]
+	return exists
+}
+
 // Authorize implements api.Operations.
 func (backend *Backend) Authorize(hash wire.Digest, roles wire.Roles, done func(wire.Token, error)) {
 	switch token, exists := backend.tokens[hash]; {
+	case !exists && backend.OnUnknownToken != nil:
+		backend.OnUnknownToken(done)
 	case !exists:
 		done(wire.Token{}, api.ErrUnauthenticated)
 	case token.Roles&roles == 0:
