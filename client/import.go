@@ -25,6 +25,9 @@ type Entry = entrycodec.Entry
 type ImportOptions struct {
 	// IfAbsent skips the keys that exist.
 	IfAbsent bool
+	// MaxVersion, unless zero, skips the keys that have a greater version. With the result of GetShardVersion and
+	// entries of that shard, no attempt overwrites a later write.
+	MaxVersion uint64
 	// RestoreGeneration, unless zero, imports into shards that StartRestore has closed. IsDelete then deletes the keys instead.
 	RestoreGeneration uint64
 	IsDelete          bool
@@ -93,6 +96,9 @@ type importBatch struct {
 // encodeRequest moves the key of an entry that exceeds maxBatchSize into the query.
 func (batch *importBatch) encodeRequest() (url.Values, []byte) {
 	query := url.Values{"if_absent": {strconv.FormatBool(batch.options.IfAbsent)}, "delete": {strconv.FormatBool(batch.options.IsDelete)}}
+	if version := batch.options.MaxVersion; version != 0 {
+		query.Set("max_version", strconv.FormatUint(version, 10))
+	}
 	if generation := batch.options.RestoreGeneration; generation != 0 {
 		query.Set("restore", strconv.FormatUint(generation, 10))
 	}

@@ -84,3 +84,12 @@ func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, err
 	})
 	return page, err
 }
+
+// GetShardVersion returns a version that is less than that of every later write in shard.
+func (client *Client) GetShardVersion(ctx context.Context, shard int) (uint64, error) {
+	var document publicapi.VersionResponse
+	err := client.sendQuery(ctx, http.MethodGet, publicapi.VersionPath, url.Values{"shard": {strconv.Itoa(shard)}}, func(body []byte) bool {
+		return json.Unmarshal(body, &document) == nil && document.Version != 0
+	})
+	return document.Version, err
+}

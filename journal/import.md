@@ -59,3 +59,33 @@ a JSON array, comments and bare CR line endings.
 A page in global order needs every shard. Asking each for the whole limit would cost shards × limit keys, so each is asked
 for twice its even share plus 8, and only the shards that could still hold a smaller key are asked again. Runs of empty
 pages could make that unbounded, so a request stops after 16 rounds, with a cursor just below the least unscanned key.
+
+## Speed of the final design
+
+Measured with `shiftkv dev` and `shiftkv import`, on 8 cores of an AMD EPYC that other jobs were saturating. The
+nodes got about two cores in all, so CPU time predicts a real cluster better than the rates do.
+
+| Nodes and copies | Input | Keys/s | CPU of all nodes, a key | Peak memory of a node |
+|---|---|---|---|---|
+| 8 | 40,000 values of 1 kB | 1,900 | 0.7 ms | 46 MiB |
+| 16 | 40,000 values of 1 kB, 3 runs | 590 to 820 | 2.2 to 2.4 ms | 47 MiB |
+| 16 | 300,000 values of 64 bytes | 14,800 | 0.22 ms | 62 MiB |
+| 16 | 60 values of 1 MiB, through one node | 2.3 | 780 ms | 114 MiB |
+
+The client parses and sorts a million lines of 1 kB in 11 s. By extrapolation, 200 million such keys cost the nodes
+about 125 core-hours, and a client under 40 minutes before it sends the first key.
+
+## Live writes
+
+A retry or a resumed run stored a batch again, over writes that were acknowledged after its first attempt. The command now reads each
+shard's version counter before its first key, keeps it in the checkpoint, and skips keys with a greater version. That costs one request a shard.
+
+What remains:
+
+- **A deleted key returns.** A flush drops tombstones, so no node can tell a deleted key from a new one. Keeping them would keep every
+  deleted key's name and space forever. The import counts such keys as created.
+- **The counts omit a failed attempt's keys.** The retry finds their new values. Exact counts would need the old values, or a result for each key.
+- **A killed import's last requests may still commit**, like any write whose client is gone. They overwrite no later value.
+- **`Client.Import` alone** takes keys of any shards, so it has no single counter. Within one call, a retry may overwrite a concurrent write,
+  unless the caller sets `MaxVersion`.
+- **An export to a pipe cannot be taken back**, so only its exit code says that it is complete. A backup has a summary for that.

@@ -104,6 +104,7 @@ func TestImportListAndExport(t *testing.T) {
 	malformed := cluster.writeFile("malformed", lines+"{oops\n")
 	cluster.requireRun(1, "line 1503", "import", malformed)
 	cluster.requireRun(1, "other than the input", "import", malformed, "--rejected", malformed)
+	cluster.requireRun(1, "compressed with gzip", "import", cluster.writeFile("compressed", "\x1f\x8b\x08\x00"), "--rejected", cluster.getPath("rejected"))
 	cluster.requireContent(nil)
 	cluster.requireRun(1, "line 1503", "import", malformed, "--rejected", cluster.getPath("rejected"), "--part", "1/2", "--sort-memory", "1MiB")
 	if rejected := cluster.readFile("rejected"); rejected != "{oops\n" {
@@ -150,6 +151,22 @@ func TestImportResumesAfterInterruptAndNodeCrash(t *testing.T) {
 	if _, err := os.Stat(cluster.getPath("checkpoint")); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("expected no checkpoint after a success, got %v", err)
 	}
+}
+
+func TestResumedImportKeepsLaterWritesAndRepeatsAfterRestore(t *testing.T) {
+	cluster, values, path := startBackedUpCluster(t)
+	for key := range values {
+		values[key] = "imported"
+	}
+	input := cluster.writeFile("input", formatLines(t, values))
+	cluster.interruptCommand("import", input)
+	cluster.requireRun(0, "", "backup", "restore", path, "--overwrite")
+	cluster.requireRun(0, "Stored 200 keys", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
+	cluster.interruptCommand("import", input)
+	cluster.requireRun(0, "", "put", "k99", "revoked")
+	cluster.requireRun(0, "Skipped 1 keys that were written", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
+	values["k99"] = "revoked"
+	cluster.requireContent(values)
 }
 
 func TestDelayedImportAttemptCannotOverwriteLaterWrite(t *testing.T) {

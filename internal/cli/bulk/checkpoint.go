@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const checkpointInterval = time.Second
@@ -29,6 +31,8 @@ type checkpointState struct {
 	Job string `json:"shiftkv_job"`
 	// KeyCounts is indexed by shard.
 	KeyCounts map[int]int64 `json:"key_counts"`
+	// StartVersions holds each shard's version counter from the start of the first run.
+	StartVersions map[int]uint64 `json:"start_versions,omitempty"`
 }
 
 // OpenCheckpoint resumes the file at path, or creates it. With an empty path, nothing is saved.
@@ -69,6 +73,22 @@ func (checkpoint *Checkpoint) GetKeyCount(shard int) int64 {
 	checkpoint.mutex.Lock()
 	defer checkpoint.mutex.Unlock()
 	return checkpoint.state.KeyCounts[shard]
+}
+
+// recordStartVersion returns the version counter of shard from the first run. If the shard has been restored
+// since then, it may have lost the imported keys, so it starts again from currentVersion.
+func (checkpoint *Checkpoint) recordStartVersion(shard int, currentVersion uint64) uint64 {
+	checkpoint.mutex.Lock()
+	defer checkpoint.mutex.Unlock()
+	state := &checkpoint.state
+	if state.StartVersions == nil {
+		state.StartVersions = map[int]uint64{}
+	}
+	if saved, exists := state.StartVersions[shard]; !exists || saved>>publicapi.GenerationShift != currentVersion>>publicapi.GenerationShift {
+		state.StartVersions[shard] = currentVersion
+		delete(state.KeyCounts, shard)
+	}
+	return state.StartVersions[shard]
 }
 
 func (checkpoint *Checkpoint) addKeyCount(shard, count int) error {

@@ -41,6 +41,8 @@ type importer struct {
 	cluster Cluster
 	options ImportOptions
 	limiter *rate.Limiter
+	// maxVersions is indexed by shard. It is all zero in a restore, which has no concurrent writes.
+	maxVersions []uint64
 
 	mutex  sync.Mutex
 	totals ImportTotals
@@ -54,6 +56,12 @@ func (cluster Cluster) Import(ctx context.Context, sorter *shardsort.Sorter, opt
 		// The burst is the size of a batch, which is a quarter of a second's keys.
 		job.limiter = rate.NewLimiter(rate.Limit(options.KeysPerSecond), min(max(1, options.KeysPerSecond/4), publicapi.MaxImportEntries))
 	}
+	job.maxVersions = make([]uint64, cluster.Sharding.ShardCount+1)
+	if options.RestoreGeneration == 0 {
+		if err := job.loadMaxVersions(ctx); err != nil {
+			return job.totals, err
+		}
+	}
 	err := cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
 		reader, err := sorter.NewReader(shard, cluster.Parallelism)
 		if err != nil {
@@ -62,6 +70,18 @@ func (cluster Cluster) Import(ctx context.Context, sorter *shardsort.Sorter, opt
 		return job.importShard(ctx, shard, reader)
 	})
 	return job.totals, options.Checkpoint.finish(err)
+}
+
+// loadMaxVersions lets every write win that follows the start of the import, also over a retry or a resumed run.
+func (job *importer) loadMaxVersions(ctx context.Context) error {
+	err := job.cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
+		version, err := job.cluster.Client.GetShardVersion(ctx, shard)
+		if err == nil {
+			job.maxVersions[shard] = job.options.Checkpoint.recordStartVersion(shard, version)
+		}
+		return err
+	})
+	return errors.Join(err, job.options.Checkpoint.saveState())
 }
 
 func (job *importer) importShard(ctx context.Context, shard int, reader *shardsort.Reader) error {
@@ -95,7 +115,8 @@ func (job *importer) sendBatch(ctx context.Context, shard int, batch []client.En
 		return err
 	}
 	result, err := job.cluster.Client.Import(ctx, batch, client.ImportOptions{
-		IfAbsent: job.options.IfAbsent, RestoreGeneration: job.options.RestoreGeneration, RequestTimeout: job.cluster.RequestTimeout,
+		IfAbsent: job.options.IfAbsent, MaxVersion: job.maxVersions[shard],
+		RestoreGeneration: job.options.RestoreGeneration, RequestTimeout: job.cluster.RequestTimeout,
 	})
 	job.addTotals(ImportTotals{
 		StoredCount: int64(result.StoredCount), SkippedCount: int64(result.SkippedCount),

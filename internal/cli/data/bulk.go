@@ -1,6 +1,7 @@
 package data
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -157,7 +158,12 @@ func readInput(ctx context.Context, command *cobra.Command, path string, read fu
 	}
 	input.progress = newProgressBar(command, "reading", size, progressbar.OptionShowBytes(true))
 	defer input.progress.stopDrawing()
-	return read(input)
+	// A text decoder asks for 4 KiB at a time.
+	buffered := bufio.NewReaderSize(input, 1<<20)
+	if err := checkUncompressed(buffered); err != nil {
+		return err
+	}
+	return read(buffered)
 }
 
 // printResult prints document with --json, and otherwise the formatted text.

@@ -1,7 +1,6 @@
 package data
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -90,8 +89,7 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 
 // sortLines checks every line, and adds those of the cluster's part to sorter.
 func sortLines(input io.Reader, cluster bulk.Cluster, sorter *shardsort.Sorter, rejected *rejectedLines) error {
-	// The reader's decoder asks for 4 KiB at a time.
-	reader := jsonlines.NewReader(bufio.NewReaderSize(input, 1<<20))
+	reader := jsonlines.NewReader(input)
 	for {
 		if err := reader.Advance(); errors.Is(err, io.EOF) {
 			return nil
@@ -117,7 +115,7 @@ func describeImportTotals(totals bulk.ImportTotals) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Created %d keys that were absent or deleted, and overwrote %d that had another value.\n", totals.CreatedCount, totals.OverwrittenCount)
 	if totals.SkippedCount > 0 {
-		fmt.Fprintf(&text, "Skipped %d keys that exist.\n", totals.SkippedCount)
+		fmt.Fprintf(&text, "Skipped %d keys that were written during the import, or that exist with --if-absent.\n", totals.SkippedCount)
 	}
 	if totals.RepeatedCount > 0 {
 		fmt.Fprintf(&text, "Skipped %d lines whose key has a later line.\n", totals.RepeatedCount)

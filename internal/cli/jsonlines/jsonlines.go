@@ -50,7 +50,7 @@ func encodeField(field []byte) (text *string, binary *[]byte) {
 func Parse(text []byte) (entrycodec.Entry, error) {
 	var line document
 	if err := json.Unmarshal(text, &line); err != nil {
-		return entrycodec.Entry{}, describeError(err)
+		return entrycodec.Entry{}, describeError(err, text)
 	}
 	key, err := decodeField("key", line.Key, line.KeyBase64)
 	if err != nil {
@@ -75,13 +75,15 @@ func decodeField(name string, text *string, binary *[]byte) ([]byte, error) {
 	}
 }
 
-func describeError(err error) error {
+func describeError(err error, text []byte) error {
 	semantic, isSemantic := errors.AsType[*json.SemanticError](err)
 	switch {
+	case !isSemantic && bytes.Contains(text, []byte("}\r{")):
+		return errors.New("the lines end with CR alone, and must end with LF or CRLF")
 	case !isSemantic:
 		return fmt.Errorf("expected one JSON object in UTF-8 on each line: %.200q", err.Error())
 	case semantic.JSONPointer == "":
-		return errors.New(`expected an object such as {"key": "...", "value": "..."}`)
+		return errors.New(`expected an object such as {"key": "...", "value": "..."} on each line, with no enclosing array`)
 	case semantic.JSONKind == '"':
 		return fmt.Errorf("%q is not standard base64 with padding", semantic.JSONPointer.LastToken())
 	default:

@@ -46,9 +46,10 @@ func TestReaderCountsEveryLineAndCopiesRejectedOnes(t *testing.T) {
 
 func TestParseRejectsWhatItCouldOnlyGuess(t *testing.T) {
 	for line, expected := range map[string]string{
-		`{"key":"a"}`:                                    `"value" and "value_base64"`,
-		`{"key":"a","value":null}`:                       `"value" and "value_base64"`,
-		`{"Key":"a","value":""}`:                         `"key" and "key_base64"`,
+		`{"key":"a"}`:              `"value" and "value_base64"`,
+		"{}\r{}\r":                 "CR alone",
+		`{"key":"a","value":null}`: `"value" and "value_base64"`,
+		`{"Key":"a","value":""}`:   `"key" and "key_base64"`,
 		`{"key":"a","key_base64":"YQ==","value":""}`:     `"key" and "key_base64"`,
 		`{"key":"a","value":{"x":1}}`:                    `"value" must be a string`,
 		`{"key":"a","value_base64":"!"}`:                 `"value_base64" is not standard base64`,

@@ -15,6 +15,7 @@ const (
 	ImportPath     = "/v1/import"
 	ShardsPath     = "/v1/shards"
 	ScanPath       = "/v1/shards/scan"
+	VersionPath    = "/v1/shards/version"
 	GenerationPath = "/v1/shards/generation"
 )
 
@@ -42,6 +43,11 @@ type ShardsResponse struct {
 	ShardCount int    `json:"shard_count"`
 	// TokenPrefix is the key prefix to which the request's token is limited.
 	TokenPrefix []byte `json:"token_prefix_base64,omitempty"`
+}
+
+// VersionResponse is the body of GET /v1/shards/version.
+type VersionResponse struct {
+	Version uint64 `json:"version,string"`
 }
 
 // ImportResponse is the body of a successful POST /v1/import.

@@ -7,7 +7,7 @@ type ScanRequest struct {
 	Shard  wire.ShardID
 	Prefix string
 	Start  string
-	// Limit is the greatest number of entries to return. It must be positive.
+	// Limit is the greatest number of entries to return. With zero, the result has only Version.
 	Limit         int
 	IncludeValues bool
 	// IsForRestore accepts a shard that is being restored, and so may lack keys.
@@ -20,6 +20,8 @@ type ScanResult struct {
 	Entries []ScanEntry
 	// NextStart continues the scan. It is empty when the scan is complete.
 	NextStart string
+	// Version is less than the version of every later write in the shard.
+	Version wire.Version
 }
 
 // ScanEntry is a key that exists. Its holders reveal placement, so only administrators may see them.
@@ -50,6 +52,8 @@ type ImportRequest struct {
 	TokenHash wire.Digest
 	// Origin.Age shortens no timeout, because each page has its own.
 	Origin Origin
+	// MaxVersion, unless zero, skips the keys that have a greater version.
+	MaxVersion wire.Version
 	// RestoreGeneration is zero for open shards, and otherwise names their restore. It needs the admin role.
 	RestoreGeneration wire.Generation
 	// IsDelete deletes the keys of Entries.

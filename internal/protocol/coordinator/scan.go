@@ -50,13 +50,17 @@ func (c *Coordinator) scanPage(operation pstore.Operation, request api.ScanReque
 			finish(api.ScanResult{}, err)
 			return
 		}
+		if request.Limit == 0 {
+			finish(api.ScanResult{Version: view.Version}, nil)
+			return
+		}
 		c.objects.LoadView(operation, view, func(records []wire.Record, _ []*wire.Reference, err error) {
 			if err != nil {
 				finish(api.ScanResult{}, err)
 				return
 			}
 			records, nextStart := selectRecords(request, records, view.End)
-			result := api.ScanResult{Entries: describeRecords(records, view), NextStart: nextStart}
+			result := api.ScanResult{Entries: describeRecords(records, view), NextStart: nextStart, Version: view.Version}
 			rpc.RunParallel(len(records), scanParallelism, func(index int, done func(error)) {
 				switch record := &records[index]; {
 				case !request.IncludeValues:

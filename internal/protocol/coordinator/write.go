@@ -144,7 +144,8 @@ func (w *write) computeFingerprint() uint64 {
 func (w *write) propose() {
 	c, command := w.coordinator, w.command
 	command.Fingerprint, w.hasProposed = w.computeFingerprint(), true
-	c.groups.Propose(w.operation.Shard, wire.ClassWrite, wire.Command{Write: &command}, w.operation.Deadline, func(result wire.Result, err error) {
+	proposal := wire.Command{Write: &command, Token: wire.GetTokenTag(w.request.TokenHash)}
+	c.groups.Propose(w.operation.Shard, wire.ClassWrite, proposal, w.operation.Deadline, func(result wire.Result, err error) {
 		if w.restartCount++; err != nil || w.restartCount > maxWriteRestarts {
 			w.abort(api.ErrUnavailable)
 			return
@@ -200,7 +201,7 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 			done(unknown, err)
 			return
 		}
-		command := wire.Command{Cancel: &wire.Cancel{ID: request.ID, Key: request.Key}}
+		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Cancel: &wire.Cancel{ID: request.ID, Key: request.Key}}
 		c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, command, deadline, func(result wire.Result, err error) {
 			if err != nil {
 				done(unknown, err)

@@ -7,7 +7,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// A shard at either limit refuses writes until a flush or the write ID floor makes room.
+// A shard at either limit refuses writes until a flush or the write ID floor makes room. A quota
+// refuses a token earlier.
 const (
 	MaxRecentSize  = 16 << 20
 	MaxResultCount = 1 << 20
@@ -36,22 +37,25 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	if err != nil {
 		return Effect{Result: wire.Result{Status: wire.StatusMalformed}}
 	}
-	effect := Effect{Nonce: command.Nonce}
+	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.Len(), s.recentSize
 	s.storeReceipts(command.Receipts...)
 	s.applyPageCopies(command.PageCopies)
 	switch {
 	case command.Write != nil:
-		effect.Result, effect.Superseded = s.applyWrite(command.Write)
+		effect.Result, effect.Superseded = s.applyWrite(command.Write, command.Token)
 	case command.Cancel != nil:
-		effect.Result = s.applyCancel(command.Cancel)
+		effect.Result = s.applyCancel(command.Cancel, command.Token)
 	case command.Swap != nil:
-		effect.Result.Status = s.applySwapOnce(command.Swap)
+		effect.Result.Status = s.applySwapOnce(command.Swap, command.Token)
 	case command.Floors != nil:
 		s.applyFloors(command.Floors)
 	case command.Catalog != nil:
 		effect.Result = s.applyCatalogChange(command.Catalog)
 	case command.Seal != nil:
 		effect.Result.Status = s.applySeal(command.Seal)
+	}
+	if command.Token != 0 {
+		s.chargeToken(command.Token, resultCount, recentSize)
 	}
 	return effect
 }
@@ -80,7 +84,7 @@ func getResult(record wire.WriteRecord) wire.Result {
 	return wire.Result{Status: record.Status, Version: record.Version}
 }
 
-func (s *State) applyWrite(write *wire.Write) (wire.Result, *wire.Reference) {
+func (s *State) applyWrite(write *wire.Write, token wire.TokenTag) (wire.Result, *wire.Reference) {
 	// This precedes the write ID, so that a revoked token cannot read a recorded result.
 	if write.CatalogVersion < s.Floors.CatalogVersion {
 		return wire.Result{Status: wire.StatusCatalogOutdated}, nil
@@ -99,7 +103,7 @@ func (s *State) applyWrite(write *wire.Write) (wire.Result, *wire.Reference) {
 		return wire.Result{Status: wire.StatusRestoring}, nil
 	case record.Value != nil && record.Value.Epoch < s.Watermark:
 		return wire.Result{Status: wire.StatusBelowWatermark}, nil
-	case s.recentSize >= MaxRecentSize || s.results.Len() >= MaxResultCount:
+	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.hasRoomForResult(token):
 		return wire.Result{Status: wire.StatusFull}, nil
 	}
 	if !write.Condition.IsUnconditional() {
@@ -122,12 +126,12 @@ func (s *State) applyWrite(write *wire.Write) (wire.Result, *wire.Reference) {
 	return s.recordResult(outcome), nil
 }
 
-func (s *State) applyCancel(cancel *wire.Cancel) wire.Result {
+func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Result {
 	id := scopeWriteID(cancel.ID, cancel.Key)
 	if recorded, isSettled := s.findResult(id); isSettled {
 		return getResult(recorded)
 	}
-	if s.results.Len() >= MaxResultCount {
+	if !s.hasRoomForResult(token) {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	return s.recordResult(wire.WriteRecord{ID: id, Status: wire.StatusCancelled})
@@ -177,7 +181,7 @@ func (s *State) applyFloors(floors *wire.Floors) {
 
 // applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
 // so a duplicate of a swap that was applied must never look rejected, nor the reverse.
-func (s *State) applySwapOnce(swap *wire.Swap) wire.Status {
+func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag) wire.Status {
 	if len(swap.NewPages) == 0 || len(swap.OldSeeds) == 0 {
 		return wire.StatusMalformed
 	}
@@ -189,6 +193,10 @@ func (s *State) applySwapOnce(swap *wire.Swap) wire.Status {
 		if recorded, isSettled := s.findResult(id); isSettled {
 			return recorded.Status
 		}
+	}
+	// An import of format version 1 has no token, and had no limit.
+	if token != 0 && !s.hasRoomForResult(token) {
+		return wire.StatusFull
 	}
 	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap)}).Status
 }

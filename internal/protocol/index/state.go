@@ -26,11 +26,13 @@ type State struct {
 	// Successor is not nil once the group is sealed.
 	Successor *wire.Descriptor
 
-	pages      *btree.Map[string, *wire.Page]
-	recent     *btree.Map[string, *wire.Record]
-	results    *btree.BTreeG[wire.WriteRecord]
-	recentSize int
-	receipts   []uint64
+	pages       *btree.Map[string, *wire.Page]
+	recent      *btree.Map[string, *wire.Record]
+	results     *btree.BTreeG[wire.WriteRecord]
+	recentSize  int
+	resultQuota quota
+	recentQuota quota
+	receipts    []uint64
 	// itemHashSum is the sum of hashItem over pages, recent, results and receipts.
 	itemHashSum    uint64
 	encodingBuffer []byte
@@ -76,7 +78,7 @@ func LoadState(snapshot *wire.State) (*State, error) {
 func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Floors: snapshot.Floors,
-		Watermark: snapshot.Watermark, Successor: snapshot.Successor,
+		Watermark: snapshot.Watermark, Successor: snapshot.Successor, resultQuota: snapshot.ResultCharges, recentQuota: snapshot.RecentCharges,
 		pages:  new(btree.Map[string, *wire.Page]),
 		recent: new(btree.Map[string, *wire.Record]),
 		results: btree.NewBTreeGOptions(func(first, second wire.WriteRecord) bool {
@@ -99,9 +101,12 @@ func newState(snapshot *wire.State) *State {
 	return state
 }
 
-// getHeader returns the fields of a snapshot that have a constant size.
+// getHeader returns the fields of a snapshot that have a small, bounded size.
 func (s *State) getHeader() *wire.State {
-	return &wire.State{Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark}
+	return &wire.State{
+		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark,
+		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota,
+	}
 }
 
 // GetSnapshot returns the state in the form that is sent and stored.

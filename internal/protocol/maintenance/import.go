@@ -76,7 +76,7 @@ func (m *Maintainer) Import(request api.ImportRequest, authorize func(isRetry bo
 func (t *shardImport) cancelAttempts(ids []wire.WriteID) {
 	m := t.maintainer
 	rpc.RunParallel(len(ids), importParallelism, func(position int, done func(error)) {
-		command := wire.Command{Cancel: &wire.Cancel{ID: ids[position]}}
+		command := wire.Command{Token: wire.GetTokenTag(t.request.TokenHash), Cancel: &wire.Cancel{ID: ids[position]}}
 		m.groups.Propose(t.shard, wire.ClassMaintenance, command, m.newOperation(t.shard).Deadline, func(result wire.Result, err error) {
 			if err == nil && result.Status != wire.StatusCancelled && result.Status != wire.StatusIDExpired {
 				err = api.ErrUnavailable
@@ -108,6 +108,7 @@ func (t *shardImport) importNextPage() {
 				return
 			}
 			r.swap.CatalogVersion, r.swap.ImportID, r.parallelism = catalogVersion, t.request.ID, importParallelism
+			r.token = wire.GetTokenTag(t.request.TokenHash)
 			t.commitEntries(r, entries)
 		})
 	})
@@ -158,6 +159,12 @@ func (t *shardImport) selectEntries(records []wire.Record, entries []importEntry
 		switch {
 		case !exists:
 			counts.CreatedCount++
+		case t.request.MaxVersion != 0 && records[current].Version > t.request.MaxVersion:
+			// An equal value is normally that of an earlier attempt.
+			if hasValue(&records[current], entry.Value) {
+				counts.StoredCount++
+			}
+			continue
 		case t.request.IfAbsent:
 			continue
 		case !hasValue(&records[current], entry.Value):

@@ -80,6 +80,8 @@ type rewrite struct {
 	superseded  []*wire.Reference
 	swap        wire.Swap
 	parallelism int
+	// token is set for an import.
+	token wire.TokenTag
 	// freesSpace reports that the records from recent are smaller than the values that they replace.
 	freesSpace bool
 }
@@ -187,13 +189,15 @@ func (r *rewrite) commitPages(done func(error)) {
 			done(err)
 			return
 		}
-		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Swap: &r.swap}, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
+		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Swap: &r.swap, Token: r.token}, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
 			switch {
 			case err != nil:
 			case result.Status == wire.StatusCancelled:
 				err = api.ErrWriteCancelled
 			case result.Status == wire.StatusIDExpired:
 				err = api.ErrWriteIDExpired
+			case result.Status == wire.StatusFull:
+				err = api.ErrShardFull
 			case result.Status != wire.StatusApplied:
 				err = errSwapRejected
 			default:

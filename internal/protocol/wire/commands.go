@@ -21,6 +21,8 @@ type Command struct {
 	// PageCopies is set in place of a pointer. Receipts may accompany any command.
 	PageCopies []PageCopies
 	Receipts   []Receipt
+	// Token, unless zero, is charged with the results and the records that the command adds.
+	Token TokenTag
 }
 
 // Write stores Record, under a version that the state machine assigns.

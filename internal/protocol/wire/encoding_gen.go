@@ -564,6 +564,63 @@ func (z CatalogRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Charge) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Token))
+	o = msgp.AppendUint32(o, z.Amount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Charge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+			z.Token = TokenTag(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Amount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Amount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Charge) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Checkpoint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -763,8 +820,8 @@ func (z *ClusterID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Nonce)
 	if z.Write == nil {
 		o = msgp.AppendNil(o)
@@ -834,6 +891,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint16(o, uint16(z.Receipts[za0003].Node))
 		o = msgp.AppendUint64(o, z.Receipts[za0003].Sequence)
 	}
+	o = msgp.AppendUint64(o, uint64(z.Token))
 	return
 }
 
@@ -1066,6 +1124,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+			z.Token = TokenTag(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1115,7 +1185,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0002 := range z.PageCopies {
 		s += z.PageCopies[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -6289,8 +6359,8 @@ func (z *ShardStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -6339,6 +6409,20 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
 	for za0004 := range z.Receipts {
 		o = msgp.AppendUint64(o, z.Receipts[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ResultCharges)))
+	for za0005 := range z.ResultCharges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.ResultCharges[za0005].Token))
+		o = msgp.AppendUint32(o, z.ResultCharges[za0005].Amount)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecentCharges)))
+	for za0006 := range z.RecentCharges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, uint64(z.RecentCharges[za0006].Token))
+		o = msgp.AppendUint32(o, z.RecentCharges[za0006].Amount)
 	}
 	return
 }
@@ -6533,6 +6617,108 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ResultCharges")
+			return
+		}
+		if cap(z.ResultCharges) >= int(zb0010) {
+			z.ResultCharges = (z.ResultCharges)[:zb0010]
+		} else {
+			z.ResultCharges = make([]Charge, zb0010)
+		}
+		for za0005 := range z.ResultCharges {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ResultCharges", za0005)
+				return
+			}
+			for zb0011 > 0 {
+				{
+					var zb0012 uint64
+					zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ResultCharges", za0005, "Token")
+						return
+					}
+					z.ResultCharges[za0005].Token = TokenTag(zb0012)
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				z.ResultCharges[za0005].Amount, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ResultCharges", za0005, "Amount")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecentCharges")
+			return
+		}
+		if cap(z.RecentCharges) >= int(zb0013) {
+			z.RecentCharges = (z.RecentCharges)[:zb0013]
+		} else {
+			z.RecentCharges = make([]Charge, zb0013)
+		}
+		for za0006 := range z.RecentCharges {
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecentCharges", za0006)
+				return
+			}
+			for zb0014 > 0 {
+				{
+					var zb0015 uint64
+					zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "RecentCharges", za0006, "Token")
+						return
+					}
+					z.RecentCharges[za0006].Token = TokenTag(zb0015)
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				z.RecentCharges[za0006].Amount, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecentCharges", za0006, "Amount")
+					return
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				for ; zb0014 > 0; zb0014-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6564,7 +6750,7 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Successor.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.ResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.RecentCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size))
 	return
 }
 
@@ -7020,6 +7206,34 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TokenTag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TokenTag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = TokenTag(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TokenTag) Msgsize() (s int) {
+	s = msgp.Uint64Size
 	return
 }
 

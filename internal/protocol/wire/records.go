@@ -132,4 +132,7 @@ type State struct {
 	Successor *Descriptor
 	// Receipts has the sequence of the newest committed receipt of each node, indexed by its ID.
 	Receipts []uint64
+	// ResultCharges and RecentCharges are empty while Results and Recent are below half of their limits.
+	ResultCharges []Charge
+	RecentCharges []Charge
 }

@@ -26,10 +26,11 @@ type bulkRoute struct {
 
 // bulkRoutes is indexed by path, then by method.
 var bulkRoutes = map[string]map[string]bulkRoute{
-	publicapi.ShardsPath: {http.MethodGet: {"other", listRoles, nil, (*publicHandler).serveShards}},
-	publicapi.KeysPath:   {http.MethodGet: {"list", listRoles, []string{"prefix", "after", "limit"}, (*publicHandler).serveKeys}},
-	publicapi.ScanPath:   {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values", "restore"}, (*publicHandler).serveScan}},
-	publicapi.ImportPath: {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "id", "cancel", "key", "restore", "delete"}, (*publicHandler).serveImport}},
+	publicapi.ShardsPath:  {http.MethodGet: {"other", listRoles, nil, (*publicHandler).serveShards}},
+	publicapi.KeysPath:    {http.MethodGet: {"list", listRoles, []string{"prefix", "after", "limit"}, (*publicHandler).serveKeys}},
+	publicapi.ScanPath:    {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values", "restore"}, (*publicHandler).serveScan}},
+	publicapi.VersionPath: {http.MethodGet: {"scan", listRoles, []string{"shard"}, (*publicHandler).serveVersion}},
+	publicapi.ImportPath:  {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "max_version", "id", "cancel", "key", "restore", "delete"}, (*publicHandler).serveImport}},
 	publicapi.GenerationPath: {
 		http.MethodGet:  {"other", wire.RoleAdmin | wire.RoleBackup, []string{"shard"}, (*publicHandler).serveGeneration},
 		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "generation", "time", "restore"}, (*publicHandler).serveStartGeneration},

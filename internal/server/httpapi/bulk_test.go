@@ -101,6 +101,13 @@ func TestImportCountsEachKeyAgainstTokenRate(t *testing.T) {
 		expectBody(`{"processed_count":2,"stored_count":2,"skipped_count":0,"created_count":0,"overwritten_count":0}` + "\n")
 }
 
+func TestImportCountsCancelledIDsAgainstTokenRate(t *testing.T) {
+	f := startFixture(t, Config{})
+	target := "/v1/import?cancel=" + strings.Repeat(publicapi.NewWriteID().String()+",", publicapi.MaxCancelIDs)
+	f.send(http.MethodPost, target, encodeKeys("newsroom/a"), prefixedTokenLine, entriesHeader).expectStatus(http.StatusOK)
+	f.send(http.MethodPost, target, encodeKeys("newsroom/a"), prefixedTokenLine, entriesHeader).expectProblem(publicapi.ErrRateLimited, "")
+}
+
 func TestStartGenerationValidatesFloors(t *testing.T) {
 	f, now := startFixture(t, Config{}), time.Now()
 	current := publicapi.GetClockGeneration(now)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -34,6 +35,12 @@ func (handler *publicHandler) serveImport(request *request, token wire.Token, qu
 	}
 	if query.values.Has("restore") || template.IsDelete {
 		template.RestoreGeneration = wire.Generation(query.getPositiveInteger("restore", publicapi.MaxGeneration))
+	}
+	if query.values.Has("max_version") {
+		version, err := strconv.ParseUint(query.values.Get("max_version"), 10, 64)
+		if template.MaxVersion = wire.Version(version); err != nil || version == 0 {
+			query.recordMalformed("max_version must be a version")
+		}
 	}
 	key := query.getKey("key")
 	switch {
@@ -84,7 +91,11 @@ func readImportEntries(request *request, token wire.Token, key string) ([]entryc
 // importEntries stores a prefix of entries that is not empty, unless entries is. It sets step.Entries.
 func (handler *publicHandler) importEntries(origin origin, entries []entrycodec.Entry, step api.ImportRequest, token wire.Token) (publicapi.ImportResponse, *publicapi.Problem) {
 	var total publicapi.ImportResponse
-	deadline := time.Now().Add(importDuration)
+	status, err := handler.node.getCachedStatus()
+	if err != nil {
+		return total, getProblem(err)
+	}
+	deadline, isCharged := time.Now().Add(importDuration), map[wire.ShardID]bool{}
 	for stepSize := firstImportStepSize; len(entries) > 0; {
 		startedAt := time.Now()
 		if stepSize = min(stepSize, len(entries)); token.RateLimit > 0 {
@@ -103,6 +114,11 @@ func (handler *publicHandler) importEntries(origin origin, entries []entrycodec.
 		for index, entry := range entries[:stepSize] {
 			// A cached value would otherwise keep the whole body in memory.
 			step.Entries[index] = api.ImportEntry{Key: entry.Key, Value: bytes.Clone(entry.Value)}
+			// Each shard records a result for each cancelled ID, as it does for a write.
+			if shard := wire.GetShard(entry.Key, status.ShardCount); !isCharged[shard] {
+				isCharged[shard] = true
+				handler.tokenRates.chargeWrites(token, startedAt, len(step.CancelIDs))
+			}
 		}
 		// There is no timeout here: the admission must last as long as the operation does.
 		result, err := api.Call(handler.node.lifetime, handler.node.backend, func(operations api.Operations, done func(api.ImportResult, error)) {
@@ -125,8 +141,9 @@ func (handler *publicHandler) importEntries(origin origin, entries []entrycodec.
 
 // getImportProblem never reports a step that has started as refused for load: it may still commit a page.
 func getImportProblem(err error) *publicapi.Problem {
-	if problem := getProblem(err); problem.Status < http.StatusInternalServerError || errors.Is(err, api.ErrRestoring) {
+	problem := getProblem(err)
+	if problem.Status < http.StatusInternalServerError || errors.Is(err, api.ErrRestoring) {
 		return problem
 	}
-	return publicapi.ErrOutcomeUnknown
+	return publicapi.ErrOutcomeUnknown.WithDetail("%s", problem.Title)
 }

@@ -30,6 +30,15 @@ func (handler *publicHandler) serveScan(request *request, token wire.Token, quer
 	})
 }
 
+// serveVersion handles GET /v1/shards/version.
+func (handler *publicHandler) serveVersion(request *request, token wire.Token, query *queryParameters) response {
+	scan := api.ScanRequest{Shard: handler.getShardParameter(query)}
+	return handler.runAdmittedScan(token, query, func() response {
+		result, err := handler.scanShard(request.origin, scan)
+		return newResultResponse(publicapi.VersionResponse{Version: uint64(result.Version)}, err)
+	})
+}
+
 // runAdmittedScan calls serve if query is valid, and holds an admission until its response is sent.
 func (handler *publicHandler) runAdmittedScan(token wire.Token, query *queryParameters, serve func() response) response {
 	switch {

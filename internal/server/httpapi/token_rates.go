@@ -31,9 +31,17 @@ func newTokenRates() *tokenRates {
 }
 
 func (rates *tokenRates) allowWrites(token wire.Token, now time.Time, count int) bool {
-	if token.RateLimit == 0 {
-		return true
+	return token.RateLimit == 0 || rates.getLimiter(token).AllowN(now, count)
+}
+
+// chargeWrites delays the token's later writes. count may exceed the burst.
+func (rates *tokenRates) chargeWrites(token wire.Token, now time.Time, count int) {
+	for burst := int(token.RateLimit); burst > 0 && count > 0; count -= burst {
+		rates.getLimiter(token).ReserveN(now, min(count, burst))
 	}
+}
+
+func (rates *tokenRates) getLimiter(token wire.Token) *rate.Limiter {
 	key := tokenRate{hash: token.Hash, limit: token.RateLimit}
 	limiter, isCached := rates.limiters.Get(key)
 	if !isCached {
@@ -42,7 +50,7 @@ func (rates *tokenRates) allowWrites(token wire.Token, now time.Time, count int)
 			limiter = previous
 		}
 	}
-	return limiter.AllowN(now, count)
+	return limiter
 }
 
 func newRateLimitProblem(token wire.Token) *publicapi.Problem {
