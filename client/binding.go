@@ -1,8 +1,9 @@
 package client
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
-	"strconv"
 	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
@@ -32,8 +33,8 @@ func (binding *clusterBinding) getID() string {
 	return ""
 }
 
-// checkResponse refuses the answer of another cluster, and a value of which a proxy has changed the length.
-func (binding *clusterBinding) checkResponse(request *fasthttp.Request, response *fasthttp.Response) error {
+// checkResponse refuses the answer of another cluster.
+func (binding *clusterBinding) checkResponse(response *fasthttp.Response) error {
 	if isRefusalWithoutAnswer(response) && len(response.Body()) == 0 || response.StatusCode() == fasthttp.StatusMisdirectedRequest {
 		return nil
 	}
@@ -46,8 +47,29 @@ func (binding *clusterBinding) checkResponse(request *fasthttp.Request, response
 	if expected := binding.getID(); string(clusterID) != expected {
 		return fmt.Errorf("the response is from cluster %q, expected %s", clusterID, expected)
 	}
-	if size := response.Header.Peek(publicapi.SizeHeader); size != nil && request.Header.IsGet() && string(size) != strconv.Itoa(len(response.Body())) {
-		return fmt.Errorf("the value has %d bytes, expected %q", len(response.Body()), size)
-	}
 	return nil
+}
+
+var errMismatchedResponse = errors.New("the response lacks the request's " + publicapi.RequestIDHeader + ": a proxy may have removed the header or repeated a response")
+
+// checkRequestID lets a response without the request's ID say nothing about a key or about a write's outcome.
+func checkRequestID(request *fasthttp.Request, response *fasthttp.Response) error {
+	if bytes.Equal(response.Header.Peek(publicapi.RequestIDHeader), request.Header.Peek(publicapi.RequestIDHeader)) {
+		return nil
+	}
+	if isRefusalWithoutAnswer(response) {
+		response.ResetBody()
+		return nil
+	}
+	return fmt.Errorf("HTTP status %d: %w", response.StatusCode(), errMismatchedResponse)
+}
+
+// isRefusalWithoutAnswer reports the error of a proxy, or one that a node may send before it has read the request.
+func isRefusalWithoutAnswer(response *fasthttp.Response) bool {
+	switch string(response.Header.Peek(publicapi.ProblemHeader)) {
+	case "", publicapi.ErrOverloaded.Type, publicapi.ErrHeaderTooLarge.Type, publicapi.ErrMalformedRequest.Type:
+		return response.StatusCode() >= fasthttp.StatusBadRequest
+	default:
+		return false
+	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -70,7 +71,8 @@ func (client *Client) sendQuery(ctx context.Context, method, path string, query 
 
 // sendBulk tries one node after another, until one gives a final answer or ctx ends.
 func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
-	call := &call{client: client, ctx: ctx, timer: time.NewTimer(0), replies: make(chan *reply, maxPendingBulkAttempts)}
+	call := client.newCall(ctx)
+	call.timer.Reset(0)
 	defer call.stop()
 	for retryDelay := minBulkRetryDelay; ctx.Err() == nil && client.lifetime.Err() == nil; {
 		select {
@@ -90,7 +92,7 @@ func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
 				return reply.problem
 			}
 			call.lastFailure = reply
-			call.timer.Reset(addJitter(retryDelay))
+			call.timer.Reset(retryDelay - rand.N(retryDelay/5))
 			retryDelay = min(2*retryDelay, maxBulkRetryDelay)
 		case <-ctx.Done():
 		}
@@ -108,19 +110,21 @@ func (call *call) startBulkAttempt(bulk bulkRequest) error {
 	if err != nil {
 		return err
 	}
-	endpoints, now := *call.client.endpoints.Load(), time.Now()
-	attempt := &reply{request: request, startedAt: now, endpoint: pickEndpoint(endpoints, request, now, func(candidate *endpoint) bool {
-		return previous == nil || len(endpoints) == 1 || candidate != previous.endpoint
-	})}
-	call.attempts = append(call.attempts, attempt)
-	call.pendingCount++
+	client := call.client
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	url, _ := client.selector.DrawNode(client.getTime(), func(url string) bool {
+		return previous == nil || len(client.list.urls) == 1 || url != previous.endpoint.url
+	})
+	attempt := call.addAttempt(client.getEndpoint(url), request)
 	go func() {
-		attempt.endpoint.send(attempt, bulkAttemptTimeout)
+		call.runAttempt(attempt, bulkAttemptTimeout)
 		// A node that refuses bulk requests for load still admits reads and writes.
-		if attempt.retryAfter == 0 {
-			attempt.updateHealth(time.Now(), bulkAttemptTimeout)
+		if attempt.networkError != nil {
+			client.mutex.Lock()
+			defer client.mutex.Unlock()
+			client.selector.RecordLoss(url, client.getTime())
 		}
-		call.replies <- attempt
 	}()
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package client is the Go client of shiftkv. It spreads requests over all nodes, hedges around the ones
+// Package client is the Go client of shiftkv. It keeps to a few random nodes, hedges around the ones
 // that do not answer, and reports the outcome of every write as saved, failed or unknown.
 package client
 
@@ -6,17 +6,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"net"
-	"net/http"
 	"net/netip"
 	"strings"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
 // Limits on what a cluster stores, in bytes.
@@ -25,12 +24,18 @@ const (
 	MaxValueSize = 1 << 20
 )
 
-// Config configures a Client. Only Endpoints is required.
+// Config configures a Client. It needs either EndpointList or Endpoints.
 type Config struct {
-	// Endpoints are the public URLs of the nodes. List all of them, or call RefreshEndpoints.
+	// EndpointList names the cluster and all of its nodes. The client refreshes it in the background.
+	EndpointList *EndpointList
+	// EndpointCacheFile, unless empty, keeps the refreshed list for the next start.
+	EndpointCacheFile string
+	// DisableEndpointRefresh leaves EndpointList as it is, for nodes that are reached at other URLs than their public ones.
+	DisableEndpointRefresh bool
+	// Endpoints are the URLs of nodes or proxies. Only RefreshEndpoints changes them.
 	Endpoints []string
-	// ClusterID names the only cluster whose answers count. The default is the ID in Token. With neither, the client
-	// keeps to the first cluster that answers.
+	// ClusterID names the only cluster whose answers count. The default is the ID in EndpointList, or in Token. With
+	// none, the client keeps to the first cluster that answers.
 	ClusterID string
 	// Token is the secret that authorizes writes. Reads never send it.
 	Token string
@@ -44,14 +49,11 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// DisableKeepAlives opens a new connection for every attempt.
 	DisableKeepAlives bool
-	// DisableCongestionControl removes the limit on attempts in progress. It is off because such a client prolongs
-	// an overload. The harness's attacker needs it (journal/release-review.md).
-	DisableCongestionControl bool
 }
 
 // Counters count events since the client was created.
 type Counters struct {
-	// Reads counts calls of Get, GetIfChanged, Head and RefreshEndpoints.
+	// Reads counts calls of Get, GetIfChanged, Head and RefreshEndpoints, and the batches of GetMany.
 	Reads uint64
 	// Writes counts calls of Put, Delete and Resolve.
 	Writes uint64
@@ -63,23 +65,38 @@ type Counters struct {
 	Retries uint64
 }
 
-// Client is safe for concurrent use. Share one in a process: it learns which nodes are silent.
+// Client is safe for concurrent use. Share one in a process: it keeps connections, and learns which nodes answer.
 type Client struct {
-	config        Config
-	lifetime      context.Context
-	cancel        context.CancelFunc
-	endpoints     atomic.Pointer[[]*endpoint]
-	cluster       clusterBinding
-	refreshMutex  sync.Mutex
-	reads, writes trafficClass
+	config    Config
+	createdAt time.Time
+	lifetime  context.Context
+	cancel    context.CancelFunc
+	cluster   clusterBinding
 
-	attemptCount, hedgeCount, retryCount atomic.Uint64
+	// mutex guards the remaining fields, and the policy of each call.
+	mutex         sync.Mutex
+	list          *EndpointList
+	selector      *hedging.Selector
+	reads, writes hedging.Class
+	// endpoints has only the URLs that were used.
+	endpoints    map[string]*endpoint
+	counters     Counters
+	refreshAt    time.Duration
+	refreshTimer *time.Timer
 }
 
-// New returns a client for the nodes in config. It opens no connection.
-func New(config Config) (*Client, error) {
+// New opens no connection and starts no goroutine. With an EndpointList, its cost does not depend on the number of nodes.
+func New(config Config) (client *Client, err error) {
 	if strings.ContainsFunc(config.Token, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return nil, errors.New("the token must contain only visible ASCII characters")
+	}
+	list := config.EndpointList
+	if list == nil {
+		if list, err = NewEndpointList("", config.Endpoints); err != nil {
+			return nil, err
+		}
+	} else if len(config.Endpoints) > 0 {
+		return nil, errors.New("set either EndpointList or Endpoints, not both")
 	}
 	if config.DialContext == nil {
 		// TCP keep-alive probes cost system calls on every connection, and every attempt has a deadline.
@@ -89,16 +106,21 @@ func New(config Config) (*Client, error) {
 		}
 		config.DialContext = dialer.DialContext
 	}
-	client := &Client{config: config, reads: newTrafficClass(&readSchedule), writes: newTrafficClass(&writeSchedule)}
-	if err := client.cluster.setID(cmp.Or(config.ClusterID, publicapi.GetTokenClusterID(config.Token))); err != nil {
+	client = &Client{
+		config: config, createdAt: time.Now(), list: list, endpoints: map[string]*endpoint{},
+		selector: hedging.NewSelector(list.urls, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		reads:    hedging.NewReadClass(), writes: hedging.NewWriteClass(),
+	}
+	if err := client.cluster.setID(cmp.Or(config.ClusterID, list.clusterID, publicapi.GetTokenClusterID(config.Token))); err != nil {
 		return nil, err
+	}
+	if err := client.checkList(list); err != nil {
+		return nil, err
+	}
+	if config.EndpointCacheFile != "" {
+		client.loadCachedList()
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
-	client.endpoints.Store(new([]*endpoint))
-	if err := client.setEndpoints(config.Endpoints); err != nil {
-		client.cancel()
-		return nil, err
-	}
 	return client, nil
 }
 
@@ -106,83 +128,30 @@ func New(config Config) (*Client, error) {
 // at their deadlines.
 func (client *Client) Close() {
 	client.cancel()
-	for _, endpoint := range *client.endpoints.Load() {
-		endpoint.close()
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.refreshTimer != nil {
+		client.refreshTimer.Stop()
+	}
+	for _, endpoint := range client.endpoints {
+		endpoint.pool.close()
 	}
 }
 
 // GetCounters returns the current counters.
 func (client *Client) GetCounters() Counters {
-	return Counters{
-		Reads:    client.reads.callCount.Load(),
-		Writes:   client.writes.callCount.Load(),
-		Attempts: client.attemptCount.Load(),
-		Hedges:   client.hedgeCount.Load(),
-		Retries:  client.retryCount.Load(),
-	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	return client.counters
 }
 
-// GetEndpoints returns the URLs that the client uses now.
-func (client *Client) GetEndpoints() []string {
-	var urls []string
-	for _, endpoint := range *client.endpoints.Load() {
-		urls = append(urls, endpoint.url)
-	}
-	return urls
-}
+// getTime is the clock of the policy.
+func (client *Client) getTime() time.Duration { return time.Since(client.createdAt) }
 
-// RefreshEndpoints replaces the endpoints with the list that a node reports. After an error they are
-// unchanged.
-func (client *Client) RefreshEndpoints(ctx context.Context) error {
-	var list publicapi.EndpointsResponse
-	_, err := client.read(ctx, &request{method: http.MethodGet, target: publicapi.EndpointsPath}, func(reply *reply) bool {
-		return reply.status == http.StatusOK && json.Unmarshal(reply.body, &list) == nil
-	})
-	if err != nil {
-		return err
+// getEndpoint needs the mutex.
+func (client *Client) getEndpoint(url string) *endpoint {
+	if client.endpoints[url] == nil {
+		client.endpoints[url] = newEndpoint(client, url)
 	}
-	return client.setEndpoints(list.Endpoints)
-}
-
-// setEndpoints keeps the connections and the health of the endpoints that remain.
-func (client *Client) setEndpoints(urls []string) error {
-	if len(urls) == 0 {
-		return errors.New("the list of endpoints is empty")
-	}
-	client.refreshMutex.Lock()
-	defer client.refreshMutex.Unlock()
-	removed := make(map[string]*endpoint)
-	for _, endpoint := range *client.endpoints.Load() {
-		removed[endpoint.url] = endpoint
-	}
-	var endpoints []*endpoint
-	isListed := make(map[string]bool)
-	for _, text := range urls {
-		base, err := publicapi.ParseBaseURL(text)
-		if err == nil && client.config.Token != "" && !client.config.AllowPlaintextTokens {
-			err = publicapi.CheckTokenTransport(base)
-		}
-		if err != nil {
-			return fmt.Errorf("invalid endpoint: %w", err)
-		}
-		url := base.String()
-		if isListed[url] {
-			continue
-		}
-		isListed[url] = true
-		endpoint := removed[url]
-		if endpoint == nil {
-			endpoint = newEndpoint(client.lifetime, base, &client.config)
-			endpoint.cluster = &client.cluster
-		}
-		endpoint.endpointCount.Store(int64(len(urls)))
-		endpoint.pool.SetMaxConns(min(max(connectionBudget/len(urls), minConnections), maxConnections))
-		delete(removed, url)
-		endpoints = append(endpoints, endpoint)
-	}
-	client.endpoints.Store(&endpoints)
-	for _, endpoint := range removed {
-		endpoint.close()
-	}
-	return nil
+	return client.endpoints[url]
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -53,6 +54,21 @@ func TestOperationsAgainstTheServer(t *testing.T) {
 		expectError(err, nil)
 		_, err = client.Get(ctx, key)
 		expectError(err, ErrNotFound)
+	}
+	// These keys exceed both limits of one batch. Every second one is absent, and the last repeats the first.
+	var keys []string
+	for index := range 80 {
+		if keys = append(keys, strings.Repeat("\xff", 1+index*index/8)+strconv.Itoa(index)); index%2 == 0 {
+			_, err = client.Put(ctx, keys[index], []byte(keys[index]))
+			expectError(err, nil)
+		}
+	}
+	keys = append(keys, keys[0])
+	for index, result := range client.GetMany(ctx, keys) {
+		item, err := client.Get(ctx, keys[index])
+		if expectError(result.Err, err); result.Version != item.Version || string(result.Value) != string(item.Value) {
+			t.Errorf("key %d: GetMany returned %+v, and Get %+v", index, result, item)
+		}
 	}
 	_, err = client.Put(ctx, "key", make([]byte, MaxValueSize+1))
 	expectError(err, ErrValueTooLarge)

@@ -22,10 +22,8 @@ type fakeNetwork struct {
 	accepted chan net.Conn
 	closed   chan struct{}
 	// dialError, unless nil, fails every dial.
-	dialError error
-	// droppedDialCount dials get no reply, as if their nodes were blocked.
-	droppedDialCount int
-	readTimeout      time.Duration
+	dialError   error
+	readTimeout time.Duration
 
 	mutex     sync.Mutex
 	requests  []receivedRequest
@@ -53,6 +51,7 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 		network.requests = append(network.requests, received)
 		network.mutex.Unlock()
 		writer.Header().Set(publicapi.RequestIDHeader, request.Header.Get(publicapi.RequestIDHeader))
+		writer.Header().Set(publicapi.ClusterIDHeader, testClusterID)
 		script(received)(writer, request)
 	})}
 	go func() { _ = server.Serve(network) }()
@@ -67,20 +66,10 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 	t.Cleanup(func() {
 		network.client.Close()
 		_ = server.Close()
-		// Virtual time must advance for the connection pools' goroutines to end.
-		time.Sleep(3 * idleTimeout)
+		// Virtual time must advance for the losing attempts to end.
+		time.Sleep(time.Minute)
 	})
 	return network
-}
-
-// startSlowingNetwork answers promptCount requests after promptLatency, and the others after each of slowLatencies in turn.
-func startSlowingNetwork(t *testing.T, nodeCount, promptCount int, promptLatency time.Duration, slowLatencies ...time.Duration) *fakeNetwork {
-	return startFakeNetwork(t, nodeCount, func(request receivedRequest) behaviour {
-		if request.index < promptCount {
-			return respondAfter(promptLatency, sendValue)
-		}
-		return respondAfter(slowLatencies[request.index%len(slowLatencies)], sendValue)
-	})
 }
 
 func (network *fakeNetwork) dial(ctx context.Context, _, _ string) (net.Conn, error) {
@@ -89,12 +78,7 @@ func (network *fakeNetwork) dial(ctx context.Context, _, _ string) (net.Conn, er
 	}
 	network.mutex.Lock()
 	network.dialCount++
-	isDropped := network.dialCount <= network.droppedDialCount
 	network.mutex.Unlock()
-	if isDropped {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
 	clientSide, serverSide := net.Pipe()
 	select {
 	case network.accepted <- serverSide:
@@ -126,17 +110,6 @@ func (network *fakeNetwork) getRequests() []receivedRequest {
 	return slices.Clone(network.requests)
 }
 
-// openConnections leaves one idle connection to each node.
-func (network *fakeNetwork) openConnections(t *testing.T) {
-	for _, endpoint := range *network.client.endpoints.Load() {
-		connection, err := endpoint.pool.AcquireConn(time.Second, false)
-		if err != nil {
-			t.Fatal(err)
-		}
-		endpoint.pool.ReleaseConn(connection)
-	}
-}
-
 // runReads starts reads at a fixed interval, each with readTimeout, and returns the sorted latencies
 // of those that succeeded.
 func (network *fakeNetwork) runReads(count int, interval time.Duration) []time.Duration {
@@ -159,6 +132,11 @@ func (network *fakeNetwork) runReads(count int, interval time.Duration) []time.D
 	return slices.DeleteFunc(results, func(latency time.Duration) bool { return latency < 0 })
 }
 
+const (
+	testClusterID = "0123456789abcdef0123456789abcdef"
+	millisecond   = time.Millisecond
+)
+
 var errRefused = errors.New("connection refused")
 
 func staySilent(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
@@ -167,6 +145,7 @@ func dropConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHan
 
 func sendValue(writer http.ResponseWriter, _ *http.Request) {
 	writer.Header().Set("ETag", `"7"`)
+	writer.Header().Set(publicapi.SizeHeader, "5")
 	_, _ = io.WriteString(writer, "value")
 }
 

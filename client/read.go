@@ -4,9 +4,12 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
+
+const defaultReadTimeout = 5 * time.Second
 
 // Item is the current value of a key.
 type Item struct {
@@ -49,7 +52,7 @@ func (client *Client) Head(ctx context.Context, key string) (Metadata, error) {
 	if err != nil {
 		return Metadata{}, err
 	}
-	return Metadata{Version: reply.version, Size: reply.contentLength}, nil
+	return Metadata{Version: reply.version, Size: reply.valueSize}, nil
 }
 
 func (client *Client) readKey(ctx context.Context, key string, request *request) (*reply, error) {
@@ -58,16 +61,21 @@ func (client *Client) readKey(ctx context.Context, key string, request *request)
 	}
 	request.target = formatKeyTarget(key)
 	return client.read(ctx, request, func(reply *reply) bool {
-		return reply.version != 0 &&
-			(reply.status == http.StatusOK || (reply.status == http.StatusNotModified && request.ifNoneMatch != nil))
+		// A proxy may have truncated the value.
+		isComplete := reply.valueSize == len(reply.body) || request.method == http.MethodHead && reply.valueSize >= 0
+		return reply.version != 0 && (reply.status == http.StatusOK && isComplete || reply.status == http.StatusNotModified && request.ifNoneMatch != nil)
 	})
 }
 
-// read returns the first reply that isAnswer accepts. A response that only a proxy or a misconfigured
-// endpoint can have sent, such as a 404 without its problem type, counts as a failure of that endpoint.
 func (client *Client) read(ctx context.Context, request *request, isAnswer func(*reply) bool) (*reply, error) {
-	call := client.startCall(ctx, &client.reads, request)
+	call := client.startCall(ctx, request)
 	defer call.stop()
+	return call.awaitAnswer(isAnswer)
+}
+
+// awaitAnswer returns the first reply that isAnswer accepts. A response that only a proxy or a misconfigured
+// endpoint can have sent, such as a 404 without its problem type, counts as a failure of that endpoint.
+func (call *call) awaitAnswer(isAnswer func(*reply) bool) (*reply, error) {
 	for {
 		reply := call.awaitReply(call.deadline)
 		switch {

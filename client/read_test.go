@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,45 +14,29 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-func TestReadReachesTenDistinctNodesWithAndWithoutBudget(t *testing.T) {
-	for retryDebt, limit := range map[int64]time.Duration{0: 800 * millisecond, 2 * maxRetryDebt: 1650 * millisecond} {
+func TestFailuresMoveOnAtOnceAndNeverMeanNotFound(t *testing.T) {
+	for index, failure := range []behaviour{
+		sendProblem(publicapi.ErrUnavailable, ""), sendProblem(publicapi.ErrOverloaded, ""), sendProblem(publicapi.ErrUnknownPath, ""),
+		sendStatus(404), sendStatus(200), sendStatus(304), dropConnection,
+		func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(publicapi.ClusterIDHeader, "other")
+			sendProblem(publicapi.ErrKeyNotFound, "")(writer, request)
+		},
+		func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("ETag", `"7"`)
+			writer.Header().Set(publicapi.SizeHeader, "5")
+		},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			network := startFakeNetwork(t, 12, func(request receivedRequest) behaviour {
-				if request.index < 9 {
-					return staySilent
-				}
-				return sendValue
-			})
-			network.openConnections(t)
-			network.client.reads.retryDebt.Store(retryDebt)
-			latencies := network.runReads(1, 0)
-			nodes := make(map[int]bool)
-			for _, request := range network.getRequests() {
-				nodes[request.node] = true
-			}
-			if len(latencies) != 1 || latencies[0] > limit || len(nodes) != 10 {
-				t.Errorf("retryDebt %d: latencies %v after %d distinct nodes", retryDebt, latencies, len(nodes))
-			}
-			if counters := network.client.GetCounters(); counters != (Counters{Reads: 1, Attempts: 10, Hedges: 9}) {
-				t.Errorf("unexpected counters %+v", counters)
+			script := []behaviour{failure, failure, failure, sendValue}
+			network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour { return script[request.index] })
+			startedAt := time.Now()
+			item, err := network.client.Get(t.Context(), "key")
+			if err != nil || string(item.Value) != "value" || item.Version != 7 || time.Since(startedAt) != 0 {
+				t.Errorf("failure %d: got %+v and %v after %s", index, item, err, time.Since(startedAt))
 			}
 		})
 	}
-}
-
-func TestFailuresMoveOnAtOnceAndNeverMeanNotFound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		script := []behaviour{
-			sendProblem(publicapi.ErrUnavailable, ""), sendProblem(publicapi.ErrOverloaded, ""), sendProblem(publicapi.ErrUnknownPath, ""),
-			sendStatus(404), sendStatus(200), sendStatus(304), dropConnection, sendValue,
-		}
-		network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour { return script[request.index] })
-		startedAt := time.Now()
-		item, err := network.client.Get(t.Context(), "key")
-		if err != nil || string(item.Value) != "value" || item.Version != 7 || time.Since(startedAt) != 0 {
-			t.Errorf("got %+v and %v after %s", item, err, time.Since(startedAt))
-		}
-	})
 }
 
 // A tenth of the nodes are silent from 1 s to 6 s. During that time, the others need one, two or three
@@ -118,40 +104,6 @@ func TestRetryAfterIsHonoured(t *testing.T) {
 	})
 }
 
-func TestRefusalsOfMostNodesDoNotConcentrateFirstAttempts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, busyCount, readCount = 20, 18, 2000
-		network := startFakeNetwork(t, nodeCount, func(receivedRequest) behaviour { return sendValue })
-		for _, endpoint := range (*network.client.endpoints.Load())[:busyCount] {
-			endpoint.readsBusyUntil.Store(new(time.Now().Add(time.Minute)))
-		}
-		network.runReads(readCount, millisecond)
-		others := slices.DeleteFunc(network.getRequests(), func(request receivedRequest) bool { return request.node < busyCount })
-		if evenCount := readCount * (nodeCount - busyCount) / nodeCount; len(others) < 2*evenCount || len(others) > 4*evenCount {
-			t.Errorf("the nodes without Retry-After received %d reads, expected 2 to 4 times %d", len(others), evenCount)
-		}
-	})
-}
-
-func TestRefusalsDoNotDirectFirstAttemptsToSuspectedNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, suspectedCount, busyCount, readCount = 20, 2, 16, 2000
-		network := startFakeNetwork(t, nodeCount, func(receivedRequest) behaviour { return sendValue })
-		endpoints, until := *network.client.endpoints.Load(), time.Now().Add(time.Minute)
-		for _, endpoint := range endpoints[:suspectedCount] {
-			endpoint.avoidUntil.Store(&until)
-		}
-		for _, endpoint := range endpoints[suspectedCount:][:busyCount] {
-			endpoint.readsBusyUntil.Store(&until)
-		}
-		network.runReads(readCount, millisecond)
-		if slices.ContainsFunc(network.getRequests(), func(request receivedRequest) bool { return request.node < suspectedCount }) {
-			t.Error("a suspected node received a read")
-		}
-	})
-}
-
-// A node that refuses at once has the fewest attempts in progress.
 func TestBusyClientAvoidsARefusingNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readCount = 5000
@@ -164,48 +116,6 @@ func TestBusyClientAvoidsARefusingNode(t *testing.T) {
 		answeredCount := len(network.runReads(readCount, millisecond))
 		if retryCount := network.client.GetCounters().Retries; answeredCount != readCount || retryCount > readCount/100 {
 			t.Errorf("%d of %d reads were answered with %d retries, expected all with at most 1%%", answeredCount, readCount, retryCount)
-		}
-	})
-}
-
-func TestEndpointWithAnIdleConnectionHasLessLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 1, func(receivedRequest) behaviour { return respondAfter(10*millisecond, sendValue) })
-		endpoint := (*network.client.endpoints.Load())[0]
-		go network.runReads(1, 0)
-		synctest.Wait()
-		loadBefore := endpoint.getLoad(&request{}, time.Now())
-		network.openConnections(t)
-		if load := endpoint.getLoad(&request{}, time.Now()); load >= loadBefore {
-			t.Errorf("the load is %d with an idle connection, and %d without", load, loadBefore)
-		}
-	})
-}
-
-func TestHedgeDelayAdaptsToDistantNodes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 10, func(receivedRequest) behaviour { return respondAfter(150*millisecond, sendValue) })
-		network.runReads(50, 200*millisecond)
-		warmHedges := network.client.GetCounters().Hedges
-		network.runReads(50, 200*millisecond)
-		if hedges := network.client.GetCounters().Hedges; warmHedges == 0 || hedges != warmHedges {
-			t.Errorf("%d hedges while adapting, and %d in all", warmHedges, hedges)
-		}
-	})
-}
-
-func TestLosingAttemptKeepsItsConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 2, func(request receivedRequest) behaviour {
-			if request.index == 0 {
-				return respondAfter(100*millisecond, sendValue)
-			}
-			return sendValue
-		})
-		network.openConnections(t)
-		network.runReads(40, 200*millisecond)
-		if hedges := network.client.GetCounters().Hedges; hedges != 1 || network.dialCount != 2 {
-			t.Errorf("%d hedges and %d connections", hedges, network.dialCount)
 		}
 	})
 }
@@ -226,38 +136,58 @@ func TestCancellationAndCloseEndARead(t *testing.T) {
 	})
 }
 
-// expectSparseAttempts checks that the requests from firstIndex on follow their predecessors by 400 to 500 ms.
-func expectSparseAttempts(t *testing.T, requests []receivedRequest, firstIndex int) {
-	t.Helper()
-	if len(requests) < firstIndex+3 {
-		t.Fatalf("got %d requests, expected at least %d", len(requests), firstIndex+3)
-	}
-	for index := firstIndex; index < len(requests); index++ {
-		if delay := requests[index].receivedAt.Sub(requests[index-1].receivedAt); delay < 400*millisecond || delay > 500*millisecond {
-			t.Errorf("request %d followed its predecessor after %s", index, delay)
-		}
-	}
-}
-
-func TestUnavailableShardSpacesAttemptsAndBlamesNoEndpoint(t *testing.T) {
+func TestReadReachesSixteenNodesInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return sendProblem(publicapi.ErrUnavailable, "") })
-		network.runReads(1, 0)
-		expectSparseAttempts(t, network.getRequests(), 2)
-		for _, endpoint := range *network.client.endpoints.Load() {
-			if endpoint.avoidUntil.Load() != nil {
-				t.Errorf("endpoint %s is avoided", endpoint.url)
+		network := startFakeNetwork(t, 16, func(request receivedRequest) behaviour {
+			if request.index < 15 {
+				return staySilent
 			}
+			return sendValue
+		})
+		latencies := network.runReads(1, 0)
+		synctest.Wait()
+		nodes := make(map[int]bool)
+		for _, request := range network.getRequests() {
+			nodes[request.node] = true
+		}
+		if counters := network.client.GetCounters(); len(latencies) != 1 || latencies[0] != 1480*millisecond || len(nodes) != 16 || counters != (Counters{Reads: 1, Attempts: 16, Hedges: 15}) {
+			t.Errorf("latencies %v after %d distinct nodes, with %+v", latencies, len(nodes), counters)
 		}
 	})
 }
 
-func TestOverloadedClusterSpacesAttempts(t *testing.T) {
+func TestSequentialReadsReuseFewConnectionsUntilTheyExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour { return staySilent })
-		network.client.reads.retryDebt.Store(2 * maxRetryDebt)
-		network.client.reads.medianLatency.Store(int64(300 * millisecond))
-		network.runReads(1, 0)
-		expectSparseAttempts(t, network.getRequests(), 1)
+		network := startFakeNetwork(t, 4096, func(receivedRequest) behaviour { return sendValue })
+		network.runReads(50, 100*millisecond)
+		dialCount := network.dialCount
+		time.Sleep(idleTimeout)
+		if network.runReads(1, 0); dialCount > 3 || network.dialCount != dialCount+1 {
+			t.Errorf("50 reads opened %d connections, and a late one %d, expected at most 3 and 1", dialCount, network.dialCount-dialCount)
+		}
+	})
+}
+
+// The first byte comes after the first hedges. One download then takes 3.2 s of the shared link, and the timeout is 5 s.
+func TestLargeValueIsDownloadedOnceOverASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := make(chan struct{}, 1)
+		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour {
+			return respondAfter(300*millisecond, func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set("ETag", `"7"`)
+				writer.Header().Set(publicapi.SizeHeader, strconv.Itoa(MaxValueSize))
+				for range 64 {
+					link <- struct{}{}
+					time.Sleep(50 * millisecond)
+					<-link
+					if _, err := writer.Write(make([]byte, MaxValueSize/64)); err != nil {
+						return
+					}
+				}
+			})
+		})
+		if item, err := network.client.Get(t.Context(), "key"); err != nil || len(item.Value) != MaxValueSize || network.client.GetCounters().Attempts != 4 {
+			t.Errorf("got %d bytes and error %v, with %+v", len(item.Value), err, network.client.GetCounters())
+		}
 	})
 }

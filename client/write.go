@@ -25,6 +25,8 @@ const (
 	OutcomeUnknown Outcome = publicapi.OutcomeUnknown
 )
 
+const defaultWriteTimeout = 15 * time.Second
+
 // The last fifth of a write's timeout, but at most maxResolveDuration, is spent on resolving it.
 const (
 	resolveTimeoutDivisor = 5
@@ -81,7 +83,7 @@ func (client *Client) Resolve(ctx context.Context, key, writeID string) (WriteRe
 	if err := checkWrite(key, writeID, nil); err != nil {
 		return unknown, err
 	}
-	call := client.startCall(ctx, &client.writes, newResolveRequest(key, writeID))
+	call := client.startCall(ctx, newResolveRequest(key, writeID))
 	defer call.stop()
 	return awaitResolution(call, writeID)
 }
@@ -98,7 +100,7 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, err
 	}
 	request.target, request.needsToken = formatKeyTarget(key), true
-	call := client.startCall(ctx, &client.writes, request)
+	call := client.startCall(ctx, request)
 	defer call.stop()
 
 	resolveAt := call.deadline.Add(-min(time.Until(call.deadline)/resolveTimeoutDivisor, maxResolveDuration))

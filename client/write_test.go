@@ -97,10 +97,29 @@ func TestFullShardDelaysOnlyItsOwnWrite(t *testing.T) {
 		if _, err := network.client.Delete(t.Context(), "key"); err != nil || time.Since(startedAt) != time.Second {
 			t.Errorf("got %v after %s", err, time.Since(startedAt))
 		}
-		for _, endpoint := range *network.client.endpoints.Load() {
-			if endpoint.writesBusyUntil.Load() != nil || endpoint.avoidUntil.Load() != nil {
-				t.Errorf("endpoint %s is avoided", endpoint.url)
+	})
+}
+
+func TestConcurrentLargeWritesDoNotHedgeIntoAFullLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 12
+		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour {
+			return respondAfter(5500*millisecond, sendOutcome(publicapi.OutcomeSaved))
+		})
+		errs := make(chan error)
+		for range writeCount {
+			go func() {
+				_, err := network.client.Put(t.Context(), "key", make([]byte, MaxValueSize))
+				errs <- err
+			}()
+		}
+		for range writeCount {
+			if err := <-errs; err != nil {
+				t.Error(err)
 			}
+		}
+		if attempts := network.client.GetCounters().Attempts; attempts != writeCount {
+			t.Errorf("%d writes made %d attempts", writeCount, attempts)
 		}
 	})
 }

@@ -31,10 +31,10 @@ var errNoToken = errors.New("no token: set $" + tokenVariable + ", --token-file 
 type Flags struct {
 	flagSet *pflag.FlagSet
 
-	clusterFile, clusterID, tokenFile, caFile string
-	endpoints, adminURLs                      []string
-	allowPlaintextTokens                      bool
-	timeout                                   time.Duration
+	clusterFile, endpointsFile, clusterID, tokenFile, caFile string
+	endpoints, adminURLs                                     []string
+	allowPlaintextTokens                                     bool
+	timeout                                                  time.Duration
 }
 
 // AddFlags adds the connection flags to command. The variable of --admin-url is SHIFTKV_ADMIN_URL, and so on.
@@ -43,6 +43,7 @@ func AddFlags(command *cobra.Command, defaultTimeout time.Duration) *Flags {
 	flags := &Flags{flagSet: flagSet}
 	flagSet.StringVar(&flags.clusterFile, "cluster", "", "`FILE` with the URLs and the token of a local cluster (cluster.json)")
 	flagSet.StringSliceVar(&flags.endpoints, "endpoints", nil, "comma-separated public `URLs` of nodes")
+	flagSet.StringVar(&flags.endpointsFile, "endpoints-file", "", "`FILE` from \"shiftkv endpoints export\", instead of --endpoints")
 	flagSet.StringVar(&flags.clusterID, "cluster-id", "", "accept answers only from the cluster with this `ID` (default: the ID in the token)")
 	flagSet.StringSliceVar(&flags.adminURLs, "admin-url", nil, "comma-separated administration `URLs` of nodes")
 	flagSet.StringVar(&flags.tokenFile, "token-file", "", "`FILE` with the token, instead of $"+tokenVariable)
@@ -51,6 +52,7 @@ func AddFlags(command *cobra.Command, defaultTimeout time.Duration) *Flags {
 	flagSet.DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit, including retries")
 	flagSet.VisitAll(func(flag *pflag.Flag) { flag.Usage += " [$" + getVariableName(flag.Name) + "]" })
 	command.Flags().AddFlagSet(flagSet)
+	command.MarkFlagsMutuallyExclusive("endpoints", "endpoints-file")
 	return flags
 }
 
@@ -89,6 +91,13 @@ func (flags *Flags) Load() (Settings, error) {
 			return Settings{}, fmt.Errorf(`%w (--cluster takes the cluster.json of "shiftkv dev"; for another cluster, set --endpoints and --admin-url)`, err)
 		}
 	}
+	if flags.endpointsFile != "" && (len(settings.Endpoints) == 0 || flags.flagSet.Changed("endpoints-file")) {
+		list, err := loadEndpointList(flags.endpointsFile)
+		if err != nil {
+			return Settings{}, fmt.Errorf("endpoints file %q: %w", flags.endpointsFile, err)
+		}
+		settings.Endpoints, settings.ClusterID = list.GetURLs(), list.GetClusterID()
+	}
 	if len(settings.Endpoints) == 0 {
 		settings.Endpoints, settings.ClusterID = cluster.GetEndpoints(), cluster.ClusterID
 	}
@@ -107,6 +116,14 @@ func (flags *Flags) Load() (Settings, error) {
 	return settings, err
 }
 
+func loadEndpointList(path string) (*client.EndpointList, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return client.ParseEndpointList(content)
+}
+
 func resolveClusterID(configuredID string, getToken func() (string, error)) (string, error) {
 	if configuredID != "" {
 		return publicapi.ParseClusterID(configuredID)
@@ -122,7 +139,7 @@ func (flags *Flags) applyEnvironment() error {
 	var errs []error
 	flags.flagSet.VisitAll(func(flag *pflag.Flag) {
 		name := getVariableName(flag.Name)
-		isOverridden := flag.Changed || (flags.flagSet.Changed("cluster") && slices.Contains([]string{"endpoints", "admin-url", "cluster-id"}, flag.Name))
+		isOverridden := flag.Changed || (flags.flagSet.Changed("cluster") && slices.Contains([]string{"endpoints", "endpoints-file", "admin-url", "cluster-id"}, flag.Name))
 		if value := os.Getenv(name); value != "" && !isOverridden {
 			if err := flag.Value.Set(value); err != nil {
 				errs = append(errs, fmt.Errorf("invalid value %q of $%s: %w", value, name, err))

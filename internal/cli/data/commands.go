@@ -28,7 +28,7 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newGetCommand(), newPutCommand(), newDeleteCommand(), newResolveCommand(), newStatusCommand(),
-		newListCommand(), newImportCommand(), newExportCommand(), newBackupCommand(), newPlanCommand(),
+		newListCommand(), newImportCommand(), newExportCommand(), newBackupCommand(), newPlanCommand(), newEndpointsCommand(),
 	}
 }
 

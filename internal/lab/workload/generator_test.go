@@ -84,6 +84,7 @@ func TestMisroutedValueAndLostReplyAreRecorded(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set(publicapi.RequestIDHeader, request.Header.Get(publicapi.RequestIDHeader))
 		writer.Header().Set("ETag", `"5"`)
+		writer.Header().Set(publicapi.SizeHeader, "100")
 		body := history.GenerateValue(1, 9, 100)
 		if request.Method != http.MethodGet {
 			body = []byte(`{"outcome": "saved", "version": "5"}`)

@@ -23,16 +23,16 @@ const (
 var layers = [][]string{
 	{"wire"},
 	{"placement"},
-	{"api", "env", "index", "auth", "config", "lab/history"},
-	{"rpc", "eventloop", "transport", "sim/simenv"},
-	{"directory", "storage"},
+	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
+	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv"},
+	{"directory", "storage", "auth"},
 	{"pstore", "tstore", "fence"},
 	{"coordinator", "maintenance"},
 	{"core"},
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "index", "placement", "rpc", "directory", "pstore", "tstore", "fence", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "pstore", "tstore", "fence", "coordinator", "maintenance", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -23,6 +22,7 @@ type publicHandler struct {
 	smallWrites, largeWrites *admission.Pool[wire.Digest, wire.ShardID]
 	imports, scans           *admission.Limiter[wire.Digest]
 	tokenRates               *tokenRates
+	endpointCache            endpointCache
 }
 
 func newPublicHandler(node *nodeAccess, config Config, metrics *requestMetrics) *publicHandler {
@@ -125,26 +125,4 @@ func (handler *publicHandler) serveReadiness(request *request) response {
 		return newProblemResponse(publicapi.ErrNotReady)
 	}
 	return handler.serveLiveness(request)
-}
-
-func (handler *publicHandler) serveEndpoints(request *request) response {
-	status, err := handler.node.getCachedStatus()
-	if err != nil || len(status.Nodes) == 0 {
-		return newProblemResponse(publicapi.ErrNotReady)
-	}
-	size := 0
-	for _, node := range status.Nodes {
-		size += len(node.PublicURL) + len(`"",`)
-	}
-	client := request.connection.client
-	if !handler.responses.Acquire(client, size) {
-		return newProblemResponse(publicapi.ErrOverloaded)
-	}
-	endpoints := make([]string, len(status.Nodes))
-	for index, nodeIndex := range rand.Perm(len(endpoints)) {
-		endpoints[index] = status.Nodes[nodeIndex].PublicURL
-	}
-	result := newJSONResponse(publicapi.EndpointsResponse{Endpoints: endpoints})
-	result.onSent = func() { handler.responses.Release(client, size) }
-	return result
 }

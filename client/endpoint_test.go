@@ -24,9 +24,11 @@ func TestOnlyACompleteExchangeKeepsItsConnection(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			network := startFakeNetwork(t, 1, func(receivedRequest) behaviour { return test.respond })
-			endpoint := (*network.client.endpoints.Load())[0]
-			endpoint.send(&reply{request: &request{method: http.MethodGet, target: formatKeyTarget("key")}}, time.Second)
-			if count := endpoint.pool.ConnsCount(); count != test.expectedCount {
+			reader := network.client.newCall(t.Context())
+			defer reader.stop()
+			endpoint := network.client.getEndpoint("http://node0")
+			endpoint.send(reader, &reply{request: &request{method: http.MethodGet, target: formatKeyTarget("key")}}, time.Second)
+			if count := len(endpoint.pool.idle); count != test.expectedCount {
 				t.Errorf("%s: %d connections remain, expected %d", name, count, test.expectedCount)
 			}
 		})

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+// EndpointList is a cluster's ID and the public URLs of its nodes. It is immutable, so any number of clients can share it.
+type EndpointList struct {
+	clusterID       string
+	version, digest uint64
+	// urls is sorted, distinct and not empty.
+	urls []string
+	// plaintextError is not nil if some URL would carry a token over a network in plain text.
+	plaintextError error
+}
+
+// NewEndpointList checks urls. clusterID may be empty.
+func NewEndpointList(clusterID string, urls []string) (list *EndpointList, err error) {
+	if len(urls) == 0 {
+		return nil, errors.New("the list of endpoints is empty")
+	}
+	if list = new(EndpointList); clusterID != "" {
+		if list.clusterID, err = publicapi.ParseClusterID(clusterID); err != nil {
+			return nil, err
+		}
+	}
+	for _, text := range urls {
+		base, err := publicapi.ParseBaseURL(text)
+		if err != nil {
+			return nil, fmt.Errorf("invalid endpoint: %w", err)
+		}
+		if list.urls = append(list.urls, base.String()); list.plaintextError == nil {
+			list.plaintextError = publicapi.CheckTokenTransport(base)
+		}
+	}
+	slices.Sort(list.urls)
+	list.urls = slices.Compact(list.urls)
+	return list, nil
+}
+
+// ParseEndpointList decodes the output of "shiftkv endpoints export", or of MarshalJSON.
+func ParseEndpointList(content []byte) (*EndpointList, error) {
+	var document publicapi.EndpointList
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err = cmp.Or(err, json.Unmarshal(content, &document)); err != nil {
+		return nil, fmt.Errorf("the endpoint list is not valid JSON: %w", err)
+	}
+	urls, err := document.ExpandURLs()
+	if err != nil {
+		return nil, err
+	}
+	if document.ClusterID == "" {
+		return nil, errors.New("the endpoint list has no cluster_id")
+	}
+	list, err := NewEndpointList(document.ClusterID, urls)
+	if err == nil {
+		list.version, list.digest = document.Version, document.Digest
+	}
+	return list, err
+}
+
+// GetClusterID returns 32 hexadecimal digits, or "" if the list names no cluster.
+func (list *EndpointList) GetClusterID() string { return list.clusterID }
+
+// GetURLs returns the URLs in ascending order.
+func (list *EndpointList) GetURLs() []string { return slices.Clone(list.urls) }
+
+// MarshalJSON implements json.Marshaler.
+func (list *EndpointList) MarshalJSON() ([]byte, error) {
+	return json.Marshal(publicapi.NewEndpointList(list.clusterID, list.version, list.urls))
+}

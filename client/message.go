@@ -1,0 +1,82 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+const (
+	// maxResponseSize leaves room for the endpoint list of the largest cluster.
+	maxResponseSize = 8 << 20
+	// maxRetryAfter limits how long one response can exclude an endpoint.
+	maxRetryAfter = 10 * time.Second
+)
+
+func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.Request) {
+	header := &httpRequest.Header
+	header.SetMethod(request.method)
+	header.SetHost(endpoint.base.Host)
+	header.SetRequestURI(endpoint.base.EscapedPath() + request.target)
+	header.Set(publicapi.RequestIDHeader, strconv.FormatUint(rand.Uint64(), 32))
+	if clusterID := endpoint.client.cluster.getID(); clusterID != "" {
+		header.Set(publicapi.ClusterIDHeader, clusterID)
+	}
+	if endpoint.client.config.DisableKeepAlives {
+		header.SetConnectionClose()
+	}
+	if request.needsToken && endpoint.client.config.Token != "" {
+		header.Set(fasthttp.HeaderAuthorization, "Bearer "+endpoint.client.config.Token)
+	}
+	if request.acceptsGzip {
+		header.Set(fasthttp.HeaderAcceptEncoding, "gzip")
+	}
+	if request.writeID != "" {
+		header.Set(publicapi.WriteIDHeader, request.writeID)
+	}
+	if request.ifMatch != nil {
+		header.SetBytesV(fasthttp.HeaderIfMatch, request.ifMatch)
+	}
+	if request.ifNoneMatch != nil {
+		header.SetBytesV(fasthttp.HeaderIfNoneMatch, request.ifNoneMatch)
+	}
+	if request.method == fasthttp.MethodPost {
+		header.SetContentType(cmp.Or(request.contentType, "application/json"))
+	}
+	httpRequest.SetBodyRaw(request.body)
+}
+
+func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
+	header := &httpResponse.Header
+	reply.status = header.StatusCode()
+	if reply.status < fasthttp.StatusBadRequest {
+		reply.valueSize, _ = fasthttp.ParseUint(header.Peek(publicapi.SizeHeader))
+		reply.version = publicapi.ParseETag(header.Peek(fasthttp.HeaderETag))
+		body, err := httpResponse.BodyUncompressedWithLimit(maxResponseSize)
+		if reply.body = bytes.Clone(body); err != nil {
+			reply.status, reply.networkError = 0, err
+		}
+		return
+	}
+	if seconds, err := fasthttp.ParseUint(header.Peek(fasthttp.HeaderRetryAfter)); err == nil {
+		reply.retryAfter = time.Duration(min(seconds, int(maxRetryAfter/time.Second))) * time.Second
+	}
+	problemType := string(header.Peek(publicapi.ProblemHeader))
+	switch problemType {
+	case "":
+	case publicapi.ErrKeyNotFound.Type:
+		reply.problem = publicapi.ErrKeyNotFound
+	default:
+		reply.problem = new(Problem)
+		if json.Unmarshal(httpResponse.Body(), reply.problem) != nil {
+			*reply.problem = Problem{Type: problemType, Title: problemType, Status: reply.status}
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
+const idleTimeout = 50 * time.Second
+
+// connectionPool holds the idle connections to one node. That of fasthttp needs a goroutine and two sync.Pools for each
+// node, which thousands of clients or nodes cannot afford (journal/overload.md).
+type connectionPool struct {
+	mutex sync.Mutex
+	// idle is ordered by expiry.
+	idle []idleConnection
+	// timer is not nil while it is pending.
+	timer    *time.Timer
+	isClosed bool
+}
+
+type idleConnection struct {
+	net.Conn
+	expiresAt time.Time
+}
+
+// takeConnection returns the most recently used connection, or nil.
+func (pool *connectionPool) takeConnection() net.Conn {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	count := len(pool.idle)
+	if count == 0 {
+		return nil
+	}
+	connection := pool.idle[count-1].Conn
+	pool.idle = slices.Delete(pool.idle, count-1, count)
+	return connection
+}
+
+func (pool *connectionPool) releaseConnection(connection net.Conn) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.isClosed {
+		_ = connection.Close()
+		return
+	}
+	if pool.idle = append(pool.idle, idleConnection{connection, time.Now().Add(idleTimeout)}); pool.timer == nil {
+		pool.timer = time.AfterFunc(idleTimeout, pool.closeExpiredConnections)
+	}
+}
+
+func (pool *connectionPool) closeExpiredConnections() { pool.closeConnections(time.Now()) }
+
+func (pool *connectionPool) closeIdleConnections() {
+	pool.closeConnections(time.Now().Add(idleTimeout))
+}
+
+func (pool *connectionPool) closeConnections(latestExpiry time.Time) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.idle = slices.DeleteFunc(pool.idle, func(connection idleConnection) bool {
+		isExpired := !connection.expiresAt.After(latestExpiry)
+		if isExpired {
+			_ = connection.Close() // An idle connection has no data to lose.
+		}
+		return isExpired
+	})
+	if len(pool.idle) > 0 {
+		pool.timer.Reset(time.Until(pool.idle[0].expiresAt))
+	} else if pool.timer != nil {
+		pool.timer.Stop()
+		pool.timer = nil
+	}
+}
+
+func (pool *connectionPool) close() {
+	pool.mutex.Lock()
+	pool.isClosed = true
+	pool.mutex.Unlock()
+	pool.closeIdleConnections()
+}

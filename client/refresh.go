@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2/maybe"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+const (
+	// refreshDelay separates a background refresh from the call that caused it, which may be on a slow link.
+	refreshDelay = time.Second
+	// The next call causes another refresh after refreshInterval, or after refreshRetryInterval if the last one failed.
+	refreshInterval, refreshRetryInterval = time.Hour, time.Minute
+)
+
+// GetEndpointList returns the list that the client uses now.
+func (client *Client) GetEndpointList() *EndpointList {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	return client.list
+}
+
+// GetEndpoints returns the URLs that the client uses now.
+func (client *Client) GetEndpoints() []string { return client.GetEndpointList().GetURLs() }
+
+// RefreshEndpoints adopts the list that a node reports, unless the client has a newer one, and saves it in
+// Config.EndpointCacheFile.
+func (client *Client) RefreshEndpoints(ctx context.Context) error {
+	request := &request{method: http.MethodGet, target: publicapi.EndpointsPath + "?" + publicapi.CompactEndpointsQuery, acceptsGzip: true}
+	if digest := client.GetEndpointList().digest; digest != 0 {
+		request.ifNoneMatch = publicapi.AppendETag(nil, digest)
+	}
+	var list *EndpointList
+	answer, err := client.read(ctx, request, func(reply *reply) bool {
+		if reply.status != http.StatusOK {
+			return reply.status == http.StatusNotModified && request.ifNoneMatch != nil
+		}
+		list, reply.networkError = ParseEndpointList(reply.body)
+		return list != nil
+	})
+	if err != nil || answer.status == http.StatusNotModified {
+		return err
+	}
+	if isAdopted, err := client.adoptList(list); !isAdopted || client.config.EndpointCacheFile == "" {
+		return err
+	}
+	return maybe.WriteFile(client.config.EndpointCacheFile, answer.body, 0o644)
+}
+
+// adoptList keeps the connections of the endpoints that remain.
+func (client *Client) adoptList(list *EndpointList) (isAdopted bool, err error) {
+	if err := client.checkList(list); err != nil {
+		return false, err
+	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if list.version < client.list.version {
+		return false, nil
+	}
+	client.list = list
+	client.selector.SetNodes(list.urls)
+	for url, endpoint := range client.endpoints {
+		if _, isListed := slices.BinarySearch(list.urls, url); !isListed {
+			endpoint.pool.close()
+			delete(client.endpoints, url)
+		}
+	}
+	return true, nil
+}
+
+func (client *Client) checkList(list *EndpointList) error {
+	if expected := client.cluster.getID(); list.clusterID != "" && list.clusterID != expected {
+		return fmt.Errorf("the endpoint list is for cluster %s, expected %q", list.clusterID, expected)
+	}
+	if list.plaintextError != nil && client.config.Token != "" && !client.config.AllowPlaintextTokens {
+		return fmt.Errorf("invalid endpoint: %w", list.plaintextError)
+	}
+	return nil
+}
+
+// loadCachedList ignores a file that is missing, damaged or another cluster's. The next refresh replaces it.
+func (client *Client) loadCachedList() {
+	content, _ := os.ReadFile(client.config.EndpointCacheFile)
+	if list, err := ParseEndpointList(content); err == nil {
+		_, _ = client.adoptList(list)
+	}
+}
+
+// scheduleRefresh needs the mutex. Only calls cause a refresh, so an idle client does nothing.
+func (client *Client) scheduleRefresh(now time.Duration) {
+	if now < client.refreshAt || client.config.EndpointList == nil || client.config.DisableEndpointRefresh {
+		return
+	}
+	client.refreshAt = now + refreshRetryInterval
+	client.refreshTimer = time.AfterFunc(refreshDelay, func() {
+		if client.RefreshEndpoints(client.lifetime) == nil {
+			client.mutex.Lock()
+			defer client.mutex.Unlock()
+			client.refreshAt = now + refreshInterval
+		}
+	})
+}

@@ -1,0 +1,113 @@
+package publicapi
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// CompactEndpointsQuery makes GET /v1/endpoints return an EndpointList.
+	CompactEndpointsQuery = "format=compact"
+	endpointListFormat    = 1
+	// maxEndpointCount is the number of node IDs.
+	maxEndpointCount = 1 << 16
+	maxPatternSize   = 1024
+)
+
+var (
+	numberPattern = regexp.MustCompile(`\d{1,9}`)
+	rangePattern  = regexp.MustCompile(`^([^{}]*)\{(\d{1,9})\.\.(\d{1,9})\}([^{}]*)$`)
+)
+
+// EndpointList is the public URL of every node, in the form that an app ships with.
+type EndpointList struct {
+	Format    int    `json:"format"`
+	ClusterID string `json:"cluster_id"`
+	// Version orders the lists of one cluster.
+	Version uint64 `json:"version,string"`
+	// Digest is the list's entity tag. Unlike Version, it changes only with the URLs.
+	Digest uint64 `json:"digest,string"`
+	// Patterns are URLs with at most one range, such as {01..16}. Its numbers are padded to the length of the first.
+	Patterns []string `json:"urls"`
+}
+
+// NewEndpointList merges the URLs that differ only in consecutive numbers.
+func NewEndpointList(clusterID string, version uint64, urls []string) EndpointList {
+	urls = slices.SortedFunc(slices.Values(urls), func(first, second string) int {
+		return cmp.Or(len(first)-len(second), strings.Compare(first, second))
+	})
+	list := EndpointList{
+		Format: endpointListFormat, ClusterID: clusterID, Version: version, Digest: xxhash.Sum64String(clusterID+strings.Join(urls, " ")) | 1,
+	}
+	isRemaining := make(map[string]bool, len(urls))
+	for _, url := range urls {
+		isRemaining[url] = true
+	}
+	for _, url := range urls {
+		if isRemaining[url] {
+			pattern, members := findLongestRange(url, isRemaining)
+			list.Patterns = append(list.Patterns, pattern)
+			for _, member := range members {
+				delete(isRemaining, member)
+			}
+		}
+	}
+	return list
+}
+
+func findLongestRange(url string, isRemaining map[string]bool) (pattern string, members []string) {
+	pattern, members = url, []string{url}
+	for _, span := range numberPattern.FindAllStringIndex(url, -1) {
+		prefix, digits, suffix := url[:span[0]], url[span[0]:span[1]], url[span[1]:]
+		first, _ := strconv.Atoi(digits) // Nine digits always fit.
+		var run []string
+		for member := url; isRemaining[member]; member = formatRangeMember(prefix, len(digits), first+len(run), suffix) {
+			run = append(run, member)
+		}
+		if candidate := fmt.Sprintf("%s{%s..%0*d}%s", prefix, digits, len(digits), first+len(run)-1, suffix); len(run) > len(members) && rangePattern.MatchString(candidate) {
+			pattern, members = candidate, run
+		}
+	}
+	return pattern, members
+}
+
+func formatRangeMember(prefix string, width, number int, suffix string) string {
+	return fmt.Sprintf("%s%0*d%s", prefix, width, number, suffix)
+}
+
+// ExpandURLs checks the format and the ranges, but not the URLs.
+func (list EndpointList) ExpandURLs() ([]string, error) {
+	if list.Format != endpointListFormat {
+		return nil, fmt.Errorf(`format is %d, expected %d: create the list with "shiftkv endpoints export"`, list.Format, endpointListFormat)
+	}
+	var urls []string
+	for _, pattern := range list.Patterns {
+		match := rangePattern.FindStringSubmatch(pattern)
+		if len(pattern) > maxPatternSize || match == nil && strings.ContainsAny(pattern, "{}") {
+			return nil, fmt.Errorf("URL %.100q must have at most %d bytes, and at most one range such as {1..9}", pattern, maxPatternSize)
+		}
+		if match == nil {
+			urls = append(urls, pattern)
+		} else {
+			first, _ := strconv.Atoi(match[2])
+			last, _ := strconv.Atoi(match[3])
+			if last < first {
+				return nil, fmt.Errorf("the range in URL %.100q must ascend", pattern)
+			}
+			for number := first; number <= last && len(urls) <= maxEndpointCount; number++ {
+				urls = append(urls, formatRangeMember(match[1], len(match[2]), number, match[4]))
+			}
+		}
+		if len(urls) > maxEndpointCount {
+			return nil, errors.New("the list has more than 65,536 URLs")
+		}
+	}
+	return urls, nil
+}

@@ -1,0 +1,71 @@
+package hedging
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+)
+
+var seedCount = flag.Uint64("seeds", 1, "number of runs of each case of the matrix")
+
+// matrixCase defaults to 4,096 nodes and clients, 8,000 reads a second, and a median of 6 ms.
+type matrixCase struct {
+	name string
+	model
+	limits
+}
+
+// limits bounds a measurement. A zero field sets no limit, except that it allows no miss.
+type limits struct {
+	p999                                       time.Duration
+	attempts, handshakes, loadRatio, missShare float64
+}
+
+var matrix = []matrixCase{
+	{"calm", model{nodeCount: 256, medianLatency: 23 * millisecond}, limits{attempts: 1.06, handshakes: 0.05, loadRatio: 2.5}},
+	{"calm-distant", model{roundTrip: 300 * millisecond}, limits{attempts: 1.1}},
+	{"silent-6ms", model{silentShare: 0.12}, limits{p999: 100 * millisecond, attempts: 1.1}},
+	{"silent-23ms", model{silentShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 100 * millisecond, attempts: 1.25}},
+	{"refusing", model{refusingShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 75 * millisecond, attempts: 1.1}},
+	{"lossy", model{lossyShare: 0.12}, limits{p999: 100 * millisecond, attempts: 1.1}},
+	{"cold", model{coldShare: 1, silentShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 600 * millisecond, handshakes: 2}},
+	{"cold-near", model{coldShare: 1, silentShare: 0.06, refusingShare: 0.06}, limits{handshakes: 1.3}},
+	{"old-list", model{coldShare: 1, silentShare: 0.56, roundTrip: 80 * millisecond, readRate: 2000}, limits{missShare: 0.0005}},
+	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 2.2}},
+	{"step-1s", model{addedLatency: time.Second, silentShare: 0.12}, limits{attempts: 8}},
+	{"lost-shard", model{clientCount: 256, lostShardShare: 0.125, silentShare: 0.12}, limits{p999: 500 * millisecond, attempts: 2.6, handshakes: 0.6}},
+	{"surge", model{nodeCount: 64, clientCount: 8192, capacity: 500, readRate: 3200, addedReadRate: 19200}, limits{attempts: 1.1}},
+	{"overload", model{nodeCount: 64, clientCount: 1024, capacity: 100, readRate: 3200, addedReadRate: 9600}, limits{attempts: 6, missShare: 0.95}},
+	{"recovery", model{nodeCount: 64, clientCount: 1024, capacity: 100, readRate: 3200, addedReadRate: 9600, measuresRecovery: true}, limits{}},
+	{"busy", model{clientCount: 1, nodeCount: 1024, silentShare: 0.12}, limits{p999: 100 * millisecond, attempts: 1.1, loadRatio: 2}},
+	{"busy-3-nodes", model{clientCount: 1, nodeCount: 3, lossyShare: 0.33}, limits{p999: 100 * millisecond, attempts: 1.15}},
+	{"busy-40-nodes", model{clientCount: 1, nodeCount: 40, readRate: 1000, silentShare: 0.12, medianLatency: 23 * millisecond}, limits{loadRatio: 1.3}},
+	{"busy-overload", model{clientCount: 1, nodeCount: 64, capacity: 100, readRate: 3200, addedReadRate: 9600}, limits{attempts: 1.2, missShare: 0.6}},
+	{"busy-step", model{clientCount: 1, nodeCount: 64, addedLatency: 700 * millisecond, silentShare: 0.12}, limits{attempts: 2.5, missShare: 0.002}},
+}
+
+func TestPolicyMatrix(t *testing.T) {
+	for _, test := range matrix {
+		test.nodeCount, test.clientCount = cmp.Or(test.nodeCount, 4096), cmp.Or(test.clientCount, 4096)
+		test.readRate, test.medianLatency = cmp.Or(test.readRate, 8000), cmp.Or(test.medianLatency, 6*millisecond)
+		for seed := range *seedCount {
+			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				result := test.measureReads(seed)
+				t.Logf("%-14s %6d reads, %5d misses, p99.9 %4d ms, %5.2f attempts, %5.2f handshakes, load ratio %.1f", test.name,
+					result.readCount, result.missCount, result.p999.Milliseconds(), result.attempts, result.handshakes, result.loadRatio)
+				if test.isExceededBy(result) {
+					t.Errorf("the limits are %+v", test.limits)
+				}
+			})
+		}
+	}
+}
+
+func (l limits) isExceededBy(result measurement) bool {
+	exceedsLimit := func(value, limit float64) bool { return limit > 0 && value > limit }
+	return float64(result.missCount) > l.missShare*float64(result.readCount) || exceedsLimit(float64(result.p999), float64(l.p999)) ||
+		exceedsLimit(result.attempts, l.attempts) || exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.loadRatio, l.loadRatio)
+}

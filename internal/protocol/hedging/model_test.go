@@ -1,0 +1,256 @@
+package hedging
+
+import (
+	"container/heap"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	millisecond  = time.Millisecond
+	readDeadline = 2 * time.Second
+	// The fault of a model lasts from faultStart for faultDuration, and reads are measured during that time.
+	faultStart, faultDuration = 10 * time.Second, 5 * time.Second
+	// A node refuses a read that would wait for longer than maxQueueDelay.
+	maxQueueDelay = 200 * millisecond
+	// The costs of a refusal and of a handshake, in reads.
+	refusalCost, handshakeCost = 0.1, 1.0
+)
+
+// model describes independent clients and a cluster, in virtual time.
+type model struct {
+	nodeCount, clientCount int
+	// readRate is the sum over all clients, of which coldShare comes from new ones.
+	readRate, coldShare float64
+	// A node's latency is log-normal around medianLatency. A request adds one round trip, and a new connection two.
+	medianLatency, roundTrip time.Duration
+	// capacity is the number of reads a second that a node completes. Zero is unlimited.
+	capacity float64
+
+	// The fault. A lossy node answers a fifth of its requests on time, and the others after retransmissions.
+	silentShare, refusingShare, lossyShare float64
+	addedLatency                           time.Duration
+	addedReadRate                          float64
+	// lostShardShare of the reads are refused by every node, and are not measured.
+	lostShardShare float64
+	// measuresRecovery moves the measurement to 2 s after the end of the fault.
+	measuresRecovery bool
+}
+
+type measurement struct {
+	readCount, missCount int
+	p999                 time.Duration
+	// attempts and handshakes are means for each read. loadRatio is the busiest healthy node's attempts over their mean.
+	attempts, handshakes, loadRatio float64
+}
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int           { return len(q) }
+func (q eventQueue) Less(i, j int) bool { return q[i].at < q[j].at }
+func (q eventQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(item any)     { *q = append(*q, item.(event)) }
+func (q *eventQueue) Pop() (item any) {
+	item, *q = (*q)[len(*q)-1], (*q)[:len(*q)-1]
+	return item
+}
+
+type modelNode struct {
+	// rank is uniform in [0, 1), and selects the node's fault.
+	rank         float64
+	busyUntil    time.Duration
+	attemptCount int
+}
+
+type modelClient struct {
+	selector    *Selector
+	class       Class
+	isConnected map[string]bool
+}
+
+type modelRead struct {
+	client                                *modelClient
+	call                                  Call
+	startedAt                             time.Duration
+	isMeasured, isInLostShard, isFinished bool
+}
+
+type modelRun struct {
+	model
+	random    *rand.Rand
+	now       time.Duration
+	events    eventQueue
+	names     []string
+	nodes     map[string]*modelNode
+	latencies []time.Duration
+
+	callCount, attemptCount, handshakeCount int
+}
+
+func (m model) measureReads(seed uint64) measurement {
+	run := &modelRun{model: m, random: rand.New(rand.NewPCG(seed, 0)), nodes: map[string]*modelNode{}}
+	for index := range m.nodeCount {
+		run.names = append(run.names, fmt.Sprintf("%04d", index))
+		run.nodes[run.names[index]] = &modelNode{rank: (float64(index) + 0.5) / float64(m.nodeCount)}
+	}
+	clients := make([]*modelClient, m.clientCount)
+	for index := range clients {
+		clients[index] = run.newClient()
+	}
+	measuredFrom := faultStart
+	if m.measuresRecovery {
+		measuredFrom += faultDuration + 2*time.Second
+	}
+	for arrival := time.Duration(0); arrival < measuredFrom+faultDuration; {
+		run.advanceTime(arrival)
+		client, rate := clients[run.random.IntN(len(clients))], m.readRate
+		if run.random.Float64() < m.coldShare {
+			client = run.newClient()
+		}
+		run.startRead(client, arrival >= measuredFrom)
+		if run.hasFault() {
+			rate += m.addedReadRate
+		}
+		arrival += time.Duration(run.random.ExpFloat64() / rate * float64(time.Second))
+	}
+	run.advanceTime(time.Hour)
+	return run.summarizeReads()
+}
+
+func (r *modelRun) newClient() *modelClient {
+	return &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), isConnected: map[string]bool{}}
+}
+
+func (r *modelRun) hasFault() bool { return r.now >= faultStart && r.now < faultStart+faultDuration }
+
+func (r *modelRun) scheduleEvent(at time.Duration, run func()) { heap.Push(&r.events, event{at, run}) }
+
+func (r *modelRun) advanceTime(until time.Duration) {
+	for len(r.events) > 0 && r.events[0].at <= until {
+		next := heap.Pop(&r.events).(event)
+		r.now = next.at
+		next.run()
+	}
+	r.now = until
+}
+
+func (r *modelRun) startRead(client *modelClient, isMeasured bool) {
+	if isMeasured {
+		r.callCount++
+	}
+	r.wakeRead(&modelRead{
+		client: client, call: NewCall(client.selector, &client.class, 0, r.now), startedAt: r.now,
+		isMeasured: isMeasured, isInLostShard: r.hasFault() && r.random.Float64() < r.lostShardShare,
+	})
+}
+
+func (r *modelRun) wakeRead(read *modelRead) {
+	switch deadline := read.startedAt + readDeadline; {
+	case read.isFinished:
+	case r.now >= deadline:
+		r.finishRead(read)
+	default:
+		r.startAttempts(read)
+		r.scheduleEvent(min(read.call.GetWakeTime(r.now), deadline), func() { r.wakeRead(read) })
+	}
+}
+
+func (r *modelRun) finishRead(read *modelRead) {
+	read.call.Finish()
+	if read.isFinished = true; read.isMeasured && !read.isInLostShard {
+		r.latencies = append(r.latencies, r.now-read.startedAt)
+	}
+}
+
+func (r *modelRun) startAttempts(read *modelRead) {
+	for name, isDue := read.call.StartAttempt(r.now); isDue; name, isDue = read.call.StartAttempt(r.now) {
+		node, index, isConnected := r.nodes[name], len(read.call.attempts)-1, read.client.isConnected[name]
+		if read.isMeasured {
+			r.attemptCount++
+			if node.attemptCount++; !isConnected {
+				r.handshakeCount++
+			}
+		}
+		if r.hasFault() && node.rank < r.silentShare {
+			continue
+		}
+		latency, isAnswer := r.serveAttempt(node, read, isConnected)
+		r.scheduleEvent(r.now+latency, func() {
+			read.client.isConnected[name] = true
+			switch {
+			case read.isFinished && isAnswer:
+				read.client.selector.RecordLateAnswer(name, &read.client.class, r.now-latency, r.now)
+			case read.isFinished:
+			case isAnswer:
+				read.call.RecordAnswer(index, r.now)
+				r.finishRead(read)
+			case read.isInLostShard:
+				read.call.RecordFailure(index, r.now, 0)
+				r.startAttempts(read)
+			default:
+				read.call.RecordFailure(index, r.now, time.Second)
+				r.startAttempts(read)
+			}
+		})
+	}
+}
+
+func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, isConnected bool) (latency time.Duration, isAnswer bool) {
+	queueDelay := max(node.busyUntil-r.now, 0)
+	isRefused := read.isInLostShard || queueDelay > maxQueueDelay || r.hasFault() && node.rank < r.silentShare+r.refusingShare
+	latency, cost := r.roundTrip+millisecond, refusalCost
+	if !isRefused {
+		latency, cost = r.roundTrip+queueDelay+r.drawLatency(node), 1
+	}
+	if !isConnected {
+		// An overloaded node closes a connection before its handshake.
+		if latency += 2 * r.roundTrip; !isRefused {
+			cost += handshakeCost
+		}
+	}
+	if r.capacity > 0 {
+		node.busyUntil = r.now + min(queueDelay+time.Duration(cost/r.capacity*float64(time.Second)), readDeadline)
+	}
+	return latency, !isRefused
+}
+
+func (r *modelRun) drawLatency(node *modelNode) time.Duration {
+	latency := time.Duration(float64(r.medianLatency) * math.Exp(0.35*r.random.NormFloat64()))
+	if !r.hasFault() {
+		return latency
+	}
+	// The node's own requests to a member and to a holder meet silent nodes too, and hedge.
+	for range 2 {
+		for r.random.Float64() < min(r.silentShare+r.lossyShare, 0.12) {
+			latency += 15 * millisecond
+		}
+	}
+	for timeout := 200 * millisecond; node.rank < r.lossyShare && timeout < time.Minute && r.random.Float64() < 0.8; timeout *= 2 {
+		latency += timeout
+	}
+	return latency + r.addedLatency
+}
+
+func (r *modelRun) summarizeReads() measurement {
+	slices.Sort(r.latencies)
+	answeredCount, _ := slices.BinarySearch(r.latencies, readDeadline)
+	var healthyCount, total, busiest int
+	for _, node := range r.nodes {
+		if node.rank >= r.silentShare+r.refusingShare+r.lossyShare {
+			healthyCount, total, busiest = healthyCount+1, total+node.attemptCount, max(busiest, node.attemptCount)
+		}
+	}
+	return measurement{
+		readCount: len(r.latencies), missCount: len(r.latencies) - answeredCount, p999: r.latencies[len(r.latencies)*999/1000],
+		attempts: float64(r.attemptCount) / float64(r.callCount), handshakes: float64(r.handshakeCount) / float64(r.callCount),
+		loadRatio: float64(busiest*healthyCount) / float64(total),
+	}
+}
