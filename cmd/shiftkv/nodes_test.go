@@ -80,9 +80,9 @@ func TestDisksAreReplacedInTurnWithoutLosingACopy(t *testing.T) {
 		c.startNode(slot)
 		if slot == 0 {
 			c.waitForStatus(c.getURL(slot)+"/readyz", http.StatusServiceUnavailable)
-			c.runCommand("rotate")
+			okToStop := c.startCommand(c.token, "node ok-to-stop 1")
 			c.startCommand(c.token, "status --check").requireExit(t, 1, "refilling")
-			c.startCommand(c.token, "node ok-to-stop 1").requireExit(t, 2, "nodes [0] are still verifying or refilling")
+			okToStop.requireExit(t, 2, "nodes [0] are still verifying or refilling")
 		}
 		c.waitUntilReady(slot)
 	}

@@ -185,3 +185,67 @@ func TestEveryValueHasACopyOutsideALargeZone(t *testing.T) {
 	f.Crash(0, 1)
 	f.saveVia(2, f.NewPut(0, objectSize))
 }
+
+func (f *fixture) setDraining(isDraining bool, ids ...wire.NodeID) {
+	update := api.CatalogUpdate{Settings: new(f.Config.Settings)}
+	update.Settings.RepairBefore = wire.NewTimestamp(f.GetWallTime())
+	for _, id := range ids {
+		update.PutNodes = append(update.PutNodes, f.Genesis.Nodes[id])
+		update.PutNodes[len(update.PutNodes)-1].IsDraining = isDraining
+	}
+	f.updateCatalog(update)
+	f.RunFor(8 * time.Second)
+}
+
+func TestNodeChangeWritesOnlyTheShareOfThatNode(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount int
+		isJoin    bool
+	}{{8, true}, {21, false}, {64, false}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			f := startFixture(t, newCopiesConfig(test.nodeCount))
+			f.setDraining(test.isJoin, 1)
+			writes := f.putKeys(60, objectSize)
+			f.RunFor(2 * deletionTimeout)
+			before := f.listCopies()
+			f.SetLayoutFrozen(false)
+			f.setDraining(!test.isJoin, 1)
+			f.waitForRepairs()
+			writtenCount := 0
+			for key, nodes := range f.listCopies() {
+				writtenCount += len(excludeNodes(nodes, before[key]...))
+			}
+			share := len(f.SaveDiskImage(1).ListKeys(sim.ObjectKeyPrefix))
+			f.require(writtenCount == share && share > 0, "%d copies were written, expected the node's %d", writtenCount, share)
+			f.requireListedCopies(writes, min(16, test.nodeCount))
+		})
+	}
+}
+
+// The pages name only nodes that have left. A flush from before the repairs would list only those too.
+func TestSubstitutesOutliveAllFirstHoldersAndRejectAnOlderFlush(t *testing.T) {
+	config := newCopiesConfig(12)
+	config.Tuning.CopyCount = 2
+	f := startFixture(t, config)
+	oldNodes, newNodes := f.ListNodes()[9:], f.ListNodes()[:9]
+	f.setDraining(true, newNodes...)
+	writes := f.putKeys(30, objectSize)
+	f.RunFor(deletionTimeout)
+	oldView := f.getView()
+	f.setDraining(false, newNodes...)
+	f.SetLayoutFrozen(false)
+	f.setDraining(true, oldNodes...)
+	f.waitForRepairs()
+	f.freezeLayout()
+	page := f.getView().Pages[0]
+	f.require(page.Substitutes != "" && page.Object.Seed == oldView.Pages[0].Object.Seed, "page = %+v, expected the same page with substitutes", page)
+	reply := f.sendRequest(0, &wire.RewriteRequest{View: *oldView})
+	f.require(isRefusal(reply, wire.RefusalUnavailable), "the flush of an old view returned %+v", reply)
+	f.Crash(oldNodes...)
+	node := excludeNodes(f.getEntry(0).ValueHolders, f.getLeader())[0]
+	f.WipeDisk(node)
+	f.Restart(node)
+	f.pollUntil("the refill", func() bool { return f.getReport(node).IsReady })
+	f.requireListedCopies(writes, 2, oldNodes...)
+	f.requireValues(writes)
+}

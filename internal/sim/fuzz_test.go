@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	fuzzRunDuration = 11 * time.Second
+	fuzzRunDuration = 12 * time.Second
 	// maxFuzzEventCount ends a run whose input has made the cluster very busy, as a tiny epoch does.
 	maxFuzzEventCount = 200_000
 	// messageKindCount is the number of message types of wire.FormatVersion.
@@ -48,6 +48,10 @@ func newFuzzCluster() *sim.Cluster {
 		leader := cluster.GetShardProgress(dataShard).Leader
 		return append(excludeNodes(cluster.GetNode(leader).GetNodeStatus().Directory[dataShard].Members, leader), leader)[0] % 5
 	}
+	cluster.Schedule(500*time.Millisecond, func() {
+		cluster.WipeDisk(4)
+		cluster.Restart(4)
+	})
 	cluster.Schedule(2*time.Second, func() { cluster.Isolate(follower()) })
 	cluster.Schedule(3*time.Second, cluster.Heal)
 	cluster.Schedule(3200*time.Millisecond, func() {

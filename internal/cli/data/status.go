@@ -103,12 +103,12 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{servingErr, checkCritical}
 	case len(nodeFaults) > 0:
 		return exitError{errors.New(nodeFaults[0]), checkWarning}
+	case status.CheckCopies() != nil:
+		return exitError{status.CheckCopies(), checkWarning}
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationObstacle() != "":
 		return exitError{errors.New("no group can rotate"), checkWarning}
-	case status.CheckCopies() != nil:
-		return exitError{status.CheckCopies(), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
 	default:

@@ -81,7 +81,10 @@ it is ready. Repeating the command is safe, for example with --wait.`,
 		if err == nil {
 			err = s.waitUntilRotated(ctx, settings.RotateBefore)
 		}
-		if err != nil || settings.RelocatePrefix != "" || settings.IsRelocationPaused {
+		if err != nil || settings.IsRelocationPaused {
+			return err
+		}
+		if err := s.waitForCopies(ctx); err != nil || settings.RelocatePrefix != "" {
 			return err
 		}
 		return s.waitUntilHidden(ctx, settings.RelocateBefore)
@@ -174,12 +177,16 @@ func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesReq
 	if old := slices.DeleteFunc(request.Replaces, func(id wire.NodeID) bool { return slices.Contains(added, id) }); len(old) > 0 {
 		return s.removeNodes(ctx, old)
 	}
-	// Relocation restores the copies that were on the old disks.
-	settings, err := sendAction(ctx, s, adminapi.RequestMaintenance, adminapi.MaintenanceRequest{Rotate: true, Relocate: true})
-	if err != nil {
+	if err := s.rotateGroups(ctx); err != nil {
 		return err
 	}
-	return s.waitUntilHidden(ctx, settings.RelocateBefore)
+	return s.waitUntil(ctx, func() (bool, string, error) {
+		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+		pending := slices.DeleteFunc(slices.Clone(added), func(id wire.NodeID) bool {
+			return slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.ID == id && node.IsReachable && !node.IsRefilling })
+		})
+		return len(pending) == 0, fmt.Sprintf("%d of %d nodes have refilled their copies", len(added)-len(pending), len(added)), err
+	})
 }
 
 // checkReplacement bounds the nodes that are replaced at their own address, which lose their disks undrained.

@@ -6,22 +6,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-const (
-	maxConcurrentScans = 16
-	// scanStepsPerCall is the number of pages that one attempt of callAdmin reads.
-	scanStepsPerCall = 256
-	maxDrainRounds   = 5
-)
+const maxDrainRounds = 5
 
 func isActive(node adminapi.Node) bool { return !node.IsDraining }
 
@@ -39,8 +32,8 @@ func newNodeRemoveCommand() *cobra.Command {
 		Short: "Move everything off nodes, and remove them from the roster",
 		Long: `Move every group and copy off nodes, and then remove them from the roster. They may be down.
 
-Keep those that run running until the command ends. It relocates all data once, so remove many
-nodes in one command. After an interruption, run it again, or undo it with --cancel.`,
+Keep those that run running until the command ends. After an interruption, run it again, or
+undo it with --cancel.`,
 		Example: "  shiftkv node remove 3 8-12",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -79,26 +72,17 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	}
 	s.reportf("Draining nodes %s. Do not stop them yet.", formatNodeIDs(ids))
 	for round := 1; ; round++ {
-		if err = s.waitUntilDrained(ctx, ids, settings); err == nil {
+		if err = s.waitUntilDrained(ctx, settings); err == nil {
 			_, err = sendAction(ctx, s, adminapi.RemoveNodes, selection)
 		}
 		if err == nil {
 			s.reportf("Removed nodes %s. Stop them, and delete their keys and data.", formatNodeIDs(ids))
 			return nil
 		}
-		isUndrained := errors.Is(err, errUndrained)
-		if round == maxDrainRounds || !isUndrained && !errors.Is(err, adminapi.ErrRefused) {
+		if round == maxDrainRounds || !errors.Is(err, adminapi.ErrRefused) {
 			return err
 		}
 		s.reportf("Not drained yet: %v", err)
-		if isUndrained {
-			settings, err = sendAction(ctx, s, adminapi.RequestMaintenance, adminapi.MaintenanceRequest{Relocate: true})
-		} else {
-			settings, err = callAdmin(ctx, s, (*adminapi.Client).GetSettings)
-		}
-		if err != nil {
-			return err
-		}
 	}
 }
 
@@ -122,10 +106,8 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) er
 	return nil
 }
 
-var errUndrained = errors.New("objects have half or more of their copies on the draining nodes")
-
-func (s *session) waitUntilDrained(ctx context.Context, ids []wire.NodeID, settings adminapi.Settings) error {
-	if err := s.waitUntilHidden(ctx, settings.RelocateBefore); err != nil {
+func (s *session) waitUntilDrained(ctx context.Context, settings adminapi.Settings) error {
+	if err := s.waitUntilRotated(ctx, settings.RotateBefore); err != nil {
 		return err
 	}
 	// A group depends on the members of its predecessor until it is established. After one more rotation,
@@ -133,64 +115,27 @@ func (s *session) waitUntilDrained(ctx context.Context, ids []wire.NodeID, setti
 	if err := s.rotateGroups(ctx); err != nil {
 		return err
 	}
-	// Placement times depend on clocks and on how fast the new roster spread. The holders do not.
-	s.reportf("Checking the holders of every key.")
-	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
-	if err != nil {
-		return err
-	}
-	var undrainedCount atomic.Int64
-	scans, ctx := errgroup.WithContext(ctx)
-	scans.SetLimit(maxConcurrentScans)
-	for _, shard := range status.OmitLostShards(s.lostShards).Shards {
-		if shard.Shard == wire.SystemShard {
-			continue
-		}
-		scans.Go(func() error {
-			return s.scanShard(ctx, shard.Shard, func(entry adminapi.LayoutEntry) {
-				if dependsOnNodes(entry.ValueHolders, ids) || dependsOnNodes(entry.PageHolders, ids) {
-					undrainedCount.Add(1)
-				}
-			})
-		})
-	}
-	if err := scans.Wait(); err != nil || undrainedCount.Load() == 0 {
-		return err
-	}
-	return fmt.Errorf("for %d keys, %w", undrainedCount.Load(), errUndrained)
+	return s.waitForCopies(ctx)
 }
 
-// dependsOnNodes reports whether half or more of holders are in ids, which is sorted.
-func dependsOnNodes(holders, ids []wire.NodeID) bool {
-	lostCount := 0
-	for _, holder := range holders {
-		if _, isLost := slices.BinarySearch(ids, holder); isLost {
-			lostCount++
-		}
-	}
-	return lostCount > 0 && 2*lostCount >= len(holders)
-}
-
-func (s *session) scanShard(ctx context.Context, shard wire.ShardID, visit func(adminapi.LayoutEntry)) error {
-	start := ""
-	for {
-		isComplete, err := callAdmin(ctx, s, func(client *adminapi.Client, ctx context.Context) (bool, error) {
-			for range scanStepsPerCall {
-				layout, err := client.ScanLayout(ctx, shard, start, adminapi.MaxLayoutLimit)
-				if err != nil {
-					return false, err
-				}
-				for _, entry := range layout.Entries {
-					visit(entry)
-				}
-				if start = string(layout.NextStart); start == "" {
-					return true, nil
-				}
+// waitForCopies waits until each shard has had as many copies of every object as the running nodes can hold. That
+// need not hold for all shards at once, because any new write may lack a copy for a moment.
+func (s *session) waitForCopies(ctx context.Context) error {
+	isComplete := map[wire.ShardID]bool{}
+	return s.waitUntil(ctx, func() (bool, string, error) {
+		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+		status = status.OmitLostShards(s.lostShards)
+		status.NodeHealth = slices.DeleteFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return !node.IsReachable || node.IsDraining || node.IsDiskFull })
+		pendingCount := 0
+		for _, shard := range status.Shards {
+			if status.HasCopies(shard, min(status.GetCopyCount(), len(status.NodeHealth))) {
+				isComplete[shard.Shard] = true
+			} else if !isComplete[shard.Shard] {
+				pendingCount++
 			}
-			return false, nil
-		})
-		if err != nil || isComplete {
-			return err
 		}
-	}
+		copies := status.SummarizeCopies()
+		return pendingCount == 0, fmt.Sprintf("%d of %d shards have their copies; pages to count: %d; pages to repair: %d",
+			len(status.Shards)-pendingCount, len(status.Shards), copies.UncountedPageCount, copies.UnderReplicatedPageCount), err
+	})
 }

@@ -82,13 +82,6 @@ func TestRollingRestartStopsWhenNodesStayDown(t *testing.T) {
 	}
 }
 
-func TestObjectDependsOnHalfOfItsHolders(t *testing.T) {
-	draining := []wire.NodeID{2, 3}
-	if dependsOnNodes(nil, draining) || dependsOnNodes([]wire.NodeID{3, 0, 1}, draining) || !dependsOnNodes([]wire.NodeID{3, 0}, draining) {
-		t.Fatal("unexpected threshold")
-	}
-}
-
 func TestOnlyTheRefillingNodeMayStopDuringARefill(t *testing.T) {
 	status := adminapi.ClusterStatus{NodeHealth: []adminapi.NodeHealth{{ID: 3, IsReachable: true, IsReady: true, IsRefilling: true}}}
 	if checkGroupsCanSpare(status, []wire.NodeID{1}) == nil || checkGroupsCanSpare(status, []wire.NodeID{3}) != nil {

@@ -33,6 +33,12 @@ func (status ClusterStatus) SummarizeCopies() CopySummary {
 	return total
 }
 
+// HasCopies reports whether shard confirms that each of its objects has copyCount copies on the current holders.
+func (status ClusterStatus) HasCopies(shard ShardStatus, copyCount int) bool {
+	copies := shard.Copies
+	return shard.IsAvailable && copies.HolderVersion >= status.HolderVersion && copies.UncountedPageCount == 0 && copies.MinCopyCount >= copyCount
+}
+
 // ListRefillingNodes returns the nodes that have not yet verified or refilled their copies, apart from ignored.
 func (status ClusterStatus) ListRefillingNodes(ignored ...wire.NodeID) (ids []wire.NodeID) {
 	for _, node := range status.NodeHealth {

@@ -45,6 +45,8 @@ type ClusterStatus struct {
 	IsPlacementOmitted bool `json:"is_placement_omitted,omitempty"`
 	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.
 	AbsentNodes []wire.NodeID `json:"absent_nodes,omitempty"`
+	// HolderVersion is the catalog version at which the set of nodes whose copies count last changed.
+	HolderVersion wire.Version `json:"holder_version,string"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
 	// NodeHealth is set only by Client.GetStatusWithHealth.

@@ -97,6 +97,8 @@ type NodeStatus struct {
 	IsRelocationPaused bool
 	// AbsentNodes have not answered for many epochs, so other nodes replace their copies.
 	AbsentNodes []wire.NodeID
+	// HolderVersion is the catalog version at which the set of nodes whose copies count last changed.
+	HolderVersion wire.Version
 	// Directory is this node's cache of the groups, indexed by shard. Index 0 is the system shard.
 	Directory  []GroupSummary
 	GroupCount int

@@ -211,7 +211,7 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 	if oldPages[0].Object.Seed == swap.NewPages[0].Object.Seed {
 		return wire.StatusApplied
 	}
-	if !slices.EqualFunc(oldPages, swap.OldSeeds, func(page wire.Page, seed wire.Seed) bool { return page.Object.Seed == seed }) {
+	if !slices.EqualFunc(oldPages, swap.OldSeeds, func(page wire.Page, seed wire.Seed) bool { return page.Object.Seed == seed }) || SumRevisions(oldPages) != swap.OldRevisionSum {
 		return wire.StatusOutdated
 	}
 	if slices.ContainsFunc(swap.NewPages, func(page wire.Page) bool { return page.RecordCount > 0 && page.OldestEpoch < s.Watermark }) {

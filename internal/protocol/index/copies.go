@@ -24,14 +24,32 @@ func (s *State) GetReceiptSequence(node wire.NodeID) uint64 {
 	return s.receipts[node]
 }
 
-// applyPageCopies ignores the updates of pages that were replaced.
+// applyPageCopies ignores the updates of rows that have changed.
 func (s *State) applyPageCopies(updates []wire.PageCopies) {
 	for _, update := range updates {
-		if page := *s.FindPage(update.Start); page.Object.Seed == update.Seed {
-			page.Object.Holders, page.MinCopyCount, page.CountedVersion = update.Holders, update.MinCopyCount, update.CountedVersion
-			s.storePage(&page)
+		page := *s.FindPage(update.Start)
+		if page.Object.Seed != update.Seed || page.Revision != update.Revision {
+			continue
 		}
+		page.MinCopyCount, page.CountedVersion = update.MinCopyCount, update.CountedVersion
+		if repair := update.Repair; repair != nil {
+			page.Object.Holders, page.Substitutes, page.Revision = repair.Holders, repair.Substitutes, page.Revision+1
+			for _, record := range repair.Recent {
+				if current := s.FindRecent(record.Key); current != nil && current.Version == record.Version {
+					s.storeRecord(&record)
+				}
+			}
+		}
+		s.storePage(&page)
 	}
+}
+
+// SumRevisions returns the wire.Swap.OldRevisionSum that replaces pages.
+func SumRevisions(pages []wire.Page) (sum uint32) {
+	for _, page := range pages {
+		sum += page.Revision
+	}
+	return sum
 }
 
 // CopyShortfall lists the pages that need a count or a repair.

@@ -112,23 +112,31 @@ func (m *Maintainer) refillRange(keys keyRange, done func()) {
 
 // restoreInventory restores this node's copies of the pages of inventory, and of the values in their key range.
 func (m *Maintainer) restoreInventory(shard wire.ShardID, inventory *wire.InventoryReply, done func(isComplete bool)) {
-	held, isComplete := slices.Clone(inventory.Values), true
+	var held []*wire.Reference
+	for _, record := range inventory.Held {
+		held = append(held, record.Value)
+	}
+	isComplete := true
 	rpc.RunParallel(len(inventory.Pages), refillParallelism, func(index int, done func(error)) {
 		page := &inventory.Pages[index]
-		if slices.Contains(page.Holders.GetNodes(), m.endpoint.Self) {
-			held = append(held, *page)
+		if slices.Contains(page.Object.Holders.GetNodes(), m.endpoint.Self) {
+			held = append(held, &page.Object)
 		}
 		m.objects.InspectPage(m.newOperation(shard), page, true, func(inspection *wire.InspectPageReply, err error) {
 			if err != nil {
-				isComplete = false
-			} else {
-				held = append(held, inspection.Values...)
+				isComplete, inspection = false, new(wire.InspectPageReply)
+			}
+			for _, record := range inspection.Held {
+				if _, isSuperseded := slices.BinarySearch(inventory.RecentKeys, record.Key); !isSuperseded {
+					held = append(held, record.Value)
+				}
 			}
 			done(nil)
 		})
 	}, func(error) {
+		held = slices.DeleteFunc(held, func(reference *wire.Reference) bool { return reference == nil })
 		rpc.RunParallel(len(held), refillParallelism, func(index int, done func(error)) {
-			m.objects.RestoreCopy(m.newOperation(shard), &held[index], func(isRestored bool) {
+			m.objects.RestoreCopy(m.newOperation(shard), held[index], func(isRestored bool) {
 				isComplete = isComplete && isRestored
 				done(nil)
 			})

@@ -2,185 +2,151 @@ package maintenance
 
 import (
 	"slices"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	// repairPlanInterval separates two searches for a shortfall, unless an operator waits for the repairs.
-	repairPlanInterval = 2 * time.Second
-	// countBatchSize and repairBatchSize bound the pages that one search counts or repairs.
-	countBatchSize  = 32
-	repairBatchSize = 64
-	// minRepairRate, in bytes per second for each node, is about relocation's rate at full scale. A cluster with
-	// little data relocates so slowly that a few missing copies would otherwise wait for hours.
-	minRepairRate = 10e3
 	// addCopiesTimeout ends the copying early enough for a repair to commit within relocateTimeout.
 	addCopiesTimeout = relocateTimeout / 3
+	// maxSubstitutesSize, in bytes, bounds the growth of a row of the page table, which every rotation copies.
+	maxSubstitutesSize = 96
 )
 
-// repairSchedule is the part of a leader's plan that restores missing copies.
-type repairSchedule struct {
-	isRunning bool
-	// nextStartAt is when the rate limit allows the next count or repair.
-	nextStartAt time.Duration
-	// failureCounts counts the failed repairs of each page, so that a lost object does not starve the others.
-	failureCounts map[wire.Seed]int
+// repair adds the missing copies of the objects in the key range of one page. The existing copies stay. It lists the
+// new ones in the page's row if it can, because all copies of a new page are many times the size of those that it adds.
+type repair struct {
+	*rewrite
+	holderSet *placement.HolderSet
+	// candidates is one random order of the nodes for all objects, so that few substitutes describe the result.
+	candidates []wire.NodeID
+	// pagedChanges has an entry for each value in the page, and recent has the records outside it that gained a copy.
+	pagedChanges []holderChange
+	recent       []wire.Record
+	cost         *wire.RepairReply
 }
 
-// isRepairUrgent reports whether an operator waits for the repair of page, after a drain or a join.
-func (m *Maintainer) isRepairUrgent(page *wire.Page) bool {
-	catalog := m.directory.Catalog
-	return catalog.Roster.HasLeavingNode || len(catalog.Roster.AbsentNodes) == 0 && page.OldestPlacedAt < catalog.Settings.RepairBefore
-}
-
-// scheduleRepairs counts the copies of the pages whose count is outdated, and repairs the pages with the fewest.
-func (m *Maintainer) scheduleRepairs(s *schedule, state *index.State) {
-	catalog, now := m.directory.Catalog, m.endpoint.Clock.Now()
-	if s.repair.isRunning || now < s.repair.nextStartAt || catalog.Settings.IsRelocationPaused || m.store.IsLayoutFrozen {
-		return
-	}
-	shortfall := state.GetCopyShortfall(catalog.Roster.Holders)
-	for _, pages := range append(shortfall.ByCopyCount, shortfall.Uncounted) {
-		m.endpoint.Random.Shuffle(len(pages), func(first, second int) { pages[first], pages[second] = pages[second], pages[first] })
-	}
-	uncounted, pages := shortfall.Uncounted[:min(len(shortfall.Uncounted), countBatchSize)], slices.Concat(shortfall.ByCopyCount...)
-	slices.SortStableFunc(pages, func(first, second *wire.Page) int {
-		return s.repair.failureCounts[first.Object.Seed] - s.repair.failureCounts[second.Object.Seed]
-	})
-	interval, parallelism := repairPlanInterval, 1
-	if urgent := slices.DeleteFunc(slices.Clone(pages), func(page *wire.Page) bool { return !m.isRepairUrgent(page) }); len(urgent) > 0 || slices.ContainsFunc(uncounted, m.isRepairUrgent) {
-		pages, interval, parallelism = urgent, planInterval, maxRelocationJobs
-	}
-	s.repair.isRunning, s.repair.nextStartAt = true, now
-	m.countCopies(state.Shard, uncounted, func() {
-		rpc.RunParallel(min(len(pages), repairBatchSize), parallelism, func(index int, done func(error)) {
-			if s.repair.nextStartAt >= now+repairPlanInterval {
-				done(nil)
-			} else {
-				m.startRepair(s, state.Shard, pages[index], func() { done(nil) })
-			}
-		}, func(error) {
-			s.repair.isRunning, s.repair.nextStartAt = false, max(s.repair.nextStartAt, now+interval)
-		})
-	})
-}
-
-// countCopies has a holder of each page count the copies of its values, and commits the results.
-func (m *Maintainer) countCopies(shard wire.ShardID, pages []*wire.Page, done func()) {
-	var updates []wire.PageCopies
-	rpc.RunParallel(len(pages), copyParallelism, func(index int, done func(error)) {
-		m.objects.InspectPage(m.newOperation(shard), &pages[index].Object, false, func(inspection *wire.InspectPageReply, err error) {
-			if err == nil {
-				update := m.getPageCopies(pages[index].Start, &pages[index].Object, nil)
-				update.MinCopyCount, update.CountedVersion = min(update.MinCopyCount, inspection.MinCopyCount), min(update.CountedVersion, inspection.CountedVersion)
-				updates = append(updates, update)
-			}
-			done(nil)
-		})
-	}, func(error) {
-		if len(updates) == 0 {
-			done()
-		} else {
-			m.commitPageCopies(shard, updates, func(error) { done() })
-		}
-	})
-}
-
-func (m *Maintainer) getPageCopies(start string, page *wire.Reference, records []wire.Record) wire.PageCopies {
-	holders := m.directory.Catalog.Roster.Holders
-	return wire.PageCopies{
-		Start: start, Seed: page.Seed, Holders: page.Holders, CountedVersion: holders.Version,
-		MinCopyCount: uint8(min(holders.CountCopies(page.Holders.GetNodes()), holders.GetMinCopyCount(records))),
-	}
-}
-
-func (m *Maintainer) commitPageCopies(shard wire.ShardID, updates []wire.PageCopies, done func(error)) {
-	m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{PageCopies: updates}, m.newOperation(shard).Deadline, func(_ wire.Result, err error) { done(err) })
-}
-
-// startRepair has a random node repair page, unless it has changed or is busy, and charges the rate limit.
-func (m *Maintainer) startRepair(s *schedule, shard wire.ShardID, page *wire.Page, done func()) {
-	state, seed := m.store.GetLedState(shard), page.Object.Seed
-	if state == nil || state.Epoch != s.epoch || state.FindPage(page.Start) != page || s.busyUntil[seed] > m.endpoint.Clock.Now() {
-		done()
-		return
-	}
-	s.busyUntil[seed] = m.endpoint.Clock.Now() + relocateTimeout
-	m.callWorker(&wire.RepairRequest{View: *state.GetView(page.Start, 1, 0)}, relocateTimeout, func(reply wire.Value) {
-		s.busyUntil[seed] = m.endpoint.Clock.Now() + planInterval
-		if cost, isRepaired := reply.(*wire.RepairReply); !isRepaired {
-			s.repair.failureCounts[seed]++
-			s.repair.nextStartAt = max(s.repair.nextStartAt, m.endpoint.Clock.Now()) + failureBackoff
-		} else if !m.isRepairUrgent(page) {
-			s.repair.nextStartAt += m.getRepairDuration(cost, state.GetPageCount())
-		}
-		done()
-	})
-}
-
-// getRepairDuration returns the time in which the relocation of a shard of pageCount pages, or else minRepairRate,
-// writes as many bytes as a repair did.
-func (m *Maintainer) getRepairDuration(cost *wire.RepairReply, pageCount int) time.Duration {
-	catalog := m.directory.Catalog
-	relocationRate := float64(cost.RangeBytes) * float64(pageCount) / catalog.Settings.RelocationPeriod.Seconds()
-	minRate := minRepairRate * float64(len(catalog.Roster.Nodes)) / float64(m.directory.GetShardCount())
-	return time.Duration(float64(cost.WrittenBytes) / max(relocationRate, minRate) * float64(time.Second))
-}
+// holderChange has the holders of one object before and after a repair.
+type holderChange struct{ before, after []wire.NodeID }
 
 func (m *Maintainer) handleRepair(caller rpc.Caller, request *wire.RepairRequest) {
 	cost := new(wire.RepairReply)
-	m.serveRewrite(caller, &request.View, cost, func(r *rewrite, done func(error)) {
-		r.repairValues(cost, func() {
-			page, copyCount := &r.view.Pages[0], uint64(m.directory.Catalog.Roster.CopyCount)
-			pageBytes := copyCount * uint64(len(index.EncodePage(r.records)))
-			cost.RangeBytes += pageBytes
-			if cost.WrittenBytes == 0 {
-				r.repairPage(page, cost, done)
-				return
+	m.serveRewrite(caller, &request.View, cost, func(loaded *rewrite, done func(error)) {
+		roster := m.directory.Catalog.Roster
+		r := &repair{rewrite: loaded, holderSet: roster.Holders, cost: cost}
+		for _, position := range m.endpoint.Random.Perm(len(roster.Order)) {
+			r.candidates = append(r.candidates, roster.Order[position])
+		}
+		r.candidates = m.endpoint.OrderCandidates(r.candidates, 0)
+		r.repairValues(func() {
+			page := &r.view.Pages[0]
+			if added, exists := deriveSubstitutes(r.pagedChanges, r.candidates, r.holderSet); exists && len(page.Substitutes+added) <= maxSubstitutesSize {
+				r.commitRow(page, page.Substitutes+added, done)
+			} else {
+				r.addCost(len(index.EncodePage(r.records)), r.holderSet.TargetCount)
+				r.commitPages(done)
 			}
-			cost.WrittenBytes += pageBytes
-			r.commitPages(done)
 		})
 	})
 }
 
-// repairValues adds the missing copies of the values. The existing copies stay, so nothing is superseded.
-func (r *rewrite) repairValues(cost *wire.RepairReply, done func()) {
+func (r *repair) addCost(objectSize, writtenCopyCount int) {
+	r.cost.RangeBytes += uint64(objectSize * r.holderSet.TargetCount)
+	r.cost.WrittenBytes += uint64(objectSize * writtenCopyCount)
+}
+
+// repairObject passes done the new holders. Once those suffice, it omits the ones whose copies do not count.
+func (r *repair) repairObject(object *wire.Reference, done func(holders []wire.NodeID)) {
 	m := r.maintainer
-	deadline := m.endpoint.Clock.Now() + addCopiesTimeout
+	m.objects.AddCopies(m.newOperation(r.view.Shard), object, r.candidates, func(added, failed []wire.NodeID) {
+		if len(failed) > 0 {
+			r.candidates = subtractNodes(r.candidates, failed)
+		}
+		r.addCost(int(object.Size), len(added))
+		holders := append(object.Holders.GetNodes(), added...)
+		if len(added) > 0 && r.holderSet.CountCopies(holders) == r.holderSet.TargetCount {
+			holders = slices.DeleteFunc(holders, func(holder wire.NodeID) bool { return !r.holderSet.HasNode(holder) })
+		}
+		done(holders)
+	})
+}
+
+func (r *repair) repairValues(done func()) {
+	clock := r.maintainer.endpoint.Clock
+	deadline := clock.Now() + addCopiesTimeout
 	rpc.RunParallel(len(r.records), r.parallelism, func(index int, done func(error)) {
 		record := &r.records[index]
-		if record.Value == nil || m.endpoint.Clock.Now() >= deadline {
+		if clock.Now() >= deadline {
+			r.candidates = nil
+		}
+		if record.Value == nil {
 			done(nil)
 			return
 		}
-		m.objects.AddCopies(m.newOperation(r.view.Shard), *record.Value, func(repaired *wire.Reference, addedCount int) {
-			record.Value = repaired
-			cost.RangeBytes += uint64(m.directory.Catalog.Roster.CopyCount) * uint64(repaired.Size)
-			cost.WrittenBytes += uint64(addedCount) * uint64(repaired.Size)
+		r.repairObject(record.Value, func(holders []wire.NodeID) {
+			before := record.Value.Holders
+			record.Value = new(*record.Value)
+			record.Value.Holders = wire.NewHolders(holders)
+			if !slices.ContainsFunc(r.view.Records, func(recent wire.Record) bool { return recent.Key == record.Key }) {
+				r.pagedChanges = append(r.pagedChanges, holderChange{before.GetNodes(), holders})
+			} else if record.Value.Holders != before {
+				r.recent = append(r.recent, *record)
+			}
 			done(nil)
 		})
 	}, func(error) { done() })
 }
 
-// repairPage adds the missing copies of a page whose records have not changed. It fails if it changes nothing.
-func (r *rewrite) repairPage(page *wire.Page, cost *wire.RepairReply, done func(error)) {
-	m, shard := r.maintainer, r.view.Shard
-	if page.RecordCount == 0 {
-		done(api.ErrUnavailable)
-		return
-	}
-	m.objects.AddCopies(m.newOperation(shard), page.Object, func(repaired *wire.Reference, addedCount int) {
-		cost.WrittenBytes += uint64(addedCount) * uint64(repaired.Size)
-		if update := m.getPageCopies(page.Start, repaired, r.records); addedCount > 0 || update.MinCopyCount > page.MinCopyCount {
-			m.commitPageCopies(shard, []wire.PageCopies{update}, done)
-		} else {
+// commitRow repairs the page itself, and updates its row. It fails if the whole repair has changed nothing.
+func (r *repair) commitRow(page *wire.Page, substitutes wire.Substitutes, done func(error)) {
+	commitHolders := func(holders []wire.NodeID) {
+		update := r.maintainer.getPageCopies(page, wire.NewHolders(holders), r.records)
+		if r.cost.WrittenBytes == 0 && update.MinCopyCount <= page.MinCopyCount {
 			done(api.ErrUnavailable)
+			return
 		}
+		update.Repair = &wire.PageRepair{Holders: wire.NewHolders(holders), Substitutes: substitutes, Recent: r.recent}
+		r.maintainer.commitPageCopies(r.view.Shard, []wire.PageCopies{update}, done)
+	}
+	if page.RecordCount == 0 {
+		commitHolders(nil)
+	} else {
+		r.repairObject(&page.Object, commitHolders)
+	}
+}
+
+func subtractNodes(nodes, excluded []wire.NodeID) []wire.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return slices.Contains(excluded, node) })
+}
+
+// deriveSubstitutes returns substitutes under which every value has as many copies as after its change, and lists no
+// node without one. They exist if the values took their new holders from candidates in order.
+func deriveSubstitutes(changes []holderChange, candidates []wire.NodeID, holderSet *placement.HolderSet) (_ wire.Substitutes, exists bool) {
+	compareCandidates := func(first, second wire.NodeID) int {
+		return slices.Index(candidates, first) - slices.Index(candidates, second)
+	}
+	var pairs [][]wire.NodeID
+	for _, change := range changes {
+		removed, added := subtractNodes(change.before, change.after), subtractNodes(change.after, change.before)
+		slices.SortFunc(added, compareCandidates)
+		for position, node := range added[:min(len(added), holderSet.TargetCount-holderSet.CountCopies(change.before))] {
+			pair := []wire.NodeID{node, node}
+			if position < len(removed) {
+				pair[0] = removed[position]
+			}
+			if !slices.ContainsFunc(pairs, func(other []wire.NodeID) bool { return slices.Equal(other, pair) }) {
+				pairs = append(pairs, pair)
+			}
+		}
+	}
+	slices.SortStableFunc(pairs, func(first, second []wire.NodeID) int { return compareCandidates(first[1], second[1]) })
+	substitutes := wire.Substitutes(wire.NewHolders(slices.Concat(pairs...)))
+	return substitutes, !slices.ContainsFunc(changes, func(change holderChange) bool {
+		listed := substitutes.Apply(wire.NewHolders(change.before)).GetNodes()
+		return len(subtractNodes(listed, slices.Concat(change.before, change.after))) > 0 || holderSet.CountCopies(listed) < holderSet.CountCopies(change.after)
 	})
 }

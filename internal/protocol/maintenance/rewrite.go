@@ -88,7 +88,7 @@ type rewrite struct {
 
 func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 	m.objects.LoadView(m.newOperation(view.Shard), view, func(records []wire.Record, replaced []*wire.Reference, err error) {
-		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{Version: view.Version}, parallelism: copyParallelism}
+		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{OldRevisionSum: index.SumRevisions(view.Pages), Version: view.Version}, parallelism: copyParallelism}
 		r.freesSpace = isSpaceFreed(view, replaced)
 		for index := range view.Pages {
 			r.swap.OldSeeds = append(r.swap.OldSeeds, view.Pages[index].Object.Seed)
@@ -219,7 +219,7 @@ func (m *Maintainer) storePage(operation pstore.Operation, page *wire.Page, reco
 	m.objects.Put(operation, page.Start, index.EncodePage(records), func(reference *wire.Reference, err error) {
 		if err == nil {
 			page.Object, page.OldestEpoch, page.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
-			copies := m.getPageCopies(page.Start, reference, records)
+			copies := m.getPageCopies(page, reference.Holders, records)
 			page.MinCopyCount, page.CountedVersion = copies.MinCopyCount, copies.CountedVersion
 			bounds := m.directory.GetPlacementBounds()
 			for _, record := range records {

@@ -79,6 +79,12 @@ func (m *Maintainer) Schedule(state *index.State) {
 	m.scheduleRepairs(s, state)
 }
 
+func (m *Maintainer) scheduleIfLeader(shard wire.ShardID) {
+	if state := m.store.GetLedState(shard); state != nil {
+		m.Schedule(state)
+	}
+}
+
 func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
 	m.endpoint.Clock.RunAfter(m.directory.Catalog.Settings.EpochDuration, func() {
 		switch {
@@ -231,9 +237,7 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 		if !isRewritten {
 			s.nextScanAt = max(s.nextScanAt, m.endpoint.Clock.Now()+failureBackoff/4)
 		}
-		if current := m.store.GetLedState(request.View.Shard); current != nil {
-			m.Schedule(current)
-		}
+		m.scheduleIfLeader(request.View.Shard)
 	}
 	m.callWorker(request, timeout, func(reply wire.Value) {
 		_, isRewritten := reply.(*wire.Acknowledgement)

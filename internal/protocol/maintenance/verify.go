@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -98,12 +99,11 @@ func (m *Maintainer) handleInventory(caller rpc.Caller, request *wire.InventoryR
 		reply := &wire.InventoryReply{Sequence: state.GetReceiptSequence(caller.Node)}
 		if request.PageCount > 0 {
 			view := state.GetView(request.Start, int(request.PageCount), 0)
-			reply.Values, reply.End = pstore.ListHeldValues(view.Records, caller.Node), view.End
-			for _, page := range view.Pages {
-				if page.RecordCount > 0 {
-					reply.Pages = append(reply.Pages, page.Object)
-				}
+			reply.Held, reply.End = pstore.ListHeldRecords(view.Records, caller.Node), view.End
+			for _, record := range view.Records {
+				reply.RecentKeys = append(reply.RecentKeys, record.Key)
 			}
+			reply.Pages = slices.DeleteFunc(view.Pages, func(page wire.Page) bool { return page.RecordCount == 0 })
 		}
 		caller.Reply(reply)
 	})

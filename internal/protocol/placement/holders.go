@@ -19,7 +19,7 @@ func GetMinCopiesOutsideZone(nodeCount, zoneSize, copyCount int) int {
 
 // HolderSet is the immutable set of the nodes whose copies count: those that are neither draining nor absent.
 type HolderSet struct {
-	// Version is the catalog version at which a node last left the set, or returned from an absence.
+	// Version is the catalog version at which a node last left or entered the set.
 	Version wire.Version
 	// TargetCount is the number of copies that each object should have in the set.
 	TargetCount int

@@ -121,7 +121,8 @@ func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, don
 	}
 	reference := &page.Object
 	if data := s.cache.getObject(reference.Seed); data != nil {
-		done(index.PageData(data).FindRecord(key))
+		record, err := index.PageData(data).FindRecord(key)
+		done(applySubstitutes(record, page.Substitutes), err)
 		return
 	}
 	// The page arrives in many fragments, so the lookup does not wait for it.
@@ -132,7 +133,7 @@ func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, don
 	s.escalate(operation, reference, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
 		found, isFound := reply.(*wire.LookupReply)
 		if isFound {
-			done(found.Record, nil)
+			done(applySubstitutes(found.Record, page.Substitutes), nil)
 		}
 		return isFound
 	}, func() { done(wire.Record{}, api.ErrUnavailable) })
@@ -150,7 +151,7 @@ func (s *Store) LoadView(operation Operation, view *wire.View, done func(records
 		s.Get(operation, &page.Object, func(data []byte, err error) {
 			if err == nil {
 				var records []wire.Record
-				records, err = index.PageData(data).DecodeRecords()
+				records, err = decodePage(data, page.Substitutes)
 				paged = append(paged, records...)
 			}
 			done(err)
@@ -159,4 +160,20 @@ func (s *Store) LoadView(operation Operation, view *wire.View, done func(records
 		records, replaced := index.MergeRecords(paged, view.Records)
 		done(records, replaced, err)
 	})
+}
+
+// applySubstitutes modifies the reference of a record that was just decoded from a page.
+func applySubstitutes(record wire.Record, substitutes wire.Substitutes) wire.Record {
+	if record.Value != nil {
+		record.Value.Holders = substitutes.Apply(record.Value.Holders)
+	}
+	return record
+}
+
+func decodePage(data []byte, substitutes wire.Substitutes) ([]wire.Record, error) {
+	records, err := index.PageData(data).DecodeRecords()
+	for _, record := range records {
+		applySubstitutes(record, substitutes)
+	}
+	return records, err
 }

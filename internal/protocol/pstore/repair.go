@@ -4,61 +4,43 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// maxAddRounds bounds the time for which AddCopies waits for a node that is down and not yet suspected.
-const maxAddRounds = 6
-
-// AddCopies has random nodes fetch the copies that an object lacks. done receives a reference to the same object
-// that also lists the addedCount nodes that synced one. Once the copies suffice, it omits those that do not count.
-func (s *Store) AddCopies(operation Operation, reference wire.Reference, done func(repaired *wire.Reference, addedCount int)) {
-	roster, holders, addedCount := s.directory.Catalog.Roster, reference.Holders.GetNodes(), 0
-	getMissingCount := func() int { return roster.Holders.TargetCount - roster.Holders.CountCopies(holders) }
-	if getMissingCount() == 0 {
-		done(&reference, 0)
-		return
-	}
-	seed, request := s.DrawSeed(), &wire.AddCopyRequest{Shard: operation.Shard, Object: reference}
-	candidates, pendingCount := roster.Order.NewHolderSequence(string(seed[:]), seed), 0
-	race := &rpc.Race{Class: operation.Class, Deadline: operation.Deadline}
+// AddCopies has further nodes fetch the copies that an object lacks. It tries candidates in order, and passes done
+// those that synced a copy and those that did not. It hedges late, because no client waits and a hedge costs a copy.
+func (s *Store) AddCopies(operation Operation, reference *wire.Reference, candidates []wire.NodeID, done func(added, failed []wire.NodeID)) {
+	holderSet, holders := s.directory.Catalog.Roster.Holders, reference.Holders.GetNodes()
+	getMissingCount := func() int { return holderSet.TargetCount - holderSet.CountCopies(holders) }
+	request, initialCount := &wire.AddCopyRequest{Shard: operation.Shard, Object: *reference}, len(holders)
+	race := &rpc.Race{Class: operation.Class, Delay: s.putLatency.Maximum, Deadline: operation.Deadline}
+	var asked []wire.NodeID
 	finish := func() {
 		race.Finish()
-		if getMissingCount() == 0 {
-			holders = slices.DeleteFunc(holders, func(holder wire.NodeID) bool { return !roster.Holders.HasNode(holder) })
-		}
-		reference.Holders = wire.NewHolders(holders)
-		done(&reference, addedCount)
+		done(holders[initialCount:], slices.DeleteFunc(asked, func(node wire.NodeID) bool { return slices.Contains(holders, node) }))
 	}
-	requestCopy := func(node wire.NodeID) {
-		pendingCount++
-		race.Call(node, request, func(reply wire.Value) {
-			if pendingCount--; s.recordReceipt(operation.Shard, node, reply) {
-				holders, addedCount = append(holders, node), addedCount+1
+	race.OnTimeout, race.RunRound = finish, func(int) {
+		pendingCount := 0
+		for ; pendingCount < getMissingCount() && len(candidates) > 0; candidates = candidates[1:] {
+			node := candidates[0]
+			if !holderSet.NeedsCopyOn(holders, node) {
+				continue
 			}
-			if getMissingCount() == 0 {
-				finish()
-			}
-		})
-	}
-	race.OnTimeout, race.RunRound = finish, func(round int) {
-		for missingCount := getMissingCount(); missingCount > 0 && round < maxAddRounds; {
-			node, exists := candidates.DrawNext()
-			if !exists {
-				break
-			}
-			if roster.Holders.NeedsCopyOn(holders, node) && !s.endpoint.IsSuspected(node) {
-				missingCount--
-				requestCopy(node)
-			}
+			asked, pendingCount = append(asked, node), pendingCount+1
+			race.Call(node, request, func(reply wire.Value) {
+				if s.recordReceipt(operation.Shard, node, reply) {
+					holders = append(holders, node)
+				}
+				if pendingCount--; pendingCount == 0 {
+					race.Retry()
+				}
+			})
 		}
-		if pendingCount == 0 || round > maxAddRounds {
+		if pendingCount == 0 {
 			finish()
 		}
 	}
-	setHedgeDelay(race, &s.putLatency, int(reference.Size)*getMissingCount())
 	s.endpoint.StartRace(race)
 }
 
@@ -80,9 +62,9 @@ func (s *Store) handleAddCopy(caller rpc.Caller, request *wire.AddCopyRequest) {
 }
 
 // InspectPage has a holder of page examine its records, which costs a small fraction of fetching it.
-func (s *Store) InspectPage(operation Operation, page *wire.Reference, listsValues bool, done func(*wire.InspectPageReply, error)) {
-	request := &wire.InspectPageRequest{Page: wire.GetRequest{Object: getObjectID(operation.Shard, page), Digest: page.Digest}, ListsValues: listsValues}
-	s.escalate(operation, page, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
+func (s *Store) InspectPage(operation Operation, page *wire.Page, listsValues bool, done func(*wire.InspectPageReply, error)) {
+	request := &wire.InspectPageRequest{Page: wire.GetRequest{Object: getObjectID(operation.Shard, &page.Object), Digest: page.Object.Digest}, Substitutes: page.Substitutes, ListsValues: listsValues}
+	s.escalate(operation, &page.Object, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
 		inspection, isInspection := reply.(*wire.InspectPageReply)
 		if isInspection {
 			done(inspection, nil)
@@ -93,7 +75,7 @@ func (s *Store) InspectPage(operation Operation, page *wire.Reference, listsValu
 
 func (s *Store) handleInspectPage(caller rpc.Caller, request *wire.InspectPageRequest) {
 	s.readCopy(caller, &request.Page, func(data []byte) {
-		records, err := index.PageData(data).DecodeRecords()
+		records, err := decodePage(data, request.Substitutes)
 		if err != nil {
 			caller.Refuse(wire.RefusalUnavailable)
 			return
@@ -101,18 +83,18 @@ func (s *Store) handleInspectPage(caller rpc.Caller, request *wire.InspectPageRe
 		holders := s.directory.Catalog.Roster.Holders
 		reply := &wire.InspectPageReply{MinCopyCount: uint8(holders.GetMinCopyCount(records)), CountedVersion: holders.Version}
 		if request.ListsValues {
-			reply.Values = ListHeldValues(records, caller.Node)
+			reply.Held = ListHeldRecords(records, caller.Node)
 		}
 		caller.Reply(reply)
 	})
 }
 
-// ListHeldValues returns the references in records that list holder.
-func ListHeldValues(records []wire.Record, holder wire.NodeID) (values []wire.Reference) {
+// ListHeldRecords returns the records whose value lists holder.
+func ListHeldRecords(records []wire.Record, holder wire.NodeID) (held []wire.Record) {
 	for _, record := range records {
 		if record.Value != nil && slices.Contains(record.Value.Holders.GetNodes(), holder) {
-			values = append(values, *record.Value)
+			held = append(held, record)
 		}
 	}
-	return values
+	return held
 }

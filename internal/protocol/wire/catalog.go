@@ -104,6 +104,9 @@ type Settings struct {
 	RepairBefore Timestamp
 	// FirstPrefixes are the keys that this relocation moves first, in order.
 	FirstPrefixes PrefixList
+	// GrowthBaseCount is the number of active nodes at GrowthStartedAt, over which all data was spread then.
+	GrowthBaseCount int
+	GrowthStartedAt Timestamp
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

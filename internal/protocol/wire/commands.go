@@ -57,6 +57,8 @@ type Swap struct {
 	ImportedKeys   []KeyHash
 	ImportID       WriteID
 	CatalogVersion Version
+	// OldRevisionSum is the sum of the revisions of the old pages. A swap from before a repair would undo it.
+	OldRevisionSum uint32
 }
 
 // Floors are lower bounds in a shard's state. They never decrease.

@@ -1,6 +1,8 @@
 package wire
 
-//msgp:vartuple Receipt HolderState PageCopies
+import "slices"
+
+//msgp:vartuple Receipt HolderState PageCopies PageRepair
 //msgp:tuple PutReply AddCopyRequest InventoryRequest InventoryReply InspectPageRequest InspectPageReply
 //msgp:tuple CopySummary RepairRequest RepairReply
 
@@ -22,13 +24,45 @@ type HolderState struct {
 	AddedEpoch Epoch
 }
 
-// PageCopies updates the row of the page table that has Start and Seed. Page describes the other fields.
+// PageCopies updates the row of the page table that has Start, Seed and Revision. Page describes the counts.
 type PageCopies struct {
 	Start          string
 	Seed           Seed
-	Holders        Holders
+	Revision       uint32
 	MinCopyCount   uint8
 	CountedVersion Version
+	Repair         *PageRepair
+}
+
+// PageRepair lists new copies of the objects of a page's key range, without a rewrite of the page.
+type PageRepair struct {
+	// Holders are those of the page itself.
+	Holders     Holders
+	Substitutes Substitutes
+	// Recent replaces the records in recent that have the same key and version.
+	Recent []Record
+}
+
+// Substitutes changes the holders of the values that an immutable page refers to. It packs pairs of an old and a
+// new node like Holders. In a list without the new node, a pair replaces the old one, or adds it if they are equal.
+type Substitutes string
+
+// Apply returns holders after every pair, in order.
+func (s Substitutes) Apply(holders Holders) Holders {
+	if s == "" {
+		return holders
+	}
+	nodes := holders.GetNodes()
+	for pairs := Holders(s).GetNodes(); len(pairs) >= 2; pairs = pairs[2:] {
+		switch index := slices.Index(nodes, pairs[0]); {
+		case slices.Contains(nodes, pairs[1]):
+		case index >= 0:
+			nodes[index] = pairs[1]
+		case pairs[0] == pairs[1]:
+			nodes = append(nodes, pairs[1])
+		}
+	}
+	return NewHolders(nodes)
 }
 
 // PutReply reports a synced copy, with the sequence of its receipt.
@@ -54,24 +88,27 @@ type InventoryRequest struct {
 type InventoryReply struct {
 	// Sequence is that of the asker's newest committed receipt.
 	Sequence uint64
-	// Pages has every page of the range that has records, and Values the values in recent that list the asker.
-	Pages  []Reference
-	Values []Reference
-	End    string
+	// Pages has every page of the range that has records.
+	Pages []Page
+	// RecentKeys has the range's keys in recent, in order, and Held their records whose value lists the asker.
+	RecentKeys []string
+	Held       []Record
+	End        string
 }
 
 // InspectPageRequest asks the holder of a page about the values that the page refers to.
 type InspectPageRequest struct {
 	Page        GetRequest
+	Substitutes Substitutes
 	ListsValues bool
 }
 
 // InspectPageReply has the counts that Page describes, over the values only. With ListsValues, it also has the
-// values that list the asker.
+// records whose value lists the asker.
 type InspectPageReply struct {
 	MinCopyCount   uint8
 	CountedVersion Version
-	Values         []Reference
+	Held           []Record
 }
 
 // CopySummary describes the copies of a shard's objects, without those on absent, draining and removed nodes.

@@ -3113,11 +3113,11 @@ func (z *InspectPageReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, z.MinCopyCount)
 	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-	for za0001 := range z.Values {
-		o, err = z.Values[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		o, err = z.Held[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0001)
+			err = msgp.WrapError(err, "Held", za0001)
 			return
 		}
 	}
@@ -3153,18 +3153,18 @@ func (z *InspectPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Values")
+		err = msgp.WrapError(err, "Held")
 		return
 	}
-	if cap(z.Values) >= int(zb0003) {
-		z.Values = (z.Values)[:zb0003]
+	if cap(z.Held) >= int(zb0003) {
+		z.Held = (z.Held)[:zb0003]
 	} else {
-		z.Values = make([]Reference, zb0003)
+		z.Held = make([]Record, zb0003)
 	}
-	for za0001 := range z.Values {
-		bts, err = z.Values[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.Held {
+		bts, err = z.Held[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0001)
+			err = msgp.WrapError(err, "Held", za0001)
 			return
 		}
 	}
@@ -3175,8 +3175,8 @@ func (z *InspectPageReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InspectPageReply) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Values {
-		s += z.Values[za0001].Msgsize()
+	for za0001 := range z.Held {
+		s += z.Held[za0001].Msgsize()
 	}
 	return
 }
@@ -3184,13 +3184,14 @@ func (z *InspectPageReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InspectPageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Page.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Page")
 		return
 	}
+	o = msgp.AppendString(o, string(z.Substitutes))
 	o = msgp.AppendBool(o, z.ListsValues)
 	return
 }
@@ -3203,14 +3204,23 @@ func (z *InspectPageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Page.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Page")
 		return
+	}
+	{
+		var zb0002 string
+		zb0002, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Substitutes")
+			return
+		}
+		z.Substitutes = Substitutes(zb0002)
 	}
 	z.ListsValues, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -3223,15 +3233,15 @@ func (z *InspectPageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InspectPageRequest) Msgsize() (s int) {
-	s = 1 + z.Page.Msgsize() + msgp.BoolSize
+	s = 1 + z.Page.Msgsize() + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *InventoryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Sequence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
 	for za0001 := range z.Pages {
@@ -3241,11 +3251,15 @@ func (z *InventoryReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-	for za0002 := range z.Values {
-		o, err = z.Values[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RecentKeys)))
+	for za0002 := range z.RecentKeys {
+		o = msgp.AppendString(o, z.RecentKeys[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0003 := range z.Held {
+		o, err = z.Held[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0002)
+			err = msgp.WrapError(err, "Held", za0003)
 			return
 		}
 	}
@@ -3261,8 +3275,8 @@ func (z *InventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
@@ -3279,7 +3293,7 @@ func (z *InventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Pages) >= int(zb0002) {
 		z.Pages = (z.Pages)[:zb0002]
 	} else {
-		z.Pages = make([]Reference, zb0002)
+		z.Pages = make([]Page, zb0002)
 	}
 	for za0001 := range z.Pages {
 		bts, err = z.Pages[za0001].UnmarshalMsg(bts)
@@ -3291,18 +3305,36 @@ func (z *InventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Values")
+		err = msgp.WrapError(err, "RecentKeys")
 		return
 	}
-	if cap(z.Values) >= int(zb0003) {
-		z.Values = (z.Values)[:zb0003]
+	if cap(z.RecentKeys) >= int(zb0003) {
+		z.RecentKeys = (z.RecentKeys)[:zb0003]
 	} else {
-		z.Values = make([]Reference, zb0003)
+		z.RecentKeys = make([]string, zb0003)
 	}
-	for za0002 := range z.Values {
-		bts, err = z.Values[za0002].UnmarshalMsg(bts)
+	for za0002 := range z.RecentKeys {
+		z.RecentKeys[za0002], bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Values", za0002)
+			err = msgp.WrapError(err, "RecentKeys", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
+	if cap(z.Held) >= int(zb0004) {
+		z.Held = (z.Held)[:zb0004]
+	} else {
+		z.Held = make([]Record, zb0004)
+	}
+	for za0003 := range z.Held {
+		bts, err = z.Held[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0003)
 			return
 		}
 	}
@@ -3322,8 +3354,12 @@ func (z *InventoryReply) Msgsize() (s int) {
 		s += z.Pages[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Values {
-		s += z.Values[za0002].Msgsize()
+	for za0002 := range z.RecentKeys {
+		s += msgp.StringPrefixSize + len(z.RecentKeys[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Held {
+		s += z.Held[za0003].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.End)
 	return
@@ -4057,8 +4093,8 @@ func (z *ObjectID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Start)
 	o, err = z.Object.MarshalMsg(o)
 	if err != nil {
@@ -4070,6 +4106,8 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.OldestPlacedAt))
 	o = msgp.AppendUint8(o, z.MinCopyCount)
 	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	o = msgp.AppendString(o, string(z.Substitutes))
+	o = msgp.AppendUint32(o, z.Revision)
 	return
 }
 
@@ -4150,6 +4188,26 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Substitutes")
+				return
+			}
+			z.Substitutes = Substitutes(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4164,20 +4222,29 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Page) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Start) + z.Object.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + z.Object.Msgsize() + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PageCopies) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Start)
 	o = msgp.AppendBytes(o, (z.Seed)[:])
-	o = msgp.AppendString(o, string(z.Holders))
+	o = msgp.AppendUint32(o, z.Revision)
 	o = msgp.AppendUint8(o, z.MinCopyCount)
 	o = msgp.AppendUint64(o, uint64(z.CountedVersion))
+	if z.Repair == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Repair.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repair")
+			return
+		}
+	}
 	return
 }
 
@@ -4206,14 +4273,10 @@ func (z *PageCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0002 string
-			zb0002, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Holders")
-				return
-			}
-			z.Holders = Holders(zb0002)
+		z.Revision, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4227,13 +4290,32 @@ func (z *PageCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CountedVersion")
 				return
 			}
-			z.CountedVersion = Version(zb0003)
+			z.CountedVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Repair = nil
+		} else {
+			if z.Repair == nil {
+				z.Repair = new(PageRepair)
+			}
+			bts, err = z.Repair.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repair")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4252,7 +4334,105 @@ func (z *PageCopies) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PageCopies) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(string(z.Holders)) + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint8Size + msgp.Uint64Size
+	if z.Repair == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Repair.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PageRepair) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, string(z.Holders))
+	o = msgp.AppendString(o, string(z.Substitutes))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recent)))
+	for za0001 := range z.Recent {
+		o, err = z.Recent[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PageRepair) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holders")
+				return
+			}
+			z.Holders = Holders(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Substitutes")
+				return
+			}
+			z.Substitutes = Substitutes(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recent")
+			return
+		}
+		if cap(z.Recent) >= int(zb0004) {
+			z.Recent = (z.Recent)[:zb0004]
+		} else {
+			z.Recent = make([]Record, zb0004)
+		}
+		for za0001 := range z.Recent {
+			bts, err = z.Recent[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recent", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PageRepair) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Holders)) + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.ArrayHeaderSize
+	for za0001 := range z.Recent {
+		s += z.Recent[za0001].Msgsize()
+	}
 	return
 }
 
@@ -5988,8 +6168,8 @@ func (z *Seed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -5998,6 +6178,8 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.RelocatePrefix)
 	o = msgp.AppendInt64(o, int64(z.RepairBefore))
 	o = msgp.AppendString(o, string(z.FirstPrefixes))
+	o = msgp.AppendInt(o, z.GrowthBaseCount)
+	o = msgp.AppendInt64(o, int64(z.GrowthStartedAt))
 	return
 }
 
@@ -6090,6 +6272,26 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GrowthBaseCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GrowthBaseCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 int64
+			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GrowthStartedAt")
+				return
+			}
+			z.GrowthStartedAt = Timestamp(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6104,7 +6306,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes))
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size
 	return
 }
 
@@ -6897,10 +7099,38 @@ func (z *StatusRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Substitutes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Substitutes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Substitutes(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Substitutes) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -6920,6 +7150,7 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.ImportID)[:])
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendUint32(o, z.OldRevisionSum)
 	return
 }
 
@@ -7031,6 +7262,14 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OldRevisionSum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldRevisionSum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7049,7 +7288,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

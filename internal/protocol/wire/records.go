@@ -73,6 +73,9 @@ type Page struct {
 	// MinCopyCount is the least copy count of the same objects, in the holder set of version CountedVersion.
 	MinCopyCount   uint8
 	CountedVersion Version
+	Substitutes    Substitutes
+	// Revision counts the PageRepairs of this row.
+	Revision uint32
 }
 
 // WriteRecord is the recorded result of a write ID.

@@ -114,54 +114,48 @@ func TestLastAdministratorIsProtected(t *testing.T) {
 }
 
 func TestRemovalNeedsEveryShardToHaveLeft(t *testing.T) {
-	catalog := api.Catalog{Nodes: []wire.Node{{ID: 0}, {ID: 1, IsDraining: true}}, Settings: wire.Settings{RelocateBefore: testTime}}
+	catalog := api.Catalog{Nodes: []wire.Node{{ID: 0}, {ID: 1, IsDraining: true}}}
 	catalog.InitialKeys = slices.Values([]api.InitialKey{})
 	plan := func(id wire.NodeID, shard adminapi.ShardStatus) error {
-		_, err := planRemoval(catalog, adminapi.ClusterStatus{Shards: []adminapi.ShardStatus{shard}}, adminapi.NodeSelection{IDs: []wire.NodeID{id}})
+		_, err := planRemoval(catalog, adminapi.ClusterStatus{NodeCount: 5, HolderVersion: 7, Shards: []adminapi.ShardStatus{shard}}, adminapi.NodeSelection{IDs: []wire.NodeID{id}})
 		return err
 	}
-	drained := adminapi.ShardStatus{IsAvailable: true, Members: []wire.NodeID{0}, OldestPlacementAt: testTime.ToTime()}
+	drained := adminapi.ShardStatus{IsAvailable: true, Members: []wire.NodeID{0}, Copies: adminapi.CopySummary{HolderVersion: 7, MinCopyCount: 3}}
 	if err := plan(1, drained); err != nil {
 		t.Fatal(err)
 	}
 	requireRefusal(t, plan(0, drained), "not draining")
-	unavailable, withMember, withOldCopy := drained, drained, drained
-	unavailable.IsAvailable, withMember.Members, withOldCopy.OldestPlacementAt = false, []wire.NodeID{0, 1}, testTime.ToTime().Add(-time.Millisecond)
-	for _, shard := range []adminapi.ShardStatus{unavailable, withMember, withOldCopy} {
+	unavailable, withMember, withFewCopies, uncounted, withOldRoster := drained, drained, drained, drained, drained
+	unavailable.IsAvailable, withMember.Members = false, []wire.NodeID{0, 1}
+	withFewCopies.Copies.MinCopyCount, uncounted.Copies.UncountedPageCount, withOldRoster.Copies.HolderVersion = 2, 1, 6
+	for _, shard := range []adminapi.ShardStatus{unavailable, withMember, withFewCopies, uncounted, withOldRoster} {
 		requireRefusal(t, plan(1, shard), "has not confirmed")
 	}
 }
 
-func TestJoinMovesWhatTheLargerRosterMakesOutdated(t *testing.T) {
+func TestJoinsRelocateDataOnlyIfTheRosterDoublesWithinOnePeriod(t *testing.T) {
 	const shardCount = 8
-	var catalog api.Catalog
-	// The node counts at the latest request for rotation and for relocation.
-	rotatedCount, relocatedCount, largeRelocationCount := 0, 0, 0
-	for nodeCount := 1; nodeCount <= 600; nodeCount++ {
-		node := wire.Node{ID: wire.NodeID(nodeCount - 1), IsDraining: true, PendingSteps: wire.StepJoin}
-		update, err := PlanJoin(catalog, node, shardCount, func() (wire.Timestamp, error) { return testTime, nil })
-		if err != nil {
-			t.Fatal(err)
-		}
-		catalog.Nodes = append(catalog.Nodes, update.PutNodes...)
-		if update.Settings != nil && update.Settings.RotateBefore > 0 {
-			rotatedCount = nodeCount
-		}
-		if update.Settings != nil && update.Settings.RelocateBefore > 0 {
-			if relocatedCount = nodeCount; nodeCount > 32 {
-				largeRelocationCount++
+	for interval, expected := range map[time.Duration][]int{time.Second: {17, 35, 71, 143, 287, 575}, 5 * time.Hour: nil} {
+		catalog := api.Catalog{Nodes: []wire.Node{{}}, Settings: wire.Settings{RelocationPeriod: 24 * time.Hour}}
+		var relocatedCounts []int
+		for nodeCount := 2; nodeCount <= 600; nodeCount++ {
+			node, now := wire.Node{ID: wire.NodeID(nodeCount - 1), IsDraining: true, PendingSteps: wire.StepJoin}, testTime.Add(time.Duration(nodeCount)*interval)
+			update, err := PlanJoin(catalog, node, shardCount, func() (wire.Timestamp, error) { return now, nil })
+			if err != nil {
+				t.Fatal(err)
+			}
+			catalog.Nodes, catalog.Settings = append(catalog.Nodes, update.PutNodes...), *update.Settings
+			if catalog.Settings.RelocateBefore == now.Add(CutoffMargin) {
+				relocatedCounts = append(relocatedCounts, nodeCount)
+			}
+			hasLargerGroups := placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount)
+			if catalog.Settings.RepairBefore != now.Add(CutoffMargin) || hasLargerGroups && catalog.Settings.RotateBefore != now.Add(CutoffMargin) {
+				t.Fatalf("at %d nodes, got %+v, expected repairs, and a rotation if the group size rises", nodeCount, catalog.Settings)
 			}
 		}
-		if size, expected := placement.GetGroupSize(rotatedCount, shardCount), placement.GetGroupSize(nodeCount, shardCount); size < expected {
-			t.Fatalf("at %d nodes, groups have %d members, expected %d", nodeCount, size, expected)
+		if !slices.Equal(relocatedCounts, expected) {
+			t.Errorf("with a join every %v, data was relocated at %v nodes, expected %v", interval, relocatedCounts, expected)
 		}
-		copyCount := placement.GetRequiredCopyCount(relocatedCount, placement.MaxCopyCount)
-		if copyCount < placement.GetRequiredCopyCount(nodeCount, placement.MaxCopyCount) || 2*relocatedCount <= nodeCount {
-			t.Fatalf("at %d nodes, an object may have %d copies, all on the first %d nodes", nodeCount, copyCount, relocatedCount)
-		}
-	}
-	if largeRelocationCount != 4 {
-		t.Errorf("got %d relocations from 33 to 600 nodes, expected one for each of 4 doublings", largeRelocationCount)
 	}
 }
 

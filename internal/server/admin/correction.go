@@ -17,6 +17,10 @@ func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, en
 	if owner := slices.IndexFunc(roster, func(other wire.Node) bool { return other.ID != node.ID && other.PublicURL == entry.PublicURL }); owner >= 0 {
 		return adminapi.ErrRefused.WithDetail("the node at %s has the public URL of node %d", node.Address, roster[owner].ID)
 	}
+	if node.Zone != entry.Zone {
+		// As in PlanJoin, this makes the shards count their copies in the new zones.
+		update.EndAbsences = append(update.EndAbsences, node.ID)
+	}
 	node.PublicURL, node.Host, node.Zone = entry.PublicURL, entry.Host, entry.Zone
 	update.PutNodes = append(update.PutNodes, *node)
 	return nil

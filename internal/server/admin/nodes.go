@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -161,25 +160,27 @@ func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
 	return count
 }
 
-// PlanJoin completes wire.StepJoin for node, and moves what the larger roster makes outdated. Objects move while
-// the required copy count can rise, and whenever the node count reaches a power of two: otherwise all copies
-// would stay on the oldest nodes, a publicly known set, until the periodic scan. Groups move when their size rises.
-// It calls measureTime only if it needs a cutoff.
+// PlanJoin completes wire.StepJoin for node. Groups rotate if their size rises, and repairs add the copies that the
+// larger roster calls for. All data moves only if the roster more than doubles within one relocation period: it
+// would otherwise stay on the oldest nodes, a small and publicly known set, until the periodic scan.
 func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime func() (wire.Timestamp, error)) (update api.CatalogUpdate, _ error) {
-	var requestMove func(wire.Settings, wire.Timestamp) *wire.Settings
-	switch nodeCount := countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID}) + 1; {
-	case nodeCount <= 2*placement.MaxCopyCount || bits.OnesCount(uint(nodeCount)) == 1:
-		requestMove = requestRelayout
-	case placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount):
-		requestMove = requestRotation
+	now, err := measureTime()
+	if err != nil {
+		return update, err
 	}
-	if requestMove != nil {
-		now, err := measureTime()
-		if err != nil {
-			return update, err
-		}
-		update.Settings = requestMove(catalog.Settings, now)
+	settings, nodeCount := new(correctCutoffs(catalog.Settings, now)), countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID})+1
+	if settings.GrowthStartedAt.Add(settings.RelocationPeriod) < now {
+		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount-1, now
 	}
+	if nodeCount > max(2*settings.GrowthBaseCount, placement.MaxCopyCount) {
+		settings = requestRelayout(*settings, now)
+		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount, now
+	} else if placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount) {
+		settings = requestRotation(*settings, now)
+	}
+	settings.RepairBefore = now.Add(CutoffMargin)
+	// The end of an absence also makes the shards count their copies again, which a new zone needs.
+	update.Settings, update.EndAbsences = settings, []wire.NodeID{node.ID}
 	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
 	update.PutNodes = []wire.Node{node}
 	return update, nil
@@ -217,7 +218,7 @@ func (s *Service) UndrainNodes(ctx context.Context, actor wire.Token, selection 
 	return selection, err
 }
 
-// DrainNodes implements adminapi.DrainNodes. Repeating it does not restart the relocation.
+// DrainNodes implements adminapi.DrainNodes. Repeating it does not restart the rotation.
 func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.Settings, error) {
 	var settings wire.Settings
 	version, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
@@ -248,13 +249,12 @@ func planDrain(catalog api.Catalog, selection adminapi.NodeSelection, now wire.T
 		return update, err
 	case remainingCount == activeCount:
 		update.Settings = new(correctCutoffs(catalog.Settings, now))
-		update.Settings.RelocatePrefix = ""
 	case remainingCount < minNodeCount:
 		return update, adminapi.ErrRefused.WithDetail("the node count would be %d, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
 	case catalog.Settings.IsRelocationPaused:
 		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
 	default:
-		update.Settings = requestRelayout(catalog.Settings, now)
+		update.Settings = requestRotation(catalog.Settings, now)
 	}
 	return update, nil
 }
@@ -288,9 +288,9 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 			}
 		}
 	}
+	requiredCount := placement.GetRequiredCopyCount(status.GetActiveNodeCount(), status.GetCopyCount())
 	for _, shard := range status.Shards {
-		// RelocateBefore never decreases to a past time, so it is at or after the start of every drain.
-		if len(update.DeleteNodes) > 0 && (!shard.IsPlacedSince(catalog.Settings.RelocateBefore.ToTime()) || shard.HasAnyMember(update.DeleteNodes)) {
+		if len(update.DeleteNodes) > 0 && (!status.HasCopies(shard, requiredCount) || shard.HasAnyMember(update.DeleteNodes)) {
 			return update, adminapi.ErrRefused.WithDetail("shard %d has not confirmed that it has left the draining nodes", shard.Shard)
 		}
 	}

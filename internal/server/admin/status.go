@@ -44,6 +44,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 		InactiveNodeCount:  len(node.Nodes) - countActiveNodes(node.Nodes, nil),
 		ShardCount:         node.ShardCount,
 		AbsentNodes:        node.AbsentNodes,
+		HolderVersion:      node.HolderVersion,
 		IsRelocationPaused: node.IsRelocationPaused,
 		Shards:             make([]adminapi.ShardStatus, node.ShardCount+1),
 	}

@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestZoneSpreadAtMostDoublesTheMeanLoadOfASmallZone(t *testing.T) {
+	const objectCount = 2000
+	for _, zoneSizes := range [][]int{{32, 32, 32}, {48, 48}, {60, 30, 6}, {90, 6}, {16, 1, 1}} {
+		var nodes []wire.Node
+		for zone, size := range zoneSizes {
+			for range size {
+				nodes = append(nodes, wire.Node{ID: wire.NodeID(len(nodes)), Zone: string(rune(zone))})
+			}
+		}
+		set, order, totals := NewHolderSet(nodes, nil, MaxCopyCount, 1), NewOrder(nodes), make([]int, len(zoneSizes))
+		for object := range objectCount {
+			var holders []wire.NodeID
+			counts := make([]int, len(zoneSizes))
+			for _, node := range drawHolders(order, string(rune(object)), wire.Seed{byte(object), byte(object >> 8)}, len(nodes)) {
+				if set.NeedsCopyOn(holders, node) {
+					holders = append(holders, node)
+					counts[nodes[node].Zone[0]]++
+				}
+			}
+			for zone, count := range counts {
+				if totals[zone] += count; len(holders)-count < max(1, GetMinCopiesOutsideZone(len(nodes), zoneSizes[zone], MaxCopyCount)) {
+					t.Fatalf("zones of %v nodes have %v copies of one object", zoneSizes, counts)
+				}
+			}
+		}
+		for zone, total := range totals {
+			ratio := float64(total*len(nodes)) / float64(objectCount*MaxCopyCount*zoneSizes[zone])
+			if t.Logf("zone %d of %v has %.3f times its share", zone, zoneSizes, ratio); ratio > 2 {
+				t.Error("expected at most 2")
+			}
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package pstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+const testShard wire.ShardID = 1
+
+var testValue = []byte("value")
+
+// testCluster runs only the p-store of each node. Node 0 starts every operation.
+type testCluster struct {
+	*simenv.World
+	t       *testing.T
+	genesis wire.Genesis
+	stores  []*Store
+}
+
+// newTestCluster has one node in the zone of each letter of zones, and 3 copies.
+func newTestCluster(t *testing.T, zones string) *testCluster {
+	c := &testCluster{World: simenv.NewWorld(1, nil), t: t, stores: make([]*Store, len(zones))}
+	c.genesis = wire.Genesis{ShardCount: 1, Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: time.Hour}}
+	for id, zone := range zones {
+		c.genesis.Nodes = append(c.genesis.Nodes, wire.Node{ID: wire.NodeID(id), Host: fmt.Sprint(id), Zone: string(zone), PublicKeys: []wire.PublicKey{{}}})
+		c.AddMachine(1)
+	}
+	for _, node := range c.genesis.Nodes {
+		c.restartNode(node.ID).VerifySequence(testShard, 0)
+	}
+	return c
+}
+
+func (c *testCluster) restartNode(id wire.NodeID) *Store {
+	c.GetMachine(id).Crash()
+	err := c.GetMachine(id).Start(func(environment env.Env) (simenv.Handler, error) {
+		endpoint := rpc.NewEndpoint(environment, id)
+		shards, err := directory.Load(endpoint, &c.genesis, directory.Sizes{CopyCount: 3})
+		if err != nil {
+			return nil, err
+		}
+		c.stores[id] = New(endpoint, shards, Config{DeletionDelay: 10 * time.Millisecond})
+		c.stores[id].OnUnverifiedPut = func(wire.ShardID) {}
+		return endpoint.HandleMessage, c.stores[id].LoadHolderStates()
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return c.stores[id]
+}
+
+func (c *testCluster) runOperation(id wire.NodeID, start func(*Store, Operation)) {
+	c.GetMachine(id).Submit(func() {
+		start(c.stores[id], Operation{Shard: testShard, Class: wire.ClassWrite, Deadline: c.stores[id].endpoint.Clock.Now() + 3*time.Second})
+	})
+	c.RunFor(4 * time.Second)
+	if err := c.GetFailure(); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) putValue(name string) (reference *wire.Reference, err error) {
+	c.runOperation(0, func(s *Store, operation Operation) {
+		s.Put(operation, name, testValue, func(stored *wire.Reference, putErr error) { reference, err = stored, putErr })
+	})
+	return reference, err
+}
+
+func (c *testCluster) listNodesWithCopy(reference *wire.Reference) (ids []wire.NodeID) {
+	for _, node := range c.genesis.Nodes {
+		if stored, _ := c.GetMachine(node.ID).Disk.SaveImage().Get(string(getDiskKey(getObjectID(testShard, reference)))); bytes.Equal(stored, testValue) {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+func TestPutListsExactlyTheSyncedCopiesAndNeedsAMajority(t *testing.T) {
+	c := newTestCluster(t, "aaaaa")
+	c.GetMachine(3).Crash()
+	c.GetMachine(4).Crash()
+	reference, err := c.putValue("name")
+	expected := []wire.NodeID{0, 1, 2}
+	if err != nil || !slices.Equal(slices.Sorted(slices.Values(reference.Holders.GetNodes())), expected) || !slices.Equal(c.listNodesWithCopy(reference), expected) {
+		t.Fatalf("got %+v and %v, expected copies on %v", reference, err, expected)
+	}
+	c.GetMachine(2).Crash()
+	if _, err := c.putValue("name"); !errors.Is(err, api.ErrUnavailable) {
+		t.Fatalf("a put on 2 of 5 nodes returned %v", err)
+	}
+}
+
+func TestPutReachesTheOnlyRunningNodeOfAnotherZone(t *testing.T) {
+	c := newTestCluster(t, "aaaaaaaaaaaaaaaaaabb")
+	c.GetMachine(18).Crash()
+	for name := range 20 {
+		if reference, err := c.putValue(fmt.Sprint(name)); err != nil || !slices.Contains(reference.Holders.GetNodes(), 19) {
+			t.Fatalf("got %+v and %v, expected a copy on node 19", reference, err)
+		}
+	}
+}
+
+func TestGetReturnsOnlyAnIntactCopy(t *testing.T) {
+	for damagedCount, expected := range map[wire.NodeID][]byte{2: testValue, 3: nil} {
+		c := newTestCluster(t, "aaa")
+		reference, _ := c.putValue("name")
+		for id := range damagedCount {
+			c.GetMachine(id).Disk.FlipBit(string(getDiskKey(getObjectID(testShard, reference))))
+		}
+		actual := []byte("no result")
+		c.runOperation(0, func(s *Store, operation Operation) {
+			s.Get(operation, reference, func(data []byte, _ error) { actual = data })
+		})
+		if !bytes.Equal(actual, expected) || slices.Contains(c.listNodesWithCopy(reference), 0) != (expected != nil) {
+			t.Errorf("with %d damaged copies, got %q and copies on %v", damagedCount, actual, c.listNodesWithCopy(reference))
+		}
+	}
+}
+
+func TestReceiptRevealsAnImageThatLacksOneCopy(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		c := newTestCluster(t, "aaa")
+		image := c.GetMachine(1).Disk.SaveImage()
+		_, firstErr := c.putValue("first")
+		receipts, _ := c.stores[0].GetReceipts(testShard)
+		if c.GetMachine(1).Crash(); isOld {
+			c.GetMachine(1).Disk.RestoreImage(image)
+		}
+		c.restartNode(1)
+		second, secondErr := c.putValue("second")
+		if err := errors.Join(firstErr, secondErr); err != nil || slices.Contains(second.Holders.GetNodes(), 1) {
+			t.Fatalf("got %+v and %v, expected no copy on the unverified node", second, err)
+		}
+		c.runOperation(1, func(s *Store, _ Operation) { s.VerifySequence(testShard, receipts[1].Sequence) })
+		if needsRefill := c.restartNode(1).NeedsRefill(testShard); needsRefill != isOld {
+			t.Errorf("NeedsRefill = %t after a further restart, expected %t", needsRefill, isOld)
+		}
+	}
+}
+
+func TestCommitOfOlderReceiptsKeepsNewerOnes(t *testing.T) {
+	s := newTestCluster(t, "a").stores[0]
+	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 5})
+	s.recordReceipt(testShard, 1, &wire.PutReply{Sequence: 7})
+	_, onCommitted := s.GetReceipts(testShard)
+	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 6})
+	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 4})
+	onCommitted()
+	if receipts, _ := s.GetReceipts(testShard); !slices.Equal(receipts, []wire.Receipt{{Node: 2, Sequence: 6}}) {
+		t.Fatalf("got %v, expected only sequence 6 of node 2", receipts)
+	}
+}
+
+func TestAddCopiesSkipsHoldersAndNodesThatAreDown(t *testing.T) {
+	c := newTestCluster(t, "aaaaaa")
+	reference, _ := c.putValue("name")
+	holders := reference.Holders.GetNodes()
+	others := slices.DeleteFunc([]wire.NodeID{5, 4, 3, 2, 1, 0}, func(id wire.NodeID) bool { return slices.Contains(holders, id) })
+	reference.Holders = wire.NewHolders(holders[:2])
+	c.GetMachine(others[0]).Crash()
+	var added, failed []wire.NodeID
+	c.runOperation(0, func(s *Store, operation Operation) {
+		s.AddCopies(operation, reference, slices.Concat(holders[:2], others), func(synced, unsynced []wire.NodeID) { added, failed = synced, unsynced })
+	})
+	if !slices.Equal(added, others[1:2]) || !slices.Equal(failed, others[:1]) || !slices.Contains(c.listNodesWithCopy(reference), others[1]) {
+		t.Fatalf("added %v, expected a copy on node %d", added, others[1])
+	}
+}
