@@ -10,9 +10,9 @@ import (
 const (
 	// A response is large from largeResponseSize bytes on, which is below TCP's initial window.
 	largeResponseSize = 8 << 10
-	// A download that is this far behind another, and sees that one progress within maxProgressAge, gives way.
-	maxDownloadLag = 32 << 10
-	maxProgressAge = 100 * time.Millisecond
+	// Beyond maxDuplicateSize bytes, a download ends if another has received as much within maxProgressAge.
+	maxDuplicateSize = 32 << 10
+	maxProgressAge   = 100 * time.Millisecond
 )
 
 var errDuplicateDownload = errors.New("another attempt has received more of the same response")
@@ -34,16 +34,15 @@ type downloadReader struct {
 
 func (reader *downloadReader) Read(buffer []byte) (int, error) {
 	size, err := reader.source.Read(buffer)
-	if reader.size += int64(size); reader.size < largeResponseSize {
+	if reader.size += int64(size); reader.size < largeResponseSize || size == 0 {
 		return size, err
 	}
 	progress, now := &reader.call.download, reader.call.client.getTime()
-	lag := progress.size.Load() - reader.size
 	switch {
-	case lag <= 0 || now-progress.getLastProgress() > maxProgressAge:
+	case reader.size > progress.size.Load() || now-progress.getLastProgress() > maxProgressAge:
 		progress.size.Store(reader.size)
 		progress.receivedAt.Store(int64(now))
-	case lag > maxDownloadLag:
+	case reader.size > maxDuplicateSize:
 		return 0, errDuplicateDownload
 	}
 	return size, err

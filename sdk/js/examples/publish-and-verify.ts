@@ -8,7 +8,9 @@ if (!clusterFile) {
   console.error("usage: publish-and-verify CLUSTER_FILE");
   process.exit(2);
 }
-const cluster: { token: string; nodes: { url: string }[] } = JSON.parse(await readFile(clusterFile, "utf8"));
+const cluster: { cluster_id: string; token: string; nodes: { url: string }[] } = JSON.parse(
+  await readFile(clusterFile, "utf8"),
+);
 const endpoints = cluster.nodes.map((node) => node.url);
 const newsroom = `example-${crypto.randomUUID()}`;
 
@@ -17,5 +19,5 @@ const privateKey = await registerNewsroom(publisher, newsroom);
 const manifest = { title: "Election results", url: "https://news.example/results" };
 console.log("published version", await publishManifest(publisher, privateKey, newsroom, "results", manifest));
 
-const reader = new Client({ endpoints });
+const reader = new Client({ endpoints, clusterId: cluster.cluster_id });
 console.log("verified", await readVerifiedManifest(reader, newsroom, "results"));

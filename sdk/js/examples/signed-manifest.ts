@@ -1,5 +1,5 @@
 // Publishes and verifies Ed25519-signed article manifests. It runs in browsers and in Node.js.
-import type { Client } from "@jorvik-press/shiftkv";
+import type { Client, Item } from "@jorvik-press/shiftkv";
 
 export interface Manifest {
   title: string;
@@ -43,10 +43,10 @@ export async function publishManifest(
 /** Returns the manifest, or throws unless the newsroom's current key has signed it for this article. */
 export async function readVerifiedManifest(client: Client, newsroom: string, article: string): Promise<Manifest> {
   const key = formatManifestKey(newsroom, article);
-  const [keyRecord, signed] = await Promise.all([
-    readJSON<JsonWebKey>(client, formatKeyRecordKey(newsroom)),
-    readJSON<SignedManifest>(client, key),
-  ]);
+  const recordKey = formatKeyRecordKey(newsroom);
+  const [recordItem, manifestItem] = await client.getMany([recordKey, key]);
+  const keyRecord = decodeJSON<JsonWebKey>(recordKey, recordItem);
+  const signed = decodeJSON<SignedManifest>(key, manifestItem);
   const publicKey = await crypto.subtle.importKey("jwk", keyRecord, ALGORITHM, false, ["verify"]);
   const signature = Uint8Array.from(atob(signed.signature), (character) => character.charCodeAt(0));
   if (!(await crypto.subtle.verify(ALGORITHM, publicKey, signature, encodeSignedMessage(key, signed.payload)))) {
@@ -60,8 +60,7 @@ function encodeSignedMessage(key: string, payload: string) {
   return new TextEncoder().encode(JSON.stringify(["manifest-v1", key, payload]));
 }
 
-async function readJSON<Document>(client: Client, key: string): Promise<Document> {
-  const item = await client.get(key);
+function decodeJSON<Document>(key: string, item: Item | undefined): Document {
   if (!item) {
     throw new Error(`key ${key} does not exist`);
   }

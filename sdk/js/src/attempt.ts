@@ -1,35 +1,27 @@
-import type { Endpoint } from "./endpoint.js";
-import { isRejection, isShardFull, isShardUnavailable, type Reply } from "./reply.js";
+import type { PlannedAttempt } from "./hedging/call-policy.js";
+import type { Reply } from "./reply.js";
 import type { Request, Transport } from "./transport.js";
 
 /** Ends an attempt of a call with a distant deadline. */
-const MAX_ATTEMPT_DURATION_MS = 10_000;
+const MAX_ATTEMPT_DURATION_MS = 15_000;
 
 export type CompletedAttempt = Attempt & { reply: Reply };
 
-/** One `fetch` call, which updates the health of its endpoint even after its call has returned. */
+/** One `fetch` call. */
 export class Attempt {
-  readonly startedAt = performance.now();
-  latency = 0;
   reply: Reply | undefined;
   private readonly controller = new AbortController();
   private abortTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
-    readonly endpoint: Endpoint,
+    readonly plan: PlannedAttempt,
     readonly request: Request,
   ) {}
 
-  /** A reply within `promptLatency` ends the suspicion of the endpoint. */
-  async sendRequest(transport: Transport, promptLatency: number): Promise<CompletedAttempt> {
+  async sendRequest(transport: Transport, onProgress: (size: number) => void): Promise<CompletedAttempt> {
     this.scheduleAbort(MAX_ATTEMPT_DURATION_MS);
-    const reply = await transport.sendRequest(this.endpoint, this.request, this.controller);
+    const reply = await transport.sendRequest(this.plan.node, this.request, this.controller, onProgress);
     clearTimeout(this.abortTimer);
-    const now = performance.now();
-    this.latency = now - this.startedAt;
-    if (!isShardFull(reply) && !isShardUnavailable(reply)) {
-      this.updateHealth(reply, now, promptLatency);
-    }
     return Object.assign(this, { reply });
   }
 
@@ -37,17 +29,11 @@ export class Attempt {
   scheduleAbort(delay: number): void {
     clearTimeout(this.abortTimer);
     if (!this.reply) {
-      this.abortTimer = setTimeout(() => this.controller.abort(), delay);
+      this.abortTimer = setTimeout(() => this.abortRequest(), delay);
     }
   }
 
-  private updateHealth(reply: Reply, now: number, promptLatency: number): void {
-    if (reply.retryAfterMs > 0) {
-      this.endpoint.busyUntil[this.request.kind] = now + reply.retryAfterMs;
-    } else if (reply.error && !isRejection(reply)) {
-      this.endpoint.recordFailure(now);
-    } else if (this.latency <= promptLatency) {
-      this.endpoint.recordSuccess();
-    }
+  abortRequest(): void {
+    this.controller.abort();
   }
 }

@@ -1,9 +1,10 @@
+import { readKeys } from "./batch.js";
 import { Call } from "./call.js";
-import { encodeKey, formatKeyTarget, formatVersion, parseJSONObject, prependParameter } from "./encoding.js";
+import { encodeKey, formatKeyTarget, formatVersion, prependParameter } from "./encoding.js";
 import { awaitRead } from "./read.js";
+import { Refresher } from "./refresh.js";
 import type { Reply } from "./reply.js";
-import { READ_SCHEDULE, TrafficClass } from "./schedule.js";
-import { Transport } from "./transport.js";
+import { createReadRequest, Transport } from "./transport.js";
 import type {
   CallOptions,
   ClientConfig,
@@ -18,21 +19,33 @@ import type {
 } from "./types.js";
 import { Writer } from "./write.js";
 
-/** Spreads requests over all nodes, and hedges around silent ones. Share one client: it learns which those are. */
+/** Keeps to a few random nodes, and hedges around silent ones. Share one client: it learns which nodes answer. */
 export class Client {
   private readonly transport: Transport;
   private readonly writer: Writer;
-  private readonly reads = new TrafficClass(READ_SCHEDULE);
+  private readonly refresher: Refresher;
 
   /** Opens no connection. Throws a `TypeError` if `config` is invalid. */
   constructor(config: ClientConfig) {
     this.transport = new Transport(config);
     this.writer = new Writer(this.transport);
+    this.refresher = new Refresher(this.transport, config.endpointStorage);
+    if (!Array.isArray(config.endpoints) && !config.disableEndpointRefresh) {
+      this.transport.onCall = () => this.refresher.scheduleRefresh();
+    }
   }
 
   /** Returns the current value of `key`, or undefined if the cluster has proved it absent. */
   async get(key: Key, options: CallOptions = {}): Promise<Item | undefined> {
     return awaitRead(this.startRead("GET", formatKeyTarget(encodeKey(key)), options), decodeItem);
+  }
+
+  /**
+   * Returns what `get` would for each of `keys`, in order, with one request for up to 32 keys. The results are no
+   * snapshot. It rejects if any key gets no answer. `timeoutMs` applies to each request.
+   */
+  getMany(keys: readonly Key[], options: CallOptions = {}): Promise<(Item | undefined)[]> {
+    return readKeys(this.transport, keys, options);
   }
 
   /** Like `get`, but transfers no value if `knownVersion` is current. */
@@ -50,7 +63,7 @@ export class Client {
   /** Like `get`, but does not transfer the value. */
   async head(key: Key, options: CallOptions = {}): Promise<Metadata | undefined> {
     const call = this.startRead("HEAD", formatKeyTarget(encodeKey(key)), options);
-    return awaitRead(call, ({ status, version, contentLength: size }) =>
+    return awaitRead(call, ({ status, version, valueSize: size }) =>
       status === 200 && version !== undefined && size !== undefined ? { version, size } : undefined,
     );
   }
@@ -73,21 +86,17 @@ export class Client {
     return this.writer.resolveWrite(key, writeId, options);
   }
 
-  /** Replaces the endpoints with the list that a node reports. After an error they are unchanged. */
-  async refreshEndpoints(options: CallOptions = {}): Promise<void> {
-    const urls = await awaitRead(this.startRead("GET", "/v1/endpoints", options), ({ status, body }) => {
-      const { endpoints } = parseJSONObject(body);
-      return status === 200 && Array.isArray(endpoints) ? endpoints.map(String) : undefined;
-    });
-    this.transport.setEndpoints(urls ?? []);
+  /** Adopts the list that a node reports, unless the client has a newer one, and saves it in `endpointStorage`. */
+  refreshEndpoints(options: CallOptions = {}): Promise<void> {
+    return this.refresher.refreshEndpoints(options);
   }
 
   getEndpoints(): string[] {
-    return this.transport.endpoints.map((endpoint) => endpoint.url);
+    return [...this.transport.roster.urls];
   }
 
   getCounters(): Counters {
-    return { reads: this.reads.callCount, writes: this.writer.trafficClass.callCount, ...this.transport.counters };
+    return { ...this.transport.counters };
   }
 
   /** Aborts all calls and attempts. Later calls fail with the code `closed`. */
@@ -96,12 +105,10 @@ export class Client {
   }
 
   private startRead(method: "GET" | "HEAD", target: string, options: CallOptions): Call {
-    return new Call(this.transport, this.reads, { kind: "read", method, target, headers: {} }, options);
+    return new Call(this.transport, createReadRequest(target, method), options);
   }
 }
 
-function decodeItem({ status, body, version, contentLength }: Reply): Item | undefined {
-  return status === 200 && version !== undefined && body.length === contentLength
-    ? { value: body, version }
-    : undefined;
+function decodeItem({ status, body, version, valueSize }: Reply): Item | undefined {
+  return status === 200 && version !== undefined && body.length === valueSize ? { value: body, version } : undefined;
 }

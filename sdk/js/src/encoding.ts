@@ -37,8 +37,12 @@ export function encodeValue(value: Value): Uint8Array {
 
 /** Puts `key` in the query, because `fetch` removes dot segments from a path, also percent-encoded ones. */
 export function formatKeyTarget(key: Uint8Array): string {
+  return `/v1/kv?${formatKeyParameter(key)}`;
+}
+
+export function formatKeyParameter(key: Uint8Array): string {
   const escapeByte = (character: string) => `%${character.charCodeAt(0).toString(16).padStart(2, "0")}`;
-  return `/v1/kv?key=${String.fromCharCode(...key).replace(/[^\w.~-]/g, escapeByte)}`;
+  return `key=${String.fromCharCode(...key).replace(/[^\w.~-]/g, escapeByte)}`;
 }
 
 /** A node accepts the parameters that replace headers only at the start of the query. */

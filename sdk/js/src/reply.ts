@@ -1,7 +1,7 @@
 import { parseETag, parseJSONObject } from "./encoding.js";
 import { ShiftKVError } from "./errors.js";
 
-const PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:";
+export const PROBLEM_TYPE_PREFIX = "urn:shiftkv:problem:";
 /** Limits how long one response can exclude an endpoint. */
 const MAX_RETRY_AFTER_MS = 10_000;
 
@@ -11,7 +11,7 @@ export interface Reply {
   status: number;
   body: Uint8Array;
   version?: bigint | undefined;
-  contentLength?: number | undefined;
+  valueSize?: number | undefined;
   retryAfterMs: number;
   /** Whether the response is an error of a shiftkv node, as opposed to one of a proxy. */
   isProblem: boolean;
@@ -21,12 +21,28 @@ export interface Reply {
   error?: ShiftKVError | undefined;
 }
 
-export async function decodeResponse(response: Response): Promise<Reply> {
+async function readBody(response: Response, onProgress: (size: number) => void): Promise<Uint8Array> {
+  const reader = response.body?.getReader?.();
+  if (!reader) {
+    return new Uint8Array(await response.arrayBuffer());
+  }
+  const chunks: [Uint8Array, number][] = [];
+  let size = 0;
+  for (let chunk; (chunk = (await reader.read()).value);) {
+    chunks.push([chunk, size]);
+    onProgress((size += chunk.length));
+  }
+  const body = new Uint8Array(size);
+  chunks.forEach(([chunk, offset]) => body.set(chunk, offset));
+  return body;
+}
+
+export async function decodeResponse(response: Response, onProgress: (size: number) => void): Promise<Reply> {
   const { status, headers } = response;
-  const body = new Uint8Array(await response.arrayBuffer());
+  const body = await readBody(response, onProgress);
   if (status < 400) {
-    const contentLength = parseInteger(headers.get("Shiftkv-Size"));
-    return { status, body, version: parseETag(headers.get("ETag")), contentLength, retryAfterMs: 0, isProblem: false };
+    const valueSize = parseInteger(headers.get("Shiftkv-Size"));
+    return { status, body, version: parseETag(headers.get("ETag")), valueSize, retryAfterMs: 0, isProblem: false };
   }
   const retryAfterMs = Math.min((parseInteger(headers.get("Retry-After")) ?? 0) * 1000, MAX_RETRY_AFTER_MS);
   const problemType = headers.get("Shiftkv-Problem");
@@ -63,11 +79,6 @@ export function isRejection({ isProblem, status, error }: Reply): boolean {
 
 export function isShardFull(reply: Reply): boolean {
   return reply.error?.code === "shard-full";
-}
-
-/** Reports that a node that reaches its peers got no answer for the key. */
-export function isShardUnavailable(reply: Reply): boolean {
-  return reply.error?.code === "unavailable";
 }
 
 function createUnexpectedResponseError(status: number): ShiftKVError {

@@ -1,6 +1,8 @@
 import { ClusterBinding, createRequestId } from "./binding.js";
 import { prependParameter } from "./encoding.js";
-import { Endpoint, parseBaseURL } from "./endpoint.js";
+import { parseRoster, type Roster } from "./endpoint-list.js";
+import { Selector } from "./hedging/selector.js";
+import { READ_SCHEDULE, TrafficClass, WRITE_SCHEDULE } from "./hedging/traffic-class.js";
 import { decodeNetworkError, decodeResponse, type Reply } from "./reply.js";
 import type { ClientConfig } from "./types.js";
 
@@ -13,11 +15,18 @@ export interface Request {
   body?: Uint8Array | undefined;
 }
 
+export function createReadRequest(target: string, method: "GET" | "HEAD" = "GET"): Request {
+  return { kind: "read", method, target, headers: {} };
+}
+
 /** The endpoints of a client, and the `fetch` calls to them. */
 export class Transport {
-  endpoints: readonly Endpoint[] = [];
+  roster: Roster;
+  readonly selector: Selector;
+  readonly trafficClasses = { read: new TrafficClass(READ_SCHEDULE), write: new TrafficClass(WRITE_SCHEDULE) };
+  onCall: (() => void) | undefined;
   isClosed = false;
-  readonly counters = { attempts: 0, hedges: 0, retries: 0 };
+  readonly counters = { reads: 0, writes: 0, attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
   readonly closeListeners = new Set<() => void>();
   readonly cluster: ClusterBinding;
@@ -29,8 +38,10 @@ export class Transport {
       throw new TypeError("token must contain only visible ASCII characters");
     }
     this.#config = { ...config };
-    this.cluster = new ClusterBinding(config.clusterId, config.token);
-    this.setEndpoints(config.endpoints);
+    this.roster = this.parseEndpoints(config.endpoints);
+    this.cluster = new ClusterBinding(config.clusterId ?? this.roster.clusterId, config.token);
+    this.checkCluster(this.roster);
+    this.selector = new Selector(this.roster.urls);
   }
 
   get hasToken(): boolean {
@@ -41,14 +52,20 @@ export class Transport {
     return this.#config.fetchSendsOnce ?? false;
   }
 
-  /** Keeps the health of the endpoints that remain. After an error, the endpoints are unchanged. */
-  setEndpoints(texts: readonly string[]): void {
-    if (!Array.isArray(texts) || texts.length === 0) {
-      throw new TypeError("endpoints must be an array of at least one URL");
+  /** Returns false if the client has a newer list. After an error, the endpoints are unchanged. */
+  adoptEndpoints(list: unknown): boolean {
+    const roster = this.parseEndpoints(list);
+    this.checkCluster(roster);
+    if (roster.version >= this.roster.version) {
+      this.roster = roster;
+      this.selector.setNodes(roster.urls);
     }
-    const urls = new Set(texts.map((text) => parseBaseURL(text, this.hasToken && !this.#config.allowPlaintextTokens)));
-    const previous = new Map(this.endpoints.map((endpoint) => [endpoint.url, endpoint]));
-    this.endpoints = Array.from(urls, (url) => previous.get(url) ?? new Endpoint(url));
+    return this.roster === roster;
+  }
+
+  recordCall({ kind }: Request): void {
+    this.counters[`${kind}s`]++;
+    this.onCall?.();
   }
 
   close(): void {
@@ -57,17 +74,21 @@ export class Transport {
   }
 
   /** Calls `fetch` once. It never rejects. */
-  async sendRequest(endpoint: Endpoint, request: Request, controller: AbortController): Promise<Reply> {
+  async sendRequest(
+    url: string,
+    request: Request,
+    controller: AbortController,
+    onProgress: (size: number) => void,
+  ): Promise<Reply> {
     const { fetch = globalThis.fetch, token } = this.#config;
     const abortRequest = () => controller.abort();
     this.closeListeners.add(abortRequest);
-    endpoint.pendingCount++;
     try {
       const requestId = createRequestId();
       // A header would cost a read a CORS preflight, and a new URL would cost a write its cached one.
       const target =
         request.kind === "read" ? prependParameter(request.target, `request_id=${requestId}`) : request.target;
-      const response = await fetch(endpoint.url + target, {
+      const response = await fetch(url + target, {
         method: request.method,
         headers:
           request.kind === "write"
@@ -82,12 +103,21 @@ export class Transport {
         referrerPolicy: "no-referrer",
         signal: controller.signal,
       });
-      return this.cluster.checkReply(await decodeResponse(response), response.headers, requestId);
+      return this.cluster.checkReply(await decodeResponse(response, onProgress), response.headers, requestId);
     } catch (cause) {
       return decodeNetworkError(cause);
     } finally {
-      endpoint.pendingCount--;
       this.closeListeners.delete(abortRequest);
+    }
+  }
+
+  private parseEndpoints(source: unknown): Roster {
+    return parseRoster(source, this.hasToken && !this.#config.allowPlaintextTokens);
+  }
+
+  private checkCluster({ clusterId }: Roster): void {
+    if (clusterId && clusterId !== this.cluster.id) {
+      throw new TypeError(`the endpoint list is for cluster ${clusterId}, expected ${this.cluster.id}`);
     }
   }
 }

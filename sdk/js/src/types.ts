@@ -4,12 +4,31 @@ export type Key = string | Uint8Array;
 /** A value of at most 1 MiB. A string is encoded as UTF-8. */
 export type Value = string | Uint8Array;
 
+/** The parsed output of `shiftkv endpoints export`. */
+export interface EndpointList {
+  format: number;
+  cluster_id: string;
+  version: string;
+  digest: string;
+  urls: readonly string[];
+}
+
+/** A synchronous store, such as `localStorage`. */
+export interface EndpointStorage {
+  getItem(key: string): string | null | undefined;
+  setItem(key: string, value: string): void;
+}
+
 export interface ClientConfig {
-  /** The public URLs of the nodes. List all of them, or call `refreshEndpoints`. */
-  endpoints: readonly string[];
+  /** The list of all nodes, which is refreshed in the background, or URLs that only `refreshEndpoints` changes. */
+  endpoints: EndpointList | readonly string[];
+  /** Keeps the refreshed list for the next start. */
+  endpointStorage?: EndpointStorage | undefined;
+  /** Leaves the list as it is, for nodes that are reached at other URLs than their public ones. */
+  disableEndpointRefresh?: boolean | undefined;
   /**
-   * The only cluster whose answers count. The default is the ID in `token`. With neither, the client keeps to the first
-   * cluster that answers.
+   * The only cluster whose answers count. The default is the ID in `endpoints`, or in `token`. With none, the client
+   * keeps to the first cluster that answers.
    */
   clusterId?: string | undefined;
   /** The secret that authorizes writes. Reads never send it. */

@@ -3,7 +3,6 @@ import { Call } from "./call.js";
 import { encodeKey, encodeValue, formatKeyTarget, formatVersion, parseJSONObject, parseVersion } from "./encoding.js";
 import { ShiftKVError, WriteError } from "./errors.js";
 import { getReplyError, isRejection } from "./reply.js";
-import { TrafficClass, WRITE_SCHEDULE } from "./schedule.js";
 import type { Request, Transport } from "./transport.js";
 import type { CallOptions, Key, Resolution, SavedWrite, Value, WriteOptions } from "./types.js";
 import { checkWriteId, createWriteId } from "./write-id.js";
@@ -22,8 +21,6 @@ export type Mutation = { method: "PUT"; value: Value } | { method: "DELETE" };
 
 /** Sends writes, and determines their outcomes. */
 export class Writer {
-  readonly trafficClass = new TrafficClass(WRITE_SCHEDULE);
-
   constructor(private readonly transport: Transport) {}
 
   async writeKey(key: Key, mutation: Mutation, options: WriteOptions): Promise<SavedWrite> {
@@ -33,7 +30,7 @@ export class Writer {
       const keyBytes = encodeKey(key);
       return [buildWriteRequest(keyBytes, mutation, writeId, options), buildResolveRequest(keyBytes, writeId)] as const;
     });
-    const call = new Call(this.transport, this.trafficClass, request, options);
+    const call = new Call(this.transport, request, options);
     const mayTakeEffect = () =>
       isIdReused || call.attempts.some((attempt) => attempt.request === request && !this.isRefused(attempt));
     try {
@@ -57,7 +54,7 @@ export class Writer {
 
   async resolveWrite(key: Key, writeId: string, options: CallOptions): Promise<Resolution> {
     const request = this.buildRequests("unknown", writeId, () => buildResolveRequest(encodeKey(key), writeId));
-    const call = new Call(this.transport, this.trafficClass, request, options);
+    const call = new Call(this.transport, request, options);
     const result = await awaitResolution(call, request).finally(() => call.stop());
     if (result.outcome === "unknown") {
       throw new WriteError("unknown", writeId, result.error);

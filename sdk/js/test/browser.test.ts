@@ -2,9 +2,9 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { chromium, type Browser, type Page } from "playwright-core";
+import { launch, type Browser, type LaunchOptions, type Page } from "puppeteer-core";
 import { contractChecks } from "./support/contract.js";
-import { startDevCluster, type DevCluster } from "./support/dev-cluster.js";
+import { startTLSCluster } from "./support/dev-cluster.js";
 import { startHTTPServer, startResettingNode } from "./support/http-server.js";
 import { packageDirectory, runProgram } from "./support/programs.js";
 
@@ -33,15 +33,28 @@ function startPageServer() {
   });
 }
 
-describe("Chromium", () => {
+let cluster: Awaited<ReturnType<typeof startTLSCluster>>;
+
+describe("over https, with 2 of 20 nodes silent", () => {
+  before(async () => {
+    cluster = await startTLSCluster(20);
+    cluster.processes.slice(0, 2).forEach((child) => child.kill("SIGSTOP"));
+  });
+  after(() => cluster?.stop());
+  describe("Chromium", () => defineBrowserTests("chromium", { args: ["--disable-quic", "--no-sandbox"] }));
+  describe("Firefox", () => defineBrowserTests("firefox-esr", { browser: "firefox" }));
+});
+
+function defineBrowserTests(program: string, options: LaunchOptions): void {
   let pageServer: Awaited<ReturnType<typeof startPageServer>> | undefined;
   let browser: Browser | undefined;
   let page: Page;
   before(async () => {
     pageServer = await startPageServer();
-    browser = await chromium.launch({
-      executablePath: await runProgram("which", ["chromium"]),
-      args: ["--disable-quic"],
+    browser = await launch({
+      ...options,
+      executablePath: await runProgram("which", [program]),
+      acceptInsecureCerts: true,
     });
     page = await browser.newPage();
     await page.goto(pageServer.url);
@@ -66,7 +79,13 @@ describe("Chromium", () => {
   test("reads need no preflight, and bypass the HTTP cache", async (t) => {
     const methods: unknown[] = [];
     const node = await startHTTPServer((request, response) => {
-      const headers = { "Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "ETag" };
+      const headers = {
+        "Access-Control-Allow-Origin": "*",
+        "Access-Control-Expose-Headers": "*",
+        "Shiftkv-Size": 1,
+        "Shiftkv-Cluster-Id": "0".repeat(32),
+        "Shiftkv-Request-Id": new URL(request.url!, "http://node.test").searchParams.get("request_id") ?? "",
+      };
       response
         .writeHead(200, { ...headers, "Cache-Control": "max-age=3600", ETag: `"${methods.push(request.method)}"` })
         .end("v");
@@ -74,41 +93,29 @@ describe("Chromium", () => {
     t.after(node.stop);
     const isNewer = await page.evaluate(async (url) => {
       const client = new shiftkv.Client({ endpoints: [url], token: "secret" });
+      await client.getIfChanged("key", 9n);
       return (await client.get("key"))!.version < (await client.get("key"))!.version;
     }, node.url);
     assert.ok(isNewer, "the second read came from the cache");
     assert.deepEqual(new Set(methods), new Set(["GET"]));
   });
 
-  describe("with 2 of 20 nodes silent", () => {
-    let cluster: DevCluster;
-    const signalSilentNodes = (signal: string) =>
-      cluster.nodes.slice(0, 2).forEach(({ pid }) => process.kill(pid, signal));
-    const getConfig = () => ({ endpoints: cluster.endpoints, token: cluster.token });
-    before(async () => {
-      cluster = await startDevCluster(20);
-      signalSilentNodes("SIGSTOP");
-    });
-    after(async () => {
-      signalSilentNodes("SIGCONT");
-      await cluster.stop();
-    });
+  const getConfig = () => ({ endpoints: cluster.endpoints, token: cluster.token });
 
-    test("every write is saved, and every read by a new client returns it", async (t) => {
-      const { latencies, hedgeCount } = await page.evaluate(
-        (config) => contract.runWriteReadWorkload(config, 100),
-        getConfig(),
-      );
-      assert.equal(latencies.length, 200);
-      assert.ok(hedgeCount > 0, "no read reached a silent node");
-      const [median, maximum] = [latencies[100]!, latencies[199]!].map(Math.round);
-      t.diagnostic(`200 reads: median ${median} ms, maximum ${maximum} ms, ${hedgeCount} hedges`);
-    });
-
-    for (const name of Object.keys(contractChecks)) {
-      test(name, () =>
-        page.evaluate(({ name, config }) => contract.runContractCheck(name, config), { name, config: getConfig() }),
-      );
-    }
+  test("every write is saved, and every read by a new client returns it", async (t) => {
+    const { latencies, hedgeCount } = await page.evaluate(
+      (config) => contract.runWriteReadWorkload(config, 100),
+      getConfig(),
+    );
+    assert.equal(latencies.length, 200);
+    assert.ok(hedgeCount > 0, "no read reached a silent node");
+    const [median, maximum] = [latencies[100]!, latencies[199]!].map(Math.round);
+    t.diagnostic(`200 reads: median ${median} ms, maximum ${maximum} ms, ${hedgeCount} hedges`);
   });
-});
+
+  for (const name of Object.keys(contractChecks)) {
+    test(name, () =>
+      page.evaluate(({ name, config }) => contract.runContractCheck(name, config), { name, config: getConfig() }),
+    );
+  }
+}

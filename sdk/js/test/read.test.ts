@@ -4,6 +4,7 @@ import { inspect } from "node:util";
 import { Client } from "@jorvik-press/shiftkv";
 import {
   createFakeNetwork,
+  createList,
   createProblemResponse,
   createValueResponse,
   listEndpoints,
@@ -22,7 +23,7 @@ test("a read has the key in its query, no header, no caching and an exact 64-bit
   );
 });
 
-test("only a node's not-found proves absence, and only a strong ETag makes a value", async (t) => {
+test("only a node's not-found proves absence, and only an ETag and a size make a value", async (t) => {
   const responses = [
     new Response("proxy", { status: 404 }),
     createProblemResponse(404, "unknown-path"),
@@ -36,17 +37,26 @@ test("only a node's not-found proves absence, and only a strong ETag makes a val
   assert.equal(await runUntilSettled(client.get("key")), undefined);
   assert.deepEqual(
     requests.map((request) => request.time),
-    responses.map(() => 0),
+    [0, 0, 0, 0, 680, 680, 680],
   );
-  assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 7, hedges: 0, retries: 6 });
+  assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 7, hedges: 2, retries: 4 });
 });
 
-test("a read asks ten distinct silent nodes by their latest times, and aborts them after its timeout", async (t) => {
+test("a read asks 16 distinct silent nodes within 1.5 s, and aborts them after its timeout", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, () => undefined);
   await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
   assert.equal(Date.now(), 2000);
-  [0, 400, 700, 900, 1100, 1250, 1350, 1450, 1550, 1650].forEach((latestTime, index) =>
-    assert.ok(requests[index]!.time <= latestTime, `attempt ${index} started at ${requests[index]!.time} ms`),
+  const expectedCounts = [
+    [0, 1],
+    [280, 3],
+    [680, 3],
+    [1080, 4],
+    [1480, 5],
+    [1880, 1],
+  ];
+  assert.deepEqual(
+    requests.map((request) => request.time),
+    expectedCounts.flatMap(([time, count]) => Array(count).fill(time)),
   );
   assert.equal(new Set(requests.map((request) => request.url.host)).size, requests.length);
   assert.ok(requests.every((request) => !request.init.signal!.aborted));
@@ -56,16 +66,15 @@ test("a read asks ten distinct silent nodes by their latest times, and aborts th
 
 test("early hedges follow the measured latency", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, async (_, index) => {
-    await sleepFor(20);
+    await sleepFor(40);
     return index === 1 || index === 2 ? undefined : createValueResponse("v");
   });
   await runUntilSettled(client.get("key"));
   await runUntilSettled(client.get("key"));
-  assert.equal(requests.length, 4);
-  for (const index of [2, 3]) {
-    const delay = requests[index]!.time - requests[index - 1]!.time;
-    assert.ok(delay >= 48 && delay <= 60, `the hedge delay is ${delay} ms, expected 60 ms less jitter`);
-  }
+  assert.deepEqual(
+    requests.map((request) => request.time),
+    [0, 40, 110, 110, 110],
+  );
 });
 
 test("a new client on a network with 120 ms of latency does not hedge", async (t) => {
@@ -79,7 +88,7 @@ test("a new client on a network with 120 ms of latency does not hedge", async (t
 test("the retry budget limits early hedges when every node is slow", async (t) => {
   const { client, runUntilSettled } = createFakeNetwork(t, () => sleepFor(300).then(() => createValueResponse("v")));
   await runUntilSettled(Promise.all(Array.from({ length: 2000 }, () => client.get("key"))));
-  assert.equal(client.getCounters().hedges, 500);
+  assert.equal(client.getCounters().hedges, 200);
 });
 
 test("a silent node receives only probes, and its share again once it replies", async (t) => {
@@ -98,21 +107,25 @@ test("a silent node receives only probes, and its share again once it replies", 
     return requests.filter(({ url }) => url.host === "node-0.test").length;
   }
   const silentCount = await countRequestsToNode0();
-  assert.ok(silentCount >= 2 && silentCount <= 7, `the silent node received ${silentCount} requests`);
+  assert.ok(silentCount >= 1 && silentCount <= 7, `the silent node received ${silentCount} requests`);
   isSilent = false;
   const recoveredCount = await countRequestsToNode0();
   assert.ok(recoveredCount > 60, `the recovered node received ${recoveredCount} requests`);
 });
 
-test("a burst prefers nodes with fewer than six requests in progress", async (t) => {
-  let drawIndex = 0;
-  // Two of three draws select node 0.
-  t.mock.method(Math, "random", () => (drawIndex++ % 3 === 2 ? 0.9 : 0));
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, () => createValueResponse("v"), {
-    endpoints: listEndpoints(2),
-  });
-  await runUntilSettled(Promise.all(Array.from({ length: 12 }, () => client.get("key"))));
-  assert.equal(requests.filter(({ url }) => url.host === "node-0.test").length, 6);
+test("sequential reads keep to a few nodes, and a burst spreads out", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(
+    t,
+    () => sleepFor(100).then(() => createValueResponse("v")),
+    { endpoints: listEndpoints(4096) },
+  );
+  const countHosts = () => new Set(requests.map(({ url }) => url.host)).size;
+  for (let readIndex = 0; readIndex < 50; readIndex++) {
+    await runUntilSettled(client.get("key"));
+  }
+  assert.ok(countHosts() <= 3, `50 reads used ${countHosts()} hosts`);
+  await runUntilSettled(Promise.all(Array.from({ length: 1000 }, () => client.get("key"))));
+  assert.ok(countHosts() > 50, `1,000 concurrent reads used ${countHosts()} hosts`);
 });
 
 test("no retry goes to a node within its Retry-After", async (t) => {
@@ -127,7 +140,7 @@ test("no retry goes to a node within its Retry-After", async (t) => {
   assert.equal((await runUntilSettled(client.get("key")))?.version, 7n);
   assert.deepEqual(
     requests.map(({ time }) => time >= 1000),
-    [false, false, false, true],
+    [false, false, false, true, true, true],
   );
 });
 
@@ -157,7 +170,7 @@ test("invalid arguments are refused without a request", async (t) => {
 });
 
 test("a token needs https or loopback, also after a refresh, and is never printed", async (t) => {
-  const { client, runUntilSettled } = createFakeNetwork(t, () => Response.json({ endpoints: ["http://node.test"] }));
+  const { client, runUntilSettled } = createFakeNetwork(t, () => Response.json(createList(1, "http://node.test")));
   await assert.rejects(runUntilSettled(client.refreshEndpoints()), /plain text/);
   assert.deepEqual(client.getEndpoints(), listEndpoints(20));
   assert.doesNotMatch(inspect(client, { depth: null }), /secret/);
@@ -168,43 +181,62 @@ test("a token needs https or loopback, also after a refresh, and is never printe
   assert.deepEqual(plaintextClient.getEndpoints(), ["http://node.test"]);
 });
 
-function assertSparse(times: number[]): void {
-  assert.ok(times.length >= 4, `${times.length} attempts`);
-  const delays = times.slice(1).map((time, index) => time - times[index]!);
-  assert.ok(
-    delays.every((delay) => delay >= 399 && delay <= 501),
-    `delays ${delays}`,
-  );
-}
-
-test("after two unavailable answers, attempts are a quarter of the reference timeout apart", async (t) => {
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, () => createProblemResponse(503, "unavailable"));
-  await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
-  assert.equal(requests[1]!.time, 0);
-  assertSparse(requests.slice(1).map((request) => request.time));
-});
-
-test("unavailable does not count against an endpoint", async (t) => {
-  const isFirstNode = ({ url }: { url: URL }) => url.host === "node-0.test";
-  const { client, requests, runUntilSettled } = createFakeNetwork(
-    t,
-    (request) => (isFirstNode(request) ? createProblemResponse(503, "unavailable") : createValueResponse("v")),
-    { endpoints: listEndpoints(2) },
-  );
-  for (let index = 0; index < 200; index++) {
-    await runUntilSettled(client.get("key"));
-  }
-  assert.ok(requests.filter(isFirstNode).length > 50);
-});
-
-test("an overloaded cluster gets attempts a quarter of the reference timeout apart", async (t) => {
+test("a client leaves a node that fails alone, but not one that fails with all others", async (t) => {
+  let failingHost: string | undefined;
   const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url }) =>
-    url.searchParams.get("key") === "slow" ? sleepFor(240).then(() => createValueResponse("v")) : undefined,
+    url.host === failingHost || url.searchParams.get("key") === "lost"
+      ? createProblemResponse(503, "unavailable")
+      : createValueResponse("v"),
   );
-  await runUntilSettled(client.get("slow"));
-  const keys = Array.from({ length: 1000 }, (_, index) => `key-${index}`);
-  await runUntilSettled(Promise.allSettled(keys.map((key) => client.get(key, { timeoutMs: 2000 }))));
+  await assert.rejects(runUntilSettled(client.get("lost", { timeoutMs: 1000 })), { code: "timeout" });
+  await runUntilSettled(client.get("key"));
+  failingHost = requests[0]!.url.host;
+  assert.equal(requests.at(-1)!.url.host, failingHost);
   requests.length = 0;
-  await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
-  assertSparse(requests.map((request) => request.time));
+  await runUntilSettled(client.get("key"));
+  await runUntilSettled(client.get("key"));
+  assert.deepEqual(
+    requests.map(({ url }) => url.host === failingHost),
+    [true, false, false],
+  );
+});
+
+test("a large value is downloaded once", async (t) => {
+  let [linkFreeAt, chunkCount] = [300, 0];
+  const { client, runUntilSettled } = createFakeNetwork(t, ({ init }) => {
+    let remainingCount = 64;
+    const pull = async (controller: ReadableStreamDefaultController) => {
+      init.signal!.throwIfAborted();
+      await sleepFor((linkFreeAt += 50) - Date.now());
+      chunkCount++;
+      controller.enqueue(new Uint8Array(16 << 10));
+      if (--remainingCount === 0) {
+        controller.close();
+      }
+    };
+    return new Response(new ReadableStream({ pull }), { headers: { ETag: '"7"', "Shiftkv-Size": `${1 << 20}` } });
+  });
+  assert.equal((await runUntilSettled(client.get("key")))?.value.length, 1 << 20);
+  assert.ok(chunkCount < 90, `the link carried ${chunkCount} chunks for a value of 64`);
+});
+
+test("getMany retries only the keys without a result, and rejects if one never gets any", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url }, index) =>
+    Response.json({
+      results: url.searchParams
+        .getAll("key")
+        .map((key) =>
+          key === "lost" || (key === "late" && index === 0)
+            ? { key, status: 503, problem: "urn:shiftkv:problem:unavailable" }
+            : { key, status: 200, version: `${index + 1}`, value: "" },
+        ),
+    }),
+  );
+  const items = await runUntilSettled(client.getMany(["late", "prompt"]));
+  assert.deepEqual(
+    items.map((item) => item?.version),
+    [2n, 1n],
+  );
+  assert.deepEqual(requests[1]!.url.searchParams.getAll("key"), ["late"]);
+  await assert.rejects(runUntilSettled(client.getMany(["prompt", "lost"], { timeoutMs: 100 })), /key=lost/);
 });

@@ -1,6 +1,7 @@
 // The checks that run unchanged in Node.js and in a browser, so this module imports nothing from Node.js.
 import { Client, createWriteId, MAX_VALUE_SIZE, WriteError, type ClientConfig } from "@jorvik-press/shiftkv";
 import {
+  formatKeyRecordKey,
   formatManifestKey,
   publishManifest,
   readVerifiedManifest,
@@ -54,6 +55,10 @@ export const contractChecks: Record<string, (client: Client) => Promise<void>> =
       assertEqual(await client.get(key), { value: encodeText(`value ${index}`), version });
       assertEqual(await client.resolve(key, writeId), writes[index]);
     }
+    const absentKeys = Array.from({ length: 40 }, (_, index) => "é".repeat(1 + 12 * index));
+    for (const batch of [[], [...keys, ...absentKeys, ...keys]]) {
+      assertEqual(await client.getMany(batch), await Promise.all(batch.map((key) => client.get(key))));
+    }
   },
 
   async "values of 0 bytes to 1 MiB are read back and deleted"(client) {
@@ -61,6 +66,7 @@ export const contractChecks: Record<string, (client: Client) => Promise<void>> =
       const value = Uint8Array.from({ length: size }, (_, index) => index % 251);
       const { version } = await client.put("sized", value);
       assertEqual(await client.get("sized"), { value, version });
+      assertEqual(await client.getMany(["sized"]), [{ value, version }]);
       assertEqual(await client.head("sized"), { version, size });
     }
     await client.delete("sized");
@@ -68,7 +74,21 @@ export const contractChecks: Record<string, (client: Client) => Promise<void>> =
     assertEqual(await client.head("sized"), undefined);
   },
 
+  async "12 concurrent writes of 1 MiB are saved"(client) {
+    const value = new Uint8Array(MAX_VALUE_SIZE);
+    const writes = await Promise.all(Array.from({ length: 12 }, (_, index) => client.put(`large/${index}`, value)));
+    assertEqual(await client.head("large/11"), { version: writes[11]!.version, size: MAX_VALUE_SIZE });
+  },
+
+  async "a refresh, and a conditional one, keep every node"(client) {
+    const endpoints = client.getEndpoints().sort();
+    await client.refreshEndpoints();
+    await client.refreshEndpoints();
+    assertEqual(client.getEndpoints().sort(), endpoints);
+  },
+
   async "preconditions hold for reads and writes"(client) {
+    await client.delete("conditional");
     const first = await client.put("conditional", "1", { ifAbsent: true });
     assertEqual(await client.getIfChanged("conditional", first.version), "not-modified");
     const { version } = await client.put("conditional", "2", { ifVersion: first.version });
@@ -93,6 +113,7 @@ export const contractChecks: Record<string, (client: Client) => Promise<void>> =
 
   async "the example verifies a manifest, and rejects a modified, moved or foreign one"(client) {
     const manifest = { title: "Résultats", url: "https://news.example/a" };
+    await Promise.all(["first", "second"].map((newsroom) => client.delete(formatKeyRecordKey(newsroom))));
     const privateKey = await registerNewsroom(client, "first");
     await publishManifest(client, privateKey, "first", "original", manifest);
     assertEqual(await readVerifiedManifest(client, "first", "original"), manifest);
@@ -130,6 +151,7 @@ export async function runWriteReadWorkload(config: ClientConfig, writeCount: num
         assertEqual(await reader.get(key), { value, version });
         latencies.push(performance.now() - startedAt);
         hedgeCount += reader.getCounters().hedges;
+        reader.close();
       }),
     );
   }

@@ -1,5 +1,5 @@
 import type { TestContext } from "node:test";
-import { Client, type ClientConfig } from "@jorvik-press/shiftkv";
+import { Client, type ClientConfig, type EndpointList } from "@jorvik-press/shiftkv";
 
 export interface SentRequest {
   time: number;
@@ -68,6 +68,14 @@ function addBindingHeaders(response: Response, { url, headers }: SentRequest): R
 
 export const listEndpoints = (count: number) =>
   Array.from({ length: count }, (_, index) => `https://node-${index}.test`);
+
+export const createList = (version: number, ...urls: string[]): EndpointList => ({
+  format: 1,
+  cluster_id: CLUSTER_ID,
+  version: `${version}`,
+  digest: `${version}`,
+  urls,
+});
 
 export const sleepFor = (duration: number) => new Promise((resolve) => setTimeout(resolve, duration));
 

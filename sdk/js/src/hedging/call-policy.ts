@@ -1,0 +1,118 @@
+import type { Selector } from "./selector.js";
+import type { TrafficClass } from "./traffic-class.js";
+
+const MAX_IMMEDIATE_RETRIES = 3;
+const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
+
+export interface PlannedAttempt {
+  readonly node: string;
+  readonly startedAt: number;
+  isFailed?: boolean;
+  /** Set once the attempt has counted against `node`. */
+  isLost?: boolean;
+}
+
+/** Decides when the attempts of one request start, and where they go. */
+export class CallPolicy {
+  readonly attempts: PlannedAttempt[] = [];
+  private readonly firstDelay: number;
+  private failureCount = 0;
+  private round = 0;
+  /** Lets one attempt bypass the limiter. */
+  private hasFreeAttempt = true;
+
+  constructor(
+    private readonly selector: Selector,
+    private readonly trafficClass: TrafficClass,
+    private readonly bodySize: number,
+    private roundStartedAt: number,
+  ) {
+    selector.recordCall(roundStartedAt);
+    trafficClass.recordCall();
+    this.firstDelay = trafficClass.getHedgeDelay();
+  }
+
+  /** Returns an attempt that is due. */
+  startAttempt(now: number): PlannedAttempt | undefined {
+    if (this.attempts.length > 0 && now >= this.getRoundEnd()) {
+      this.startRound(now);
+    }
+    const isDue =
+      this.hasFreeAttempt || (this.attempts.length < this.getDueCount() && this.trafficClass.allowsRepeat(now));
+    const node =
+      isDue && now >= this.roundStartedAt && this.selector.selectNode(now, (node) => this.isEligible(node, now));
+    if (!node) {
+      return undefined;
+    }
+    if (!this.hasFreeAttempt) {
+      this.trafficClass.recordRepeat();
+    }
+    this.hasFreeAttempt = false;
+    this.trafficClass.uploadSize += this.bodySize;
+    this.attempts.push({ node, startedAt: now });
+    return this.attempts.at(-1);
+  }
+
+  getWakeTime(now: number): number {
+    return now < this.roundStartedAt
+      ? this.roundStartedAt
+      : Math.min(this.getRoundEnd(), now + this.trafficClass.schedule.maxDelay);
+  }
+
+  recordAnswer(answer: PlannedAttempt, now: number): void {
+    this.trafficClass.recordLatency(now - answer.startedAt);
+    this.recordLosses((attempt) => attempt.isFailed === true);
+    this.selector.recordAnswer(answer.node, now);
+  }
+
+  recordFailure(failure: PlannedAttempt, now: number, retryAfter: number): void {
+    this.failureCount++;
+    this.trafficClass.uploadSize -= this.bodySize;
+    failure.isFailed = true;
+    if (retryAfter > 0) {
+      this.trafficClass.busyUntil.set(failure.node, now + retryAfter);
+      this.recordLosses((attempt) => attempt === failure);
+    }
+  }
+
+  restartRound(at: number): void {
+    this.roundStartedAt = Math.max(this.roundStartedAt, at);
+  }
+
+  finish(): void {
+    this.trafficClass.uploadSize -= this.bodySize * (this.attempts.length - this.failureCount);
+  }
+
+  private getRoundEnd(): number {
+    const { schedule, uploadSize } = this.trafficClass;
+    const delay = this.round === 0 ? this.firstDelay : schedule.maxDelay;
+    return this.roundStartedAt + delay + uploadSize * UPLOAD_DELAY_MS_PER_BYTE;
+  }
+
+  private getDueCount(): number {
+    const totals = this.trafficClass.schedule.attemptTotals;
+    return Math.max(totals[this.round] ?? totals.at(-1)!, 1 + Math.min(this.failureCount, MAX_IMMEDIATE_RETRIES));
+  }
+
+  private startRound(now: number): void {
+    this.round++;
+    this.roundStartedAt = now;
+    this.hasFreeAttempt = now >= this.attempts.at(-1)!.startedAt + this.trafficClass.schedule.maxDelay;
+    this.recordLosses((attempt) => !attempt.isFailed && now >= attempt.startedAt + this.firstDelay);
+  }
+
+  private recordLosses(isLoss: (attempt: PlannedAttempt) => boolean): void {
+    for (const attempt of this.attempts.filter((attempt) => !attempt.isLost && isLoss(attempt))) {
+      attempt.isLost = true;
+      this.selector.recordLoss(attempt.node, attempt.startedAt);
+    }
+  }
+
+  private isEligible(node: string, now: number): boolean {
+    const { busyUntil, schedule } = this.trafficClass;
+    const hasUntriedNode = this.attempts.length < this.selector.nodes.length;
+    const excludesNode = (earlier: PlannedAttempt) =>
+      earlier.node === node && (hasUntriedNode || (!earlier.isFailed && now < earlier.startedAt + schedule.maxDelay));
+    return this.attempts.length === 0 || (now >= (busyUntil.get(node) ?? 0) && !this.attempts.some(excludesNode));
+  }
+}

@@ -1,0 +1,69 @@
+const SMOOTHING_SAMPLE_COUNT = 8;
+const DEVIATION_COUNT = 3;
+const REPEATS_PER_CALL = 0.25;
+const REPEATS_PER_SECOND = 0.5;
+const INITIAL_BALANCE = 32;
+const MAX_BALANCE = 200;
+
+export interface Schedule {
+  minDelay: number;
+  initialDelay: number;
+  maxDelay: number;
+  /** Element r is the number of attempts up to round r. Each later round adds one. */
+  attemptTotals: readonly number[];
+}
+
+export const READ_SCHEDULE: Schedule = {
+  minDelay: 50,
+  initialDelay: 280,
+  maxDelay: 400,
+  attemptTotals: [1, 4, 7, 11, 16],
+};
+export const WRITE_SCHEDULE: Schedule = {
+  minDelay: 250,
+  initialDelay: 500,
+  maxDelay: 1000,
+  attemptTotals: [1, 2, 3, 5, 7],
+};
+
+/** What a client knows about all of its reads, or all of its writes: the latency estimate and the limiter. */
+export class TrafficClass {
+  /** The sum of the bodies of the pending attempts of unfinished calls. */
+  uploadSize = 0;
+  /** The end of each node's Retry-After. */
+  readonly busyUntil = new Map<string, number>();
+  private mean = 0;
+  private deviation = 0;
+  private sampleCount = 0;
+  private balance = INITIAL_BALANCE;
+  private balanceUpdatedAt = performance.now();
+
+  constructor(readonly schedule: Schedule) {}
+
+  recordLatency(latency: number): void {
+    const difference = Math.min(latency, this.schedule.maxDelay) - this.mean;
+    this.sampleCount = Math.min(this.sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
+    this.mean += difference / this.sampleCount;
+    this.deviation += (Math.abs(difference) - this.deviation) / (this.sampleCount === 1 ? 4 : this.sampleCount);
+  }
+
+  getHedgeDelay(): number {
+    const { minDelay, initialDelay, maxDelay } = this.schedule;
+    const delay = this.sampleCount === 0 ? initialDelay : this.mean + DEVIATION_COUNT * this.deviation;
+    return Math.min(Math.max(delay, minDelay), maxDelay);
+  }
+
+  recordCall(): void {
+    this.balance = Math.min(this.balance + REPEATS_PER_CALL, MAX_BALANCE);
+  }
+
+  allowsRepeat(now: number): boolean {
+    this.balance = Math.min(this.balance + (REPEATS_PER_SECOND * (now - this.balanceUpdatedAt)) / 1000, MAX_BALANCE);
+    this.balanceUpdatedAt = now;
+    return this.balance >= 1;
+  }
+
+  recordRepeat(): void {
+    this.balance--;
+  }
+}
