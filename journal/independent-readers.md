@@ -9,7 +9,7 @@ phones share neither. Its flood had 925 reads/s a node, and lost most packets. S
 
 | Option | Result |
 |---|---|
-| Each app keeps its own connections | Not built: 4,096 apps with a few nodes each, and a flood, exceed the descriptor limit. |
+| Each app keeps its own connections | Not built: 16,384 apps with a few nodes each, and a flood, exceed the descriptor limit. |
 | A connection pool option in the client | Not built: it is public API for a test, and the released client could not be measured with it. |
 | Virtual connections through `DialContext` | Chosen. An app borrows a real connection from request to response. The pool adds TLS. |
 

@@ -43,6 +43,9 @@ type Cluster struct {
 // GetToken returns the secret of a token with every role.
 func (c Cluster) GetToken() string { return "lab_" + hex.EncodeToString(c.deriveBytes("token")) }
 
+// GetClusterID returns the ID in the cluster file.
+func (c Cluster) GetClusterID() wire.ClusterID { return wire.ClusterID(c.deriveBytes("cluster")) }
+
 // GetConfigPath returns the path of a node's configuration.
 func (c Cluster) GetConfigPath(id wire.NodeID) string { return c.getNodePath(id, "node.yaml") }
 
@@ -101,7 +104,7 @@ func (c Cluster) Create() error {
 func (c Cluster) BuildGenesis() wire.Genesis {
 	createdAt := wire.NewTimestamp(c.CreatedAt)
 	genesis := wire.Genesis{
-		ClusterID:  wire.ClusterID(c.deriveBytes("cluster")),
+		ClusterID:  c.GetClusterID(),
 		CreatedAt:  createdAt,
 		ShardCount: cmp.Or(c.Scenario.Cluster.ShardCount, placement.GetShardCount(len(c.Topology.Nodes))),
 		Tokens:     []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},

@@ -202,6 +202,7 @@ func (r *runner) createGenerator(context.Context) error {
 		ClientAddresses: r.Topology.GetClientAddresses(), AttackerAddresses: r.Topology.GetAttackerAddresses(),
 		Index: r.Topology.LoadIndex, Count: r.Topology.LoadMachineCount, RestartCount: r.restartCount,
 		Recorder: r.recorder, WrittenKeys: writtenKeys, LocalEndpoints: localEndpoints,
+		ClusterID: fmt.Sprintf("%x", r.cluster.GetClusterID()),
 	})
 	if err == nil {
 		r.addCleanup(func() error { r.generator.Close(); return nil })

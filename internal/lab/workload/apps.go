@@ -12,33 +12,30 @@ import (
 )
 
 const (
-	// appCount is the number of long-lived reader apps of one generator.
-	appCount = 4096
+	// appsPerNode spreads the reads evenly, although each app keeps to a few nodes.
+	appsPerNode = 64
 	// One in retryingAppPeriod apps repeats a failed read at once.
 	retryingAppPeriod = 10
-	// appEndpointCount is more than a read can try, so an app's cost does not grow with the cluster.
-	appEndpointCount = 16
 )
 
 // appFactory creates reader apps, which share no window, budget or suspicion.
 type appFactory struct{ template client.Config }
 
-// newAppFactory requires endpoints that client.New accepts.
-func newAppFactory(template client.Config) appFactory { return appFactory{template} }
-
-func (f appFactory) createApp() *client.Client {
-	config := f.template
-	if len(config.Endpoints) > appEndpointCount {
-		config.Endpoints = make([]string, appEndpointCount)
-		for index := range config.Endpoints {
-			config.Endpoints[index] = f.template.Endpoints[rand.IntN(len(f.template.Endpoints))]
-		}
+// newAppFactory requires endpoints that newWriterClients has accepted. Every app has the whole list, and never refreshes it.
+func newAppFactory(template client.Config) appFactory {
+	list, err := client.NewEndpointList(template.ClusterID, template.Endpoints)
+	if err != nil {
+		panic(err)
 	}
-	return mustCreateClient(config)
+	template.EndpointList, template.Endpoints, template.DisableEndpointRefresh = list, nil, true
+	return appFactory{template}
 }
 
-func (f appFactory) createApps() clientSet {
-	apps := make(clientSet, appCount)
+func (f appFactory) createApp() *client.Client { return mustCreateClient(f.template) }
+
+// createApps returns the part of the long-lived apps that belongs to the generator of config.
+func (f appFactory) createApps(config Config) clientSet {
+	apps := make(clientSet, max(appsPerNode*len(config.Endpoints)/config.Count, retryingAppPeriod))
 	for index := range apps {
 		apps[index] = f.createApp()
 	}
@@ -46,12 +43,12 @@ func (f appFactory) createApps() clientSet {
 }
 
 // createPooledApps returns apps that send plain HTTP to pool, which adds TLS if the nodes need it.
-func createPooledApps(endpoints []string, pool *dialing.Pool) clientSet {
-	plainEndpoints := make([]string, len(endpoints))
-	for index, endpoint := range endpoints {
+func createPooledApps(config Config, pool *dialing.Pool) clientSet {
+	plainEndpoints := make([]string, len(config.Endpoints))
+	for index, endpoint := range config.Endpoints {
 		plainEndpoints[index] = strings.Replace(endpoint, "https://", "http://", 1)
 	}
-	return newAppFactory(client.Config{Endpoints: plainEndpoints, DialContext: pool.DialContext}).createApps()
+	return newAppFactory(client.Config{ClusterID: config.ClusterID, Endpoints: plainEndpoints, DialContext: pool.DialContext}).createApps(config)
 }
 
 // readerApps holds the legitimate readers of one generator.
@@ -68,12 +65,13 @@ func newReaderApps(config Config) *readerApps {
 	apps := &readerApps{
 		dialer: dialer, pool: dialing.NewPool(dialer, len(config.Endpoints)),
 		unpooled: newAppFactory(client.Config{
-			Endpoints: config.Endpoints, TLSConfig: config.TLSConfig, DialContext: dialer.DialContext, DisableKeepAlives: true,
+			ClusterID: config.ClusterID, Endpoints: config.Endpoints, TLSConfig: config.TLSConfig,
+			DialContext: dialer.DialContext, DisableKeepAlives: true,
 		}),
 	}
-	apps.pooled = createPooledApps(config.Endpoints, apps.pool)
+	apps.pooled = createPooledApps(config, apps.pool)
 	if config.Scenario.Workload.NewConnectionShare > 0 {
-		apps.reconnecting = apps.unpooled.createApps()
+		apps.reconnecting = apps.unpooled.createApps(config)
 	}
 	return apps
 }
@@ -95,7 +93,7 @@ type appRead struct {
 }
 
 func (g *Generator) drawAppRead(random *rand.Rand, scheduled time.Time) appRead {
-	appIndex := random.IntN(appCount)
+	appIndex := random.IntN(len(g.readers.pooled))
 	read := appRead{key: g.drawReadKey(random, scheduled), scheduled: scheduled, phase: history.PhaseLoad, isRetrying: appIndex%retryingAppPeriod == 0}
 	switch {
 	case random.Float64() < g.workload.ColdClientShare:

@@ -45,7 +45,7 @@ func (c Config) newDialer(sourceAddresses []netip.Addr) *dialing.Dialer {
 func (c Config) buildWriterConfig(endpoints []string, replyLossShare float64) client.Config {
 	dialer := c.newDialer(c.ClientAddresses)
 	return client.Config{
-		Endpoints: endpoints, Token: c.Token, AllowPlaintextTokens: true, TLSConfig: c.TLSConfig,
+		ClusterID: c.ClusterID, Endpoints: endpoints, Token: c.Token, AllowPlaintextTokens: true, TLSConfig: c.TLSConfig,
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := dialer.DialContext(ctx, network, address)
 			if err == nil && replyLossShare > 0 {

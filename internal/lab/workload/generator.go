@@ -31,6 +31,7 @@ const knownVersionCount = 1 << 20
 // Config describes one machine's part of the load.
 type Config struct {
 	Scenario  scenario.Scenario
+	ClusterID string
 	Endpoints []string
 	// LocalEndpoints are those of this machine, if it has nodes.
 	LocalEndpoints []string
