@@ -1,5 +1,7 @@
 # Offboarding
 
+[offboarding-decisions.md](offboarding-decisions.md) later changed the order of the steps, and replicated the audit log.
+
 The problem: a departing operator may have every token, every node key and every disk. The cutoff of the threat model
 exists only once none of those works, and the cluster must serve meanwhile.
 

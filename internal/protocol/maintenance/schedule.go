@@ -45,8 +45,8 @@ type schedule struct {
 	// readCounts counts the lookups in each page that this leader served: a sample of the shard's reads.
 	readCounts map[wire.Seed]int
 	repair     repairSchedule
-	// urgentAttemptCounts counts the urgent relocations of each page. One that succeeds changes the seed.
-	urgentAttemptCounts map[wire.Seed]int
+	// urgentAttemptCounts counts the urgent relocations of each range.
+	urgentAttemptCounts map[urgentAttempt]int
 }
 
 // CountPagedRead notes a lookup in page, if this node schedules the shard.
@@ -65,7 +65,7 @@ func (m *Maintainer) Schedule(state *index.State) {
 	if s == nil || s.epoch != state.Epoch {
 		// Random initial credit keeps the mean rate when it is below one relocation an epoch.
 		s = &schedule{
-			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{}, urgentAttemptCounts: map[wire.Seed]int{},
+			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{}, urgentAttemptCounts: map[urgentAttempt]int{},
 			scanCredit: m.endpoint.Random.Float64(), priorityCredit: m.endpoint.Random.Float64(), creditedAt: now,
 			repair: repairSchedule{failureCounts: map[wire.Seed]int{}},
 		}

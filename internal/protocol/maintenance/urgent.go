@@ -8,6 +8,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// urgentAttempt names a range by its start, because a relocation that leaves a blocked value still changes the seed.
+type urgentAttempt struct {
+	start  string
+	cutoff wire.Timestamp
+}
+
 // urgentPage is a page that the settings ask to relocate now, with the criteria of its priority.
 type urgentPage struct {
 	page         *wire.Page
@@ -29,8 +35,10 @@ func (s *schedule) selectUrgentPages(ranges []index.Range, settings wire.Setting
 		if !summary.NeedsUrgentRelocation(settings) {
 			continue
 		}
-		seed := summary.Page.Object.Seed
-		candidate := urgentPage{summary.Page, s.urgentAttemptCounts[seed], slices.IndexFunc(prefixes, summary.OverlapsPrefix), s.readCounts[seed]}
+		candidate := urgentPage{
+			page: summary.Page, attemptCount: s.urgentAttemptCounts[urgentAttempt{summary.Page.Start, settings.RelocateBefore}],
+			prefixIndex: slices.IndexFunc(prefixes, summary.OverlapsPrefix), readCount: s.readCounts[summary.Page.Object.Seed],
+		}
 		if candidate.prefixIndex < 0 {
 			candidate.prefixIndex = len(prefixes)
 		}
@@ -49,7 +57,7 @@ func (m *Maintainer) startUrgentJobs(s *schedule, state *index.State, ranges []i
 	}
 	for _, urgent := range s.selectUrgentPages(ranges, settings, maxRelocationJobs-s.relocationCount) {
 		s.nextScanAt = m.endpoint.Clock.Now() + planInterval
-		s.urgentAttemptCounts[urgent.page.Object.Seed]++
+		s.urgentAttemptCounts[urgentAttempt{urgent.page.Start, settings.RelocateBefore}]++
 		m.startJob(s, state, urgent.page, settings.RelocateBefore)
 	}
 }

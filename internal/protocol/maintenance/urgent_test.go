@@ -16,7 +16,7 @@ func TestUrgentPagesAreOrderedByPrefixThenReadsAndFailuresLast(t *testing.T) {
 	}
 	// The page "g" was placed at the cutoff.
 	settings := wire.Settings{RelocateBefore: 6, FirstPrefixes: wire.NewPrefixList([]string{"g", "a", "f/", "e"})}
-	s := &schedule{readCounts: map[wire.Seed]int{{'a'}: 9, {'d'}: 2, {'e'}: 1}, urgentAttemptCounts: map[wire.Seed]int{{'a'}: 1}}
+	s := &schedule{readCounts: map[wire.Seed]int{{'a'}: 9, {'d'}: 2, {'e'}: 1}, urgentAttemptCounts: map[urgentAttempt]int{{"a", 6}: 1, {"f", 5}: 1}}
 	for limit, expected := range map[int]string{2: "fe", 9: "fedbca"} {
 		order := ""
 		for _, urgent := range s.selectUrgentPages(ranges, settings, limit) {

@@ -34,7 +34,7 @@ type Node struct {
 	// PendingSteps is what the node has been asked to do. The node clears each step that it completes.
 	PendingSteps NodeSteps
 	// AddedBy is the holder of the token that added the node. SponsorToken is the ID of that token, or of the last one
-	// that decided to keep the node. Both are empty for a node of the first cluster file, or of format version 1.
+	// that corrected or kept the node. Both are empty for a node of the first cluster file, or of format version 1.
 	AddedBy      string
 	SponsorToken string
 }

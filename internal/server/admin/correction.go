@@ -22,6 +22,8 @@ func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, en
 		update.EndAbsences = append(update.EndAbsences, node.ID)
 	}
 	node.PublicURL, node.Host, node.Zone = entry.PublicURL, entry.Host, entry.Zone
+	// Clients send their tokens to the public URL, so whoever sets it needs the trust of whoever adds a node.
+	node.SponsorToken = entry.SponsorToken
 	update.PutNodes = append(update.PutNodes, *node)
 	return nil
 }

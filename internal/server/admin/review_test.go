@@ -59,6 +59,11 @@ func TestReviewListsWhatDepartingPersonMayControl(t *testing.T) {
 	request.KeepNodes = nil
 	requireUndecided(rootToken, []wire.Token{renamed}, 1, 2, 6)
 
+	if err := planCorrection(new(api.CatalogUpdate), catalog.Nodes, 0, wire.Node{PublicURL: "other", SponsorToken: GetTokenID(contractor.Hash)}); err != nil {
+		t.Fatal(err)
+	}
+	requireUndecided(rootToken, []wire.Token{renamed}, 0, 1, 2, 6)
+
 	request.KeepTokens = []string{GetTokenID(contractor.Hash)}
 	_, _, err := planReview(catalog, genesisNodes, rootToken, request)
 	requireRefusal(t, err, "no remaining token")

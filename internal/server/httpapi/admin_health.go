@@ -42,7 +42,10 @@ func (handler *adminHandler) serveClusterStatus(_ *request, token wire.Token) re
 	if err != nil {
 		return newResultResponse(nil, err)
 	}
-	isConfirmed, err := handler.node.tryConfirmToken(token, api.SourceSystemShard)
+	isConfirmed := false
+	if status.Shards[wire.SystemShard].IsAvailable {
+		isConfirmed, err = handler.node.tryConfirmToken(token, api.SourceSystemShard)
+	}
 	if !isConfirmed {
 		status.MarkSystemShardUnavailable()
 	}

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +81,22 @@ func TestEveryTokenRouteHasARow(t *testing.T) {
 		for method := range routes {
 			requireRow(publicTokenRoutes, method+" "+path)
 		}
+	}
+}
+
+// A route outside the two route tables would escape TestEveryTokenRouteHasARow.
+func TestOnlyWritesAndResolutionsAuthorizeOutsideTheRouteTables(t *testing.T) {
+	const expectedCount = 4 // A write, a resolution, and one call for each table.
+	paths, err := filepath.Glob("*.go")
+	requireNoError(t, err)
+	callCount := 0
+	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
+		source, err := os.ReadFile(path)
+		requireNoError(t, err)
+		callCount += strings.Count(string(source), ".authorizeRequest(")
+	}
+	if callCount != expectedCount {
+		t.Errorf("found %d calls of authorizeRequest, expected %d: add a new route to bulkRoutes, which confirms its token", callCount, expectedCount)
 	}
 }
 
