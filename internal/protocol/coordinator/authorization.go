@@ -97,8 +97,10 @@ func (c *Coordinator) reachFloor(shard wire.ShardID, deadline time.Duration, don
 	}
 	c.groups.GetView(shard, "", math.MaxUint64, deadline, func(view *wire.View, err error) {
 		switch catalog := c.directory.Catalog; {
-		case err != nil || view.IsRestoring: // A shard that was reset has lost its floor.
+		case err != nil:
 			done(false)
+		case view.IsRestoring: // A shard that was reset has lost its floor.
+			c.reachFloor(wire.SystemShard, deadline, done)
 		case catalog.Version >= view.CatalogFloor:
 			done(true)
 		default:
