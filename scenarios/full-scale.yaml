@@ -14,6 +14,7 @@ schedule:
 
 keys:
   count: 200000000
+  pregenerate: true
 
 workload:
   reads_per_node: 36.62

@@ -105,6 +105,21 @@ func TestRunPassesAndCheckFailsWithoutTheSamples(t *testing.T) {
 	runProgram(t, exitNotPassed, "check", output)
 }
 
+// Relocation reads every page and value against its digest, and the wiped node fetches its copies again.
+func TestPregeneratedKeysAreServedAndRelocated(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts 10 node processes")
+	}
+	content := strings.NewReplacer("{count: 100}", "{count: 300, pregenerate: true}", "{epoch: 2s}", "{epoch: 2s, relocation_period: 4s}",
+		"rotation: 30s", "rotation: 60s, wait_for_exposure: true").Replace(smallScenario)
+	output := t.TempDir()
+	runProgram(t, 0, "run", writeScenario(t, content), "--output-dir", output)
+	result, err := report.Read(output)
+	if err != nil || result.History.FinalReadKeyCount != 300 || result.Traffic.PreCutoff.Count == 0 || result.Timeline.ExposurePassedAt == nil {
+		t.Errorf("error %v, history %+v and traffic %+v, expected reads of 300 relocated keys", err, result.History, result.Traffic)
+	}
+}
+
 func TestMistakesAreNamedBeforeAnythingStarts(t *testing.T) {
 	path, output := writeScenario(t, smallScenario), t.TempDir()
 	for expected, arguments := range map[string][]string{

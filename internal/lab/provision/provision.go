@@ -103,6 +103,10 @@ func (c Cluster) Create() error {
 // BuildGenesis returns the content of the cluster file.
 func (c Cluster) BuildGenesis() wire.Genesis {
 	createdAt := wire.NewTimestamp(c.CreatedAt)
+	if c.Scenario.Keys.IsPregenerated {
+		// Relocation skips young data, so a new cluster would not show its traffic.
+		createdAt = createdAt.Add(-c.Scenario.Cluster.RelocationPeriod / 2)
+	}
 	genesis := wire.Genesis{
 		ClusterID:  c.GetClusterID(),
 		CreatedAt:  createdAt,
@@ -147,7 +151,9 @@ func (c Cluster) checkFreeSpace() error {
 	const copyCount, storageAmplification, recordOverhead, nodeOverhead = 16, 2, 256, 16 << 20
 	s := c.Scenario
 	loadDuration := s.Schedule.Rotation + s.Schedule.Baseline + s.Duration + s.Schedule.Recovery
-	valueCount := float64(s.Keys.Count) + s.Workload.WritesPerNode*float64(s.NodeCount)*loadDuration.Seconds()
+	// Pregenerated tables are compacted already.
+	valueCount := float64(s.Keys.Count-s.Keys.GetPregeneratedCount()) + float64(s.Keys.GetPregeneratedCount())/storageAmplification +
+		s.Workload.WritesPerNode*float64(s.NodeCount)*loadDuration.Seconds()
 	clusterBytes := (valueCount*float64(s.Keys.MeanValueSize+recordOverhead) + float64(s.Keys.LargeCount)*wire.MaxValueSize) * copyCount * storageAmplification
 	requiredBytes := (clusterBytes/float64(s.NodeCount) + nodeOverhead) * float64(len(c.Topology.GetLocalNodes()))
 	var fileSystem unix.Statfs_t

@@ -99,7 +99,7 @@ func (r *runner) newRecord(runID string) recording.Record {
 			Scenario: s.Name, Seed: s.Seed, NodeCount: s.NodeCount, IsControl: s.Cluster.IsLayoutFrozen, Epoch: s.Cluster.Epoch,
 			Gates: s.Gates.Promises, MinSuccessShare: s.Gates.MinSuccessShare, MaxResidentBytes: s.Gates.MaxResidentMiB << 20,
 			MinTimelyReadShare: s.Gates.MinTimelyReadShare, MinTimelyColdReadShare: s.Gates.MinTimelyColdReadShare,
-			IgnoresUntargetedReads: s.Gates.IgnoresUntargetedReads,
+			PreloadedKeyCount: s.Keys.GetPregeneratedCount(), IgnoresUntargetedReads: s.Gates.IgnoresUntargetedReads,
 			Parameters: map[string]string{
 				"peer_loss_percent": strconv.Itoa(s.Network.PeerLossPercent),
 				"client_round_trip": s.Network.ClientRoundTrip.String(),

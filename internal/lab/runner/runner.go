@@ -131,7 +131,7 @@ func (r *runner) saveRecord() error {
 	return r.record.Save(timing.GetHistoryTime())
 }
 
-func (r *runner) createCluster(context.Context) error {
+func (r *runner) createCluster(ctx context.Context) error {
 	r.addCleanup(func() error {
 		// A machine that was interrupted may rejoin the others, and then needs its data.
 		isComplete := false
@@ -145,6 +145,9 @@ func (r *runner) createCluster(context.Context) error {
 		return errors.Join(os.RemoveAll(r.cluster.GetBackupDirectory()), r.saveRecord())
 	}
 	if err := r.cluster.Create(); err != nil {
+		return err
+	}
+	if err := r.pregenerateKeys(ctx); err != nil {
 		return err
 	}
 	// The record is first saved now, so a machine that finds its record also finds its nodes' files.

@@ -88,8 +88,18 @@ type Keys struct {
 	SnapshotCount int `yaml:"snapshot_count"`
 	// SweepCount is the greatest number of keys that the sweep reads.
 	SweepCount int `yaml:"sweep_count"`
+	// IsPregenerated writes the keys into the data directories before the nodes start, in place of the preload.
+	IsPregenerated bool `yaml:"pregenerate"`
 	// LargeCount is the number of least-read keys whose values have the maximum size.
 	LargeCount int `yaml:"large_count"`
+}
+
+// GetPregeneratedCount returns the number of keys that exist before the nodes start.
+func (k Keys) GetPregeneratedCount() int {
+	if k.IsPregenerated {
+		return k.Count
+	}
+	return 0
 }
 
 // IsLarge reports whether the values of the key with the given index have the maximum size.

@@ -58,6 +58,9 @@ func (g *Generator) getPartitionSize(total int) int {
 
 // Preload writes this generator's part of the keys.
 func (g *Generator) Preload(ctx context.Context) error {
+	if g.config.Scenario.Keys.IsPregenerated {
+		return nil
+	}
 	if g.keys.PreloadedCount > maxPutPreloadCount {
 		return g.importKeys(ctx)
 	}

@@ -38,7 +38,7 @@ var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", 
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
 	"coordinator": protocolPackages, "maintenance": protocolPackages,
-	"core":    {"node", "sim"},
+	"core":    {"node", "sim", "lab/pregenerate"},
 	"node":    {"cli", "lab", "cmd"},
 	"cli":     {"cli", "lab", "cmd"},
 	"sim":     {"sim"},

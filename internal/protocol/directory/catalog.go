@@ -81,6 +81,24 @@ type Roster struct {
 	HasLeavingNode bool
 }
 
+// computePlacement sets the order, the counts and the default sizes from Nodes.
+func (r *Roster) computePlacement(shardCount int) {
+	hosts, zones := map[string]bool{}, map[string]bool{}
+	for _, node := range r.Nodes {
+		hosts[node.Host], zones[node.Zone] = true, true
+	}
+	r.Order = placement.NewOrder(r.Nodes)
+	r.HostCount, r.ZoneCount = max(1, len(hosts)), max(1, len(zones))
+	nodeCount := max(1, len(r.Order))
+	if r.GroupSize == 0 {
+		r.GroupSize = placement.GetGroupSize(nodeCount, shardCount)
+	}
+	if r.CopyCount == 0 {
+		r.CopyCount = placement.MaxCopyCount
+	}
+	r.GroupSize, r.CopyCount = min(r.GroupSize, nodeCount), min(r.CopyCount, nodeCount)
+}
+
 // FindNode returns the node with the given ID, or nil.
 func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
 	if nodeIndex, exists := slices.BinarySearchFunc(r.Nodes, id, func(node wire.Node, id wire.NodeID) int {
@@ -215,7 +233,6 @@ func (c *Catalog) rebuildRoster() {
 		c.Settings = settings
 	}
 	roster := &Roster{Sizes: c.tuning}
-	hosts, zones := map[string]bool{}, map[string]bool{}
 	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
 		if id := record.Key[len(nodeKeyPrefix):]; len(id) == 2 {
 			roster.NextNodeID = wire.NodeID(binary.BigEndian.Uint16([]byte(id))) + 1
@@ -227,20 +244,8 @@ func (c *Catalog) rebuildRoster() {
 	if c.Version < c.laterVersion {
 		roster.Nodes = c.laterNodes
 	}
-	for _, node := range roster.Nodes {
-		hosts[node.Host], zones[node.Zone] = true, true
-	}
-	roster.Order = placement.NewOrder(roster.Nodes)
+	roster.computePlacement(c.shards)
 	roster.RelayRegion = roster.Order.GetRelayRegion(c.endpoint.Self)
-	roster.HostCount, roster.ZoneCount = max(1, len(hosts)), max(1, len(zones))
-	nodeCount := max(1, len(roster.Order))
-	if roster.GroupSize == 0 {
-		roster.GroupSize = placement.GetGroupSize(nodeCount, c.shards)
-	}
-	if roster.CopyCount == 0 {
-		roster.CopyCount = placement.MaxCopyCount
-	}
-	roster.GroupSize, roster.CopyCount = min(roster.GroupSize, nodeCount), min(roster.CopyCount, nodeCount)
 	c.setHolders(roster)
 	c.Roster, c.FenceVersion = roster, c.computeFenceVersion()
 	c.endpoint.SetRoster(roster.Nodes)

@@ -47,7 +47,7 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 	}
 	catalog.onChange = d.learnResetGroups
 	for shard := range d.descriptors {
-		d.storeDescriptor(drawGenesisGroup(genesis, catalog.Roster, wire.ShardID(shard)))
+		d.storeDescriptor(DrawGenesisGroup(genesis, catalog.Roster, wire.ShardID(shard)))
 	}
 	if err := catalog.load(genesis); err != nil {
 		return nil, err
@@ -65,10 +65,17 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 	})
 }
 
-// drawGenesisGroup derives a shard's first group from the cluster ID, so every node computes the same one.
+// NewGenesisRoster returns the roster of a new cluster with the default sizes.
+func NewGenesisRoster(genesis *wire.Genesis) *Roster {
+	roster := &Roster{Nodes: genesis.Nodes}
+	roster.computePlacement(genesis.ShardCount)
+	return roster
+}
+
+// DrawGenesisGroup derives a shard's first group from the cluster ID, so every node computes the same one.
 // That group is not secret, and rotates as soon as it has a leader. No process has incarnation zero, so
 // its members start by recovering.
-func drawGenesisGroup(genesis *wire.Genesis, roster *Roster, shard wire.ShardID) *wire.Descriptor {
+func DrawGenesisGroup(genesis *wire.Genesis, roster *Roster, shard wire.ShardID) *wire.Descriptor {
 	var key [32]byte
 	binary.BigEndian.PutUint16(key[copy(key[:], genesis.ClusterID[:]):], uint16(shard))
 	random := rand.New(rand.NewChaCha8(key))

@@ -64,3 +64,8 @@ func (s *Store) handleDelete(_ rpc.Caller, notice *wire.DeleteNotice) {
 	}
 	s.endpoint.Disk.Write(mutations, nil)
 }
+
+// EncodeCopy returns the disk record of a holder of the object.
+func EncodeCopy(shard wire.ShardID, reference *wire.Reference, data []byte) env.Mutation {
+	return env.Mutation{Key: getDiskKey(getObjectID(shard, reference)), Value: data}
+}

@@ -281,3 +281,9 @@ func loadGroupState(snapshot *wire.State, address wire.GroupAddress) (*index.Sta
 func (s *Store) getSyncAllowance() time.Duration {
 	return s.syncLatency.GetTimeout() + s.endpoint.RoundTrip.GetTimeout()
 }
+
+// EncodeInitialGroup returns the disk records of a member of a new cluster's group that starts from state.
+func EncodeInitialGroup(descriptor *wire.Descriptor, state *index.State) []env.Mutation {
+	l := newLog(nil, descriptor)
+	return append(l.getSnapshotMutations(state, 0), env.Mutation{Key: l.getKey(descriptorSuffix), Value: wire.EncodeDiskRecord(descriptor)})
+}

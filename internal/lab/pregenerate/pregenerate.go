@@ -1,0 +1,115 @@
+// Package pregenerate writes the data directories of a new cluster as if its keys had been imported.
+//
+// Every placement derives from the cluster's ID, so each machine computes the same layout without exchanging
+// anything, and writes only what its own nodes hold. The encoders and the placement are those of production.
+package pregenerate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
+)
+
+// Options describes the cluster and this machine's part of it.
+type Options struct {
+	Genesis       wire.Genesis
+	Keys          keyspace.Keyspace
+	MeanValueSize int
+	// StartsAt is when the nodes will start. The data counts as placed at Genesis.CreatedAt.
+	StartsAt wire.Timestamp
+	// DataDirectories holds the initialized and unused directory of each local node.
+	DataDirectories map[wire.NodeID]string
+}
+
+// WriteDataDirectories gives every preloaded key the value history.PreloadedValueID.
+func WriteDataDirectories(ctx context.Context, options Options) (err error) {
+	loaders := map[wire.NodeID]*storage.Loader{}
+	var localNodes []wire.NodeID
+	for id, directory := range options.DataDirectories {
+		loader, openErr := storage.OpenLoader(directory)
+		if openErr != nil {
+			return fmt.Errorf("open %s: %w", directory, openErr)
+		}
+		defer func() { err = errors.Join(err, loader.Close()) }()
+		loaders[id], localNodes = loader, append(localNodes, id)
+	}
+	layout := core.NewInitialLayout(&options.Genesis, options.StartsAt, localNodes)
+	keysByShard := distributeKeys(options.Keys, options.Genesis.ShardCount)
+	shards, ctx := errgroup.WithContext(ctx)
+	shards.SetLimit(runtime.GOMAXPROCS(0))
+	for shard := 1; shard <= options.Genesis.ShardCount; shard++ {
+		shards.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			mutationsByNode, err := layout.BuildShard(wire.ShardID(shard), shardContent{&options, slices.Concat(keysByShard[shard]...)})
+			if err != nil {
+				return fmt.Errorf("build shard %d: %w", shard, err)
+			}
+			for id, mutations := range mutationsByNode {
+				if err := loaders[id].AddTable(mutations); err != nil {
+					return fmt.Errorf("store shard %d on node %d: %w", shard, id, err)
+				}
+			}
+			return nil
+		})
+	}
+	return shards.Wait()
+}
+
+// distributeKeys returns each shard's keys in ascending order, in one part for each worker.
+func distributeKeys(keys keyspace.Keyspace, shardCount int) [][][]history.KeyIndex {
+	workerCount := runtime.GOMAXPROCS(0)
+	keysByShard := make([][][]history.KeyIndex, shardCount+1)
+	for shard := range keysByShard {
+		keysByShard[shard] = make([][]history.KeyIndex, workerCount)
+	}
+	var workers errgroup.Group
+	for worker := range workerCount {
+		workers.Go(func() error {
+			parts := make([][]history.KeyIndex, shardCount+1)
+			for key := worker * keys.PreloadedCount / workerCount; key < (worker+1)*keys.PreloadedCount/workerCount; key++ {
+				shard := wire.GetShard(keys.GetName(history.KeyIndex(key)), shardCount)
+				parts[shard] = append(parts[shard], history.KeyIndex(key))
+			}
+			for shard, part := range parts {
+				keysByShard[shard][worker] = part
+			}
+			return nil
+		})
+	}
+	_ = workers.Wait() // No worker returns an error.
+	return keysByShard
+}
+
+// shardContent implements core.InitialContent.
+type shardContent struct {
+	options *Options
+	keys    []history.KeyIndex
+}
+
+func (c shardContent) GetCount() int { return len(c.keys) }
+
+func (c shardContent) GetKey(index int) string { return c.options.Keys.GetName(c.keys[index]) }
+
+// GetValueSize is uniform around the mean, like the size of the workload's puts.
+func (c shardContent) GetValueSize(index int) int {
+	const goldenRatioMultiplier = 0x9e3779b97f4a7c15
+	mean := c.options.MeanValueSize
+	spread := min(mean-history.MinValueSize, wire.MaxValueSize-mean)
+	return mean - spread + int((uint64(c.keys[index])*goldenRatioMultiplier>>32)%uint64(2*spread+1))
+}
+
+func (c shardContent) GetValue(index int) []byte {
+	return history.GenerateValue(c.keys[index], history.PreloadedValueID, c.GetValueSize(index))
+}

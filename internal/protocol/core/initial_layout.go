@@ -1,0 +1,149 @@
+package core
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// initialBatchSize is the number of records that are divided into pages together, as in one step of an import.
+const initialBatchSize = 900
+
+// InitialLayout computes what some nodes of a cluster would store if the cluster had been created with content.
+// Its seeds derive from the cluster's ID, so the layout is no secret: it is for tests of a size that an import
+// cannot reach in time.
+type InitialLayout struct {
+	genesis  *wire.Genesis
+	startsAt wire.Timestamp
+	roster   *directory.Roster
+	// isLocal is indexed by node ID.
+	isLocal []bool
+}
+
+// InitialContent is the keys of one shard, in ascending order, and their values.
+type InitialContent interface {
+	GetCount() int
+	GetKey(index int) string
+	GetValueSize(index int) int
+	// GetValue is called only for the values that a local node stores, or whose digest it stores.
+	GetValue(index int) []byte
+}
+
+// NewInitialLayout returns the layout for localNodes, which first start at startsAt.
+func NewInitialLayout(genesis *wire.Genesis, startsAt wire.Timestamp, localNodes []wire.NodeID) *InitialLayout {
+	l := &InitialLayout{genesis: genesis, startsAt: startsAt, roster: directory.NewGenesisRoster(genesis), isLocal: make([]bool, 1<<16)}
+	for _, id := range localNodes {
+		l.isLocal[id] = true
+	}
+	return l
+}
+
+// shardBuilder draws the same seeds on every machine, whatever nodes are local.
+type shardBuilder struct {
+	*InitialLayout
+	shard     wire.ShardID
+	content   InitialContent
+	version   wire.Version
+	random    *rand.ChaCha8
+	mutations map[wire.NodeID][]env.Mutation
+	// hasLocalMember means that the page table is needed, and with it every digest.
+	hasLocalMember bool
+}
+
+// BuildShard returns the disk records of shard for each local node: its copies, and the state of the first group.
+func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent) (map[wire.NodeID][]env.Mutation, error) {
+	descriptor := directory.DrawGenesisGroup(l.genesis, l.roster, shard)
+	snapshot := index.NewGenesisState(shard, nil, l.startsAt, index.DefaultResultRetention).GetSnapshot()
+	snapshot.Floors.Version = max(snapshot.Floors.Version, l.genesis.FirstVersion) + 1
+	b := &shardBuilder{
+		InitialLayout: l, shard: shard, content: content, version: snapshot.Floors.Version,
+		random:    rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clone(l.genesis.ClusterID[:]), uint16(shard)))),
+		mutations: map[wire.NodeID][]env.Mutation{}, hasLocalMember: l.hasLocalNode(descriptor.GetNodes()),
+	}
+	var pages []wire.Page
+	for start := 0; start < content.GetCount(); start += initialBatchSize {
+		pages = b.appendPages(pages, start, min(start+initialBatchSize, content.GetCount()))
+	}
+	if !b.hasLocalMember {
+		return b.mutations, nil
+	}
+	if len(pages) > 0 {
+		snapshot.Pages = pages
+	}
+	state, err := index.LoadState(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	b.storeOnLocalNodes(descriptor.GetNodes(), tstore.EncodeInitialGroup(descriptor, state)...)
+	return b.mutations, nil
+}
+
+func (l *InitialLayout) hasLocalNode(nodes []wire.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(id wire.NodeID) bool { return l.isLocal[id] })
+}
+
+func (b *shardBuilder) storeOnLocalNodes(nodes []wire.NodeID, mutations ...env.Mutation) {
+	for _, id := range nodes {
+		if b.isLocal[id] {
+			b.mutations[id] = append(b.mutations[id], mutations...)
+		}
+	}
+}
+
+// placeObject returns a reference without its digest.
+func (b *shardBuilder) placeObject(name string) *wire.Reference {
+	reference := &wire.Reference{Epoch: 1, PlacedAt: b.genesis.CreatedAt}
+	_, _ = b.random.Read(reference.Seed[:]) // ChaCha8.Read never fails.
+	sequence, holders := b.roster.Order.NewHolderSequence(name, reference.Seed), make([]wire.NodeID, b.roster.CopyCount)
+	for position := range holders {
+		holders[position], _ = sequence.DrawNext()
+	}
+	reference.Holders = wire.NewHolders(holders)
+	return reference
+}
+
+func (b *shardBuilder) storeObject(reference *wire.Reference, data []byte) {
+	reference.Digest, reference.Size = sha256.Sum256(data), uint32(len(data))
+	b.storeOnLocalNodes(reference.Holders.GetNodes(), pstore.EncodeCopy(b.shard, reference, data))
+}
+
+// appendPages builds the pages of the records from start up to end.
+func (b *shardBuilder) appendPages(pages []wire.Page, start, end int) []wire.Page {
+	records := make([]wire.Record, end-start)
+	for offset := range records {
+		record := &records[offset]
+		if record.Key, record.Version = b.content.GetKey(start+offset), b.version; b.content.GetValueSize(start+offset) > index.DefaultInlineValueSize {
+			record.Value = b.placeObject(record.Key)
+		} else {
+			record.Inline = b.content.GetValue(start + offset)
+		}
+	}
+	for _, run := range index.SplitRecords(records, index.DefaultPageSize) {
+		page := wire.Page{
+			RecordCount: len(run), OldestEpoch: 1, OldestPlacedAt: b.genesis.CreatedAt, MinCopyCount: uint8(b.roster.CopyCount), CountedVersion: 1,
+		}
+		if start > 0 {
+			page.Start = index.GetShortestSeparator(b.content.GetKey(start-1), run[0].Key)
+		}
+		page.Object = *b.placeObject(page.Start)
+		isPageNeeded := b.hasLocalMember || b.hasLocalNode(page.Object.Holders.GetNodes())
+		for offset, record := range run {
+			if record.Value != nil && (isPageNeeded || b.hasLocalNode(record.Value.Holders.GetNodes())) {
+				b.storeObject(record.Value, b.content.GetValue(start+offset))
+			}
+		}
+		if isPageNeeded {
+			b.storeObject(&page.Object, index.EncodePage(run))
+		}
+		pages, start = append(pages, page), start+len(run)
+	}
+	return pages
+}

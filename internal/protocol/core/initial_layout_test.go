@@ -1,0 +1,40 @@
+package core
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// numberedContent has as many keys as its value, with inline values and others.
+type numberedContent int
+
+func (c numberedContent) GetCount() int              { return int(c) }
+func (c numberedContent) GetKey(index int) string    { return fmt.Sprintf("key-%06d", index) }
+func (c numberedContent) GetValueSize(index int) int { return index % 300 }
+func (c numberedContent) GetValue(index int) []byte {
+	return bytes.Repeat([]byte{byte(index)}, c.GetValueSize(index))
+}
+
+func TestInitialLayoutOfANodeDoesNotDependOnTheOtherLocalNodes(t *testing.T) {
+	genesis := &wire.Genesis{ClusterID: wire.ClusterID{1}, CreatedAt: 1 << 40, ShardCount: 1}
+	var allNodes []wire.NodeID
+	for id := range wire.NodeID(48) {
+		genesis.Nodes = append(genesis.Nodes, wire.Node{ID: id, PublicKeys: []wire.PublicKey{{byte(id)}}})
+		allNodes = append(allNodes, id)
+	}
+	const content = numberedContent(2*initialBatchSize + 1)
+	expected, err := NewInitialLayout(genesis, genesis.CreatedAt, allNodes).BuildShard(1, content)
+	if err != nil || len(expected) != len(allNodes) {
+		t.Fatalf("BuildShard returned error %v and records for %d nodes, expected %d", err, len(expected), len(allNodes))
+	}
+	for _, id := range allNodes {
+		actual, err := NewInitialLayout(genesis, genesis.CreatedAt, []wire.NodeID{id}).BuildShard(1, content)
+		if err != nil || len(actual) != 1 || !reflect.DeepEqual(actual[id], expected[id]) {
+			t.Errorf("node %d has other records when it is the only local node (error: %v)", id, err)
+		}
+	}
+}
