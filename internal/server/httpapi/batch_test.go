@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"net/url"
 	"strings"
 	"testing"
@@ -56,7 +57,8 @@ func TestBatchRefusesAMalformedQuery(t *testing.T) {
 
 func TestBatchMayExceedTheMemoryForValues(t *testing.T) {
 	runOnEveryAdapter(t, func(f *fixture) {
-		f.getHandler().reader.largeValues.memory = newByteLimiter(encodedCopyCount * wire.MaxValueSize)
+		memory, client := f.server.public.handler.(*publicHandler).reader.largeValues.memory, newClientAddress(netip.MustParseAddr("127.0.0.1"))
+		memory.TryAcquire(client, newMemoryLimits(0).largeValueBytes-encodedCopyCount*wire.MaxValueSize)
 		sizes := []int{wire.MaxValueSize, 1, api.MaxAttachedValueSize, api.MaxAttachedValueSize + 1, 100_000, 0, 5000, 9000}
 		query, values := url.Values{}, make([]string, publicapi.MaxBatchKeys)
 		for index := range values {

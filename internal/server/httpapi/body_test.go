@@ -60,9 +60,10 @@ func (recorder statusRecorder) serveRequest(request *request) response {
 }
 
 func TestMalformedHTTP2StreamChangesNothing(t *testing.T) {
-	f := startFixture(t, Config{PublicTLS: writeCertificate(t, t.TempDir())})
-	recorder := statusRecorder{f.server.public.netHTTP.handler, make(chan int, 1)}
-	f.server.public.netHTTP.handler = recorder
+	statuses := make(chan int, 1)
+	f := startFixture(t, Config{PublicTLS: writeCertificate(t, t.TempDir())}, func(server *Server) {
+		server.public.netHTTP.handler = statusRecorder{server.public.handler, statuses}
+	})
 	generation := fmt.Sprintf("%s?shard=1&generation=1&time=%d", publicapi.GenerationPath, time.Now().UnixMilli())
 	for _, route := range []struct{ method, target, body string }{
 		{"PUT", "/v1/kv/a", "hello"},
@@ -102,7 +103,7 @@ func TestMalformedHTTP2StreamChangesNothing(t *testing.T) {
 			if test.isReset {
 				requireNoError(t, connection.WriteRSTStream(1, http2.ErrCodeCancel))
 			}
-			if status := <-recorder.statuses; (status == 200) != test.isValid {
+			if status := <-statuses; (status == 200) != test.isValid {
 				t.Errorf("%s %s with %+v: got status %d", route.method, route.target, test, status)
 			}
 		}

@@ -45,11 +45,16 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func startFixture(t testing.TB, config Config) *fixture {
+// startFixture applies modifications before the server starts.
+func startFixture(t testing.TB, config Config, modifications ...func(*Server)) *fixture {
 	backend := fakebackend.New()
 	config.Backend, config.PublicListen, config.AdminListen = backend, "127.0.0.1:0", "127.0.0.1:0"
-	server, err := Start(config)
+	server, err := bindServer(config)
 	requireNoError(t, err)
+	for _, modify := range modifications {
+		modify(server)
+	}
+	server.startListeners()
 	result := &fixture{TB: t, server: server, backend: backend, transport: &http.Transport{}, baseURL: "http://" + server.GetPublicAddress()}
 	if config.PublicTLS != (TLSFiles{}) {
 		result.baseURL = "https://" + server.GetPublicAddress()
@@ -100,8 +105,6 @@ type testResponse struct {
 	body    string
 	problem publicapi.Problem
 }
-
-func (f *fixture) getHandler() *publicHandler { return f.server.public.handler.(*publicHandler) }
 
 func (f *fixture) configureBackend(configure func()) {
 	f.backend.Submit(func(api.Operations) { configure() })

@@ -253,8 +253,9 @@ func TestConnectionsFollowTheMemoryInUse(t *testing.T) {
 }
 
 func TestHTTP2StreamsWithAZeroWindowCountAgainstTheLimit(t *testing.T) {
-	f := startFixture(t, Config{PublicTLS: writeCertificate(t, t.TempDir())})
-	f.server.public.netHTTP.streams = admission.NewPool[clientAddress, *connection](9)
+	f := startFixture(t, Config{PublicTLS: writeCertificate(t, t.TempDir())}, func(server *Server) {
+		server.public.netHTTP.streams = admission.NewPool[clientAddress, *connection](9)
+	})
 	connection := f.dialRawHTTP2(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
 	counts := make(map[http2.FrameType]int)
 	for index := range maxStreamsPerConnection {
@@ -291,22 +292,27 @@ func TestHTTP2WindowsSuitConcurrentUploads(t *testing.T) {
 	}
 }
 
-// newSaturatedPacer refuses all work until the test ends.
-func newSaturatedPacer(t testing.TB) *admission.Pacer[clientAddress] {
-	pacer := admission.NewPacer[clientAddress](admission.PacerConfig{Quantum: 1, Yield: func() {
-		if runtime.Gosched(); t.Context().Err() != nil {
-			runtime.Goexit()
-		}
-	}})
-	pacer.Admit(clientAddress{}, 1<<60)
-	return pacer
+// useTestPacers installs pacers that admit all work until saturatePacer, and then refuse it at once.
+func useTestPacers(t testing.TB) func(*Server) {
+	newPacer := func() *admission.Pacer[clientAddress] {
+		return admission.NewPacer[clientAddress](admission.PacerConfig{Quantum: 1000, Yield: func() {
+			if runtime.Gosched(); t.Context().Err() != nil {
+				runtime.Goexit()
+			}
+		}})
+	}
+	return func(server *Server) {
+		server.public.connections.pacers = &pacers{newPacer(), newPacer(), newPacer(), newPacer()}
+	}
 }
 
+func saturatePacer(pacer *admission.Pacer[clientAddress]) { pacer.Admit(clientAddress{}, 1<<60) }
+
 func TestHandshakeOverloadLeavesOpenConnectionsServed(t *testing.T) {
-	f := startFixture(t, Config{PublicTLS: writeCertificate(t, t.TempDir())})
+	f := startFixture(t, Config{PublicTLS: writeCertificate(t, t.TempDir())}, useTestPacers(t))
 	f.send("GET", "/v1/kv/a", "").expectStatus(404)
 	table := f.server.public.connections
-	table.pacers.handshakes = newSaturatedPacer(t)
+	saturatePacer(table.pacers.handshakes)
 	_, err := (&tls.Dialer{Config: f.transport.TLSClientConfig}).DialContext(t.Context(), "tcp", f.server.GetPublicAddress())
 	if err == nil || table.refusedHandshakeCount.Load() != 1 {
 		t.Errorf("expected one refused handshake, got %d and error %v", table.refusedHandshakeCount.Load(), err)
@@ -315,13 +321,13 @@ func TestHandshakeOverloadLeavesOpenConnectionsServed(t *testing.T) {
 }
 
 func TestReadOverloadLeavesWritesAndHealthChecksServed(t *testing.T) {
-	f := startFixture(t, Config{})
-	f.server.public.connections.pacers.anonymousRequests = newSaturatedPacer(t)
+	f := startFixture(t, Config{}, useTestPacers(t))
+	saturatePacer(f.server.public.connections.pacers.anonymousRequests)
 	for _, target := range []string{"/v1/kv/a", "/v1/batch?key=a", publicapi.EndpointsPath} {
 		f.send("GET", target, "").expectProblem(publicapi.ErrOverloaded, "").expectHeader("Retry-After", "1")
 	}
 	f.send("GET", "/livez", "").expectStatus(200)
 	f.send("PUT", "/v1/kv/a", "v", adminAuthorization).expectStatus(200)
-	f.server.public.connections.pacers.tokenRequests = newSaturatedPacer(t)
+	saturatePacer(f.server.public.connections.pacers.tokenRequests)
 	f.send("PUT", "/v1/kv/a", "w", adminAuthorization, newWriteIDHeader()).expectProblem(publicapi.ErrOverloaded, api.OutcomeNotAttempted)
 }

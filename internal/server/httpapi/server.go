@@ -54,6 +54,19 @@ type Server struct {
 
 // Start binds both listeners, and serves them until Shutdown.
 func Start(config Config) (*Server, error) {
+	server, err := bindServer(config)
+	if err == nil {
+		server.startListeners()
+	}
+	return server, err
+}
+
+func (server *Server) startListeners() {
+	server.public.start()
+	server.admin.start()
+}
+
+func bindServer(config Config) (*Server, error) {
 	if config.PublicListen == "" || config.AdminListen == "" {
 		return nil, errors.New("both PublicListen and AdminListen must be set")
 	}
@@ -71,8 +84,6 @@ func Start(config Config) (*Server, error) {
 		}
 		return nil, err
 	}
-	server.public.start()
-	server.admin.start()
 	return server, nil
 }
 
