@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -147,6 +148,7 @@ func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 	}
 	visitTokenRoutes(t, fakebackend.AdminSecret, errs, check)
 	for _, source := range []api.TokenSource{api.SourceSystemShard, api.SourceAnyShard, api.SourceShardOrPeers} {
+		errs = maps.Clone(errs)
 		errs[source] = api.ErrUnavailable
 		visitTokenRoutes(t, fakebackend.AdminSecret, errs, check)
 	}
