@@ -119,7 +119,7 @@ func (w *write) lookUpVersion() {
 		w.propose()
 		return
 	}
-	w.coordinator.sendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, tstore.RouteMember, func(reply *wire.ReadReply) {
+	w.coordinator.readServer.SendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, tstore.RouteMember, func(reply *wire.ReadReply) {
 		if reply == nil {
 			w.abort(api.ErrUnavailable)
 			return

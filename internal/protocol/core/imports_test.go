@@ -27,17 +27,18 @@ var layers = [][]string{
 	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv"},
 	{"directory", "storage", "auth"},
 	{"pstore", "tstore", "fence"},
+	{"readserver"},
 	{"coordinator", "maintenance"},
 	{"core"},
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "pstore", "tstore", "fence", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "pstore", "tstore", "fence", "readserver", "coordinator", "maintenance", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
-	"coordinator": protocolPackages, "maintenance": protocolPackages,
+	"readserver": protocolPackages, "coordinator": protocolPackages, "maintenance": protocolPackages,
 	"core":    {"node", "sim", "lab/pregenerate"},
 	"node":    {"cli", "lab", "cmd"},
 	"cli":     {"cli", "lab", "cmd"},

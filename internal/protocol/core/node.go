@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/maintenance"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/readserver"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -94,19 +95,18 @@ func New(environment env.Env, config Config) (*Node, error) {
 	})
 	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}
-	n.Coordinator = coordinator.New(endpoint, shards, objects, store, groups, coordinator.Config{
-		InlineValueSize: inlineValueSize, HotShardRate: tuning.HotShardRate,
-	})
+	readServer := readserver.New(endpoint, shards, objects, store, groups, readserver.Config{HotShardRate: tuning.HotShardRate})
+	n.Coordinator = coordinator.New(endpoint, shards, objects, readServer, groups, coordinator.Config{InlineValueSize: inlineValueSize})
 	n.maintainer = maintenance.New(endpoint, shards, objects, store, groups, maintenance.Config{
 		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
 	})
 	groups.GetReceipts = objects.GetReceipts
-	n.OnPagedRead = n.maintainer.CountPagedRead
+	readServer.OnPagedRead = n.maintainer.CountPagedRead
 	n.fencedAt = map[wire.GroupAddress]time.Duration{}
 	n.lease = fence.NewLease(endpoint, shards.Catalog, fence.Hooks{
 		RefreshCatalog: n.RefreshCatalog, IsSystemLeader: func() bool { return store.GetLedState(wire.SystemShard) != nil },
 	})
-	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: n.CountDemand, HoldsLease: n.lease.IsHeld}
+	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: readServer.CountDemand, HoldsLease: n.lease.IsHeld}
 	if err := store.Start(&config.Genesis); err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package coordinator
+package readserver
 
 import (
 	"time"
@@ -49,15 +49,15 @@ type mergedRead struct {
 	callers []rpc.Caller
 }
 
-func (c *Coordinator) relayRead(caller rpc.Caller, request *wire.ReadRequest) {
+func (s *Server) relayRead(caller rpc.Caller, request *wire.ReadRequest) {
 	shard := request.Group.Shard
-	r := c.shards[shard].relay
+	r := s.shards[shard].relay
 	if r == nil {
 		r = &relay{batcher: rpc.Batcher[relayedRead]{
-			Clock: c.endpoint.Clock, Interval: relayInterval, MaxRunning: maxRunningBatches,
-			RunBatch: func(reads []relayedRead) { c.runRelayBatch(shard, reads) },
+			Clock: s.endpoint.Clock, Interval: relayInterval, MaxRunning: maxRunningBatches,
+			RunBatch: func(reads []relayedRead) { s.runRelayBatch(shard, reads) },
 		}}
-		c.shards[shard].relay = r
+		s.shards[shard].relay = r
 	}
 	if r.readCount >= maxRelayedReads {
 		caller.Refuse(wire.RefusalOverloaded)
@@ -86,10 +86,10 @@ func mergeReads(reads []relayedRead) (merged []*mergedRead) {
 	return merged
 }
 
-func (c *Coordinator) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
-	r, merged := c.shards[shard].relay, mergeReads(reads)
-	operation := pstore.Operation{Shard: shard, Class: wire.ClassRead, Deadline: c.getDeadline(resolveTimeout)}
-	c.endpoint.Counters.RelayedReads += uint64(len(reads))
+func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
+	r, merged := s.shards[shard].relay, mergeReads(reads)
+	operation := pstore.Operation{Shard: shard, Class: wire.ClassRead, Deadline: s.getDeadline(resolveTimeout)}
+	s.endpoint.Counters.RelayedReads += uint64(len(reads))
 	// answerReads answers from state, or forwards each key if state is nil.
 	answerReads := func(state *index.State, isHot bool) {
 		for _, read := range merged {
@@ -104,11 +104,11 @@ func (c *Coordinator) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 				}
 			}
 			if state == nil {
-				c.sendRead(operation, read.request, tstore.RouteMember, answer)
+				s.SendRead(operation, read.request, tstore.RouteMember, answer)
 				continue
 			}
-			c.endpoint.Counters.ReplicaReads += uint64(len(read.callers))
-			c.resolveKey(state, &read.request, wire.ClassRead, func(reply *wire.ReadReply) {
+			s.endpoint.Counters.ReplicaReads += uint64(len(read.callers))
+			s.resolveKey(state, &read.request, wire.ClassRead, func(reply *wire.ReadReply) {
 				if reply != nil {
 					reply.IsHot = isHot
 				}
@@ -117,51 +117,32 @@ func (c *Coordinator) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 		}
 		r.batcher.FinishBatch()
 	}
-	if c.shouldReplicate(r, len(merged)) && c.store.PrepareReplica(shard) {
-		c.groups.SyncReplica(shard, uint32(len(reads)), c.getDeadline(replicaSyncTimeout), answerReads)
+	if s.shouldReplicate(r, len(merged)) && s.store.PrepareReplica(shard) {
+		s.groups.SyncReplica(shard, uint32(len(reads)), s.getDeadline(replicaSyncTimeout), answerReads)
 	} else {
 		answerReads(nil, false)
 	}
 }
 
 // shouldReplicate counts the requests that a replica would save on a batch of keyCount distinct keys.
-func (c *Coordinator) shouldReplicate(r *relay, keyCount int) bool {
-	now, threshold := c.endpoint.Clock.Now(), float64(replicaKeyRate)
-	if c.config.HotShardRate != 0 {
-		threshold, keyCount = c.config.HotShardRate, keyCount+1
+func (s *Server) shouldReplicate(r *relay, keyCount int) bool {
+	now, threshold := s.endpoint.Clock.Now(), float64(replicaKeyRate)
+	if s.config.HotShardRate != 0 {
+		threshold, keyCount = s.config.HotShardRate, keyCount+1
 	}
-	if r.keyRate.Add(now, float64(keyCount-1)) > threshold && (now < r.replicaUntil || c.mayReplicateAllShards() || c.countReplicas() < maxReplicaCount) {
+	if r.keyRate.Add(now, float64(keyCount-1)) > threshold && (now < r.replicaUntil || s.mayReplicateAllShards() || s.countReplicas() < maxReplicaCount) {
 		r.replicaUntil = now + replicaDuration
 	}
 	return now < r.replicaUntil
 }
 
-// selectRoute counts a client's read of shard, and chooses where its first attempts go.
-func (c *Coordinator) selectRoute(shard wire.ShardID) tstore.Route {
-	if !c.isShardHot(shard) {
-		return tstore.RouteMember
-	}
-	now, roster := c.endpoint.Clock.Now(), c.directory.Catalog.Roster
-	shardRate, totalRate := c.shards[shard].hotReadRate.Add(now, 1), c.hotReadRate.Add(now, 1)
-	switch {
-	case len(roster.Order) <= maxLocalRelayNodes && c.mayReplicateAllShards() && shardRate*relayInterval.Seconds() > 1:
-		// This node's own reads fill a batch, so one request replaces a round trip to another relay for each read.
-		return tstore.RouteOwnRelay
-	case c.config.HotShardRate == 0 && shardRate/totalRate < float64(roster.GroupSize)/float64(len(roster.Order)):
-		// The hot shards' groups already spread their reads over the cluster, so a relay would only add a hop.
-		return tstore.RouteMember
-	default:
-		return tstore.RouteRelay
-	}
+func (s *Server) mayReplicateAllShards() bool {
+	return s.directory.GetShardCount() <= maxFullyReplicatedShards
 }
 
-func (c *Coordinator) mayReplicateAllShards() bool {
-	return c.directory.GetShardCount() <= maxFullyReplicatedShards
-}
-
-func (c *Coordinator) countReplicas() (count int) {
-	now := c.endpoint.Clock.Now()
-	for _, shard := range c.shards {
+func (s *Server) countReplicas() (count int) {
+	now := s.endpoint.Clock.Now()
+	for _, shard := range s.shards {
 		if shard.relay != nil && now < shard.relay.replicaUntil {
 			count++
 		}

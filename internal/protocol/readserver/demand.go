@@ -1,4 +1,4 @@
-package coordinator
+package readserver
 
 import (
 	"cmp"
@@ -17,11 +17,6 @@ const (
 	// barriers, so the rate is well above that of a shard that is not hot.
 	slotRequestRate = 2500
 	maxSlotWidth    = 16
-	// routingHintDuration is how long a coordinator follows a member's routing hint on relays and on the slot width.
-	routingHintDuration = 3 * time.Second
-	// Each reply that calls a shard hot outweighs hotReplyWeight others, up to maxHotScore. A shard slightly above
-	// the threshold thus sends only about twice its excess through relays, each read of which costs an extra hop.
-	hotReplyWeight, maxHotScore = 2, 256
 )
 
 // demand measures the reads of one shard that reach this node as a member. Only members can: a coordinator
@@ -34,26 +29,18 @@ type demand struct {
 	hotUntil          time.Duration
 }
 
-// routingHint is what the members of a shard have told this node as a coordinator.
-type routingHint struct {
-	hotUntil   time.Duration
-	hotScore   int
-	slotWidth  uint8
-	widthUntil time.Duration
-}
-
 // CountDemand counts weight client reads that reach this member, and reports whether the shard is hot.
-func (c *Coordinator) CountDemand(shard wire.ShardID, weight uint32) bool {
-	now, d := c.endpoint.Clock.Now(), &c.shards[shard].demand
+func (s *Server) CountDemand(shard wire.ShardID, weight uint32) bool {
+	now, d := s.endpoint.Clock.Now(), &s.shards[shard].demand
 	if now-d.windowStart >= tstore.SlotDuration {
 		*d = demand{windowStart: now, hotUntil: d.hotUntil}
 	}
 	// A group that is a third of the cluster spreads any load well enough.
-	roster := c.directory.Catalog.Roster
-	if len(roster.Order) <= 3*roster.GroupSize && c.config.HotShardRate == 0 {
+	roster := s.directory.Catalog.Roster
+	if len(roster.Order) <= 3*roster.GroupSize && s.config.HotShardRate == 0 {
 		return false
 	}
-	hotRate := cmp.Or(c.config.HotShardRate, float64(hotRatePerMember*roster.GroupSize))
+	hotRate := cmp.Or(s.config.HotShardRate, float64(hotRatePerMember*roster.GroupSize))
 	d.readCount += float64(weight)
 	// A slight excess moves only the coordinators of the excess reads, so a short burst costs few extra hops.
 	hotCount := hotRate * tstore.SlotDuration.Seconds()
@@ -64,41 +51,15 @@ func (c *Coordinator) CountDemand(shard wire.ShardID, weight uint32) bool {
 }
 
 // computeSlotWidth counts a request after CountDemand. It returns zero while the window is too short to tell.
-func (c *Coordinator) computeSlotWidth(request *wire.ReadRequest) uint8 {
-	d := &c.shards[request.Group.Shard].demand
+func (s *Server) computeSlotWidth(request *wire.ReadRequest) uint8 {
+	d := &s.shards[request.Group.Shard].demand
 	// Hedges have no weight. They arrive in the one slot after an unresponsive member's, but a hint lasts for many slots.
 	if request.Weight > 0 {
 		d.shardRequestCount += float64(max(1, request.SlotWidth))
 	}
-	elapsed := c.endpoint.Clock.Now() - d.windowStart
+	elapsed := s.endpoint.Clock.Now() - d.windowStart
 	if elapsed < tstore.SlotDuration/2 {
 		return 0
 	}
 	return uint8(min(1+d.shardRequestCount/elapsed.Seconds()/slotRequestRate, maxSlotWidth))
-}
-
-func (c *Coordinator) applyRoutingHint(shard wire.ShardID, reply *wire.ReadReply) {
-	a := &c.shards[shard].routingHint
-	if !c.isShardHot(shard) {
-		a.hotScore = 0
-	}
-	if reply.IsHot {
-		a.hotUntil, a.hotScore = c.getDeadline(routingHintDuration), min(a.hotScore+hotReplyWeight, maxHotScore)
-	} else if a.hotScore--; a.hotScore <= 0 {
-		a.hotUntil = 0
-	}
-	if reply.SlotWidth != 0 {
-		a.slotWidth, a.widthUntil = reply.SlotWidth, c.getDeadline(routingHintDuration)
-	}
-}
-
-func (c *Coordinator) isShardHot(shard wire.ShardID) bool {
-	return c.endpoint.Clock.Now() < c.shards[shard].routingHint.hotUntil
-}
-
-func (c *Coordinator) getSlotWidth(shard wire.ShardID) uint8 {
-	if a := &c.shards[shard].routingHint; a.slotWidth > 1 && c.endpoint.Clock.Now() < a.widthUntil {
-		return a.slotWidth
-	}
-	return 1
 }
