@@ -52,6 +52,8 @@ type node struct {
 	machine *simenv.Machine
 	// protocol is nil while the node is stopped.
 	protocol *core.Node
+	// startIndex identifies the newest process.
+	startIndex int
 	// calls holds the client calls that the current process has not answered.
 	calls []*call
 	// mayBeUnreadable is set if a key other than an object copy has a flipped bit.
@@ -167,6 +169,7 @@ func (c *Cluster) Restart(ids ...wire.NodeID) {
 func (c *Cluster) Start(id wire.NodeID) error {
 	started := c.nodes[id]
 	c.startCount++
+	started.startIndex = c.startCount
 	c.Logger.Info("process starts", "node", id)
 	return started.machine.Start(func(environment env.Env) (simenv.Handler, error) {
 		protocol, err := core.New(environment, core.Config{

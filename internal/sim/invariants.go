@@ -39,21 +39,28 @@ type appliedEntry struct {
 	node              wire.NodeID
 }
 
-// invariantChecker fails the world if a term has two leaders or an index has two entries.
+// invariantChecker fails the world if a term has two leaders, an index has two entries, or replicas differ.
 type invariantChecker struct {
 	world   *simenv.World
 	leaders map[groupPosition]processID
 	entries map[groupPosition]appliedEntry
 	// progress is indexed by shard, including the system shard.
 	progress []ShardProgress
+	// isPastBound records conflicts in conflictingShards, instead of failing. reporters holds the last process
+	// that found a divergence of each shard.
+	isPastBound       bool
+	conflictingShards map[wire.ShardID]bool
+	reporters         map[wire.ShardID]processID
 }
 
 func newInvariantChecker(world *simenv.World, shardCount int) *invariantChecker {
 	return &invariantChecker{
-		world:    world,
-		leaders:  map[groupPosition]processID{},
-		entries:  map[groupPosition]appliedEntry{},
-		progress: make([]ShardProgress, shardCount+1),
+		world:             world,
+		leaders:           map[groupPosition]processID{},
+		entries:           map[groupPosition]appliedEntry{},
+		progress:          make([]ShardProgress, shardCount+1),
+		conflictingShards: map[wire.ShardID]bool{},
+		reporters:         map[wire.ShardID]processID{},
 	}
 }
 
@@ -63,7 +70,8 @@ func (c *invariantChecker) createObserver(process processID) core.Observer {
 			c.checkLeader(groupPosition{shard, epoch, term}, process)
 		},
 		OnDivergence: func(shard wire.ShardID) {
-			c.world.Fail(fmt.Errorf("node %d found that replicas of shard %d differ", process.node, shard))
+			c.reporters[shard] = process
+			c.recordConflict(shard, fmt.Errorf("node %d found that replicas of shard %d differ", process.node, shard))
 		},
 		OnApply: func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte) {
 			c.checkEntry(groupPosition{shard, epoch, index}, appliedEntry{term, xxhash.Sum64(command), process.node})
@@ -71,9 +79,15 @@ func (c *invariantChecker) createObserver(process processID) core.Observer {
 	}
 }
 
+func (c *invariantChecker) recordConflict(shard wire.ShardID, conflict error) {
+	if c.conflictingShards[shard] = true; !c.isPastBound {
+		c.world.Fail(conflict)
+	}
+}
+
 func (c *invariantChecker) checkLeader(term groupPosition, leader processID) {
 	if earlier, exists := c.leaders[term]; exists && earlier != leader {
-		c.world.Fail(fmt.Errorf("shard %d, epoch %d, term %d has two leaders: %+v and %+v",
+		c.recordConflict(term.shard, fmt.Errorf("shard %d, epoch %d, term %d has two leaders: %+v and %+v",
 			term.shard, term.epoch, term.position, earlier, leader))
 	}
 	c.leaders[term] = leader
@@ -89,7 +103,7 @@ func (c *invariantChecker) checkEntry(index groupPosition, entry appliedEntry) {
 		c.entries[index] = entry
 		c.progress[index.shard].AppliedEpoch = max(c.progress[index.shard].AppliedEpoch, index.epoch)
 	} else if earlier.term != entry.term || earlier.commandHash != entry.commandHash {
-		c.world.Fail(fmt.Errorf("shard %d, epoch %d, index %d has two applied entries: %+v and %+v",
+		c.recordConflict(index.shard, fmt.Errorf("shard %d, epoch %d, index %d has two applied entries: %+v and %+v",
 			index.shard, index.epoch, index.position, earlier, entry))
 	}
 }

@@ -48,6 +48,10 @@ func drawScenario(seed uint64) scenario {
 		// With few keys, every value would be overwritten before it is old enough for a relocation.
 		drawn.Workload.KeyCount *= 4
 	}
+	if seed >= firstPastBoundSeed {
+		// With long epochs, the old disks belong to the current group.
+		drawn.Config.Settings.EpochDuration *= drawElement[time.Duration](random, 1, 4, 1000)
+	}
 	return drawn
 }
 

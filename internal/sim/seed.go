@@ -73,7 +73,11 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 		workload: startWorkload(cluster, drawn.Workload),
 		faults:   startFaultInjector(cluster, drawn.Faults),
 	}
-	for _, runPhase := range []func(){run.runFaultPhase, run.requireProgress, run.readAllKeys, run.waitForCalls} {
+	phases := []func(){run.runFaultPhase, run.requireProgress, run.readAllKeys, run.waitForCalls}
+	if seed >= firstPastBoundSeed {
+		phases = []func(){run.runPastBoundPhase, run.waitForCalls, run.requireConvergenceOrRefusal}
+	}
+	for _, runPhase := range phases {
 		if cluster.GetFailure() == nil {
 			runPhase()
 		}

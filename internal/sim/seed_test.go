@@ -45,7 +45,13 @@ func TestLargeBudgetsOfRecent(t *testing.T) {
 	runSeeds(t, firstLargeBudgetSeed, quickSeedCount/4, Options{})
 }
 
-func runSeeds(t *testing.T, first, count uint64, options Options) {
+func TestReplicasConvergeOrRefusePastTheBound(t *testing.T) {
+	if total := runSeeds(t, firstPastBoundSeed, quickSeedCount/4, Options{}); total.FaultCounts[convergedShardCount] == 0 {
+		t.Errorf("no shard diverged and converged: %v", total.FaultCounts)
+	}
+}
+
+func runSeeds(t *testing.T, first, count uint64, options Options) Report {
 	// The live heap is small, so the default setting would collect after almost every seed.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 
@@ -81,6 +87,7 @@ func runSeeds(t *testing.T, first, count uint64, options Options) {
 		slices.Sort(failedSeeds)
 		t.Errorf("%d seeds failed, starting with %v", len(failedSeeds), failedSeeds[:min(len(failedSeeds), 100)])
 	}
+	return total
 }
 
 func TestSeedDeterminesTraceHash(t *testing.T) {

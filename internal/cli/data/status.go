@@ -31,7 +31,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the health of every shard, and the exposure age: the age of the oldest live placement.
 
 With --check, the exit code is 0 (healthy), 1 (the cluster serves, but needs attention), 2 (some reads or writes
-cannot succeed) or 3 (the status could not be read).`,
+cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
 		Args: cobra.NoArgs,
 	}
 	flags := addCommonFlags(command)
@@ -97,6 +97,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 	switch degradedCount, exposureAge := countDegradedShards(status), getExposureAge(status); {
 	case status.UnavailableShardCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are unavailable", status.UnavailableShardCount, len(status.Shards)), checkCritical}
+	case len(status.ListDivergedShards()) > 0:
+		return exitError{fmt.Errorf("replicas of shards %v have diverged", status.ListDivergedShards()), checkCritical}
 	case status.IsPlacementOmitted:
 		return exitError{adminapi.ErrPlacementOmitted, checkUnknown}
 	case servingErr != nil:
@@ -127,6 +129,7 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	fmt.Fprintf(table, "Shards:\t%d data and 1 system; %d degraded, %d unavailable\n", status.ShardCount, degradedCount, status.UnavailableShardCount)
 	fmt.Fprintf(table, "Exposure age:\t%s%s\n", qualifier, getExposureAge(status))
 	printMissingCopies(table, status)
+	printReplicaProblems(table, status)
 	if status.IsRelocationPaused {
 		fmt.Fprintln(table, "Relocation:\tpaused")
 	}

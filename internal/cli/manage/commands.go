@@ -31,9 +31,9 @@ func AddCommands(root *cobra.Command) {
 		switch parent.Name() {
 		case "node":
 			parent.AddCommand(newNodeListCommand(), newNodeAddCommand(), newNodeRemoveCommand(), newNodeReplaceCommand(),
-				newRekeyCommand(), newOKToStopCommand())
+				newRekeyCommand(), newOKToStopCommand(), newRecoverWithoutCommand())
 		case "cluster":
-			parent.AddCommand(newClusterExportCommand())
+			parent.AddCommand(newClusterExportCommand(), newAcknowledgeDivergenceCommand())
 		}
 	}
 }

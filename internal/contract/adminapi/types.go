@@ -47,6 +47,8 @@ type ClusterStatus struct {
 	AbsentNodes []wire.NodeID `json:"absent_nodes,omitempty"`
 	// HolderVersion is the catalog version at which the set of nodes whose copies count last changed.
 	HolderVersion wire.Version `json:"holder_version,string"`
+	// AwaitedNodes are the nodes whose original disks the restarted members of some unavailable shard wait for.
+	AwaitedNodes []wire.NodeID `json:"awaited_nodes,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
 	// NodeHealth is set only by Client.GetStatusWithHealth.

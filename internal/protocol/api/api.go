@@ -49,6 +49,10 @@ type Operations interface {
 	// FenceShard returns the time until no group from before the last reset of shard can answer. The shard must
 	// not be opened earlier. It fails with ErrNoFenceQuorum, as does ResetShard.
 	FenceShard(shard wire.ShardID, done func(remaining time.Duration, err error))
+	// DiagnoseShard asks each member of a shard's group why it does not serve. It needs no quorum.
+	DiagnoseShard(request DiagnosisRequest, done func(wire.Diagnosis, error))
+	// AcknowledgeDivergence stops a shard from reporting the divergences up to epoch.
+	AcknowledgeDivergence(shard wire.ShardID, epoch wire.Epoch, done func(error))
 	// MeasureClusterTime returns the time of a majority of the nodes' clocks, or fails with ErrNoClusterTime.
 	MeasureClusterTime(done func(wire.Timestamp, error))
 	// CollectNodeReports asks every node of the roster for its report. It needs no shard to be available.

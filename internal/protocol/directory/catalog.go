@@ -187,6 +187,11 @@ func (c *Catalog) Merge(view *wire.View) {
 	}
 	var mutations []env.Mutation
 	isRosterUnchanged := c.Version >= c.laterVersion
+	if view.Version.ReplacesCatalog(c.Version) {
+		c.records.Clear()
+		isRosterUnchanged = false
+		mutations = []env.Mutation{{Kind: env.MutationDeleteRange, Key: []byte(catalogDiskPrefix), End: []byte{catalogDiskPrefix[0] + 1}}}
+	}
 	for _, record := range view.Records {
 		c.records.Set(record.Key, record)
 		isRosterUnchanged = isRosterUnchanged && (strings.HasPrefix(record.Key, tokenKeyPrefix) || strings.HasPrefix(record.Key, index.AuditKeyPrefix))
@@ -203,7 +208,7 @@ func (c *Catalog) Merge(view *wire.View) {
 func (c *Catalog) getChanges(afterVersion wire.Version) *wire.View {
 	view := &wire.View{Version: c.Version}
 	c.records.Scan(func(_ string, record wire.Record) bool {
-		if record.Version > afterVersion {
+		if record.Version > afterVersion || c.Version.ReplacesCatalog(afterVersion) {
 			view.Records = append(view.Records, record)
 		}
 		return true

@@ -167,6 +167,9 @@ func (s *State) applyFloors(floors *wire.Floors) {
 	s.Floors.RestoringGeneration = max(s.Floors.RestoringGeneration, floors.RestoringGeneration)
 	s.Floors.RestoredGeneration = max(s.Floors.RestoredGeneration, floors.RestoredGeneration)
 	s.Floors.DivergedEpoch = max(s.Floors.DivergedEpoch, min(floors.DivergedEpoch, s.Epoch))
+	if s.Shard == wire.SystemShard {
+		s.Floors.Version = max(s.Floors.Version, s.Floors.DivergedEpoch.GetFirstCatalogVersion())
+	}
 	s.Floors.AcknowledgedEpoch = max(s.Floors.AcknowledgedEpoch, floors.AcknowledgedEpoch)
 	s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime)
 	for {

@@ -222,6 +222,9 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
 	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, CatalogFloor: s.Floors.CatalogVersion, IsRestoring: s.IsRestoring()}
+	if s.Shard == wire.SystemShard && view.Version.ReplacesCatalog(afterVersion) {
+		afterVersion = 0
+	}
 	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)
 	if afterVersion > 0 && afterVersion >= view.Version {
 		return view

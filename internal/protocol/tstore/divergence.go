@@ -12,8 +12,11 @@ import (
 // other's Raft and barrier messages, so only a majority with equal states commits or serves. The shard records
 // the event, which makes the group rotate, and the successor installs only the state that the seal names.
 
-// divergenceReportInterval is the timeout of one attempt to record a divergence, and the delay before the next.
-const divergenceReportInterval = time.Second
+const (
+	divergenceCommitTimeout = 5 * time.Second
+	// divergenceReportInterval separates one node's attempts to record a divergence.
+	divergenceReportInterval = time.Second
+)
 
 // getCheckpoint returns the checkpoint of the member's state, which is zero without a state.
 func (g *group) getCheckpoint() wire.Checkpoint {
@@ -81,15 +84,24 @@ func (s *Store) reportDivergence(shard wire.ShardID) {
 }
 
 func (s *Store) proposeDivergence(shard wire.ShardID) {
-	clock, epoch := s.endpoint.Clock, s.divergedEpochs[shard]
-	command := wire.Command{Floors: &wire.Floors{DivergedEpoch: epoch}}
-	s.client.Propose(shard, wire.ClassMaintenance, command, clock.Now()+divergenceReportInterval, func(result wire.Result, err error) {
-		clock.RunAfter(divergenceReportInterval, func() {
-			if err == nil && result.Status == wire.StatusApplied && s.divergedEpochs[shard] == epoch {
+	epoch := s.divergedEpochs[shard]
+	s.commitFloors(shard, wire.Floors{DivergedEpoch: epoch}, func(err error) {
+		s.endpoint.Clock.RunAfter(divergenceReportInterval, func() {
+			if err == nil && s.divergedEpochs[shard] == epoch {
 				delete(s.divergedEpochs, shard)
 			} else {
 				s.proposeDivergence(shard)
 			}
 		})
 	})
+}
+
+// AcknowledgeDivergence stops shard from reporting the divergences up to epoch.
+func (s *Store) AcknowledgeDivergence(shard wire.ShardID, epoch wire.Epoch, done func(error)) {
+	s.commitFloors(shard, wire.Floors{AcknowledgedEpoch: epoch}, done)
+}
+
+func (s *Store) commitFloors(shard wire.ShardID, floors wire.Floors, done func(error)) {
+	deadline := s.endpoint.Clock.Now() + divergenceCommitTimeout
+	s.client.Propose(shard, wire.ClassMaintenance, wire.Command{Floors: &floors}, deadline, func(_ wire.Result, err error) { done(err) })
 }

@@ -23,6 +23,12 @@ func (s *Store) ServeBehindBarrier(caller rpc.Caller, address wire.GroupAddress,
 
 func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 	s.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
+		// The asker's catalog has a change that the system shard has lost.
+		if state.Shard == wire.SystemShard && request.AfterVersion > state.Floors.Version {
+			s.reportDivergence(state.Shard)
+			caller.Refuse(wire.RefusalUnavailable)
+			return
+		}
 		caller.Reply(state.GetView(request.Key, 1, request.AfterVersion))
 	})
 }

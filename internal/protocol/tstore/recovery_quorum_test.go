@@ -45,6 +45,21 @@ func TestEmptyDisksFormNoQuorum(t *testing.T) {
 	s.requireNoProgress()
 }
 
+// Members 1 and 2 install the initial state on new disks, so their logs are as new as those of 4 and 5.
+func TestNewDiskStaysBlankAfterAnInstall(t *testing.T) {
+	s := startScriptedGroup(t, 5, 5)
+	initialState := s.getGroup(1).state.Clone()
+	s.requireElection(1, nodeList{1, 2, 3})
+	s.requireCommittedWrite(nodeList{1, 2, 3})
+	s.dropMessages()
+	s.stopMembers(3)
+	for _, id := range (nodeList{1, 2}) {
+		s.restartWithImage(id, simenv.NewEmptyImage(wire.DiskID(s.world.Random.Uint64())))
+		s.runOnMember(id, func(g *group) { g.installState(initialState.Clone()) })
+	}
+	s.requireNoProgress()
+}
+
 // After a power loss, a group needs majority + k running members, even if a majority is running.
 func TestDeadMemberLimit(t *testing.T) {
 	for _, limit := range []struct{ size, deadCount int }{

@@ -17,6 +17,8 @@ const (
 	maxConcurrentShardQueries = 32
 	// clusterStatusTimeout is shorter than the default timeout of "shiftkv status".
 	clusterStatusTimeout = 8 * time.Second
+	// diagnosisAllowance is the part of it that is reserved for the diagnosis of unavailable shards.
+	diagnosisAllowance = time.Second
 )
 
 // visitShards calls visit concurrently for the shards from first to last, and waits for the calls.
@@ -50,7 +52,10 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	}
 	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
 	defer cancel()
-	visitShards(0, node.ShardCount, func(shard wire.ShardID) { status.Shards[shard] = s.getShardStatus(ctx, shard) })
+	queryContext, cancelQueries := context.WithTimeout(ctx, clusterStatusTimeout-diagnosisAllowance)
+	defer cancelQueries()
+	visitShards(0, node.ShardCount, func(shard wire.ShardID) { status.Shards[shard] = s.getShardStatus(queryContext, shard) })
+	s.diagnoseUnavailableShards(ctx, &status)
 	for index, shard := range status.Shards {
 		if !shard.IsAvailable {
 			if index < len(node.Directory) {

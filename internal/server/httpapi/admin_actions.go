@@ -39,6 +39,8 @@ func (handler *adminHandler) addOperationRoutes() {
 	addAction(handler, adminapi.RemoveNodes, service.RemoveNodes)
 	addAction(handler, adminapi.ReplaceNodeKeys, service.ReplaceNodeKeys)
 	addAction(handler, adminapi.RequestMaintenance, service.RequestMaintenance)
+	addRecoveryAction(handler, adminapi.RecoverWithoutNodes, service.RecoverWithoutNodes)
+	addAction(handler, adminapi.AcknowledgeDivergence, service.AcknowledgeDivergence)
 	addAction(handler, adminapi.StartRestore, service.StartRestore)
 	addAction(handler, adminapi.FinishRestore, service.FinishRestore)
 	addPlacementAction(handler, adminapi.ExplainKey, service.ExplainKey)

@@ -59,6 +59,8 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "POST", target: "/v1/nodes/undrain", body: "{}"},
 	{method: "POST", target: "/v1/nodes/remove", body: "{}"},
 	{method: "POST", target: "/v1/nodes/rekey", body: "{}"},
+	{method: "POST", target: "/v1/nodes/recover-without", body: "{}", source: api.SourceShardOrPeers},
+	{method: "POST", target: "/v1/shards/acknowledge-divergence", body: "{}"},
 	{method: "POST", target: "/v1/maintenance", body: "{}"},
 	{method: "POST", target: "/v1/shards/restore/start", body: "{}"},
 	{method: "POST", target: "/v1/shards/restore/finish", body: "{}"},

@@ -1,0 +1,19 @@
+package data
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+)
+
+func printReplicaProblems(table io.Writer, status adminapi.ClusterStatus) {
+	if len(status.AwaitedNodes) > 0 {
+		fmt.Fprintf(table, "Waiting for:\tnodes %v; start them with their original disks\n", status.AwaitedNodes)
+		fmt.Fprintln(table, "\tif those disks are lost, see \"shiftkv node recover-without --help\"")
+	}
+	if shards := status.ListDivergedShards(); len(shards) > 0 {
+		fmt.Fprintf(table, "Diverged:\tshards %v; their replicas have differed, so acknowledged writes may be lost\n", shards)
+		fmt.Fprintln(table, "\tsee \"shiftkv cluster acknowledge-divergence --help\"")
+	}
+}

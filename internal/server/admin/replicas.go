@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// diagnoseShard returns an empty diagnosis if ctx ends first.
+func (s *Service) diagnoseShard(ctx context.Context, request api.DiagnosisRequest) wire.Diagnosis {
+	diagnosis, _ := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Diagnosis, error)) {
+		operations.DiagnoseShard(request, done)
+	})
+	return diagnosis
+}
+
+func mergeNodeLists(lists [][]wire.NodeID) []wire.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+// diagnoseUnavailableShards sets status.AwaitedNodes, and the DivergedEpoch of each unavailable shard.
+func (s *Service) diagnoseUnavailableShards(ctx context.Context, status *adminapi.ClusterStatus) {
+	awaitedNodes := make([][]wire.NodeID, len(status.Shards))
+	visitShards(0, status.ShardCount, func(shard wire.ShardID) {
+		if document := &status.Shards[shard]; !document.IsAvailable && ctx.Err() == nil {
+			diagnosis := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard})
+			awaitedNodes[shard], document.DivergedEpoch = diagnosis.AwaitedNodes, diagnosis.DivergedEpoch
+		}
+	})
+	status.AwaitedNodes = mergeNodeLists(awaitedNodes)
+}
+
+// RecoverWithoutNodes implements adminapi.RecoverWithoutNodes. It does not need the system shard.
+func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (waived adminapi.NodeSelection, _ error) {
+	if err := CheckClusterScope(actor); err != nil {
+		return waived, err
+	}
+	if len(selection.IDs) == 0 || len(selection.LostShards) > 0 {
+		return waived, publicapi.ErrMalformedRequest.WithDetail("expected at least one node ID, and no lost shard")
+	}
+	waivedNodes := make([][]wire.NodeID, s.Genesis.ShardCount+1)
+	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
+		awaitedNodes := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard}).AwaitedNodes
+		waivedNodes[shard] = slices.DeleteFunc(awaitedNodes, func(id wire.NodeID) bool { return !slices.Contains(selection.IDs, id) })
+		if len(waivedNodes[shard]) > 0 {
+			s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard, WaivedNodes: waivedNodes[shard], TokenHash: actor.Hash})
+		}
+	})
+	waived.IDs = mergeNodeLists(waivedNodes)
+	return waived, ctx.Err()
+}
+
+// AcknowledgeDivergence implements adminapi.AcknowledgeDivergence.
+func (s *Service) AcknowledgeDivergence(ctx context.Context, actor wire.Token, selection adminapi.ShardSelection) (adminapi.ShardSelection, error) {
+	if err := CheckClusterScope(actor); err != nil {
+		return selection, err
+	}
+	if len(selection.Shards) == 0 || int(slices.Max(selection.Shards)) > s.Genesis.ShardCount {
+		return selection, publicapi.ErrMalformedRequest.WithDetail("expected at least one shard, each from 0 to %d", s.Genesis.ShardCount)
+	}
+	failures := make([]error, s.Genesis.ShardCount+1)
+	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
+		if slices.Contains(selection.Shards, shard) {
+			failures[shard] = s.acknowledgeShard(ctx, shard)
+		}
+	})
+	return selection, cmp.Or(failures...)
+}
+
+func (s *Service) acknowledgeShard(ctx context.Context, shard wire.ShardID) error {
+	_, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(struct{}, error)) {
+		finish := func(err error) { done(struct{}{}, err) }
+		operations.GetShardStatus(shard, func(status api.ShardStatus, err error) {
+			if err != nil || status.DivergedEpoch == 0 {
+				finish(err)
+			} else {
+				operations.AcknowledgeDivergence(shard, status.DivergedEpoch, finish)
+			}
+		})
+	})
+	return err
+}

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// From firstPastBoundSeed on, more disks are rolled back than a group tolerates. Writes are lost, so the
+// history of the fault phase is not checked.
+const firstPastBoundSeed = 2_000_000_000_000
+
+const (
+	rollbackInterval = 6 * time.Second
+	// convergenceTimeout covers a recovery and a rotation.
+	convergenceTimeout = 20 * time.Second
+)
+
+// These keys of Report.FaultCounts count the shards whose logs conflicted, by their state after the faults.
+const (
+	convergedShardCount  = "shard_converged_and_reported"
+	refusingShardCount   = "shard_refuses"
+	unreportedShardCount = "shard_converged_unreported"
+)
+
+// ExceedFaultBound lets two leaders share a term, and replicas differ, without failing the cluster.
+func (c *Cluster) ExceedFaultBound() { c.invariants.isPastBound = true }
+
+// DiscardHistory removes the operations so far from the history. Later operations must use other keys.
+func (c *Cluster) DiscardHistory() { c.log.operations = nil }
+
+// rollBackDisks pauses a minority of the nodes, and restarts the others from the images of one earlier time.
+func (f *faultInjector) rollBackDisks() {
+	f.counts["excess_rollback"]++
+	ids, pausedCount := f.drawNodes(len(f.cluster.nodes)), 1+f.random.IntN(1+len(f.cluster.nodes)/4)
+	age := drawElement(f.random, 1, 1, 2, 8)
+	for _, id := range ids[pausedCount:] {
+		if images := f.images[id]; len(images) >= age {
+			f.cluster.RestoreDiskImage(id, images[len(images)-age])
+			f.startIfStopped(id)
+		}
+	}
+	f.cluster.Pause(ids[:pausedCount]...)
+	f.schedule(drawInterval(f.random, rollbackInterval), func() { f.cluster.Resume(ids[:pausedCount]...) })
+}
+
+func (r *seedRun) runPastBoundPhase() {
+	r.ExceedFaultBound()
+	if r.scenario.Faults.DamageRate == 0 {
+		r.faults.saveImagesPeriodically()
+	}
+	for range 1 + r.faults.random.IntN(2) {
+		r.RunFor(rollbackInterval)
+		r.faults.rollBackDisks()
+	}
+	r.RunFor(rollbackInterval)
+	r.workload.isStopped = true
+	r.faults.stop()
+	r.RunFor(convergenceTimeout)
+}
+
+// requireConvergenceOrRefusal requires each shard either to be unavailable, or to give the same answers
+// through every node and to report the divergence that a running process has found.
+func (r *seedRun) requireConvergenceOrRefusal() {
+	var availableShards []wire.ShardID
+	for shard := range wire.ShardID(r.Config.ShardCount + 1) {
+		status, err := r.GetShardStatus(r.workload.drawNode(), shard)
+		reporter, wasFound := r.invariants.reporters[shard]
+		switch {
+		case err != nil:
+			r.faults.counts[refusingShardCount]++
+			continue
+		case status.DivergedEpoch != 0:
+			r.faults.counts[convergedShardCount]++
+		case wasFound && r.nodes[reporter.node].startIndex == reporter.startIndex:
+			r.Fail(fmt.Errorf("node %d found a divergence of shard %d, whose status does not report it", reporter.node, shard))
+		case r.invariants.conflictingShards[shard]:
+			r.faults.counts[unreportedShardCount]++
+		}
+		availableShards = append(availableShards, shard)
+	}
+	for _, key := range r.log.keys {
+		r.requireEqualReads(key)
+	}
+	r.DiscardHistory()
+	for _, shard := range availableShards {
+		if shard == wire.SystemShard {
+			continue
+		}
+		// The check of the history judges these operations, and accepts explicit errors.
+		key := r.FindKey(shard, history.KeyIndex(r.scenario.Workload.KeyCount))
+		for _, via := range r.ListNodes() {
+			_, _ = r.Put(r.workload.drawNode(), key, r.workload.drawValueSize())
+			_, _ = r.Get(via, key)
+		}
+	}
+}
+
+// requireEqualReads reads key through every node. It accepts errors, because every copy may be lost.
+func (r *seedRun) requireEqualReads(key history.KeyIndex) {
+	var first *api.ReadResult
+	for _, via := range r.ListNodes() {
+		StartCall(r.Cluster, via, func(operations api.Operations, done func(api.ReadResult, error)) {
+			operations.Read(api.ReadRequest{Key: GetKeyName(key)}, done)
+		}, func(result api.ReadResult, err error) {
+			switch {
+			case err != nil:
+			case first == nil:
+				first = &result
+			case result.Version != first.Version || !bytes.Equal(result.Value, first.Value):
+				r.Fail(fmt.Errorf("key %d has version %d through node %d, and another value at version %d through another node", key, result.Version, via, first.Version))
+			}
+		})
+	}
+	r.waitForCalls()
+}
