@@ -36,7 +36,7 @@ type groupPosition struct {
 
 type appliedEntry struct {
 	term, commandHash uint64
-	node              wire.NodeID
+	process           processID
 }
 
 // invariantChecker fails the world if a term has two leaders, an index has two entries, or replicas differ.
@@ -51,16 +51,19 @@ type invariantChecker struct {
 	isPastBound       bool
 	conflictingShards map[wire.ShardID]bool
 	reporters         map[wire.ShardID]processID
+	// conflictingAppliers holds the pairs of processes that have applied different entries at one index.
+	conflictingAppliers map[wire.ShardID][][2]processID
 }
 
 func newInvariantChecker(world *simenv.World, shardCount int) *invariantChecker {
 	return &invariantChecker{
-		world:             world,
-		leaders:           map[groupPosition]processID{},
-		entries:           map[groupPosition]appliedEntry{},
-		progress:          make([]ShardProgress, shardCount+1),
-		conflictingShards: map[wire.ShardID]bool{},
-		reporters:         map[wire.ShardID]processID{},
+		world:               world,
+		leaders:             map[groupPosition]processID{},
+		entries:             map[groupPosition]appliedEntry{},
+		progress:            make([]ShardProgress, shardCount+1),
+		conflictingShards:   map[wire.ShardID]bool{},
+		reporters:           map[wire.ShardID]processID{},
+		conflictingAppliers: map[wire.ShardID][][2]processID{},
 	}
 }
 
@@ -74,7 +77,7 @@ func (c *invariantChecker) createObserver(process processID) core.Observer {
 			c.recordConflict(shard, fmt.Errorf("node %d found that replicas of shard %d differ", process.node, shard))
 		},
 		OnApply: func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte) {
-			c.checkEntry(groupPosition{shard, epoch, index}, appliedEntry{term, xxhash.Sum64(command), process.node})
+			c.checkEntry(groupPosition{shard, epoch, index}, appliedEntry{term, xxhash.Sum64(command), process})
 		},
 	}
 }
@@ -103,6 +106,7 @@ func (c *invariantChecker) checkEntry(index groupPosition, entry appliedEntry) {
 		c.entries[index] = entry
 		c.progress[index.shard].AppliedEpoch = max(c.progress[index.shard].AppliedEpoch, index.epoch)
 	} else if earlier.term != entry.term || earlier.commandHash != entry.commandHash {
+		c.conflictingAppliers[index.shard] = append(c.conflictingAppliers[index.shard], [2]processID{earlier.process, entry.process})
 		c.recordConflict(index.shard, fmt.Errorf("shard %d, epoch %d, index %d has two applied entries: %+v and %+v",
 			index.shard, index.epoch, index.position, earlier, entry))
 	}

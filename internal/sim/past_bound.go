@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
@@ -32,6 +33,15 @@ func (c *Cluster) ExceedFaultBound() { c.invariants.isPastBound = true }
 
 // DiscardHistory removes the operations so far from the history. Later operations must use other keys.
 func (c *Cluster) DiscardHistory() { c.log.operations = nil }
+
+// DiagnoseShard sends request to one node, and runs the cluster until it answers.
+func (c *Cluster) DiagnoseShard(via wire.NodeID, request api.DiagnosisRequest) (wire.Diagnosis, error) {
+	return await(c, func(done func(wire.Diagnosis, error)) {
+		StartCall(c, via, func(operations api.Operations, done func(wire.Diagnosis, error)) {
+			operations.DiagnoseShard(request, done)
+		}, done)
+	})
+}
 
 // rollBackDisks pauses a minority of the nodes, and restarts the others from the images of one earlier time.
 func (f *faultInjector) rollBackDisks() {
@@ -73,11 +83,16 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 		switch {
 		case err != nil:
 			r.faults.counts[refusingShardCount]++
+			if diagnosis, _ := r.DiagnoseShard(r.workload.drawNode(), api.DiagnosisRequest{Shard: shard}); diagnosis.DivergedEpoch == 0 && len(diagnosis.AwaitedNodes) == 0 {
+				r.Fail(fmt.Errorf("shard %d is unavailable, and its diagnosis is empty", shard))
+			}
 			continue
 		case status.DivergedEpoch != 0:
 			r.faults.counts[convergedShardCount]++
-		case wasFound && r.nodes[reporter.node].startIndex == reporter.startIndex:
+		case wasFound && r.isRunning(reporter):
 			r.Fail(fmt.Errorf("node %d found a divergence of shard %d, whose status does not report it", reporter.node, shard))
+		case slices.ContainsFunc(r.invariants.conflictingAppliers[shard], func(pair [2]processID) bool { return r.isRunning(pair[0]) && r.isRunning(pair[1]) }):
+			r.Fail(fmt.Errorf("running processes have applied different entries of shard %d, whose status does not report it", shard))
 		case r.invariants.conflictingShards[shard]:
 			r.faults.counts[unreportedShardCount]++
 		}
@@ -98,6 +113,10 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 			_, _ = r.Get(via, key)
 		}
 	}
+}
+
+func (c *Cluster) isRunning(process processID) bool {
+	return c.nodes[process.node].startIndex == process.startIndex
 }
 
 // requireEqualReads reads key through every node. It accepts errors, because every copy may be lost.

@@ -38,11 +38,7 @@ func (f *fixture) saveDisks(nodes ...wire.NodeID) (rollBackDisks func()) {
 
 func (f *fixture) diagnoseShard(via wire.NodeID, request api.DiagnosisRequest) wire.Diagnosis {
 	f.t.Helper()
-	call := new(future[wire.Diagnosis])
-	sim.StartCall(f.Cluster, via, func(operations api.Operations, done func(wire.Diagnosis, error)) {
-		operations.DiagnoseShard(request, done)
-	}, call.complete)
-	diagnosis, err := call.wait(f)
+	diagnosis, err := f.DiagnoseShard(via, request)
 	f.require(err == nil, "DiagnoseShard: %v", err)
 	return diagnosis
 }

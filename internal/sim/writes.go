@@ -175,7 +175,7 @@ func (c *Cluster) recordWriteResult(write *Write, result api.WriteResult, err er
 	}
 	if write.IsSettled() {
 		if result.Outcome != write.Result.Outcome || isSaved && result.Version != write.Result.Version {
-			c.Fail(fmt.Errorf("write %v returned %+v, and later %+v with error %q", operation, write.Result, result, fmt.Sprint(err)))
+			c.invariants.recordConflict(wire.GetShard(write.Request.Key, c.Config.ShardCount), fmt.Errorf("write %v returned %+v, and later %+v with error %q", operation, write.Result, result, fmt.Sprint(err)))
 		}
 		return
 	}
