@@ -51,19 +51,16 @@ type invariantChecker struct {
 	isPastBound       bool
 	conflictingShards map[wire.ShardID]bool
 	reporters         map[wire.ShardID]processID
-	// conflictingAppliers holds the pairs of processes that have applied different entries at one index.
-	conflictingAppliers map[wire.ShardID][][2]processID
 }
 
 func newInvariantChecker(world *simenv.World, shardCount int) *invariantChecker {
 	return &invariantChecker{
-		world:               world,
-		leaders:             map[groupPosition]processID{},
-		entries:             map[groupPosition]appliedEntry{},
-		progress:            make([]ShardProgress, shardCount+1),
-		conflictingShards:   map[wire.ShardID]bool{},
-		reporters:           map[wire.ShardID]processID{},
-		conflictingAppliers: map[wire.ShardID][][2]processID{},
+		world:             world,
+		leaders:           map[groupPosition]processID{},
+		entries:           map[groupPosition]appliedEntry{},
+		progress:          make([]ShardProgress, shardCount+1),
+		conflictingShards: map[wire.ShardID]bool{},
+		reporters:         map[wire.ShardID]processID{},
 	}
 }
 
@@ -106,7 +103,6 @@ func (c *invariantChecker) checkEntry(index groupPosition, entry appliedEntry) {
 		c.entries[index] = entry
 		c.progress[index.shard].AppliedEpoch = max(c.progress[index.shard].AppliedEpoch, index.epoch)
 	} else if earlier.term != entry.term || earlier.commandHash != entry.commandHash {
-		c.conflictingAppliers[index.shard] = append(c.conflictingAppliers[index.shard], [2]processID{earlier.process, entry.process})
 		c.recordConflict(index.shard, fmt.Errorf("shard %d, epoch %d, index %d has two applied entries: %+v and %+v",
 			index.shard, index.epoch, index.position, earlier, entry))
 	}

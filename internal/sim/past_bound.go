@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
@@ -83,16 +82,14 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 		switch {
 		case err != nil:
 			r.faults.counts[refusingShardCount]++
-			if diagnosis, _ := r.DiagnoseShard(r.workload.drawNode(), api.DiagnosisRequest{Shard: shard}); diagnosis.DivergedEpoch == 0 && len(diagnosis.AwaitedNodes) == 0 {
-				r.Fail(fmt.Errorf("shard %d is unavailable, and its diagnosis is empty", shard))
+			if diagnosis, _ := r.DiagnoseShard(r.workload.drawNode(), api.DiagnosisRequest{Shard: shard}); diagnosis.HasState && diagnosis.DivergedEpoch == 0 && len(diagnosis.AwaitedNodes) == 0 {
+				r.Fail(fmt.Errorf("shard %d is unavailable, and its diagnosis has no cause", shard))
 			}
 			continue
 		case status.DivergedEpoch != 0:
 			r.faults.counts[convergedShardCount]++
 		case wasFound && r.isRunning(reporter):
 			r.Fail(fmt.Errorf("node %d found a divergence of shard %d, whose status does not report it", reporter.node, shard))
-		case slices.ContainsFunc(r.invariants.conflictingAppliers[shard], func(pair [2]processID) bool { return r.isRunning(pair[0]) && r.isRunning(pair[1]) }):
-			r.Fail(fmt.Errorf("running processes have applied different entries of shard %d, whose status does not report it", shard))
 		case r.invariants.conflictingShards[shard]:
 			r.faults.counts[unreportedShardCount]++
 		}

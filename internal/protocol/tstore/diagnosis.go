@@ -26,7 +26,7 @@ func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisReques
 			}
 		}
 	}
-	caller.Reply(&wire.Diagnosis{AwaitedNodes: recovery.awaitedNodes, DivergedEpoch: s.divergedEpochs[g.address.Shard]})
+	caller.Reply(&wire.Diagnosis{AwaitedNodes: recovery.awaitedNodes, DivergedEpoch: s.divergedEpochs[g.address.Shard], HasState: g.state != nil})
 }
 
 // DiagnoseShard sends a wire.DiagnosisRequest to every member of shard, and merges the replies that arrive
@@ -46,6 +46,7 @@ func (s *Store) DiagnoseShard(shard wire.ShardID, waivedNodes []wire.NodeID, tok
 				if reply, isReply := body.(*wire.Diagnosis); isReply {
 					merged.AwaitedNodes = append(merged.AwaitedNodes, excludeNodes(reply.AwaitedNodes, merged.AwaitedNodes...)...)
 					merged.DivergedEpoch = max(merged.DivergedEpoch, reply.DivergedEpoch)
+					merged.HasState = merged.HasState || reply.HasState
 				}
 				if missingNodes = excludeNodes(missingNodes, node); len(missingNodes) == 0 {
 					race.Finish()

@@ -48,6 +48,8 @@ type memberProgress struct {
 	needsAppendProbe bool
 	// snapshotCount counts the snapshots since the member last accepted an append.
 	snapshotCount int
+	// acceptedIndex is the last entry that the member has acknowledged in this term.
+	acceptedIndex uint64
 }
 
 func (g *group) startLeading() {
@@ -110,7 +112,16 @@ func (g *group) recordResponse(member int, response *wire.RaftMessage) {
 	progress.needsAppendProbe = response.IsReject || pb.MessageType(response.Type) == pb.MsgHeartbeatResp
 	if !progress.needsAppendProbe {
 		progress.snapshotCount = 0
+		if response.Term == g.raft.term {
+			progress.acceptedIndex = max(progress.acceptedIndex, response.Log.Index)
+		}
 	}
+}
+
+// rejectsAcceptedEntry reports a rejection that was delayed, or whose sender has lost the entry. Raft would
+// answer the second kind with the same append, without end.
+func (g *group) rejectsAcceptedEntry(member int, response *wire.RaftMessage) bool {
+	return g.isLeader() && response.IsReject && response.Term == g.raft.term && response.Log.Index <= g.leader.members[member].acceptedIndex
 }
 
 // handleRecoveringNotice counts a recovering member. A leader whose majority is recovering steps down, because its

@@ -92,6 +92,9 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		}
 		return
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		if g.rejectsAcceptedEntry(sender, received) {
+			return
+		}
 		g.recordResponse(sender, received)
 	case pb.MsgVote, pb.MsgPreVote, pb.MsgVoteResp, pb.MsgPreVoteResp:
 		if !g.passesFence(kind, received.FenceSet) || !g.passesFloor(kind, received.Log) {

@@ -1730,13 +1730,14 @@ func (z *Descriptor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedNodes)))
 	for za0001 := range z.AwaitedNodes {
 		o = msgp.AppendUint16(o, uint16(z.AwaitedNodes[za0001]))
 	}
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
+	o = msgp.AppendBool(o, z.HasState)
 	return
 }
 
@@ -1748,8 +1749,8 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1783,13 +1784,18 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.DivergedEpoch = Epoch(zb0004)
 	}
+	z.HasState, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasState")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Diagnosis) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -38,4 +38,6 @@ type Diagnosis struct {
 	AwaitedNodes []NodeID
 	// DivergedEpoch, unless zero, is an epoch with different replicas that the shard has not recorded yet.
 	DivergedEpoch Epoch
+	// HasState reports that a responder holds a state of the group.
+	HasState bool
 }

@@ -30,6 +30,9 @@ func (s *Service) diagnoseUnavailableShards(ctx context.Context, status *adminap
 		if document := &status.Shards[shard]; !document.IsAvailable && ctx.Err() == nil {
 			diagnosis := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard})
 			awaitedNodes[shard], document.DivergedEpoch = diagnosis.AwaitedNodes, diagnosis.DivergedEpoch
+			if !diagnosis.HasState && ctx.Err() == nil {
+				document.Error = "no member that answers has the state of the shard"
+			}
 		}
 	})
 	status.AwaitedNodes = mergeNodeLists(awaitedNodes)
