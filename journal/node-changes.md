@@ -3,6 +3,8 @@
 The problem: quorum sizes follow the roster, so a careless change stops writes or loses copies. The conditions of the
 measurements are those of offboarding.md. The rejected options were reasoned about, not built.
 
+[copies.md](copies.md) has since replaced the relocations and the scan of every key that this entry describes.
+
 ## Adding
 
 Putting 21 entries in the roster of a 3-node cluster makes a put need 13 copies while 3 nodes run. And a new node cannot start
