@@ -154,6 +154,25 @@ func TestWaiverRecoversFromTheLastIntactDisk(t *testing.T) {
 	f.requireValueOnAllNodes(write)
 }
 
+// The five old disks are a quorum. The first request of each round to an intact member is lost.
+func TestSlowIntactMemberSavesAWritePastTheBound(t *testing.T) {
+	f := startSpanningFixture(t, 7)
+	rollBackDisks := f.saveDisks(2, 3, 4, 5, 6)
+	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	f.RunFor(time.Second)
+	requestCounts := map[string]int{}
+	dropMessages(f, func(sent message, request *wire.RecoveryRequest) bool {
+		round := fmt.Sprint(sent.from, sent.to, request.Group, request.Term)
+		requestCounts[round]++
+		return sent.to < 2 && requestCounts[round]%2 == 1
+	})
+	campaigns := dropMessages(f, func(sent message, _ *wire.RaftMessage) bool { return sent.from < 2 })
+	rollBackDisks()
+	f.RunFor(recoveryTimeout)
+	f.removeRules(campaigns)
+	f.requireValueOnAllNodes(write)
+}
+
 // Four of five disks lose a write that node 0 has applied, and save another one at the same version.
 func TestDivergedReplicaConvergesAndIsReported(t *testing.T) {
 	for _, lostWriteCount := range []int{1, 3, 20} {

@@ -50,7 +50,8 @@ func drawScenario(seed uint64) scenario {
 	}
 	if seed >= firstPastBoundSeed {
 		// With long epochs, the old disks belong to the current group.
-		drawn.Config.Settings.EpochDuration *= drawElement[time.Duration](random, 1, 4, 1000)
+		duration := drawn.Config.Settings.EpochDuration
+		drawn.Config.Settings.EpochDuration = drawElement(random, duration, 4*duration, 1000*duration)
 	}
 	return drawn
 }

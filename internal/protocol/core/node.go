@@ -50,6 +50,7 @@ type Tuning struct {
 const (
 	defaultCompactionBytes = 4 << 20
 	defaultDeletionDelay   = 5 * time.Second
+	stragglerTimeout       = 200 * time.Millisecond
 	defaultWatermarkWindow = 16
 )
 
@@ -88,10 +89,11 @@ func New(environment env.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	store := tstore.New(endpoint, shards, tstore.Config{
-		CompactionBytes: cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
-		ResultRetention: cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
-		WatermarkWindow: cmp.Or(tuning.WatermarkWindow, defaultWatermarkWindow),
-		Observer:        config.Observer,
+		CompactionBytes:  cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
+		ResultRetention:  cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
+		WatermarkWindow:  cmp.Or(tuning.WatermarkWindow, defaultWatermarkWindow),
+		StragglerTimeout: stragglerTimeout,
+		Observer:         config.Observer,
 	})
 	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}

@@ -19,8 +19,8 @@ const (
 	// genesisTimeout replaces recoveryTimeout in a new cluster, whose first groups have no leader to await.
 	genesisTimeout = 100 * time.Millisecond
 	roundInterval  = 100 * time.Millisecond
-	// A node that has left stragglerRoundCount requests unanswered is awaited.
-	stragglerRoundCount = 4
+	// A node that has left awaitedRoundCount requests unanswered is awaited.
+	awaitedRoundCount = 4
 )
 
 // recoveryState lets a restarted member vote again, although its disk may be old or empty. The rules are
@@ -105,19 +105,21 @@ func (g *group) syncRaft(callback func()) {
 
 // runRecoveryRound handles request locally first, then sends it to the others until it has a quorum.
 func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(highestTerm uint64, newest wire.Position)) {
-	tally := g.newRecoveryTally()
+	tally, stragglerDeadline := g.newRecoveryTally(), g.endpoint.Clock.Now()+g.store.config.StragglerTimeout
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: g.endpoint.Clock.Now() + 2*repeatTimeout}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
-		if tally.hasQuorum(waivedNodes) {
+		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || g.endpoint.Clock.Now() >= stragglerDeadline) {
 			race.Finish()
 			done(tally.highestTerm, tally.newest)
 		}
 	}
 	race.RunRound = func(round int) {
 		// A waived node that is running has had the time to answer.
-		if round >= stragglerRoundCount {
+		if round >= awaitedRoundCount {
 			g.recovery.awaitedNodes = tally.listAwaitedNodes()
 			finishIfQuorum(g.recovery.waivedNodes)
+		} else {
+			finishIfQuorum(nil)
 		}
 		for _, node := range tally.missingNodes {
 			g.requestRecoveryReply(race, node, request, func(reply *wire.RecoveryReply) {

@@ -24,7 +24,10 @@ type Config struct {
 	ResultRetention time.Duration
 	// WatermarkWindow is the number of epochs for which a new object may wait to be referenced.
 	WatermarkWindow int
-	Observer        Observer
+	// StragglerTimeout is how long a recovery round waits for every member before a quorum is enough. Past k
+	// old disks, one intact member that answers within it still saves every write that it has.
+	StragglerTimeout time.Duration
+	Observer         Observer
 }
 
 // Observer lets a test check Raft's invariants across nodes. Nil fields are skipped.
