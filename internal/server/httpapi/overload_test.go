@@ -295,7 +295,7 @@ func TestHTTP2WindowsSuitConcurrentUploads(t *testing.T) {
 // useTestPacers installs pacers that admit all work until saturatePacer, and then refuse it at once.
 func useTestPacers(t testing.TB) func(*Server) {
 	newPacer := func() *admission.Pacer[clientAddress] {
-		return admission.NewPacer[clientAddress](admission.PacerConfig{Quantum: 1000, Yield: func() {
+		return admission.NewPacer[clientAddress](admission.PacerConfig{Quantum: 1000, MaxRefusals: 1, Yield: func() {
 			if runtime.Gosched(); t.Context().Err() != nil {
 				runtime.Goexit()
 			}

@@ -35,7 +35,7 @@ func newPacers(yield func()) *pacers {
 	processorCount := runtime.GOMAXPROCS(0)
 	newPacer := func(quantum int) *admission.Pacer[clientAddress] {
 		return admission.NewPacer[clientAddress](admission.PacerConfig{
-			Yield: yield, Quantum: quantum * processorCount, MaxWait: maxBurstWait, OverloadWait: maxOverloadWait, MaxEarlyRefusals: refusalQuantum * processorCount,
+			Yield: yield, Quantum: quantum * processorCount, MaxWait: maxBurstWait, OverloadWait: maxOverloadWait, MaxRefusals: refusalQuantum * processorCount,
 		})
 	}
 	return &pacers{handshakes: newPacer(1), anonymousRequests: newPacer(requestQuantum), tokenRequests: newPacer(requestQuantum), input: newPacer(1)}

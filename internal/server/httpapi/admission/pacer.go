@@ -15,9 +15,9 @@ type PacerConfig struct {
 	// MaxWait lets a burst through. Once the queue has not been empty for that long, it is an overload: a waiter
 	// is then refused after OverloadWait, so that it tries another node.
 	MaxWait, OverloadWait time.Duration
-	// MaxEarlyRefusals limits the refusals of one round before MaxWait. Clients that repeat a refused request at
-	// once would otherwise lengthen the rounds, and with them the latency of all other work.
-	MaxEarlyRefusals int
+	// MaxRefusals limits the refusals of one round, so others may come late. Clients that repeat a refused request
+	// at once would otherwise lengthen the rounds, and with them the latency of all other work.
+	MaxRefusals int
 }
 
 // Pacer gives new work only the processor time that other work leaves. It admits one quantum, yields, and repeats.
@@ -100,11 +100,12 @@ func (pacer *Pacer[Key]) runRounds() {
 }
 
 func (pacer *Pacer[Key]) refuseExpiredWaiters(now time.Time, isOverloaded bool) {
-	for refusalCount := 0; pacer.arrivals.Len() > 0; refusalCount++ {
-		oldest, maxWait := pacer.arrivals.Front().Value.(*pacedWaiter[Key]), pacer.config.MaxWait
-		if isOverloaded && refusalCount < pacer.config.MaxEarlyRefusals {
-			maxWait = pacer.config.OverloadWait
-		}
+	maxWait := pacer.config.MaxWait
+	if isOverloaded {
+		maxWait = pacer.config.OverloadWait
+	}
+	for range min(pacer.arrivals.Len(), pacer.config.MaxRefusals) {
+		oldest := pacer.arrivals.Front().Value.(*pacedWaiter[Key])
 		if now.Sub(oldest.arrivedAt) < maxWait {
 			return
 		}

@@ -18,7 +18,7 @@ func newProcessorModel() *processorModel {
 	model := &processorModel{}
 	model.pacer = NewPacer[int](PacerConfig{
 		Yield:   func() { time.Sleep(time.Microsecond); time.Sleep(time.Duration(model.backlog.Swap(0))) },
-		Quantum: 1, MaxWait: 500 * time.Millisecond, OverloadWait: 100 * time.Millisecond, MaxEarlyRefusals: 128,
+		Quantum: 1, MaxWait: 500 * time.Millisecond, OverloadWait: 100 * time.Millisecond, MaxRefusals: 128,
 	})
 	return model
 }
