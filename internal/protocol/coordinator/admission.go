@@ -3,7 +3,7 @@ package coordinator
 import (
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 // node's own memory, and knows nothing of its peers. See journal/overload.md.
 type admission struct {
 	runningCount int
-	successRate  rpc.Rate
+	successRate  hedging.Rate
 }
 
 func (a *admission) tryAdmit(c *Coordinator) bool {

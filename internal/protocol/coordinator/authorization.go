@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -27,7 +28,7 @@ const (
 // refresher merges the requests that bring this node's catalog up to date.
 type refresher struct {
 	catalogReads, floorReads, tokenLookups rpc.Batcher[func(error)]
-	lookupRate                             rpc.Rate
+	lookupRate                             hedging.Rate
 }
 
 func (c *Coordinator) initializeRefresher() {

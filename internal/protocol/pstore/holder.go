@@ -27,6 +27,7 @@ func (s *Store) readCopy(caller rpc.Caller, request *wire.GetRequest, serve func
 	}
 	s.endpoint.Disk.Read(getDiskKey(request.Object), func(data []byte, err error) {
 		switch {
+		case caller.IsExpired():
 		case errors.Is(err, env.ErrNotFound):
 			caller.Refuse(wire.RefusalMissingCopy)
 		case err != nil:

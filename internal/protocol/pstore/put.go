@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -71,7 +72,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 }
 
 // setHedgeDelay keeps large transfers out of the latency estimate, and gives them time to finish.
-func setHedgeDelay(race *rpc.Race, latency *rpc.Latency, byteCount int) {
+func setHedgeDelay(race *rpc.Race, latency *hedging.Latency, byteCount int) {
 	if transferTime := time.Duration(byteCount) * time.Second / transferRate; transferTime < latency.Minimum/2 {
 		race.Latency = latency
 	} else {

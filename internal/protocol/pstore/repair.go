@@ -49,7 +49,7 @@ func (s *Store) handleAddCopy(caller rpc.Caller, request *wire.AddCopyRequest) {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}
-	operation := Operation{Shard: request.Shard, Class: caller.Class, Deadline: s.endpoint.Clock.Now() + 3*s.putLatency.Maximum}
+	operation := Operation{Shard: request.Shard, Class: caller.Class, Deadline: caller.GetDeadline(3 * s.putLatency.Maximum)}
 	s.Get(operation, &request.Object, func(data []byte, err error) {
 		if err != nil {
 			caller.Refuse(wire.RefusalUnavailable)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -30,7 +31,7 @@ type Store struct {
 	cache     *cache
 	// fetches holds the callers that wait for each object that is being fetched.
 	fetches    map[wire.Seed][]func([]byte, error)
-	putLatency rpc.Latency
+	putLatency hedging.Latency
 	collector  collector
 	// shards is indexed by shard.
 	shards          []shardState
@@ -51,7 +52,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	s := &Store{
 		endpoint: endpoint, directory: shards, cache: newCache(config.CacheSize),
 		fetches:    map[wire.Seed][]func([]byte, error){},
-		putLatency: rpc.Latency{Minimum: 40 * time.Millisecond, Maximum: time.Second},
+		putLatency: hedging.Latency{Minimum: 40 * time.Millisecond, Maximum: time.Second, DeviationCount: 4},
 		collector:  collector{delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1)},
 	}
 	rpc.Handle(endpoint, s.handlePut)

@@ -35,7 +35,8 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 			caller.Refuse(wire.RefusalUnavailable)
 			return
 		}
-		s.resolveKey(state, request, caller.Class, func(reply *wire.ReadReply) {
+		operation := pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout)}
+		s.resolveKey(operation, state, request, func(reply *wire.ReadReply) {
 			if reply == nil {
 				caller.Refuse(wire.RefusalMissingCopy)
 				return
@@ -48,8 +49,7 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 
 // resolveKey answers request from state, which it reads only before it returns: everything that the state
 // refers to is immutable. done receives nil if a page or the value has no reachable copy.
-func (s *Server) resolveKey(state *index.State, request *wire.ReadRequest, class wire.Class, done func(*wire.ReadReply)) {
-	operation := pstore.Operation{Shard: state.Shard, Class: class, Deadline: s.getDeadline(resolveTimeout)}
+func (s *Server) resolveKey(operation pstore.Operation, state *index.State, request *wire.ReadRequest, done func(*wire.ReadReply)) {
 	if record := state.FindRecent(request.Key); record != nil {
 		s.attachValue(operation, request, record, &wire.ReadReply{}, done)
 		return

@@ -3,6 +3,7 @@ package readserver
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -34,7 +35,7 @@ const (
 type relay struct {
 	batcher      rpc.Batcher[relayedRead]
 	readCount    int
-	keyRate      rpc.Rate
+	keyRate      hedging.Rate
 	replicaUntil time.Duration
 }
 
@@ -45,8 +46,9 @@ type relayedRead struct {
 
 // mergedRead is the reads of one key in a batch.
 type mergedRead struct {
-	request wire.ReadRequest
-	callers []rpc.Caller
+	request  wire.ReadRequest
+	callers  []rpc.Caller
+	deadline time.Duration
 }
 
 func (s *Server) relayRead(caller rpc.Caller, request *wire.ReadRequest) {
@@ -77,6 +79,7 @@ func mergeReads(reads []relayedRead) (merged []*mergedRead) {
 			merged = append(merged, entry)
 		}
 		entry.callers = append(entry.callers, read.caller)
+		entry.deadline = max(entry.deadline, read.caller.GetDeadline(resolveTimeout))
 		entry.request.Weight = uint32(len(entry.callers))
 		entry.request.OmitValue = entry.request.OmitValue && read.request.OmitValue
 		if entry.request.KnownVersion != read.request.KnownVersion {
@@ -88,11 +91,11 @@ func mergeReads(reads []relayedRead) (merged []*mergedRead) {
 
 func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 	r, merged := s.shards[shard].relay, mergeReads(reads)
-	operation := pstore.Operation{Shard: shard, Class: wire.ClassRead, Deadline: s.getDeadline(resolveTimeout)}
 	s.endpoint.Counters.RelayedReads += uint64(len(reads))
 	// answerReads answers from state, or forwards each key if state is nil.
 	answerReads := func(state *index.State, isHot bool) {
 		for _, read := range merged {
+			operation := pstore.Operation{Shard: shard, Class: wire.ClassRead, Deadline: read.deadline}
 			answer := func(reply *wire.ReadReply) {
 				r.readCount -= len(read.callers)
 				for _, caller := range read.callers {
@@ -108,7 +111,7 @@ func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 				continue
 			}
 			s.endpoint.Counters.ReplicaReads += uint64(len(read.callers))
-			s.resolveKey(state, &read.request, wire.ClassRead, func(reply *wire.ReadReply) {
+			s.resolveKey(operation, state, &read.request, func(reply *wire.ReadReply) {
 				if reply != nil {
 					reply.IsHot = isHot
 				}

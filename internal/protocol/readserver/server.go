@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
@@ -33,7 +34,7 @@ type Server struct {
 
 	shards []shardState
 	// hotReadRate is the sum of the shards' rates of that name.
-	hotReadRate rpc.Rate
+	hotReadRate hedging.Rate
 }
 
 // shardState is what this node has observed of one shard's read traffic.
@@ -42,7 +43,7 @@ type shardState struct {
 	routingHint routingHint
 	relay       *relay
 	// hotReadRate counts the reads of this node's clients while the shard is hot.
-	hotReadRate rpc.Rate
+	hotReadRate hedging.Rate
 }
 
 // New registers the handlers of the read path.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -10,66 +11,19 @@ const (
 	minLossTimeout = 250 * time.Millisecond
 	// maxRoundTripsPerReply allows for a distant peer that makes calls of its own before it replies, and hedges them.
 	maxRoundTripsPerReply = 6
-	// A peer is suspected for suspicionUnit after one lost request, and twice as long after each further one.
-	suspicionUnit = time.Second
-	maxLossScore  = 4 * repliesPerLoss
-	// In a larger cluster a node calls each peer less often, so it multiplies those times by one for each
-	// nodesPerSuspicionUnit nodes, up to maxSuspicionFactor.
-	nodesPerSuspicionUnit, maxSuspicionFactor = 256, 8
-	// repliesPerLoss replies cancel one loss, so a flooded peer that answers some requests stays suspected.
-	repliesPerLoss = 4
-	// confirmedLossScore takes two losses, which one brief silence does not cause.
-	confirmedLossScore = 2 * repliesPerLoss
 )
 
 // detector suspects the peers that leave requests unanswered. Suspicion only orders candidates and never
 // excludes one, so a wrong suspicion costs no answer. The loss timeout grows with the measured round trip,
 // so a node that is slow itself does not suspect everyone. It needs no timer: queries expire old calls.
 type detector struct {
-	watched   []*call
-	suspects  map[wire.NodeID]suspicion
-	nodeCount int
-}
-
-type suspicion struct {
-	lossScore int
-	until     time.Duration
-	// nextLossAt is the earliest time at which a lost request was sent that raises lossScore again.
-	nextLossAt time.Duration
-}
-
-func (d *detector) recordReply(peer wire.NodeID) {
-	state, isKnown := d.suspects[peer]
-	if !isKnown {
-		return
-	}
-	if state.lossScore--; state.lossScore <= 0 {
-		delete(d.suspects, peer)
-		return
-	}
-	if state.lossScore < confirmedLossScore {
-		state.until, state.nextLossAt = 0, 0
-	}
-	d.suspects[peer] = state
-}
-
-func (d *detector) recordLoss(peer wire.NodeID, sentAt time.Duration) {
-	state := d.suspects[peer]
-	if sentAt < state.nextLossAt {
-		return
-	}
-	state.lossScore = min(state.lossScore+repliesPerLoss, maxLossScore)
-	factor := min(max(d.nodeCount/nodesPerSuspicionUnit, 1), maxSuspicionFactor)
-	state.until = sentAt + time.Duration(factor)*suspicionUnit<<(state.lossScore/repliesPerLoss)
-	if state.nextLossAt = state.until; state.lossScore < confirmedLossScore {
-		state.nextLossAt = sentAt + minLossTimeout
-	}
-	d.suspects[peer] = state
+	hedging.Suspicion[wire.NodeID]
+	watched []*call
 }
 
 // SetRoster replaces the set of peers.
 func (e *Endpoint) SetRoster(nodes []wire.Node) {
-	e.detector.nodeCount = len(nodes)
+	e.detector.NodeCount = len(nodes)
 	e.Network.SetRoster(nodes)
 }
 
@@ -89,11 +43,11 @@ func (e *Endpoint) expireCalls(now time.Duration) {
 		if e.health.recordOutcome(now, request.to, !request.isAnswered); request.isAnswered {
 			continue
 		}
-		d.recordLoss(request.to, request.sentAt)
+		d.RecordLoss(request.to, request.sentAt)
 		// An impaired node's losses say nothing about its peers. Its suspicions would scatter its reads over
 		// members outside their time slots, at the cost of a barrier each.
 		if now < e.health.impairedUntil {
-			clear(d.suspects)
+			d.ClearSuspects()
 		}
 		if request.onReply == nil {
 			delete(e.calls, request.id)
@@ -105,28 +59,28 @@ func (e *Endpoint) expireCalls(now time.Duration) {
 func (e *Endpoint) IsSuspected(peer wire.NodeID) bool {
 	now := e.Clock.Now()
 	e.expireCalls(now)
-	return now < e.detector.suspects[peer].until
+	return e.detector.IsSuspected(peer, now)
 }
 
 // OrderCandidates returns a copy of nodes that starts at index first and wraps, with suspected nodes last.
 func (e *Endpoint) OrderCandidates(nodes []wire.NodeID, first int) []wire.NodeID {
-	return e.orderByLossScore(nodes, first, 0)
+	return e.orderSuspectsLast(nodes, first, e.detector.IsSuspected)
 }
 
 // OrderSharedCandidates is OrderCandidates for a choice that all nodes should make alike. It takes two losses to
 // move a node, because after a brief silence only some nodes have seen one.
 func (e *Endpoint) OrderSharedCandidates(nodes []wire.NodeID, first int) []wire.NodeID {
-	return e.orderByLossScore(nodes, first, confirmedLossScore)
+	return e.orderSuspectsLast(nodes, first, e.detector.IsConfirmed)
 }
 
-func (e *Endpoint) orderByLossScore(nodes []wire.NodeID, first, minLossScore int) []wire.NodeID {
+func (e *Endpoint) orderSuspectsLast(nodes []wire.NodeID, first int, isSuspect func(wire.NodeID, time.Duration) bool) []wire.NodeID {
 	now := e.Clock.Now()
 	e.expireCalls(now)
 	ordered := make([]wire.NodeID, 0, len(nodes))
 	var suspected []wire.NodeID
 	for offset := range nodes {
 		node := nodes[(first+offset)%len(nodes)]
-		if state := e.detector.suspects[node]; now < state.until && state.lossScore >= minLossScore {
+		if isSuspect(node, now) {
 			suspected = append(suspected, node)
 		} else {
 			ordered = append(ordered, node)

@@ -2,11 +2,13 @@
 package rpc
 
 import (
+	"cmp"
 	"reflect"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -18,14 +20,14 @@ type Endpoint struct {
 	Incarnation wire.Incarnation
 	Counters    api.Counters
 	// RoundTrip estimates the latency of requests that a peer answers at once.
-	RoundTrip Latency
+	RoundTrip hedging.Latency
 
 	handlers      map[reflect.Type]func(Caller, wire.Value)
 	calls         map[uint64]*call
 	nextRequestID uint64
 	detector      detector
 	health        selfHealth
-	hedgeBudget   hedgeBudget
+	repeats       hedging.Limiter
 	clusterClock  clusterClock
 }
 
@@ -34,7 +36,7 @@ type call struct {
 	id      uint64
 	to      wire.NodeID
 	sentAt  time.Duration
-	latency *Latency
+	latency *hedging.Latency
 	// onReply is nil once the caller has lost interest.
 	onReply    func(wire.Value)
 	isAnswered bool
@@ -48,12 +50,12 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		Env:         environment,
 		Self:        self,
 		Incarnation: wire.Incarnation(environment.Random.Uint64() | 1),
-		RoundTrip:   Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond},
+		RoundTrip:   hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond, DeviationCount: 4},
 		handlers:    map[reflect.Type]func(Caller, wire.Value){},
 		calls:       map[uint64]*call{},
 		// A random origin keeps a reply to an earlier incarnation from matching a request of this one.
 		nextRequestID: environment.Random.Uint64()>>1 + 1,
-		detector:      detector{suspects: map[wire.NodeID]suspicion{}},
+		repeats:       hedging.Limiter{PerCall: repeatsPerCall, PerSecond: repeatsPerSecond, Capacity: maxRepeatBalance, Balance: maxRepeatBalance},
 		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
 	}
 }
@@ -69,7 +71,18 @@ type Caller struct {
 	Class     wire.Class
 	requestID uint64
 	endpoint  *Endpoint
+	// deadline is zero if the request has none. It is late by the time in transit, so it needs no synchronized clocks.
+	deadline time.Duration
 }
+
+// GetDeadline returns the time at which the caller stops waiting, or timeout from now if that is earlier.
+func (c Caller) GetDeadline(timeout time.Duration) time.Duration {
+	limit := c.endpoint.Clock.Now() + timeout
+	return min(cmp.Or(c.deadline, limit), limit)
+}
+
+// IsExpired reports that the caller has stopped waiting, so a handler should drop the request.
+func (c Caller) IsExpired() bool { return c.deadline != 0 && c.endpoint.Clock.Now() >= c.deadline }
 
 // Reply answers the request. It does nothing if the caller expects no reply.
 func (c Caller) Reply(body wire.Value) {
@@ -134,18 +147,26 @@ func (e *Endpoint) dispatch(from wire.NodeID, envelope wire.Envelope) {
 	if envelope.IsReply && envelope.RequestID != 0 {
 		e.completeCall(from, envelope)
 	} else if handler := e.handlers[reflect.TypeOf(envelope.Body)]; handler != nil {
-		handler(Caller{Node: from, Class: envelope.Class, requestID: envelope.RequestID, endpoint: e}, envelope.Body)
+		caller := Caller{Node: from, Class: envelope.Class, requestID: envelope.RequestID, endpoint: e}
+		if envelope.Timeout > 0 {
+			caller.deadline = e.Clock.Now() + envelope.Timeout
+		}
+		handler(caller, envelope.Body)
 	}
 }
 
-func (e *Endpoint) startCall(request *call, class wire.Class, body wire.Value) {
+func (e *Endpoint) startCall(request *call, class wire.Class, deadline time.Duration, body wire.Value) {
 	e.nextRequestID++
 	request.id, request.sentAt = e.nextRequestID, e.Clock.Now()
 	e.calls[request.id] = request
 	if request.latency != nil && request.to != e.Self {
 		e.watchCall(request)
 	}
-	e.SendEnvelope(request.to, wire.Envelope{Class: class, RequestID: request.id, Body: body})
+	envelope := wire.Envelope{Class: class, RequestID: request.id, Body: body}
+	if timeout := deadline - request.sentAt; timeout <= wire.MaxTimeout {
+		envelope.Timeout = max(timeout, time.Millisecond)
+	}
+	e.SendEnvelope(request.to, envelope)
 }
 
 func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
@@ -155,7 +176,7 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 	}
 	delete(e.calls, request.id)
 	request.isAnswered = true
-	e.detector.recordReply(from)
+	e.detector.RecordReply(from)
 	if _, isRefusal := envelope.Body.(*wire.Refusal); request.latency != nil && !isRefusal {
 		request.latency.Observe(e.Clock.Now() - request.sentAt)
 	}

@@ -88,7 +88,7 @@ func TestDetectorOrdersUnresponsivePeerLastUntilItsSuspicionExpires(t *testing.T
 	}{
 		{minLossTimeout / 2, []wire.NodeID{3, 1, 2}},
 		{minLossTimeout, []wire.NodeID{3, 2, 1}},
-		{2 * suspicionUnit, []wire.NodeID{3, 1, 2}},
+		{2 * time.Second, []wire.NodeID{3, 1, 2}},
 	} {
 		n.RunFor(step.delay)
 		if order := n.client.OrderCandidates([]wire.NodeID{1, 2, 3}, 2); !slices.Equal(order, step.expected) {
@@ -104,7 +104,7 @@ func TestDetectorExtendsSuspicionAfterSecondLossAndEndsItOnReply(t *testing.T) {
 	n := newTestNetwork(t)
 	for _, expected := range []bool{false, true} {
 		n.callOnce(1, func(wire.Value) {})
-		if n.RunFor(3 * suspicionUnit); n.client.IsSuspected(1) != expected {
+		if n.RunFor(3 * time.Second); n.client.IsSuspected(1) != expected {
 			t.Fatalf("IsSuspected at %v is not %t", n.Now(), expected)
 		}
 	}
@@ -115,7 +115,7 @@ func TestDetectorExtendsSuspicionAfterSecondLossAndEndsItOnReply(t *testing.T) {
 
 func TestSlowNodeWaitsLongerBeforeItSuspects(t *testing.T) {
 	n := newTestNetwork(t)
-	for range warmUpSampleCount {
+	for range 32 {
 		n.client.RoundTrip.Observe(time.Millisecond)
 	}
 	for range 20 {
@@ -131,10 +131,10 @@ func TestSlowNodeWaitsLongerBeforeItSuspects(t *testing.T) {
 
 func TestSuspicionLastsLongerInALargeCluster(t *testing.T) {
 	n := newTestNetwork(t)
-	n.client.detector.nodeCount = 4 * nodesPerSuspicionUnit
+	n.client.detector.NodeCount = 1024
 	n.callOnce(1, func(wire.Value) {})
 	for _, expected := range []bool{true, false} {
-		if n.RunFor(5 * suspicionUnit); n.client.IsSuspected(1) != expected {
+		if n.RunFor(5 * time.Second); n.client.IsSuspected(1) != expected {
 			t.Errorf("IsSuspected at %v is not %t", n.Now(), expected)
 		}
 	}
@@ -154,7 +154,7 @@ func TestSharedOrderMovesAPeerOnlyAfterTwoLosses(t *testing.T) {
 func TestDistantPeerMayTakeSeveralRoundTripsToReply(t *testing.T) {
 	const distance = 80 * time.Millisecond
 	n := newTestNetwork(t)
-	for range 2 * warmUpSampleCount {
+	for range 64 {
 		n.client.RoundTrip.Observe(distance)
 	}
 	n.callOnce(1, func(wire.Value) {})

@@ -7,14 +7,6 @@ import (
 )
 
 const (
-	// The hedge budget is counted in requests. Each first attempt earns hedgeShare, and time earns
-	// hedgesPerSecond, so under overload hedges add a quarter to the load and no more.
-	hedgeShare      = 0.25
-	hedgesPerSecond = 20
-	maxHedgeBudget  = 200
-	// unbudgetedHedgeDelay separates the rounds of a race that the budget does not pay for.
-	unbudgetedHedgeDelay = 400 * time.Millisecond
-
 	// A node is impaired if, of at least minPeerSample peers in one healthWindow, more than maxLossShare
 	// lost a request. An attack on other nodes loses an eighth, and a flood of this one 40% or more.
 	healthWindow  = 300 * time.Millisecond
@@ -23,27 +15,6 @@ const (
 	// impairedDuration is how long one such window counts, unless a better one follows.
 	impairedDuration = 4 * time.Second
 )
-
-// hedgeBudget keeps slow peers from turning into a storm of duplicates that makes them slower.
-type hedgeBudget struct {
-	spent     float64
-	updatedAt time.Duration
-}
-
-func (b *hedgeBudget) recordCall(isHedge bool) {
-	if isHedge {
-		b.spent = min(b.spent+1, maxHedgeBudget+1)
-	} else {
-		b.spent = max(b.spent-hedgeShare, 0)
-	}
-}
-
-// allowsHedge reserves half of the budget for first hedges, so that requests to a lost shard, which hedge
-// until their deadline, leave enough for the others.
-func (b *hedgeBudget) allowsHedge(now time.Duration, isFirstHedge bool) bool {
-	b.spent, b.updatedAt = max(b.spent-hedgesPerSecond*(now-b.updatedAt).Seconds(), 0), now
-	return b.spent < maxHedgeBudget/2 || isFirstHedge && b.spent < maxHedgeBudget
-}
 
 // selfHealth detects that the fault is this node's own network, and not its peers'. It takes one sample
 // from each peer, so that many requests to one blocked peer count once.

@@ -4,15 +4,22 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
 	// maxImmediateRetries bounds the rounds that refusals can start without a delay.
 	maxImmediateRetries = 6
-	// maxHedgeDelay caps the widening of the hedge delay, unless the first delay is longer.
-	maxHedgeDelay = 250 * time.Millisecond
+	// The repeat budget is counted in requests. Under overload, hedges and retries add a quarter to the load and no more.
+	repeatsPerCall   = 0.25
+	repeatsPerSecond = 20
+	maxRepeatBalance = 200
+	// unbudgetedHedgeDelay separates the rounds of a race that the budget does not pay for.
+	unbudgetedHedgeDelay = 400 * time.Millisecond
 )
+
+var schedule = hedging.Schedule{EarlyRoundCount: 2, Growth: 1.5, MaxDelay: 250 * time.Millisecond}
 
 // Race runs rounds of requests on a widening schedule, until Finish or the deadline. Replies to earlier
 // rounds still count. The caller fills the exported fields and calls Endpoint.StartRace.
@@ -20,7 +27,7 @@ type Race struct {
 	Class wire.Class
 	// Latency receives the samples, and gives the first hedge delay. If it is nil, Delay does, and a
 	// missing reply raises no suspicion, and the node's hedge budget does not apply.
-	Latency  *Latency
+	Latency  *hedging.Latency
 	Delay    time.Duration
 	Deadline time.Duration
 	// RunRound sends the requests of a round. The first round is 0.
@@ -56,7 +63,7 @@ func (r *Race) startRound() {
 		}
 		return
 	}
-	r.timer = clock.RunAfter(min(r.Delay, remaining), r.startHedge)
+	r.timer = clock.RunAfter(min(schedule.GetDelay(r.roundCount-r.retryCount, r.Delay), remaining), r.startHedge)
 	r.roundCount++
 	r.roundStartedAt = clock.Now()
 	r.RunRound(r.roundCount - 1)
@@ -66,16 +73,22 @@ func (r *Race) startHedge() {
 	if clock := r.endpoint.Clock; r.Latency != nil {
 		now := clock.Now()
 		wait := min(r.roundStartedAt+unbudgetedHedgeDelay, r.Deadline) - now
-		if wait > 0 && !r.endpoint.hedgeBudget.allowsHedge(now, r.roundCount == 1) {
+		if wait > 0 && !r.allowsRepeat() {
 			r.timer = clock.RunAfter(min(wait, 2*r.Delay), r.startHedge)
 			return
 		}
 		r.endpoint.Counters.Hedges++
 	}
-	if r.roundCount-r.retryCount > 1 {
-		r.Delay = max(r.Delay, min(r.Delay*3/2, maxHedgeDelay))
-	}
 	r.startRound()
+}
+
+// allowsRepeat reserves half of the budget for the first repeat of each race.
+func (r *Race) allowsRepeat() bool {
+	reserve := 0.0
+	if r.roundCount > 1 {
+		reserve = maxRepeatBalance / 2
+	}
+	return r.endpoint.repeats.AllowsRepeat(r.endpoint.Clock.Now(), reserve)
 }
 
 // Call sends body to a node. onReply runs at most once, and not after the race has finished.
@@ -92,11 +105,13 @@ func (r *Race) startCall(request *call, body wire.Value) {
 	if r.isFinished {
 		return
 	}
-	if request.latency != nil {
-		r.endpoint.hedgeBudget.recordCall(r.roundCount > 1)
+	if request.latency != nil && r.roundCount == 1 {
+		r.endpoint.repeats.RecordCall()
+	} else if request.latency != nil {
+		r.endpoint.repeats.RecordRepeat()
 	}
 	r.calls = append(r.calls, request)
-	r.endpoint.startCall(request, r.Class, body)
+	r.endpoint.startCall(request, r.Class, r.Deadline, body)
 }
 
 // Retry starts the next round now, unless the race has retried too often. Then the schedule starts it.

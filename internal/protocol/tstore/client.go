@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -38,8 +39,8 @@ type Client struct {
 	// leaders holds the last leader that was heard of for each shard.
 	leaders         map[wire.ShardID]leaderHint
 	breakers        []breaker
-	readLatency     rpc.Latency
-	proposalLatency rpc.Latency
+	readLatency     hedging.Latency
+	proposalLatency hedging.Latency
 }
 
 // breaker lets only one read at a time wait for a shard that left the last one unanswered. The others fail
@@ -61,8 +62,8 @@ func NewClient(store *Store) *Client {
 		GetReceipts: func(wire.ShardID) ([]wire.Receipt, func()) { return nil, func() {} },
 		store:       store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]breaker, store.directory.GetShardCount()+1),
-		readLatency:     rpc.Latency{Minimum: 65 * time.Millisecond, Maximum: 600 * time.Millisecond},
-		proposalLatency: rpc.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond},
+		readLatency:     hedging.Latency{Minimum: 65 * time.Millisecond, Maximum: 600 * time.Millisecond, DeviationCount: 4},
+		proposalLatency: hedging.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond, DeviationCount: 4},
 	}
 }
 

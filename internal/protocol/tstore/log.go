@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -38,7 +39,7 @@ var errUnknownShard = errors.New("the disk has a group of a shard that the clust
 type raftLog struct {
 	endpoint    *rpc.Endpoint
 	descriptor  *wire.Descriptor
-	syncLatency *rpc.Latency
+	syncLatency *hedging.Latency
 
 	storage *raft.MemoryStorage
 	last    wire.Position

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -63,7 +64,7 @@ type Store struct {
 	// groups holds few groups: about two, and the predecessors of those that are not established.
 	groups      []*group
 	mirrors     map[wire.ShardID]*mirror
-	syncLatency rpc.Latency
+	syncLatency hedging.Latency
 	// divergedEpochs holds the divergences that client is committing in their shards.
 	divergedEpochs map[wire.ShardID]wire.Epoch
 	client         *Client
@@ -75,7 +76,7 @@ type Store struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
 		endpoint: endpoint, directory: shards, config: config, mirrors: map[wire.ShardID]*mirror{},
-		syncLatency:    rpc.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second},
+		syncLatency:    hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
 		divergedEpochs: map[wire.ShardID]wire.Epoch{},
 	}
 	s.client = NewClient(s)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"reflect"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 )
@@ -79,13 +81,18 @@ const (
 	ClassBackground
 )
 
+// MaxTimeout is the greatest Envelope.Timeout, which is encoded in whole milliseconds.
+const MaxTimeout = math.MaxUint16 * time.Millisecond
+
 // Envelope is one peer message.
 type Envelope struct {
 	Class   Class
 	IsReply bool
 	// RequestID is zero if no reply is expected. It does not repeat across process starts.
 	RequestID uint64
-	Body      Value
+	// Timeout is the time that the sender still waits for the reply, or zero if that is unknown or above MaxTimeout.
+	Timeout time.Duration
+	Body    Value
 }
 
 // messageTypes assigns each body its kind on the wire: its index. Only append to this list.
@@ -114,11 +121,11 @@ var messageKinds = func() map[reflect.Type]byte {
 }()
 
 const (
-	envelopeHeaderSize = 11
+	envelopeHeaderSize = 13
 	replyFlag          = 0x80
 )
 
-// EncodeMessage returns the format version, the kind, the class and reply flag, the request ID and the body.
+// EncodeMessage returns the format version, the kind, the class and reply flag, the request ID, the timeout and the body.
 func EncodeMessage(envelope Envelope) []byte {
 	kind, isMessage := messageKinds[reflect.TypeOf(envelope.Body)]
 	if !isMessage {
@@ -129,7 +136,8 @@ func EncodeMessage(envelope Envelope) []byte {
 		flags |= replyFlag
 	}
 	buffer := append(make([]byte, 0, envelopeHeaderSize+envelope.Body.Msgsize()), FormatVersion, kind, flags)
-	return AppendValue(binary.BigEndian.AppendUint64(buffer, envelope.RequestID), envelope.Body)
+	buffer = binary.BigEndian.AppendUint64(buffer, envelope.RequestID)
+	return AppendValue(binary.BigEndian.AppendUint16(buffer, uint16(envelope.Timeout.Milliseconds())), envelope.Body)
 }
 
 // DecodeMessage reverses EncodeMessage. The body may refer to payload.
@@ -141,6 +149,7 @@ func DecodeMessage(payload []byte) (Envelope, error) {
 		Class:     Class(payload[2] &^ replyFlag),
 		IsReply:   payload[2]&replyFlag != 0,
 		RequestID: binary.BigEndian.Uint64(payload[3:]),
+		Timeout:   time.Duration(binary.BigEndian.Uint16(payload[11:])) * time.Millisecond,
 		Body:      reflect.New(reflect.TypeOf(messageTypes[payload[1]]).Elem()).Interface().(Value),
 	}
 	return envelope, DecodeValue(payload[envelopeHeaderSize:], envelope.Body)
