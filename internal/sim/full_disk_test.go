@@ -44,6 +44,20 @@ func TestWriteToFullDisksNamesTheCauseAndLeavesNoCopy(t *testing.T) {
 	f.waitForStoredValueCount(0)
 }
 
+func TestFullClusterRepeatsLostDeletionsAfterARestart(t *testing.T) {
+	f := startFixture(t, newConfig())
+	f.putKeys(2, objectSize)
+	f.setSpaceLevel(env.SpaceLow, f.ListNodes())
+	isLosing := true
+	lost := dropMessages(f, func(message, *wire.DeleteNotice) bool { return isLosing })
+	f.save(f.NewDelete(0))
+	f.RunFor(deletionTimeout)
+	f.require(len(lost.messages) > 0, "no notice was lost")
+	isLosing = false
+	f.Restart(f.ListNodes()...)
+	f.waitForStoredValueCount(1)
+}
+
 func TestDeletedValuesAreCollectedWithoutFurtherWrites(t *testing.T) {
 	const keyCount = 40
 	for level, deletedCount := range []int{env.SpaceSufficient: keyCount / 4, env.SpaceLow: 1} {

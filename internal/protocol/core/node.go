@@ -88,6 +88,9 @@ func New(environment env.Env, config Config) (*Node, error) {
 	if err := objects.LoadHolderStates(); err != nil {
 		return nil, err
 	}
+	if err := objects.RepeatStoredDeletions(); err != nil {
+		return nil, err
+	}
 	store := tstore.New(endpoint, shards, tstore.Config{
 		CompactionBytes:  cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
 		ResultRetention:  cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),

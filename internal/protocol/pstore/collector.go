@@ -27,10 +27,17 @@ type collector struct {
 	fillingCount int
 	// watermarks holds the watermark of each shard at the last sweep.
 	watermarks []wire.Epoch
+	// storedCount is the number of deletions on the disk.
+	storedCount int
 }
 
 // DeleteLater deletes the copies of a superseded object after a delay, so that reads in progress finish.
 func (s *Store) DeleteLater(shard wire.ShardID, reference *wire.Reference) {
+	s.storeDeletionIfFull(shard, reference)
+	s.queueCopyDeletions(shard, reference)
+}
+
+func (s *Store) queueCopyDeletions(shard wire.ShardID, reference *wire.Reference) {
 	for _, holder := range reference.Holders.GetNodes() {
 		s.queueDeletion(holder, wire.Deletion{Object: getObjectID(shard, reference), Size: reference.Size})
 	}
@@ -69,6 +76,7 @@ func (s *Store) scheduleSweep() {
 	interval := sweepEpochs * s.directory.Catalog.Settings.EpochDuration
 	s.endpoint.Clock.RunAfter(interval/2+s.endpoint.DrawDuration(interval), func() {
 		s.sweepBelowWatermarks()
+		s.dropStoredDeletionsUnlessFull()
 		s.scheduleSweep()
 	})
 }

@@ -92,7 +92,7 @@ func (s *Store) openDatabase(hasIdentity bool) error {
 
 // newPebbleOptions tunes Pebble for a small process. journal/event-loop-and-storage.md has the measurements.
 func (s *Store) newPebbleOptions() *pebble.Options {
-	corruptionLog := &rate.Sometimes{Interval: time.Minute}
+	corruptionLog, spaceLog := &rate.Sometimes{Interval: time.Minute}, &rate.Sometimes{Interval: time.Minute}
 	memTableSize := min(max(s.cacheSize/4, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
@@ -120,9 +120,12 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 				if !errors.Is(err, errNoSpaceToCompact) {
 					s.failure.failAndBlock(err)
 				}
+				spaceLog.Do(func() { s.logger.Warn("a compaction waits for free disk space", "directory", s.directory) })
 			},
 			// Each memtable has its own log.
 			WALCreated:       func(pebble.WALCreateInfo) { s.reclaimer.unflushedBytes.Store(0) },
+			FlushBegin:       func(pebble.FlushInfo) { s.freeSpace.startFlush(s.queuedWriteBytes.Load()) },
+			FlushEnd:         func(pebble.FlushInfo) { s.freeSpace.finishFlush() },
 			TableStatsLoaded: func(pebble.TableStatsInfo) { s.reclaimer.requestPass() },
 			// The operation that found the damage also returns it, and only a point read continues after that.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -132,6 +135,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		},
 	}
 	options.Experimental.CompactionScheduler = &serialScheduler{}
+	options.Experimental.SpanPolicyFunc = s.reclaimer.getSpanPolicy
 	options.Experimental.FileCacheShards = 1
 	options.TargetFileSizes[0] = flushedTableSize
 	// The other levels inherit from level 0. Every level has a filter, because reads of missing copies are common.

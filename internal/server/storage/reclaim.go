@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,12 +18,14 @@ const (
 	// reclaimDelay collects the deletions of one pass, and lets Pebble compute the statistics of new tables.
 	reclaimDelay = 2 * time.Second
 	// reclaimRetryDelay follows a compaction for which there was no space.
-	reclaimRetryDelay = 30 * time.Second
+	reclaimRetryDelay = 5 * time.Second
 	// Garbage is reclaimed above minGarbageBytes and the size of the tables over garbageDivisor, so a pass rewrites
 	// about 3 bytes for each that it frees. Low free space divides that threshold by lowSpaceDivisor.
 	minGarbageBytes = 16 << 20
 	garbageDivisor  = 4
 	lowSpaceDivisor = 64
+	// maxSplitKeyCount keeps one flush below the 500 tables at which Pebble compacts all of level 0.
+	maxSplitKeyCount = 256
 )
 
 var errNoSpaceToCompact = errors.New("too little free space remains for the output of a compaction")
@@ -35,8 +38,13 @@ type reclaimer struct {
 	wakeSignal chan struct{}
 	// unflushedBytes is the size of the values that the memtable deletes, and at least 1 if it deletes any.
 	unflushedBytes atomic.Uint64
-	// isCompacting is set while a compaction of the reclaimer may be aborted.
-	isCompacting atomic.Bool
+	// wasAborted is set from a compaction that had no space until the next one.
+	wasAborted atomic.Bool
+	// lifetime ends at Close.
+	lifetime context.Context
+	stop     context.CancelFunc
+	// splitKeys is sorted, and nil while free space is sufficient.
+	splitKeys atomic.Pointer[[][]byte]
 }
 
 func (r *reclaimer) requestPass() {
@@ -56,21 +64,24 @@ func (r *reclaimer) recordDeletions(mutations []env.Mutation) {
 	}
 }
 
-// checkSpace aborts the reclaimer's compaction before it fills the disk, which would stop the node.
+// checkSpace runs before each output table of a compaction. It aborts the compaction before that fills the disk,
+// after which the node could not even start. Pebble retries at once, so the next compaction waits here.
 func (r *reclaimer) checkSpace() error {
-	if r.isCompacting.Load() && r.freeSpace.measureLevel() == env.SpaceExhausted && r.isCompacting.CompareAndSwap(true, false) {
+	if r.wasAborted.Swap(false) {
+		waitForValue(r.lifetime, time.After(reclaimRetryDelay))
+	}
+	if r.freeSpace.measureLevel() == env.SpaceExhausted {
+		r.wasAborted.Store(true)
 		return errNoSpaceToCompact
 	}
 	return nil
 }
 
-func (s *Store) runReclaimer(ctx context.Context) {
-	for delay := reclaimDelay; waitForValue(ctx, s.reclaimer.wakeSignal) && waitForValue(ctx, time.After(delay)); {
+func (s *Store) runReclaimer() {
+	ctx := s.reclaimer.lifetime
+	for waitForValue(ctx, s.reclaimer.wakeSignal) && waitForValue(ctx, time.After(reclaimDelay)) {
 		err := callRecovering(func() error { return s.reclaimer.runPass(ctx, s.database) })
-		if delay = reclaimDelay; errors.Is(err, errNoSpaceToCompact) {
-			s.logger.Warn("cannot free the space of deleted data, and will retry", "directory", s.directory, "error", err)
-			delay = reclaimRetryDelay
-		} else if err != nil && ctx.Err() == nil {
+		if err != nil && !errors.Is(err, errNoSpaceToCompact) && ctx.Err() == nil {
 			s.failure.fail(describeRuntimeError(err))
 			return
 		}
@@ -94,6 +105,11 @@ func (r *reclaimer) runPass(ctx context.Context, database *pebble.DB) error {
 	isLow := r.freeSpace.measureLevel() != env.SpaceSufficient
 	if isLow {
 		threshold /= lowSpaceDivisor
+		if err := r.loadSplitKeys(database); err != nil {
+			return err
+		}
+	} else {
+		r.splitKeys.Store(nil)
 	}
 	flushedBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate
 	switch unflushedBytes := r.unflushedBytes.Load(); {
@@ -108,6 +124,34 @@ func (r *reclaimer) runPass(ctx context.Context, database *pebble.DB) error {
 	return nil
 }
 
+// loadSplitKeys makes new tables end where existing ones start. One small table of deletions would otherwise span
+// many large ones, and its compaction would need space for all their live values at once.
+func (r *reclaimer) loadSplitKeys(database *pebble.DB) error {
+	levels, err := database.SSTables()
+	var firstKeys, splitKeys [][]byte
+	for _, table := range slices.Concat(levels...) {
+		if table.Size >= flushedTableSize/2 {
+			firstKeys = append(firstKeys, table.Smallest.UserKey)
+		}
+	}
+	slices.SortFunc(firstKeys, bytes.Compare)
+	for keys := range slices.Chunk(firstKeys, len(firstKeys)/maxSplitKeyCount+1) {
+		splitKeys = append(splitKeys, keys[0])
+	}
+	r.splitKeys.Store(&splitKeys)
+	return err
+}
+
+// getSpanPolicy is a pebble.SpanPolicyFunc that ends a table at the next split key.
+func (r *reclaimer) getSpanPolicy(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if keys := r.splitKeys.Load(); keys != nil {
+		if index := slices.IndexFunc(*keys, func(key []byte) bool { return bytes.Compare(key, startKey) > 0 }); index >= 0 {
+			endKey = (*keys)[index]
+		}
+	}
+	return pebble.SpanPolicy{}, endKey, nil
+}
+
 func getGarbageBytes(table pebble.SSTableInfo) uint64 {
 	return table.TableStats.PointDeletionsBytesEstimate + table.TableStats.RangeDeletionsBytesEstimate
 }
@@ -120,11 +164,9 @@ func (r *reclaimer) compactGarbage(ctx context.Context, database *pebble.DB, tar
 	slices.SortFunc(tables, func(first, second pebble.SSTableInfo) int {
 		return cmp.Compare(getGarbageBytes(second), getGarbageBytes(first))
 	})
-	defer r.isCompacting.Store(false)
 	for coveredBytes := uint64(0); err == nil && coveredBytes < targetBytes && len(tables) > 0 && getGarbageBytes(tables[0]) > 0; tables = tables[1:] {
 		coveredBytes += getGarbageBytes(tables[0])
 		key := tables[0].Smallest.UserKey
-		r.isCompacting.Store(true)
 		err = database.Compact(ctx, key, append(slices.Clone(key), 0), false)
 	}
 	return err

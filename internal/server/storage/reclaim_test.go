@@ -43,7 +43,7 @@ func requireTableShare(t *testing.T, store *Store, minShare, maxShare float64) {
 func TestIdleStoreFreesTheSpaceOfDeletedValues(t *testing.T) {
 	for _, isReopened := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			store, fileSystem := openWithDeletions(t, reservedBytes, 9)
+			store, fileSystem := openWithDeletions(t, 2*reservedBytes, 9)
 			if isReopened {
 				requireNoError(t, store.Close())
 				store = mustOpen(t, fileSystem)
@@ -62,4 +62,17 @@ func TestFullStoreFreesFewDeletionsUnlessItsReserveIsExhausted(t *testing.T) {
 		requireTableShare(t, store, 0.9, 0.92)
 		requireNoError(t, store.Close())
 	})
+}
+
+func TestQueuedWritesCountAgainstFreeSpace(t *testing.T) {
+	fileSystem := &sizedFileSystem{FS: vfs.NewMem()}
+	fileSystem.availableBytes.Store(reservedBytes + reclaimValueSize)
+	store := mustOpen(t, fileSystem)
+	mustWrite(t, store, newSet("k", make([]byte, reclaimValueSize)))
+	unflushedLevel := store.GetSpaceLevel()
+	requireNoError(t, store.database.Flush())
+	requireNoError(t, store.Close())
+	if flushedLevel := store.GetSpaceLevel(); unflushedLevel != env.SpaceLow || flushedLevel != env.SpaceSufficient {
+		t.Errorf("the level was %d before the flush and %d after it, expected SpaceLow and SpaceSufficient", unflushedLevel, flushedLevel)
+	}
 }

@@ -20,19 +20,22 @@ const (
 )
 
 // freeSpaceMonitor measures free space on demand and off the event loop, so an idle node has no timer for it.
+// It counts a write from the moment that it is queued: a burst would otherwise fill the reserve between two measurements.
 type freeSpaceMonitor struct {
 	fileSystem vfs.FS
 	directory  string
 	logger     *slog.Logger
 	origin     time.Time
 
-	// measuredAt is the time since origin at which the last measurement ended.
-	measuredAt  atomic.Int64
-	isMeasuring atomic.Bool
-	level       atomic.Uint32
+	// usage is the last measurement, and measuredAt the time since origin at which it ended.
+	usage              atomic.Pointer[vfs.DiskUsage]
+	measuredAt         atomic.Int64
+	isMeasuring, isLow atomic.Bool
+	// pendingBytes is the size of the writes that are in no table yet. flushingBytes is the part that is being flushed.
+	pendingBytes, flushingBytes atomic.Int64
 }
 
-// getLevel returns the result of the last measurement, and starts another if that one is old.
+// getLevel uses the last measurement, and starts another if that one is old.
 func (m *freeSpaceMonitor) getLevel() env.SpaceLevel {
 	age := time.Since(m.origin) - time.Duration(m.measuredAt.Load())
 	if age >= freeSpaceInterval && m.isMeasuring.CompareAndSwap(false, true) {
@@ -41,29 +44,48 @@ func (m *freeSpaceMonitor) getLevel() env.SpaceLevel {
 			m.isMeasuring.Store(false)
 		}()
 	}
-	return env.SpaceLevel(m.level.Load())
+	return m.computeLevel()
+}
+
+func (m *freeSpaceMonitor) computeLevel() env.SpaceLevel {
+	usage := m.usage.Load()
+	if usage == nil {
+		return env.SpaceSufficient
+	}
+	switch reserve, pendingBytes := min(reservedBytes, usage.TotalBytes/10), uint64(max(0, m.pendingBytes.Load())); {
+	case usage.AvailBytes < pendingBytes+reserve/exhaustedDivisor:
+		return env.SpaceExhausted
+	case usage.AvailBytes < pendingBytes+reserve:
+		return env.SpaceLow
+	default:
+		return env.SpaceSufficient
+	}
 }
 
 func (m *freeSpaceMonitor) measureLevel() env.SpaceLevel {
 	// After an error the last result stands. A disk that is broken fails the next write.
-	if usage, err := m.fileSystem.GetDiskUsage(m.directory); err == nil {
-		level := env.SpaceSufficient
-		if reserve := min(reservedBytes, usage.TotalBytes/10); usage.AvailBytes < reserve/exhaustedDivisor {
-			level = env.SpaceExhausted
-		} else if usage.AvailBytes < reserve {
-			level = env.SpaceLow
-		}
-		if previous := env.SpaceLevel(m.level.Swap(uint32(level))); previous == env.SpaceSufficient && level != previous {
-			m.logger.Warn("free disk space is low: the node declines new copies and groups",
-				"directory", m.directory, "available_bytes", usage.AvailBytes)
-		}
+	usage, err := m.fileSystem.GetDiskUsage(m.directory)
+	if err == nil {
+		m.usage.Store(&usage)
 	}
 	m.measuredAt.Store(int64(time.Since(m.origin)))
-	return env.SpaceLevel(m.level.Load())
+	level := m.computeLevel()
+	if isLow := level != env.SpaceSufficient; !m.isLow.Swap(isLow) && isLow {
+		m.logger.Warn("free disk space is low: the node declines new copies and groups",
+			"directory", m.directory, "available_bytes", usage.AvailBytes)
+	}
+	return level
+}
+
+// startFlush takes the size of the writes that have not reached a memtable.
+func (m *freeSpaceMonitor) startFlush(queuedBytes int64) {
+	m.flushingBytes.Store(m.pendingBytes.Load() - queuedBytes)
+}
+
+func (m *freeSpaceMonitor) finishFlush() {
+	m.pendingBytes.Add(-m.flushingBytes.Swap(0))
+	m.measureLevel()
 }
 
 // GetSpaceLevel implements env.Disk.
 func (s *Store) GetSpaceLevel() env.SpaceLevel { return s.freeSpace.getLevel() }
-
-// MeasureSpaceLevel is GetSpaceLevel with a new measurement. It blocks, so it is not for the event loop.
-func (s *Store) MeasureSpaceLevel() env.SpaceLevel { return s.freeSpace.measureLevel() }

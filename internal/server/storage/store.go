@@ -66,7 +66,6 @@ type Store struct {
 	inventory          fileInventory
 	freeSpace          freeSpaceMonitor
 	reclaimer          reclaimer
-	stopReclaimer      context.CancelFunc
 	// commitStartTime is nil while the writer is idle.
 	commitStartTime atomic.Pointer[time.Time]
 
@@ -118,9 +117,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	store.freeSpace.measureLevel()
-	ctx, cancel := context.WithCancel(context.Background())
-	store.stopReclaimer = cancel
-	store.workers.Go(func() { store.runReclaimer(ctx) })
+	store.workers.Go(store.runReclaimer)
 	store.workers.Go(store.runWriter)
 	for range readerCount {
 		store.workers.Go(store.runReader)
@@ -148,6 +145,7 @@ func newStore(options Options) *Store {
 		},
 	}
 	store.reclaimer = reclaimer{freeSpace: &store.freeSpace, wakeSignal: make(chan struct{}, 1)}
+	store.reclaimer.lifetime, store.reclaimer.stop = context.WithCancel(context.Background())
 	return store
 }
 
@@ -201,7 +199,7 @@ func (s *Store) GetFailure() error { return s.failure.getError() }
 func (s *Store) Close() error {
 	s.writes.close()
 	s.reads.close()
-	s.stopReclaimer()
+	s.reclaimer.stop()
 	return s.failure.runGuarded(describeRuntimeError, func() error {
 		s.workers.Wait()
 		if err := s.GetFailure(); err != nil {

@@ -42,6 +42,7 @@ func (s *Store) Write(mutations []env.Mutation, onDurable func()) {
 	for _, mutation := range mutations {
 		size += int64(requestOverheadBytes + len(mutation.Key) + len(mutation.Value) + len(mutation.End))
 	}
+	s.freeSpace.pendingBytes.Add(size)
 	if s.queuedWriteBytes.Add(size) > maxQueuedWriteBytes {
 		s.failure.fail(&Error{Kind: KindUnavailable,
 			Cause: fmt.Errorf("more than %d MiB of writes are waiting for the disk", maxQueuedWriteBytes>>20)})
