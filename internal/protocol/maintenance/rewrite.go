@@ -84,6 +84,8 @@ type rewrite struct {
 	token wire.TokenTag
 	// freesSpace reports that the records from recent are smaller than the values that they replace.
 	freesSpace bool
+	// relocated holds the new copies of values, which are garbage if the swap is never proposed.
+	relocated []*wire.Reference
 }
 
 func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
@@ -156,6 +158,7 @@ func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComple
 				failureCount++
 			} else {
 				r.superseded, record.Value = append(r.superseded, record.Value), reference
+				r.relocated = append(r.relocated, reference)
 			}
 			done(nil)
 		}
@@ -182,10 +185,13 @@ func (r *rewrite) commitPages(done func(error)) {
 			page.Start = index.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
 		}
 		operation := m.newOperation(shard)
-		operation.FreesSpace = r.freesSpace && len(r.swap.ImportedKeys) == 0
+		operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace && len(r.swap.ImportedKeys) == 0
 		m.storePage(operation, page, runs[run], done)
 	}, func(err error) {
 		if err != nil {
+			for _, reference := range r.relocated {
+				m.objects.DeleteLater(shard, reference)
+			}
 			done(err)
 			return
 		}

@@ -8,14 +8,14 @@ import (
 )
 
 // A full cluster neither relocates nor rotates, so no watermark collects what a lost DeleteNotice leaves. A node
-// whose disk is full therefore stores its deletions, and repeats them after a restart.
+// whose disk is full therefore stores its deletions until a sweep finds free space, and repeats them after a restart.
 const (
 	deletionDiskPrefix = 'x'
 	maxStoredDeletions = 1 << 16
 )
 
 func (s *Store) storeDeletionIfFull(shard wire.ShardID, reference *wire.Reference) {
-	if s.endpoint.Disk.GetSpaceLevel() == env.SpaceSufficient || s.collector.storedCount >= maxStoredDeletions {
+	if count := s.collector.storedCount; count == 0 && s.endpoint.Disk.GetSpaceLevel() == env.SpaceSufficient || count >= maxStoredDeletions {
 		return
 	}
 	s.collector.storedCount++
