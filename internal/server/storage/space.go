@@ -52,7 +52,8 @@ func (m *freeSpaceMonitor) computeLevel() env.SpaceLevel {
 	if usage == nil {
 		return env.SpaceSufficient
 	}
-	switch reserve, pendingBytes := min(reservedBytes, usage.TotalBytes/10), uint64(max(0, m.pendingBytes.Load())); {
+	// A write needs space in a log and in a table.
+	switch reserve, pendingBytes := min(reservedBytes, usage.TotalBytes/10), 2*uint64(max(0, m.pendingBytes.Load())); {
 	case usage.AvailBytes < pendingBytes+reserve/exhaustedDivisor:
 		return env.SpaceExhausted
 	case usage.AvailBytes < pendingBytes+reserve:
