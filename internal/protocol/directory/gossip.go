@@ -13,6 +13,8 @@ const (
 	refreshInterval     = 100 * time.Millisecond
 	refreshFanOut       = 2
 	catalogFetchTimeout = 2 * time.Second
+	// maxGossipDescriptorCount bounds the burst that answers one request.
+	maxGossipDescriptorCount = 64
 )
 
 // StartGossip registers the handlers, and starts to pull from one random peer each interval.
@@ -38,7 +40,10 @@ func (d *Directory) scheduleGossip() {
 // Refresh pulls from random peers now. A request calls it when the members that it knows do not answer.
 func (d *Directory) Refresh() {
 	if now := d.endpoint.Clock.Now(); now >= d.nextRefresh {
-		d.nextRefresh = now + refreshInterval
+		// The requests of an impaired node fail whatever it knows.
+		if d.nextRefresh = now + refreshInterval; d.endpoint.IsImpaired() {
+			d.nextRefresh = now + gossipInterval
+		}
 		for range refreshFanOut {
 			d.sendGossip()
 		}
@@ -62,20 +67,24 @@ func (d *Directory) sendGossip() {
 	d.endpoint.Notify(peer, wire.ClassBackground, request)
 }
 
-// handleGossip sends back what is newer here, and nothing if the peer is up to date.
+// handleGossip sends back what is newer here, and nothing if the peer is up to date. Each descriptor is a message
+// of one datagram, so the peer keeps what arrives, and only what was lost is sent again.
 func (d *Directory) handleGossip(caller rpc.Caller, request *wire.GossipRequest) {
 	if len(request.Revisions) != len(d.descriptors) || len(request.GroupTags) != len(d.descriptors) {
 		return
 	}
-	update := &wire.DirectoryUpdate{CatalogVersion: d.Catalog.Version}
-	for shard, descriptor := range d.descriptors {
+	sentCount, firstShard := 0, d.endpoint.Random.IntN(len(d.descriptors))
+	for offset := 0; offset < len(d.descriptors) && sentCount < maxGossipDescriptorCount; offset++ {
+		shard := (firstShard + offset) % len(d.descriptors)
+		descriptor := d.descriptors[shard]
 		isFork := descriptor.GetRevision() == request.Revisions[shard] && byte(descriptor.Group.ID) != request.GroupTags[shard]
 		if isFork || descriptor.GetRevision() > request.Revisions[shard] {
-			update.Descriptors = append(update.Descriptors, descriptor)
+			d.Announce(wire.ShardID(shard), caller.Node)
+			sentCount++
 		}
 	}
-	if len(update.Descriptors) > 0 || update.CatalogVersion > request.CatalogVersion {
-		d.endpoint.Notify(caller.Node, wire.ClassBackground, update)
+	if sentCount == 0 && d.Catalog.Version > request.CatalogVersion {
+		d.endpoint.Notify(caller.Node, wire.ClassBackground, &wire.DirectoryUpdate{CatalogVersion: d.Catalog.Version})
 	}
 	d.fetchCatalog(caller.Node, request.CatalogVersion)
 }

@@ -229,7 +229,7 @@ func (b *barrier) fetchEntries(member int) {
 		return
 	}
 	appliedIndex := g.state.Applied.Index
-	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, Applied: g.getCheckpoint()}, func(body wire.Value) {
+	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, Applied: g.getCheckpoint(), LogEnd: g.log.last}, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.FollowReply:
 			if g.applyFollowReply(reply); g.state.Applied.Index > appliedIndex {

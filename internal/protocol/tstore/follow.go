@@ -11,14 +11,16 @@ import (
 const (
 	// maxFollowers bounds the follow requests that wait for a group's next entry.
 	maxFollowers = 256
-	// maxBarrierFetchCount bounds the entries in one reply to a blocked barrier.
+	// maxBarrierFetchCount and maxBarrierFetchBytes bound the entries in one reply to a blocked barrier.
 	maxBarrierFetchCount = 32
+	maxBarrierFetchBytes = 16 << 10
 )
 
 // follower is a follow request that waits for an entry after applied.
 type follower struct {
 	caller  rpc.Caller
 	applied wire.Checkpoint
+	logEnd  wire.Position
 }
 
 func (g *group) applyFollowReply(reply *wire.FollowReply) {
@@ -27,6 +29,7 @@ func (g *group) applyFollowReply(reply *wire.FollowReply) {
 			g.replaceState(state)
 		}
 	}
+	g.applyThrough(reply.Committed)
 	for _, entry := range reply.Entries {
 		g.applyEntry(entry)
 	}
@@ -49,14 +52,14 @@ func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 			caller.Reply(reply)
 		}})
 	case g != nil && (g.getApplied().Index > request.Applied.Position.Index || g.contradictsState(request.Applied)):
-		g.serveFollower(follower{caller, request.Applied})
+		g.serveFollower(follower{caller, request.Applied, request.LogEnd})
 	case g == nil || g.isRetired:
 		caller.Reply(s.getRedirect(request.Group.Shard))
 	case g.isRecovering || len(g.reads.followers) >= maxFollowers:
 		caller.Refuse(wire.RefusalUnavailable)
 	default:
 		g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool { return waiting.caller.Node == caller.Node })
-		g.reads.followers = append(g.reads.followers, follower{caller, request.Applied})
+		g.reads.followers = append(g.reads.followers, follower{caller, request.Applied, request.LogEnd})
 	}
 }
 
@@ -79,9 +82,34 @@ func (g *group) serveFollower(asker follower) {
 	case g.detectDivergence(asker.applied) || g.state.Applied.Index-asker.applied.Position.Index > uint64(len(g.history)):
 		asker.caller.Refuse(wire.RefusalUnavailable)
 	default:
-		entries := g.getFollowReply(asker.applied).Entries
-		asker.caller.Reply(&wire.FollowReply{Entries: entries[:min(len(entries), maxBarrierFetchCount)]})
+		g.serveBarrierFetch(asker)
 	}
+}
+
+// serveBarrierFetch sends only a committed position if the asker's log has the entries up to it.
+func (g *group) serveBarrierFetch(asker follower) {
+	appliedIndex := asker.applied.Position.Index
+	entries := g.history[len(g.history)-int(g.state.Applied.Index-appliedIndex):]
+	if asker.logEnd.Index > appliedIndex {
+		if last := entries[min(asker.logEnd.Index-appliedIndex, uint64(len(entries)))-1].Position; last.Term == asker.logEnd.Term {
+			asker.caller.Reply(&wire.FollowReply{Committed: last})
+			return
+		}
+	}
+	entries = limitEntries(entries[:min(len(entries), maxBarrierFetchCount)], maxBarrierFetchBytes)
+	if member := slices.Index(g.nodes, asker.caller.Node); member >= 0 && g.fetchLimiters[member].takeSend(entries, g.endpoint.Clock.Now()) {
+		asker.caller.Reply(&wire.FollowReply{Entries: entries})
+	}
+}
+
+// limitEntries returns the longest prefix of at most maxSize bytes, but at least one entry.
+func limitEntries(entries []wire.Entry, maxSize int) []wire.Entry {
+	for count, entry := range entries {
+		if maxSize -= getEntrySize(entry); maxSize < 0 && count > 0 {
+			return entries[:count]
+		}
+	}
+	return entries
 }
 
 func (g *group) getFollowReply(applied wire.Checkpoint) *wire.FollowReply {

@@ -42,6 +42,8 @@ type group struct {
 	history []wire.Entry
 	// checkpoints holds the checkpoint before history, and the one after each of its entries.
 	checkpoints []wire.Checkpoint
+	// fetchLimiters paces the replies to each member's blocked barriers.
+	fetchLimiters []repeatLimiter
 
 	// isRecovering is set from a restart until recovery. isRetired is set once a later epoch is known.
 	isRecovering bool
@@ -60,7 +62,7 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g := &group{
 		store: s, endpoint: s.endpoint, descriptor: descriptor, address: descriptor.Group, nodes: descriptor.GetNodes(),
 		selfIndex: descriptor.FindMember(s.endpoint.Self), majority: placement.GetMajority(len(descriptor.Members)),
-		openedAt: s.endpoint.Clock.Now(), log: log,
+		openedAt: s.endpoint.Clock.Now(), log: log, fetchLimiters: make([]repeatLimiter, len(descriptor.Members)),
 	}
 	g.quorums = placement.GetQuorums(len(g.nodes), cmp.Or(int(descriptor.RollbackLimit), int(s.getRollbackLimit())))
 	log.syncLatency = &s.syncLatency

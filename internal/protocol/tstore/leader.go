@@ -32,6 +32,7 @@ type leaderState struct {
 	members         []memberProgress
 	heartbeatAt     time.Duration
 	lastHeartbeatAt time.Duration
+	nextPollAt      time.Duration
 	// lastIndex is the end of the leader's log, synced or not.
 	lastIndex uint64
 	rotation  rotationState
@@ -50,6 +51,7 @@ type memberProgress struct {
 	snapshotCount int
 	// acceptedIndex is the last entry that the member has acknowledged in this term.
 	acceptedIndex uint64
+	appendLimiter repeatLimiter
 }
 
 func (g *group) startLeading() {

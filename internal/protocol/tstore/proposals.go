@@ -90,6 +90,7 @@ func (g *group) flushProposals() {
 		g.proposals.queue, g.proposals.seal = nil, nil
 		g.leader.lastIndex += uint64(len(entries))
 		g.leader.heartbeatAt = min(now+activeHeartbeatInterval, g.leader.lastHeartbeatAt+idleHeartbeatInterval)
+		g.pollPausedMembers()
 		g.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})
 	}
 }

@@ -13,7 +13,9 @@ import (
 const (
 	// checkQuorumTicks is the number of heartbeats after which a leader without a quorum steps down.
 	checkQuorumTicks = 10
-	maxAppendBytes   = 16 << 10
+	// maxAppendBytes keeps an append below the size that needs a stream.
+	maxAppendBytes   = 60 << 10
+	maxInflightBytes = 4 * maxAppendBytes
 	maxInflightCount = 64
 )
 
@@ -31,6 +33,7 @@ type raftState struct {
 	// restoredState is the state of the snapshot that the RawNode is stepping.
 	restoredState    *index.State
 	isReadyScheduled bool
+	reordered        reorderBuffer
 	// hasFailed is set by leaveGroup. The member then steps no message.
 	hasFailed bool
 }
@@ -53,7 +56,7 @@ func (g *group) openRaft() {
 		ID: getRaftID(g.selfIndex), Storage: g.log.storage, Logger: quietLogger{},
 		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
 		ElectionTick: checkQuorumTicks, HeartbeatTick: 1,
-		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightCount, MaxCommittedSizePerReady: 64 << 20,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes, MaxCommittedSizePerReady: 64 << 20,
 	})
 	requireSuccess(err)
 	g.raft.node, g.raft.term, g.raft.commit = node, hardState.Term, g.raft.appliedIndex

@@ -29,6 +29,9 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 				envelope.Class = wire.ClassWrite
 			}
 		}
+		if g.isLeader() && !g.leader.members[member].appendLimiter.takeSend(converted.Entries, g.endpoint.Clock.Now()) {
+			return
+		}
 	case pb.MsgAppResp:
 		envelope.Class = wire.ClassWrite
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
@@ -84,6 +87,8 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 			}
 			message.Entries = append(message.Entries, encodeEntry(entry))
 		}
+		g.stepAppend(message)
+		return
 	case pb.MsgSnap:
 		if received.Snapshot != nil {
 			if state, err := loadGroupState(received.Snapshot, g.address); err == nil {

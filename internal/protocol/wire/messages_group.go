@@ -113,8 +113,10 @@ type PrecopyRequest struct {
 // FollowRequest asks a member for the committed entries after Applied, or for a snapshot if
 // Applied is zero. Without NeedsBarrier, the member replies once it has applied a later entry.
 type FollowRequest struct {
-	Group        GroupAddress
-	Applied      Checkpoint
+	Group   GroupAddress
+	Applied Checkpoint
+	// LogEnd is the last synced entry of an asker that is a member.
+	LogEnd       Position
 	NeedsBarrier bool
 	// Weight is the number of client reads that wait for the reply.
 	Weight uint32
@@ -122,9 +124,11 @@ type FollowRequest struct {
 
 // FollowReply brings the asker up to the responder's applied index, with entries or with a snapshot.
 type FollowReply struct {
-	Entries  []Entry
-	Snapshot *State
-	IsHot    bool
+	// Committed, unless zero, is a committed entry that the asker's log has.
+	Committed Position
+	Entries   []Entry
+	Snapshot  *State
+	IsHot     bool
 	// IsDiverged reports that the asker's state contradicts the responder's, which Snapshot then holds.
 	IsDiverged bool
 }

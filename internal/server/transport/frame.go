@@ -1,6 +1,10 @@
 package transport
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+)
 
 const (
 	// frameHeaderSize covers the kind (4 bits) and the payload size (12 bits).
@@ -8,13 +12,14 @@ const (
 	frameSizeBits   = 12
 	// fragmentHeaderSize covers the message ID, the message size and the fragment index.
 	fragmentHeaderSize = 8 + 4 + 1
+	resendPayloadSize  = 8 + 8
 
 	// maxFrameSize fits an accept packet, so that any frame can be sent or resent on any session.
 	maxFrameSize        = maxDatagramSize - sealedHeaderSize - handshakeBlockSize - tagSize
 	maxUnfragmentedSize = maxFrameSize - frameHeaderSize
 	fragmentSize        = maxUnfragmentedSize - fragmentHeaderSize
 	// maxFragmentCount is the number of bits in the bitmap of a partialMessage.
-	maxFragmentCount  = 64
+	maxFragmentCount  = env.MaxFragmentCount
 	maxFragmentedSize = maxFragmentCount * fragmentSize
 )
 
@@ -27,6 +32,8 @@ const (
 	frameFragment frameKind = 1
 	// framePing asks for a datagram in reply.
 	framePing frameKind = 2
+	// frameResend requests fragments again. Its payload is the message ID and a bitmap of their indexes.
+	frameResend frameKind = 3
 )
 
 // frame is the unit that datagrams carry.
@@ -71,6 +78,8 @@ func decodeFrame(plaintext []byte) (decoded frame, remainder []byte, isValid boo
 		isValid = payloadSize <= maxUnfragmentedSize
 	case framePing:
 		isValid = payloadSize == 0
+	case frameResend:
+		isValid = payloadSize == resendPayloadSize
 	case frameFragment:
 		if len(remainder) < fragmentHeaderSize {
 			return frame{}, nil, false
@@ -88,8 +97,6 @@ func decodeFrame(plaintext []byte) (decoded frame, remainder []byte, isValid boo
 	decoded.payload = remainder[:payloadSize]
 	return decoded, remainder[payloadSize:], true
 }
-
-func getFragmentCount(messageSize int) int { return (messageSize + fragmentSize - 1) / fragmentSize }
 
 // getFragment returns one fragment of message, which has at most maxFragmentedSize bytes.
 func getFragment(message []byte, messageID uint64, index int) frame {

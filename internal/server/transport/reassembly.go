@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -21,24 +22,30 @@ type partialMessageKey struct {
 }
 
 type partialMessage struct {
-	key            partialMessageKey
+	key partialMessageKey
+	// payload is nil once the message is complete.
 	payload        []byte
 	receivedBitmap uint64
 	createdAt      time.Duration
+	// activeAt is the time of the last fragment or resend request.
+	activeAt time.Duration
+	budget   env.ResendBudget
 }
 
 // reassembler joins fragments. When a new message starts, it evicts the oldest incomplete messages that
-// have expired or exceed maxReassemblyByteCount. Only the receiver goroutine uses it.
+// have expired or exceed maxReassemblyByteCount.
 type reassembler struct {
 	counters *atomicCounters
 	elements map[partialMessageKey]*list.Element
 	// messages holds *partialMessage values, oldest first.
 	messages  list.List
 	byteCount int
+	// awaited holds the incomplete messages whose missing fragments may still be requested.
+	awaited map[*partialMessage]struct{}
 }
 
 func newReassembler(counters *atomicCounters) *reassembler {
-	return &reassembler{counters: counters, elements: make(map[partialMessageKey]*list.Element)}
+	return &reassembler{counters: counters, elements: make(map[partialMessageKey]*list.Element), awaited: make(map[*partialMessage]struct{})}
 }
 
 // addFragment copies a fragment from decodeFrame. It returns the message once it is complete, or nil.
@@ -48,17 +55,27 @@ func (r *reassembler) addFragment(from wire.NodeID, fragment *frame, now time.Du
 	if element == nil {
 		r.evictMessages(int(key.size), now)
 		element = r.messages.PushBack(&partialMessage{key: key, payload: make([]byte, key.size), createdAt: now})
-		r.elements[key] = element
+		r.elements[key], r.awaited[element.Value.(*partialMessage)] = element, struct{}{}
 		r.byteCount += int(key.size)
 	}
 	message := element.Value.(*partialMessage)
-	copy(message.payload[int(fragment.fragmentIndex)*fragmentSize:], fragment.payload)
-	message.receivedBitmap |= 1 << fragment.fragmentIndex
-	if bits.OnesCount64(message.receivedBitmap) < getFragmentCount(len(message.payload)) {
+	if message.payload == nil {
 		return nil
 	}
-	r.removeMessage(element)
-	return message.payload
+	message.activeAt = now
+	copy(message.payload[int(fragment.fragmentIndex)*fragmentSize:], fragment.payload)
+	message.receivedBitmap |= 1 << fragment.fragmentIndex
+	if bits.OnesCount64(message.receivedBitmap) < env.GetFragmentCount(len(message.payload)) {
+		return nil
+	}
+	payload := message.payload
+	message.payload = nil
+	delete(r.awaited, message)
+	// After a request the entry stays, or else a duplicate fragment would start the message again.
+	if message.budget.RequestCount == 0 {
+		r.removeMessage(element)
+	}
+	return payload
 }
 
 func (r *reassembler) evictMessages(requiredByteCount int, now time.Duration) {
@@ -68,12 +85,15 @@ func (r *reassembler) evictMessages(requiredByteCount int, now time.Duration) {
 			return
 		}
 		r.removeMessage(oldest)
-		r.counters.addDrops(DropReassembly, 1)
+		if oldest.Value.(*partialMessage).payload != nil {
+			r.counters.addDrops(DropReassembly, 1)
+		}
 	}
 }
 
 func (r *reassembler) removeMessage(element *list.Element) {
 	message := r.messages.Remove(element).(*partialMessage)
 	delete(r.elements, message.key)
-	r.byteCount -= len(message.payload)
+	delete(r.awaited, message)
+	r.byteCount -= int(message.key.size)
 }

@@ -9,7 +9,10 @@ import (
 // receiver is the state of the one goroutine that reads the UDP socket.
 type receiver struct {
 	*Transport
-	reassembler *reassembler
+	// Transport.mutex guards these three fields, which the timer uses too.
+	reassembler          *reassembler
+	resendTimer          *time.Timer
+	isResendTimerRunning bool
 	// replies holds offers and returned packets: at most one for each datagram of a read.
 	replies  *sendBatch
 	messages []Message
@@ -31,6 +34,9 @@ func (r *receiver) handleBatch(datagrams []addressedDatagram) {
 	for _, datagram := range datagrams {
 		r.handleDatagram(datagram.content, datagram.address)
 	}
+	r.mutex.Lock()
+	r.scheduleResendRequests()
+	r.mutex.Unlock()
 	r.counters.packetsIn.Add(uint64(len(datagrams)))
 	r.counters.bytesIn.Add(getTotalSize(datagrams))
 	r.socket.writeBatch(r.replies, &r.counters)
@@ -117,6 +123,8 @@ func (r *receiver) handleFrame(p *peer, s *session, decoded *frame) {
 		if payload := r.reassembler.addFragment(p.id, decoded, r.now); payload != nil {
 			r.messages = append(r.messages, Message{From: p.id, Payload: payload})
 		}
+	case frameResend:
+		r.resendFragments(p, decoded.payload)
 	case framePing:
 		if s.canSend() {
 			r.scheduleReply(p, s)

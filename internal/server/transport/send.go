@@ -37,6 +37,7 @@ type senderState struct {
 	spareQueues      [][]queuedFrame
 	// nextMessageID starts at a random value, so that fragments from before a restart match no later message.
 	nextMessageID uint64
+	retained      retainedMessages
 }
 
 func newSenderState() senderState {
@@ -66,6 +67,7 @@ func (s *senderState) removeFrames(p *peer, count int) {
 func (t *Transport) Send(to wire.NodeID, payload []byte) {
 	if len(payload) > env.MaxMessageSize {
 		t.counters.addDrops(DropOversize, 1)
+		t.logger.Error("dropped a peer message above the size limit", "size", len(payload), "limit", env.MaxMessageSize)
 	} else if !t.outbox.addMessage(outboundMessage{to: to, payload: payload}) {
 		t.counters.addDrops(DropQueueFull, 1)
 	}
@@ -93,7 +95,8 @@ func (t *Transport) routeMessage(message outboundMessage) {
 		t.enqueueFrame(p, frame{kind: frameMessage, payload: message.payload})
 	case len(message.payload) <= maxFragmentedSize:
 		t.sender.nextMessageID++
-		for index := range getFragmentCount(len(message.payload)) {
+		t.sender.retained.addMessage(message, t.sender.nextMessageID, t.getTime())
+		for index := range env.GetFragmentCount(len(message.payload)) {
 			t.enqueueFrame(p, getFragment(message.payload, t.sender.nextMessageID, index))
 		}
 	default:

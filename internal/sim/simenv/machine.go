@@ -20,6 +20,10 @@ type Machine struct {
 	// BatchLatency is the time that a batch occupies the process. Events that arrive meanwhile form the
 	// next batch.
 	BatchLatency Latency
+	// LossRate is the share of the datagrams to and from this machine that are lost, beside the network's.
+	LossRate float64
+	// SentByteCount includes the fragments that were resent.
+	SentByteCount int
 	// OnCrash, unless nil, runs after each crash, including one that a failed sync causes.
 	OnCrash func()
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -37,7 +38,7 @@ const (
 // Filter sees each message as it leaves its sender. It may crash or pause any machine.
 type Filter func(Message) Verdict
 
-// NetworkConditions apply to each message independently. Unequal latencies reorder messages.
+// NetworkConditions apply to each message independently, and LossRate to each datagram. Unequal latencies reorder messages.
 type NetworkConditions struct {
 	Latency         Latency
 	LossRate        float64
@@ -121,19 +122,20 @@ func (n *Network) transmit(message Message) {
 	if n.Filter != nil {
 		verdict = n.Filter(message)
 	}
-	random := n.world.Random
+	random, outcome := n.world.Random, n.drawTransmission(message)
+	n.world.machines[message.From].SentByteCount += len(message.Payload) + outcome.resentCount*env.FragmentSize
 	switch {
 	case verdict == Hold:
 		n.traceMessage("message held", message)
 		n.held = append(n.held, message)
 	case verdict == Drop || n.blockCounts[link{message.From, message.To}] > 0:
 		n.traceMessage("message blocked", message)
-	case DrawBool(random, n.Conditions.LossRate):
+	case !outcome.isDelivered:
 		n.traceMessage("message lost", message)
 		n.Counters.Lost++
 	default:
 		n.traceMessage("message sent", message)
-		n.scheduleDelivery(message, n.Conditions.Latency.Draw(random))
+		n.scheduleDelivery(message, outcome.resendDelay+n.Conditions.Latency.Draw(random))
 		if DrawBool(random, n.Conditions.DuplicationRate) {
 			n.Counters.Duplicated++
 			n.scheduleDelivery(message, n.Conditions.Latency.Draw(random))

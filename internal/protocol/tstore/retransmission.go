@@ -1,0 +1,126 @@
+package tstore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// These rules keep packet loss from multiplying the cost of replication. See journal/packet-loss.md.
+const (
+	// repeatBytesPerSecond limits how fast the same entries are sent again to one member.
+	repeatBytesPerSecond = 64 << 10
+	maxRepeatDelay       = 2 * time.Second
+	// reorderTimeout, plus a round trip, lets the transport request lost fragments twice.
+	reorderTimeout = 40 * time.Millisecond
+)
+
+// repeatLimiter paces the messages to one member whose entries start where those of the last message did.
+type repeatLimiter struct {
+	firstIndex   uint64
+	nextRepeatAt time.Duration
+}
+
+// takeSend reports whether entries may be sent now. The first repeat is not delayed.
+func (l *repeatLimiter) takeSend(entries []wire.Entry, now time.Duration) bool {
+	switch size := getEntriesSize(entries); {
+	case size <= env.FragmentSize:
+	case entries[0].Position.Index != l.firstIndex:
+		*l = repeatLimiter{firstIndex: entries[0].Position.Index}
+	case now < l.nextRepeatAt:
+		return false
+	default:
+		l.nextRepeatAt = now + min(time.Duration(size)*time.Second/repeatBytesPerSecond, maxRepeatDelay)
+	}
+	return true
+}
+
+// getEntrySize returns the approximate encoded size of entry.
+func getEntrySize(entry wire.Entry) int {
+	const positionSize = 12
+	return positionSize + len(entry.Command)
+}
+
+func getEntriesSize(entries []wire.Entry) (size int) {
+	for _, entry := range entries {
+		size += getEntrySize(entry)
+	}
+	return size
+}
+
+// pollPausedMembers sends a heartbeat to each member to which Raft sends no append until it responds. Appends
+// postpone the group's heartbeat, so one lost probe would otherwise leave that member behind for a second.
+func (g *group) pollPausedMembers() {
+	now := g.endpoint.Clock.Now()
+	if now < g.leader.nextPollAt {
+		return
+	}
+	g.leader.nextPollAt = now + activeHeartbeatInterval*3/4
+	g.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.MsgAppFlowPaused && id != getRaftID(g.selfIndex) && now-g.leader.members[id-1].heardAt < missingTimeout {
+			g.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(id), Term: new(g.raft.term), Commit: new(min(progress.Match, g.raft.commit))})
+		}
+	})
+}
+
+// reorderBuffer holds the appends that have overtaken an earlier one, which usually waits for a lost fragment.
+// Raft would reject them, and the leader would send them all again.
+type reorderBuffer struct {
+	// appends is sorted by index.
+	appends []*pb.Message
+	// end is the leader's term and the last index of the appends that Raft has stepped in order.
+	end   wire.Position
+	timer env.Timer
+}
+
+// stepAppend steps message, and the buffered appends that follow it, unless it leaves a gap.
+func (g *group) stepAppend(message *pb.Message) {
+	buffer := &g.raft.reordered
+	if message.GetTerm() != buffer.end.Term {
+		g.flushAppends()
+		buffer.end = wire.Position{Term: message.GetTerm()}
+	}
+	// A leader that is searching for the end of this log needs the rejection.
+	if len(message.GetEntries()) == 0 || g.log.last.Term != message.GetTerm() {
+		g.stepMessage(message)
+		return
+	}
+	buffer.appends = append(buffer.appends, message)
+	slices.SortStableFunc(buffer.appends, func(first, second *pb.Message) int { return cmp.Compare(first.GetIndex(), second.GetIndex()) })
+	for len(buffer.appends) > 0 && buffer.appends[0].GetIndex() <= max(buffer.end.Index, g.log.writtenIndex) {
+		next := buffer.appends[0]
+		buffer.appends = slices.Delete(buffer.appends, 0, 1)
+		buffer.end.Index = max(buffer.end.Index, next.GetIndex()+uint64(len(next.GetEntries())))
+		buffer.stopTimer()
+		g.stepMessage(next)
+	}
+	if len(buffer.appends) >= maxInflightCount {
+		g.flushAppends()
+	} else if len(buffer.appends) > 0 && buffer.timer == nil {
+		buffer.timer = g.endpoint.Clock.RunAfter(reorderTimeout+g.endpoint.RoundTrip.GetTimeout(), g.flushAppends)
+	}
+}
+
+// flushAppends empties the buffer. Raft rejects the first append, which makes the leader fill the gap.
+func (g *group) flushAppends() {
+	appends := g.raft.reordered.appends
+	g.raft.reordered.appends = nil
+	g.raft.reordered.stopTimer()
+	if len(appends) > 0 && !g.isRecovering {
+		g.stepMessage(appends[0])
+	}
+}
+
+func (b *reorderBuffer) stopTimer() {
+	if b.timer != nil {
+		b.timer.Stop()
+		b.timer = nil
+	}
+}
