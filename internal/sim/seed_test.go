@@ -46,9 +46,14 @@ func TestLargeBudgetsOfRecent(t *testing.T) {
 }
 
 func TestReplicasConvergeOrRefusePastTheBound(t *testing.T) {
-	if total := runSeeds(t, firstPastBoundSeed, quickSeedCount/4, Options{}); total.FaultCounts[convergedShardCount] == 0 {
-		t.Errorf("no shard diverged and converged: %v", total.FaultCounts)
+	// Few seeds diverge, and every change of the protocol changes which ones.
+	const batchSize, maxSeedCount = quickSeedCount / 4, 4 * quickSeedCount
+	for offset := uint64(0); offset < maxSeedCount; offset += batchSize {
+		if runSeeds(t, firstPastBoundSeed+offset, batchSize, Options{}).FaultCounts[convergedShardCount] > 0 {
+			return
+		}
 	}
+	t.Errorf("no shard diverged and converged in %d seeds", maxSeedCount)
 }
 
 func runSeeds(t *testing.T, first, count uint64, options Options) Report {

@@ -144,4 +144,8 @@ type Counters struct {
 	Flushes       uint64
 	Relocations   uint64
 	DamagedCopies uint64
+	// BudgetRefusals counts the reads above the forwarding budget, and CongestionRefusals the requests that were refused
+	// because peers answer slowly or not at all.
+	BudgetRefusals     uint64
+	CongestionRefusals uint64
 }

@@ -36,14 +36,16 @@ type Coordinator struct {
 	groups     *tstore.Client
 	config     Config
 
-	reads, writes admission
-	refresher     refresher
+	admissions admissions
+	budgets    forwardingBudgets
+	refresher  refresher
 }
 
 // New returns the coordinator of a node.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, readServer *readserver.Server, groups *tstore.Client, config Config) *Coordinator {
 	c := &Coordinator{
 		endpoint: endpoint, directory: shards, objects: objects, readServer: readServer, groups: groups, config: config,
+		admissions: newAdmissions(endpoint), budgets: newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
 	c.initializeRefresher()
 	return c

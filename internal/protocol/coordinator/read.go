@@ -13,58 +13,89 @@ import (
 // maxReadRestarts bounds how often a read starts again because its value was collected meanwhile.
 const maxReadRestarts = 3
 
-// Read implements api.Operations.
-func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
-	if !c.reads.tryAdmit(c) {
-		done(api.ReadResult{}, api.ErrOverloaded)
-		return
-	}
-	operation := pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout - request.Origin.Age)}
-	c.readValue(operation, request, maxReadRestarts, func(result api.ReadResult, err error) {
-		c.reads.release(c, err == nil)
-		done(result, err)
-	})
+// read is one client read: a lookup, and then for a large value a fetch. Each is charged to its forwarding budget.
+type read struct {
+	coordinator  *Coordinator
+	request      api.ReadRequest
+	operation    pstore.Operation
+	restartCount int
+	done         func(api.ReadResult, error)
 }
 
-func (c *Coordinator) readValue(operation pstore.Operation, request api.ReadRequest, restartCount int, done func(api.ReadResult, error)) {
-	lookup := wire.ReadRequest{Key: request.Key, OmitValue: request.OmitValue, KnownVersion: request.KnownVersion, Weight: 1}
-	c.readServer.SendRead(operation, lookup, c.readServer.SelectRoute(operation.Shard), func(reply *wire.ReadReply) {
+// Read implements api.Operations.
+func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
+	r := &read{
+		coordinator: c, request: request, done: done,
+		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout - request.Origin.Age)},
+	}
+	// Clients repeat such a read many times, which must neither spend the budget nor raise the demand.
+	if c.groups.IsShardDown(r.operation.Shard) {
+		done(api.ReadResult{}, api.ErrUnavailable)
+		return
+	}
+	c.budgets.reads.chargeClient(request.Origin.Client, 1, r.operation.Deadline, r.lookUpKey)
+}
+
+func (r *read) lookUpKey(isAdmitted bool) {
+	c := r.coordinator
+	var admittedAt time.Duration
+	if isAdmitted {
+		admittedAt, isAdmitted = c.admissions.reads.tryAdmit()
+	}
+	if !isAdmitted {
+		r.done(api.ReadResult{}, api.ErrOverloaded)
+		return
+	}
+	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion, Weight: 1}
+	c.readServer.SendRead(r.operation, lookup, c.readServer.SelectRoute(r.operation.Shard), func(reply *wire.ReadReply) {
+		c.admissions.reads.releaseSlot(admittedAt, reply != nil)
 		if reply == nil {
-			done(api.ReadResult{}, api.ErrUnavailable)
+			r.done(api.ReadResult{}, api.ErrUnavailable)
 			return
 		}
 		result := api.ReadResult{Version: reply.Version, Size: int(reply.Size)}
-		if !readserver.NeedsValue(&lookup, reply.Version) {
-			done(result, nil)
+		switch {
+		case !readserver.NeedsValue(&lookup, reply.Version):
+		case reply.Reference == nil:
+			result.Value = reply.Value
+		case r.request.DeferLargeValue:
+			result.FetchValue = func(age time.Duration, done func(api.ReadResult, error)) {
+				later := *r
+				later.operation.Deadline, later.done = c.getDeadline(ReadTimeout-age), done
+				later.fetchValue(reply)
+			}
+		default:
+			r.fetchValue(reply)
 			return
 		}
-		if result.Value = reply.Value; reply.Reference == nil {
-			done(result, nil)
-			return
-		}
-		fetchValue := func(operation pstore.Operation, done func(api.ReadResult, error)) {
-			c.objects.Get(operation, reply.Reference, func(value []byte, err error) {
-				switch {
-				case err == nil:
-					done(api.ReadResult{Version: reply.Version, Size: len(value), Value: value}, nil)
-				case restartCount > 0 && c.endpoint.Clock.Now() < operation.Deadline:
-					c.readValue(operation, request, restartCount-1, done)
-				default:
-					done(api.ReadResult{}, err)
-				}
-			})
-		}
-		if !request.DeferLargeValue {
-			fetchValue(operation, done)
-			return
-		}
-		result.FetchValue = func(age time.Duration, done func(api.ReadResult, error)) {
-			later := operation
-			later.Deadline = c.getDeadline(ReadTimeout - age)
-			fetchValue(later, done)
-		}
-		done(result, nil)
+		r.done(result, nil)
 	})
+}
+
+func (r *read) fetchValue(reply *wire.ReadReply) {
+	c := r.coordinator
+	startFetch := func(isAdmitted bool) {
+		if !isAdmitted {
+			r.done(api.ReadResult{}, api.ErrOverloaded)
+			return
+		}
+		c.objects.Get(r.operation, reply.Reference, func(value []byte, err error) {
+			switch {
+			case err == nil:
+				r.done(api.ReadResult{Version: reply.Version, Size: len(value), Value: value}, nil)
+			case r.restartCount < maxReadRestarts && c.endpoint.Clock.Now() < r.operation.Deadline && c.endpoint.TryRepeat():
+				r.restartCount++
+				r.lookUpKey(true)
+			default:
+				r.done(api.ReadResult{}, err)
+			}
+		})
+	}
+	if c.objects.NeedsFetch(reply.Reference) {
+		c.budgets.fetches.chargeClient(r.request.Origin.Client, float64(reply.Reference.Size), r.operation.Deadline, startFetch)
+	} else {
+		startFetch(true)
+	}
 }
 
 // CheckShard reports whether shard answers a read.

@@ -35,14 +35,16 @@ type write struct {
 
 // Write implements api.Operations.
 func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult, error)) {
-	if !c.writes.tryAdmit(c) {
+	class := c.admissions.selectWriteClass(len(request.Value))
+	admittedAt, isAdmitted := class.tryAdmit()
+	if !isAdmitted {
 		done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrOverloaded)
 		return
 	}
 	w := &write{
 		coordinator: c, request: request,
 		done: func(result api.WriteResult, err error) {
-			c.writes.release(c, err == nil)
+			class.releaseSlot(admittedAt, result.Outcome == api.OutcomeSaved || result.Outcome == api.OutcomeFailed)
 			done(result, err)
 		},
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout - request.Origin.Age)},
@@ -54,7 +56,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		w.abort(err)
 		return
 	}
-	if c.groups.IsShardDown(w.operation.Shard) {
+	if c.groups.IsShardUnwritable(w.operation.Shard) {
 		w.abort(api.ErrUnavailable)
 		return
 	}

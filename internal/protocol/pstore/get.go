@@ -95,6 +95,11 @@ func (s *Store) Get(operation Operation, reference *wire.Reference, done func([]
 	}, func() { completeFetch(nil, api.ErrUnavailable) })
 }
 
+// NeedsFetch reports whether Get would ask a holder: the object is neither cached nor being fetched.
+func (s *Store) NeedsFetch(reference *wire.Reference) bool {
+	return s.fetches[reference.Seed] == nil && s.cache.getObject(reference.Seed) == nil
+}
+
 // RestoreCopy makes sure that this node, which reference lists as a holder, has an intact, synced copy.
 func (s *Store) RestoreCopy(operation Operation, reference *wire.Reference, done func(isRestored bool)) {
 	key := getDiskKey(getObjectID(operation.Shard, reference))

@@ -21,10 +21,8 @@ type detector struct {
 	watched []*call
 }
 
-// SetRoster replaces the set of peers.
-func (e *Endpoint) SetRoster(nodes []wire.Node) {
-	e.detector.NodeCount = len(nodes)
-	e.Network.SetRoster(nodes)
+func (e *Endpoint) getLossTimeout() time.Duration {
+	return max(minLossTimeout, 3*e.RoundTrip.GetTimeout()) + maxRoundTripsPerReply*e.RoundTrip.GetBase()
 }
 
 func (e *Endpoint) watchCall(request *call) {
@@ -35,23 +33,30 @@ func (e *Endpoint) watchCall(request *call) {
 
 func (e *Endpoint) expireCalls(now time.Duration) {
 	d := &e.detector
-	sentBefore := now - max(minLossTimeout, 3*e.RoundTrip.GetTimeout()) - maxRoundTripsPerReply*e.RoundTrip.GetBase()
+	sentBefore := now - e.getLossTimeout()
 	for len(d.watched) > 0 && (d.watched[0].isAnswered || d.watched[0].sentAt < sentBefore) {
 		request := d.watched[0]
 		d.watched[0], d.watched = nil, d.watched[1:]
 		request.isWatched = false
-		if e.health.recordOutcome(now, request.to, !request.isAnswered); request.isAnswered {
+		if e.recordOutcome(now, request.to, !request.isAnswered); request.isAnswered {
 			continue
 		}
-		d.RecordLoss(request.to, request.sentAt)
-		// An impaired node's losses say nothing about its peers. Its suspicions would scatter its reads over
-		// members outside their time slots, at the cost of a barrier each.
-		if now < e.health.impairedUntil {
-			d.ClearSuspects()
+		if !request.isLossDeferred {
+			e.recordLoss(request)
 		}
 		if request.onReply == nil {
 			delete(e.calls, request.id)
 		}
+	}
+}
+
+func (e *Endpoint) recordLoss(request *call) {
+	// An impaired node's losses say nothing about its peers. Its suspicions would scatter its reads over
+	// members outside their time slots, at the cost of a barrier each.
+	if e.Clock.Now() < e.health.impairedUntil {
+		e.detector.ClearSuspects()
+	} else {
+		e.detector.RecordLoss(request.to, request.sentAt)
 	}
 }
 

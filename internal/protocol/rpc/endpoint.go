@@ -28,6 +28,7 @@ type Endpoint struct {
 	detector      detector
 	health        selfHealth
 	repeats       hedging.Limiter
+	activePeers   []wire.NodeID
 	clusterClock  clusterClock
 }
 
@@ -42,11 +43,13 @@ type call struct {
 	isAnswered bool
 	// isWatched is set while the detector waits for the reply.
 	isWatched bool
+	// isLossDeferred is set until another request of the race is answered. See Breaker.
+	isLossDeferred bool
 }
 
 // NewEndpoint draws a new incarnation for node self.
 func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
-	return &Endpoint{
+	e := &Endpoint{
 		Env:         environment,
 		Self:        self,
 		Incarnation: wire.Incarnation(environment.Random.Uint64() | 1),
@@ -58,6 +61,8 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		repeats:       hedging.Limiter{PerCall: repeatsPerCall, PerSecond: repeatsPerSecond, Capacity: maxRepeatBalance, Balance: maxRepeatBalance},
 		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
 	}
+	Handle(e, func(caller Caller, _ *wire.PingRequest) { caller.Reply(&wire.Acknowledgement{}) })
+	return e
 }
 
 // DrawDuration returns a uniform duration from zero to limit.

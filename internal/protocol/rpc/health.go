@@ -7,12 +7,13 @@ import (
 )
 
 const (
-	// A node is impaired if, of at least minPeerSample peers in one healthWindow, more than maxLossShare
-	// lost a request. An attack on other nodes loses an eighth, and a flood of this one 40% or more.
-	healthWindow  = 300 * time.Millisecond
-	minPeerSample = 12
-	maxLossShare  = 0.3
-	// impairedDuration is how long one such window counts, unless a better one follows.
+	// A node checks its health if, of at least minPeerSample peers in one healthWindow, more than maxLossShare lost a
+	// request. An attack on other nodes loses an eighth, and a flood of this one 40% or more.
+	healthWindow     = 300 * time.Millisecond
+	minPeerSample    = 12
+	maxLossShare     = 0.3
+	minCheckInterval = time.Second
+	// impairedDuration is how long a failed check counts, unless a better window or check follows.
 	impairedDuration = 4 * time.Second
 )
 
@@ -22,15 +23,20 @@ type selfHealth struct {
 	windowStart   time.Duration
 	isSampled     map[wire.NodeID]bool
 	lossCount     int
+	nextCheckAt   time.Duration
 	impairedUntil time.Duration
 }
 
 // recordOutcome must be called in the order in which the requests were sent, not in which they ended: a
 // reply comes sooner than a loss is detected.
-func (h *selfHealth) recordOutcome(now time.Duration, peer wire.NodeID, isLost bool) {
+func (e *Endpoint) recordOutcome(now time.Duration, peer wire.NodeID, isLost bool) {
+	h := &e.health
 	if now-h.windowStart >= healthWindow && len(h.isSampled) >= minPeerSample {
-		if h.impairedUntil = 0; float64(h.lossCount) > maxLossShare*float64(len(h.isSampled)) {
-			h.impairedUntil = now + impairedDuration
+		if float64(h.lossCount) <= maxLossShare*float64(len(h.isSampled)) {
+			h.impairedUntil = 0
+		} else if now >= h.nextCheckAt {
+			h.nextCheckAt = now + minCheckInterval
+			e.checkHealth()
 		}
 		clear(h.isSampled)
 		h.windowStart, h.lossCount = now, 0
@@ -40,6 +46,17 @@ func (h *selfHealth) recordOutcome(now time.Duration, peer wire.NodeID, isLost b
 			h.lossCount++
 		}
 	}
+}
+
+// checkHealth pings random peers. The peers that requests go to are a biased sample: a shard that is down attracts
+// hedges to all of its members.
+func (e *Endpoint) checkHealth() {
+	surveySize, replyCount := e.GetSurveySize(), 0
+	e.StartSurvey(&wire.PingRequest{}, func(wire.Value) { replyCount++ }, func() {
+		if e.health.impairedUntil = 0; float64(surveySize-replyCount) > maxLossShare*float64(surveySize) {
+			e.health.impairedUntil = e.Clock.Now() + impairedDuration
+		}
+	})
 }
 
 // IsImpaired reports that this node loses requests to many peers, so it is flooded, cut off or overloaded.

@@ -26,10 +26,14 @@ var schedule = hedging.Schedule{EarlyRoundCount: 2, Growth: 1.5, MaxDelay: 250 *
 type Race struct {
 	Class wire.Class
 	// Latency receives the samples, and gives the first hedge delay. If it is nil, Delay does, and a
-	// missing reply raises no suspicion, and the node's hedge budget does not apply.
+	// missing reply raises no suspicion, and the node's repeat budget does not apply.
 	Latency  *hedging.Latency
 	Delay    time.Duration
 	Deadline time.Duration
+	// GetTransferTime, unless nil, is added to Delay while the round runs, so that a race does not hedge into a full link.
+	GetTransferTime func() time.Duration
+	// Breaker, unless nil, is shared by the races to one target. Finish then means that the target has answered.
+	Breaker *Breaker
 	// RunRound sends the requests of a round. The first round is 0.
 	RunRound func(round int)
 	// OnTimeout, unless nil, runs at the deadline, after the race has finished.
@@ -38,6 +42,7 @@ type Race struct {
 	endpoint       *Endpoint
 	timer          env.Timer
 	calls          []*call
+	startedAt      time.Duration
 	roundStartedAt time.Duration
 	roundCount     int
 	retryCount     int
@@ -46,9 +51,12 @@ type Race struct {
 
 // StartRace runs the first round of race.
 func (e *Endpoint) StartRace(race *Race) {
-	race.endpoint = e
+	race.endpoint, race.startedAt = e, e.Clock.Now()
 	if race.Latency != nil {
 		race.Delay = race.Latency.GetTimeout()
+	}
+	if race.Breaker != nil {
+		race.Breaker.recordStart(race)
 	}
 	race.startRound()
 }
@@ -57,7 +65,10 @@ func (r *Race) startRound() {
 	clock := r.endpoint.Clock
 	remaining := r.Deadline - clock.Now()
 	if remaining <= 0 {
-		r.Finish()
+		r.Cancel()
+		if r.Breaker != nil {
+			r.Breaker.recordTimeout(r)
+		}
 		if r.OnTimeout != nil {
 			r.OnTimeout()
 		}
@@ -70,17 +81,24 @@ func (r *Race) startRound() {
 }
 
 func (r *Race) startHedge() {
-	if clock := r.endpoint.Clock; r.Latency != nil {
-		now := clock.Now()
-		wait := min(r.roundStartedAt+unbudgetedHedgeDelay, r.Deadline) - now
-		if wait > 0 && !r.allowsRepeat() {
-			r.timer = clock.RunAfter(min(wait, 2*r.Delay), r.startHedge)
-			return
-		}
+	var minDuration time.Duration
+	if r.GetTransferTime != nil {
+		minDuration = r.Delay + r.GetTransferTime()
+	} else if !r.allowsRepeat() {
+		minDuration = unbudgetedHedgeDelay
+	}
+	clock := r.endpoint.Clock
+	if wait := min(r.roundStartedAt+minDuration, r.Deadline) - clock.Now(); wait > 0 {
+		r.timer = clock.RunAfter(min(wait, 2*r.Delay), r.startHedge)
+		return
+	}
+	if r.Latency != nil {
 		r.endpoint.Counters.Hedges++
 	}
 	r.startRound()
 }
+
+func (r *Race) isBreakerOpen() bool { return r.Breaker != nil && r.Breaker.isOpen }
 
 // allowsRepeat reserves half of the budget for the first repeat of each race.
 func (r *Race) allowsRepeat() bool {
@@ -88,7 +106,14 @@ func (r *Race) allowsRepeat() bool {
 	if r.roundCount > 1 {
 		reserve = maxRepeatBalance / 2
 	}
-	return r.endpoint.repeats.AllowsRepeat(r.endpoint.Clock.Now(), reserve)
+	return r.Latency == nil || !r.isBreakerOpen() && r.endpoint.repeats.AllowsRepeat(r.endpoint.Clock.Now(), reserve)
+}
+
+// TryRepeat charges the repeat budget for the restart of a whole operation, if its balance allows that.
+func (e *Endpoint) TryRepeat() bool {
+	isAllowed := e.repeats.AllowsRepeat(e.Clock.Now(), 0)
+	e.repeats.RecordRepeat()
+	return isAllowed
 }
 
 // Call sends body to a node. onReply runs at most once, and not after the race has finished.
@@ -105,17 +130,27 @@ func (r *Race) startCall(request *call, body wire.Value) {
 	if r.isFinished {
 		return
 	}
-	if request.latency != nil && r.roundCount == 1 {
+	request.isLossDeferred = r.Breaker != nil && request.latency != nil && request.to != r.endpoint.Self
+	switch {
+	case request.latency == nil || r.isBreakerOpen():
+	case r.roundCount == 1:
 		r.endpoint.repeats.RecordCall()
-	} else if request.latency != nil {
+	default:
 		r.endpoint.repeats.RecordRepeat()
 	}
 	r.calls = append(r.calls, request)
 	r.endpoint.startCall(request, r.Class, r.Deadline, body)
 }
 
-// Retry starts the next round now, unless the race has retried too often. Then the schedule starts it.
+// Retry starts the next round now if the repeat budget pays for it. Otherwise the schedule starts it.
 func (r *Race) Retry() {
+	if r.allowsRepeat() {
+		r.FollowRedirect()
+	}
+}
+
+// FollowRedirect is Retry for a reply that has named a better target, so it does not wait for the budget.
+func (r *Race) FollowRedirect() {
 	if !r.isFinished && r.retryCount < maxImmediateRetries {
 		r.retryCount++
 		r.timer.Stop()
@@ -125,6 +160,20 @@ func (r *Race) Retry() {
 
 // Finish ends the race. It may be called more than once, and on a nil race.
 func (r *Race) Finish() {
+	if r.IsRunning() && r.Breaker != nil {
+		r.Breaker.RecordAnswer(r.endpoint.Clock.Now())
+		for _, request := range r.calls {
+			if request.isLossDeferred && !request.isWatched && !request.isAnswered {
+				r.endpoint.recordLoss(request)
+			}
+			request.isLossDeferred = false
+		}
+	}
+	r.Cancel()
+}
+
+// Cancel is Finish for a race whose target has not answered.
+func (r *Race) Cancel() {
 	if !r.IsRunning() {
 		return
 	}

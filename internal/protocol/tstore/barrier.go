@@ -51,7 +51,7 @@ func (g *group) startBarrier(readers []Reader) {
 	}
 	b.race = rpc.Race{
 		Class: wire.ClassRead, Latency: &g.endpoint.RoundTrip, Deadline: g.endpoint.Clock.Now() + barrierTimeout,
-		RunRound: b.runRound, OnTimeout: b.fail,
+		RunRound: b.runRound, OnTimeout: b.fail, Breaker: &g.reads.breaker,
 	}
 	g.endpoint.Counters.Barriers++
 	g.recordBatchSize(len(readers))
@@ -68,6 +68,7 @@ func (b *barrier) finish() {
 
 func (b *barrier) fail() {
 	g, readers := b.group, b.readers
+	b.race.Cancel()
 	b.finish()
 	_, refusal := g.store.findActiveGroup(g.address)
 	if refusal == nil {

@@ -22,8 +22,6 @@ const (
 	maxLocalGroupSize = 7
 	// relayRoundCount is the number of relays that a read tries before it goes to a member.
 	relayRoundCount = 2
-	// minBreakerTimeout is the shortest unanswered read that opens a shard's breaker.
-	minBreakerTimeout = time.Second
 	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
 	slowCallDelay = 150 * time.Millisecond
 )
@@ -38,17 +36,14 @@ type Client struct {
 	directory *directory.Directory
 	// leaders holds the last leader that was heard of for each shard.
 	leaders         map[wire.ShardID]leaderHint
-	breakers        []breaker
+	breakers        []shardBreakers
 	readLatency     hedging.Latency
 	proposalLatency hedging.Latency
 }
 
-// breaker lets only one read at a time wait for a shard that left the last one unanswered. The others fail
-// at once, so a lost shard does not tie up connections and the hedge budget of the healthy ones.
-type breaker struct {
-	answeredAt time.Duration
-	isOpen     bool
-	probe      *rpc.Race
+// shardBreakers are separate, because a shard without a leader still serves reads.
+type shardBreakers struct {
+	reads, proposals rpc.Breaker
 }
 
 type leaderHint struct {
@@ -61,7 +56,7 @@ func NewClient(store *Store) *Client {
 	return &Client{
 		GetReceipts: func(wire.ShardID) ([]wire.Receipt, func()) { return nil, func() {} },
 		store:       store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
-		breakers:        make([]breaker, store.directory.GetShardCount()+1),
+		breakers:        make([]shardBreakers, store.directory.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: 65 * time.Millisecond, Maximum: 600 * time.Millisecond, DeviationCount: 4},
 		proposalLatency: hedging.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond, DeviationCount: 4},
 	}
@@ -110,29 +105,22 @@ func (c *Client) CallMember(request MemberCall) {
 		RunRound: call.runRound, OnTimeout: func() { request.Done(nil) },
 	}
 	if request.Class == wire.ClassRead {
-		b, startedAt := &c.breakers[request.Shard], c.endpoint.Clock.Now()
 		if c.IsShardDown(request.Shard) {
 			request.Done(nil)
 			return
 		}
-		if b.isOpen {
-			b.probe = &call.race
-		}
-		call.race.Latency = &c.readLatency
-		call.race.OnTimeout = func() {
-			b.isOpen = b.answeredAt < startedAt && request.Deadline-startedAt >= minBreakerTimeout && !c.endpoint.IsImpaired()
-			request.Done(nil)
-		}
+		call.race.Latency, call.race.Breaker = &c.readLatency, &c.breakers[request.Shard].reads
 	}
 	c.endpoint.StartRace(&call.race)
 }
 
-// GetReadLatency returns how long members have lately taken to answer this node's reads.
-func (c *Client) GetReadLatency() time.Duration { return c.readLatency.GetMean() }
+// IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it. Further requests
+// fail at once, so that they do not take the connections and the admission slots of healthy shards.
+func (c *Client) IsShardDown(shard wire.ShardID) bool { return c.breakers[shard].reads.IsProbing() }
 
-// IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it.
-func (c *Client) IsShardDown(shard wire.ShardID) bool {
-	return c.breakers[shard].isOpen && c.breakers[shard].probe.IsRunning()
+// IsShardUnwritable is IsShardDown for reads or proposals.
+func (c *Client) IsShardUnwritable(shard wire.ShardID) bool {
+	return c.IsShardDown(shard) || c.breakers[shard].proposals.IsProbing()
 }
 
 func (c *Client) getSlot() uint64 {
@@ -199,23 +187,25 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, i
 	request := call.BuildRequest(group, isForRelay)
 	if request == nil {
 		if call.race.IsRunning() {
-			call.race.Finish()
+			call.race.Cancel()
 			call.Done(nil)
 		}
 		return
 	}
 	call.race.Call(node, request, func(reply wire.Value) {
 		refusal, isRefusal := reply.(*wire.Refusal)
-		if !isRefusal || refusal.Reason == wire.RefusalMissingCopy {
-			call.client.breakers[call.Shard] = breaker{answeredAt: call.client.endpoint.Clock.Now()}
-		}
 		if !isRefusal {
 			call.race.Finish()
 			call.Done(reply)
 			return
 		}
-		call.client.directory.Learn(refusal.Descriptor, node)
-		if refusal.Reason != wire.RefusalOverloaded {
+		c := call.client
+		if c.directory.Learn(refusal.Descriptor, node); refusal.Reason == wire.RefusalMissingCopy {
+			c.breakers[call.Shard].reads.RecordAnswer(c.endpoint.Clock.Now())
+		}
+		if c.directory.GetDescriptor(call.Shard).Group != group {
+			call.race.FollowRedirect()
+		} else if refusal.Reason != wire.RefusalOverloaded {
 			call.race.Retry()
 		}
 	})
@@ -251,7 +241,7 @@ func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	receipts, onCommitted := c.GetReceipts(shard)
 	command.Nonce, command.Receipts = c.endpoint.Random.Uint64()|1, receipts
-	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Deadline: deadline}
+	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
 	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, isLeaderUnresponsive bool) {
 		request := &wire.ProposeRequest{Group: descriptor.Group, Command: command, IsLeaderUnresponsive: isLeaderUnresponsive}
@@ -270,7 +260,7 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 					c.leaders[shard] = leaderHint{descriptor.Group.Epoch, *reply.Leader}
 				}
 				if hasNewLeader || current.Group != descriptor.Group || reply.Reason == wire.RefusalRecovering {
-					race.Retry()
+					race.FollowRedirect()
 				}
 			}
 		})

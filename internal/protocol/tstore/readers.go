@@ -28,6 +28,7 @@ type Reader struct {
 
 type readState struct {
 	batcher      rpc.Batcher[Reader]
+	breaker      rpc.Breaker
 	readerCount  int
 	readerCounts map[wire.NodeID]int
 	// blocked holds the barriers that have a majority, and readers that wait for an entry, oldest first.

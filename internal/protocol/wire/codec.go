@@ -110,6 +110,7 @@ var messageTypes = []Value{
 	new(DiagnosisRequest), new(Diagnosis),
 	new(ClockRequest), new(ClockReply),
 	new(LeaseRequest), new(LeaseReply),
+	new(PingRequest), new(DemandRequest), new(Demand),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

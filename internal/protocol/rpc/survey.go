@@ -1,0 +1,43 @@
+package rpc
+
+import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+
+// maxSurveySize does not depend on the size of the cluster.
+const maxSurveySize = 24
+
+// SetRoster replaces the set of peers.
+func (e *Endpoint) SetRoster(nodes []wire.Node) {
+	e.detector.NodeCount, e.activePeers = len(nodes), e.activePeers[:0]
+	for index := range nodes {
+		if node := &nodes[index]; node.ID != e.Self && !node.IsDraining {
+			e.activePeers = append(e.activePeers, node.ID)
+		}
+	}
+	e.Network.SetRoster(nodes)
+}
+
+// GetSurveySize returns the number of peers that StartSurvey asks.
+func (e *Endpoint) GetSurveySize() int { return min(maxSurveySize, len(e.activePeers)) }
+
+// StartSurvey sends request once to a uniform sample of the peers that are not draining. done runs after the last reply,
+// or once the others count as lost.
+func (e *Endpoint) StartSurvey(request wire.Value, onReply func(wire.Value), done func()) {
+	timeout, pendingCount := e.getLossTimeout(), e.GetSurveySize()
+	race := &Race{Class: wire.ClassBackground, Delay: timeout, Deadline: e.Clock.Now() + timeout, OnTimeout: done}
+	handleReply := func(reply wire.Value) {
+		onReply(reply)
+		if pendingCount--; pendingCount == 0 {
+			race.Finish()
+			done()
+		}
+	}
+	race.RunRound = func(int) {
+		peers := e.activePeers
+		for index := range e.GetSurveySize() {
+			drawn := index + e.Random.IntN(len(peers)-index)
+			peers[index], peers[drawn] = peers[drawn], peers[index]
+			race.Poll(peers[index], request, handleReply)
+		}
+	}
+	e.StartRace(race)
+}
