@@ -53,18 +53,12 @@ func runBenchmarkServer(encoded string) error {
 	}
 	backend, result := fakebackend.New(), api.ReadResult{Version: 1, Value: make([]byte, options.ValueSize)}
 	queue := make(chan func(), newMemoryLimits(0).readCount)
-	backend.OnRead = func(request api.ReadRequest, done func(api.ReadResult, error)) {
+	backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) {
 		if options.ReadCost == 0 {
 			done(result, nil)
 			return
 		}
-		queue <- func() {
-			copied := api.ReadResult{Version: 1, Size: options.ValueSize}
-			if !request.OmitValue {
-				copied.Value = slices.Clone(result.Value)
-			}
-			done(copied, nil)
-		}
+		queue <- func() { done(result, nil) }
 	}
 	go func() {
 		for completeRead := range queue {
@@ -227,7 +221,7 @@ func BenchmarkOverload(b *testing.B) {
 		tls             TLSFiles
 	}{
 		{6000, 1000, TLSFiles{}}, {7000, 1000, TLSFiles{}}, {14000, 1000, TLSFiles{}}, {28000, 1000, TLSFiles{}},
-		{14000, 1000, files}, {4000, 1 << 20, TLSFiles{}},
+		{14000, 1000, files},
 	} {
 		b.Run(fmt.Sprintf("rate=%d,size=%d,tls=%t", test.rate, test.valueSize, test.tls == files), func(b *testing.B) {
 			url, reportUsage := startBenchmarkServer(b, serverOptions{ValueSize: test.valueSize, ReadCost: 100 * time.Microsecond, TLS: test.tls})

@@ -18,8 +18,7 @@ func (request *request) readBody(limit int) ([]byte, *publicapi.Problem) {
 	// The time that the client takes to send the body does not count against the timeout of the operation.
 	age := request.getAge()
 	defer func() { request.arrivedAt = time.Now().Add(-age) }()
-	request.connection.uploadCount.Add(1)
-	defer request.connection.uploadCount.Add(-1)
+	request.connection.hasUploaded.Store(true)
 	switch {
 	case request.hasInvalidLength:
 		err = errLengthMismatch

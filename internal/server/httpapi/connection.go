@@ -42,15 +42,15 @@ type connection struct {
 	index       int
 
 	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
-	requestCount, uploadCount, sendCount atomic.Int32
+	requestCount, sendCount atomic.Int32
 	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or
 	// when sendProgressSize was last completed. Both are relative to the table's creation.
 	idleSince, sendProgressAt atomic.Int64
 	sentSize, receivedSize    atomic.Int64
 	// handshakeDelay is how long the ClientHello waited for this node. It adds to the age of the first request.
-	handshakeDelay time.Duration
-	hasHandshake   bool
-	hasHadRequest  atomic.Bool
+	handshakeDelay             time.Duration
+	hasHandshake               bool
+	hasHadRequest, hasUploaded atomic.Bool
 	// hasUnreadInput makes Close linger. isDrainedByNetHTTP exempts the connection from startDrain.
 	hasUnreadInput, isDrainedByNetHTTP atomic.Bool
 	// onResponseSent belongs to the goroutine that serves the connection with fasthttp.
@@ -110,11 +110,11 @@ func (connection *connection) getIdleDuration(now time.Time) time.Duration {
 }
 
 // Read implements net.Conn. Input is what makes a connection's buffers grow, and HTTP/2 frames such as PING and
-// RST_STREAM cost memory and CPU time without reaching a handler. So HTTP/2 input needs admission too, unless it is
-// an upload that has been admitted.
+// RST_STREAM cost memory and CPU time without reaching a handler. So HTTP/2 input needs admission too, unless the
+// connection has carried an upload with a valid token.
 func (connection *connection) Read(buffer []byte) (int, error) {
 	count, err := connection.Conn.Read(buffer)
-	if connection.uploadCount.Load() > 0 || !addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize) {
+	if connection.hasUploaded.Load() || !addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize) {
 		return count, err
 	}
 	table := connection.table
