@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -54,7 +55,7 @@ func TestGroupsAndCopiesFollowRosterGrowth(t *testing.T) {
 	f.Genesis.Nodes = roster[:initialCount]
 	f.Restart(original...)
 	f.RunFor(5 * time.Second)
-	writes := f.putKeys(staticKeyCount, objectSize)
+	writes := f.putKeys(staticKeyCount, index.DefaultFreshValueSize+1)
 	load := &growthLoad{firstKey: staticKeyCount, nodeCount: initialCount}
 	load.scheduleOperations(f)
 	f.RunFor(time.Second)

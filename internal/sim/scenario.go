@@ -53,6 +53,11 @@ func drawScenario(seed uint64) scenario {
 		duration := drawn.Config.Settings.EpochDuration
 		drawn.Config.Settings.EpochDuration = drawElement(random, duration, 4*duration, 1000*duration)
 	}
+	if tuning := &drawn.Config.Tuning; simenv.DrawBool(random, 0.6) {
+		// Small groups take the write path of large ones.
+		tuning.LargeGroupSize, tuning.FreshValueSize, tuning.FreshBudget = 1, 400, drawElement(random, 1, 500, 2000)
+		drawn.Workload.ValueSizes = append(drawn.Workload.ValueSizes, tuning.FreshValueSize, tuning.FreshValueSize+1)
+	}
 	return drawn
 }
 

@@ -43,6 +43,7 @@ var clientActions = actionTable[*workload]{
 	{(*workload).startRepeatedPut, []int{0, 4}},
 	{(*workload).startDelete, []int{2, 10}},
 	{(*workload).startConditionalWrite, []int{0, 5, 20}},
+	{(*workload).startWriteBurst, []int{0, 2, 5}},
 	{(*workload).startImport, []int{0, 1, 3}},
 	{(*workload).startScan, []int{0, 1}},
 }
@@ -175,12 +176,31 @@ func (w *workload) startConditionalWrite() {
 	} else {
 		write = w.cluster.NewPut(w.drawKey(), w.drawValueSize())
 	}
+	w.addCondition(write)
+	w.startWrite(write, nil)
+}
+
+// startWriteBurst makes writes of one key overlap, so that a relay merges them.
+func (w *workload) startWriteBurst() {
+	key := w.drawDeletableKey()
+	for range 3 + w.random.IntN(2) {
+		write := w.cluster.NewPut(key, w.drawValueSize())
+		if simenv.DrawBool(w.random, 0.2) {
+			write = w.cluster.NewDelete(key)
+		}
+		if simenv.DrawBool(w.random, 0.5) {
+			w.addCondition(write)
+		}
+		w.startWrite(write, nil)
+	}
+}
+
+func (w *workload) addCondition(write *Write) {
 	if version := w.lastVersions[write.operation.Key]; version != 0 && simenv.DrawBool(w.random, 0.75) {
 		write.RequireVersion(version)
 	} else {
 		write.RequireAbsence()
 	}
-	w.startWrite(write, nil)
 }
 
 // startWrite drives write until it is settled or expired, or the client gives up. onSaved may be nil.

@@ -25,6 +25,9 @@ const (
 type Config struct {
 	// InlineValueSize is the largest value that is stored inside its record.
 	InlineValueSize int
+	// From LargeGroupSize members, writes go through a relay, and values up to FreshValueSize go in the log.
+	LargeGroupSize int
+	FreshValueSize int
 }
 
 // Coordinator is one node's entry point for requests.
@@ -39,6 +42,7 @@ type Coordinator struct {
 	admissions admissions
 	budgets    forwardingBudgets
 	refresher  refresher
+	relay      writeRelay
 }
 
 // New returns the coordinator of a node.
@@ -48,6 +52,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		admissions: newAdmissions(endpoint), budgets: newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
 	c.initializeRefresher()
+	c.relay.queues = map[string]*keyQueue{}
+	rpc.Handle(endpoint, c.handleRelayWrite)
 	return c
 }
 

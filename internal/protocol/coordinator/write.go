@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -95,14 +96,28 @@ func (w *write) authorize() {
 	})
 }
 
+func (c *Coordinator) hasLargeGroups() bool {
+	return c.directory.Catalog.Roster.GroupSize >= c.config.LargeGroupSize
+}
+
+// getMaxLoggedValueSize returns the size of the largest value that a write stores in its record. The log accepts values
+// on full disks, so a node that is short of space leaves the decision to the holders.
+func (c *Coordinator) getMaxLoggedValueSize() int {
+	if c.hasLargeGroups() && c.endpoint.Disk.GetSpaceLevel() == env.SpaceSufficient {
+		return c.config.FreshValueSize
+	}
+	return c.config.InlineValueSize
+}
+
 func (w *write) storeValue() {
 	c, record := w.coordinator, &w.command.Record
 	switch {
 	case w.request.IsDelete || record.Value != nil:
-	case len(w.request.Value) <= c.config.InlineValueSize:
+	case len(w.request.Value) <= c.getMaxLoggedValueSize():
 		record.Inline = w.request.Value
 	default:
-		c.objects.Put(w.operation, record.Key, w.request.Value, func(reference *wire.Reference, err error) {
+		// The name includes the write ID, so the versions of a key have different roots.
+		c.objects.Put(w.operation, record.Key+string(w.request.ID[:]), w.request.Value, func(reference *wire.Reference, err error) {
 			if record.Value = reference; err != nil {
 				w.abort(err)
 			} else {
@@ -147,7 +162,11 @@ func (w *write) propose() {
 	c, command := w.coordinator, w.command
 	command.Fingerprint, w.hasProposed = w.computeFingerprint(), true
 	proposal := wire.Command{Write: &command, Token: wire.GetTokenTag(w.request.TokenHash)}
-	c.groups.Propose(w.operation.Shard, wire.ClassWrite, proposal, w.operation.Deadline, func(result wire.Result, err error) {
+	propose := c.groups.Propose
+	if w.restartCount == 0 && c.hasLargeGroups() {
+		propose = c.proposeThroughRelay
+	}
+	propose(w.operation.Shard, wire.ClassWrite, proposal, w.operation.Deadline, func(result wire.Result, err error) {
 		if w.restartCount++; err != nil || w.restartCount > maxWriteRestarts {
 			w.abort(api.ErrUnavailable)
 			return

@@ -40,6 +40,9 @@ type Tuning struct {
 	PageSize        int
 	RecentBudget    int
 	InlineValueSize int
+	LargeGroupSize  int
+	FreshValueSize  int
+	FreshBudget     int
 	CompactionBytes int
 	DeletionDelay   time.Duration
 	ResultRetention time.Duration
@@ -52,6 +55,7 @@ const (
 	defaultDeletionDelay   = 5 * time.Second
 	stragglerTimeout       = 200 * time.Millisecond
 	defaultWatermarkWindow = 16
+	defaultLargeGroupSize  = 8
 )
 
 // Node is one process start of one node.
@@ -101,9 +105,13 @@ func New(environment env.Env, config Config) (*Node, error) {
 	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}
 	readServer := readserver.New(endpoint, shards, objects, store, groups, readserver.Config{HotShardRate: tuning.HotShardRate})
-	n.Coordinator = coordinator.New(endpoint, shards, objects, readServer, groups, coordinator.Config{InlineValueSize: inlineValueSize})
+	n.Coordinator = coordinator.New(endpoint, shards, objects, readServer, groups, coordinator.Config{
+		InlineValueSize: inlineValueSize, LargeGroupSize: cmp.Or(tuning.LargeGroupSize, defaultLargeGroupSize),
+		FreshValueSize: cmp.Or(tuning.FreshValueSize, index.DefaultFreshValueSize),
+	})
 	n.maintainer = maintenance.New(endpoint, shards, objects, store, groups, maintenance.Config{
 		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
+		FreshBudget: cmp.Or(tuning.FreshBudget, index.DefaultFreshBudget),
 	})
 	groups.GetReceipts = objects.GetReceipts
 	readServer.OnPagedRead = n.maintainer.CountPagedRead

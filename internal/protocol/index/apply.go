@@ -22,8 +22,8 @@ const MaxCatalogSize = 48 << 20
 type Effect struct {
 	Nonce  uint64
 	Result wire.Result
-	// Superseded, unless nil, is a value that no state from now on refers to as current.
-	Superseded *wire.Reference
+	// Superseded holds the values that no state from now on refers to as current.
+	Superseded []*wire.Reference
 }
 
 // Apply applies the committed entry after s.Applied. It is deterministic, and total: an entry that it
@@ -42,11 +42,14 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	s.applyPageCopies(command.PageCopies)
 	switch {
 	case command.Write != nil:
-		effect.Result, effect.Superseded = s.applyWrite(command.Write, command.Token)
+		s.applyWrites(command, &effect)
+		return effect
+	case command.Settlement != nil:
+		effect.Result = s.applySettlement(command.Settlement, &effect)
 	case command.Cancel != nil:
 		effect.Result = s.applyCancel(command.Cancel, command.Token)
 	case command.Swap != nil:
-		effect.Result.Status = s.applySwapOnce(command.Swap, command.Token)
+		effect.Result.Status = s.applySwapOnce(command.Swap, command.Token, &effect)
 	case command.Floors != nil:
 		s.applyFloors(command.Floors)
 	case command.Catalog != nil:
@@ -54,9 +57,7 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	case command.Seal != nil:
 		effect.Result.Status = s.applySeal(command.Seal)
 	}
-	if command.Token != 0 {
-		s.chargeToken(command.Token, resultCount, recentSize)
-	}
+	s.chargeToken(command.Token, resultCount, recentSize)
 	return effect
 }
 
@@ -82,48 +83,6 @@ func (s *State) recordResult(record wire.WriteRecord) wire.Result {
 
 func getResult(record wire.WriteRecord) wire.Result {
 	return wire.Result{Status: record.Status, Version: record.Version}
-}
-
-func (s *State) applyWrite(write *wire.Write, token wire.TokenTag) (wire.Result, *wire.Reference) {
-	// This precedes the write ID, so that a revoked token cannot read a recorded result.
-	if write.CatalogVersion < s.Floors.CatalogVersion {
-		return wire.Result{Status: wire.StatusCatalogOutdated}, nil
-	}
-	record := write.Record
-	outcome := wire.WriteRecord{ID: scopeWriteID(write.ID, record.Key), Fingerprint: write.Fingerprint}
-	if recorded, isSettled := s.findResult(outcome.ID); isSettled {
-		hasFingerprint := recorded.Status == wire.StatusApplied || recorded.Status == wire.StatusPreconditionFailed
-		if hasFingerprint && recorded.Fingerprint != write.Fingerprint {
-			return wire.Result{Status: wire.StatusIDReused}, nil
-		}
-		return getResult(recorded), nil
-	}
-	switch {
-	case s.IsRestoring():
-		return wire.Result{Status: wire.StatusRestoring}, nil
-	case record.Value != nil && record.Value.Epoch < s.Watermark:
-		return wire.Result{Status: wire.StatusBelowWatermark}, nil
-	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.hasRoomForResult(token):
-		return wire.Result{Status: wire.StatusFull}, nil
-	}
-	if !write.Condition.IsUnconditional() {
-		current := write.PageVersion
-		if recent := s.FindRecent(record.Key); recent != nil {
-			current = recent.GetLiveVersion()
-		} else if s.FindPage(record.Key).Object.Seed != write.PageSeed {
-			return wire.Result{Status: wire.StatusOutdated}, nil
-		}
-		if !write.Condition.Accepts(current) {
-			outcome.Status = wire.StatusPreconditionFailed
-			return s.recordResult(outcome), record.Value
-		}
-	}
-	s.Floors.Version++
-	record.Version, outcome.Version = s.Floors.Version, s.Floors.Version
-	if previous := s.storeRecord(&record); previous != nil {
-		return s.recordResult(outcome), previous.Value
-	}
-	return s.recordResult(outcome), nil
 }
 
 func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Result {
@@ -184,12 +143,12 @@ func (s *State) applyFloors(floors *wire.Floors) {
 
 // applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
 // so a duplicate of a swap that was applied must never look rejected, nor the reverse.
-func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag) wire.Status {
+func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effect) wire.Status {
 	if len(swap.NewPages) == 0 || len(swap.OldSeeds) == 0 {
 		return wire.StatusMalformed
 	}
 	if len(swap.ImportedKeys) == 0 {
-		return s.applySwap(swap)
+		return s.applySwap(swap, effect)
 	}
 	swapID := scopeWriteID(swap.ImportID, string(swap.NewPages[0].Object.Seed[:]))
 	for _, id := range []wire.WriteID{swapID, scopeWriteID(swap.ImportID, "")} {
@@ -201,11 +160,11 @@ func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag) wire.Status 
 	if token != 0 && !s.hasRoomForResult(token) {
 		return wire.StatusFull
 	}
-	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap)}).Status
+	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap, effect)}).Status
 }
 
 // applySwap replaces pages. A seed never returns to the table, so equal seeds mean an equal key range.
-func (s *State) applySwap(swap *wire.Swap) wire.Status {
+func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 	start := swap.NewPages[0].Start
 	oldPages, end := s.GetPageRun(start, len(swap.OldSeeds))
 	if len(oldPages) == 0 || oldPages[0].Start != start {
@@ -240,7 +199,9 @@ func (s *State) applySwap(swap *wire.Swap) wire.Status {
 		return wire.StatusOutdated
 	}
 	for _, record := range merged {
-		s.deleteRecord(record)
+		if s.deleteRecord(record); record.Value != nil && slices.Contains(swap.FreshVersions, record.Version) {
+			effect.addSuperseded(record)
+		}
 	}
 	for _, page := range oldPages {
 		s.deletePage(&page)

@@ -107,7 +107,7 @@ func (r *modelRun) applyWrite(write *wire.Write, isCancelled bool) {
 			r.versions[key] = 0
 		}
 	}
-	if r.results[write.ID] = expected; result != expected {
+	if r.results[write.ID] = expected; result.Status != expected.Status || result.Version != expected.Version {
 		r.t.Fatalf("result of %+v = %+v, expected %+v", write, result, expected)
 	}
 }

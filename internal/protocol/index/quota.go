@@ -61,8 +61,11 @@ func (s *State) hasRoomForResult(token wire.TokenTag) bool {
 	return s.resultQuota.hasRoom(token, s.results.Len(), MaxResultCount)
 }
 
-// chargeToken charges token with the growth from oldResultCount and oldRecentSize.
+// chargeToken charges token, unless it is zero, with the growth from oldResultCount and oldRecentSize.
 func (s *State) chargeToken(token wire.TokenTag, oldResultCount, oldRecentSize int) {
+	if token == 0 {
+		return
+	}
 	s.resultQuota = s.resultQuota.addCharge(token, oldResultCount, s.results.Len(), MaxResultCount)
 	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recentSize, MaxRecentSize)
 }

@@ -30,6 +30,7 @@ type State struct {
 	recent      *btree.Map[string, *wire.Record]
 	results     *btree.BTreeG[wire.WriteRecord]
 	recentSize  int
+	freshSize   int
 	resultQuota quota
 	recentQuota quota
 	receipts    []uint64
@@ -168,9 +169,11 @@ func (s *State) GetResultCount() int { return s.results.Len() }
 func (s *State) storeRecord(record *wire.Record) *wire.Record {
 	previous, isReplaced := s.recent.Set(record.Key, record)
 	s.recentSize += GetRecordSize(record)
+	s.freshSize += GetFreshValueSize(record)
 	s.itemHashSum += s.hashItem(record)
 	if isReplaced {
 		s.recentSize -= GetRecordSize(previous)
+		s.freshSize -= GetFreshValueSize(previous)
 		s.itemHashSum -= s.hashItem(previous)
 	}
 	return previous
@@ -179,6 +182,7 @@ func (s *State) storeRecord(record *wire.Record) *wire.Record {
 func (s *State) deleteRecord(record *wire.Record) {
 	s.recent.Delete(record.Key)
 	s.recentSize -= GetRecordSize(record)
+	s.freshSize -= GetFreshValueSize(record)
 	s.itemHashSum -= s.hashItem(record)
 }
 

@@ -16,7 +16,8 @@ type Range struct {
 	// End is the first key after the range, or empty if there is none.
 	End         string
 	RecentCount int
-	RecentSize  int
+	// RecentSize excludes fresh values.
+	RecentSize int
 	// TombstoneCount is how many of RecentCount are deletions.
 	TombstoneCount int
 	// OldestEpoch and OldestPlacedAt are the minimums over the objects that the range refers to.
@@ -52,7 +53,7 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 		if record.IsTombstone {
 			current.TombstoneCount++
 		}
-		current.RecentSize += GetRecordSize(record)
+		current.RecentSize += GetRecordSize(record) - GetFreshValueSize(record)
 		if record.Value != nil {
 			current.OldestEpoch = min(current.OldestEpoch, record.Value.Epoch)
 			current.OldestPlacedAt = min(current.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))

@@ -35,6 +35,8 @@ type Config struct {
 	InlineValueSize int
 	// RecentBudget, unless zero, replaces the size of recent at which a leader flushes.
 	RecentBudget int
+	// FreshBudget is the size of the fresh values in recent at which a leader settles the oldest.
+	FreshBudget int
 }
 
 // Maintainer schedules the rewrites of the shards that this node leads, and runs rewrites for any leader.
@@ -84,6 +86,8 @@ type rewrite struct {
 	token wire.TokenTag
 	// freesSpace reports that the records from recent are smaller than the values that they replace.
 	freesSpace bool
+	// copyFailureCount counts the failed gets and puts of a relocation.
+	copyFailureCount int
 	// relocated holds the new copies of values, which are garbage if the swap is never proposed.
 	relocated []*wire.Reference
 }
@@ -92,6 +96,11 @@ func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 	m.objects.LoadView(m.newOperation(view.Shard), view, func(records []wire.Record, replaced []*wire.Reference, err error) {
 		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{OldRevisionSum: index.SumRevisions(view.Pages), Version: view.Version}, parallelism: copyParallelism}
 		r.freesSpace = isSpaceFreed(view, replaced)
+		for _, record := range view.Records {
+			if index.GetFreshValueSize(&record) > 0 {
+				r.swap.FreshVersions = append(r.swap.FreshVersions, record.Version)
+			}
+		}
 		for index := range view.Pages {
 			r.swap.OldSeeds = append(r.swap.OldSeeds, view.Pages[index].Object.Seed)
 			r.superseded = append(r.superseded, &view.Pages[index].Object)
@@ -142,39 +151,27 @@ func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteReque
 	})
 }
 
-// relocateValues copies the values that were placed before a time under fresh seeds. A value that cannot
-// be copied now keeps its reference, so one blocked value does not expose the others.
-func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComplete bool)) {
-	const maxFailureCount = 2 * copyParallelism
-	m, bounds, failureCount := r.maintainer, r.maintainer.directory.GetPlacementBounds(), 0
-	rpc.RunParallel(len(r.records), r.parallelism, func(index int, done func(error)) {
-		record := &r.records[index]
-		if record.Value == nil || bounds.Correct(record.Value.PlacedAt) >= placedBefore || failureCount >= maxFailureCount {
-			done(nil)
-			return
-		}
-		finishCopy := func(reference *wire.Reference, err error) {
-			if err != nil {
-				failureCount++
-			} else {
-				r.superseded, record.Value = append(r.superseded, record.Value), reference
-				r.relocated = append(r.relocated, reference)
-			}
-			done(nil)
-		}
-		m.objects.Get(m.newOperation(r.view.Shard), record.Value, func(value []byte, err error) {
-			if err != nil {
-				finishCopy(nil, err)
-			} else {
-				m.objects.Put(m.newOperation(r.view.Shard), record.Key, value, finishCopy)
-			}
-		})
-	}, func(error) { done(failureCount == 0) })
+func (r *rewrite) newPutOperation() pstore.Operation {
+	operation := r.maintainer.newOperation(r.view.Shard)
+	operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace && len(r.swap.ImportedKeys) == 0
+	return operation
 }
 
-// commitPages stores the records as pages and proposes the swap. It deletes nothing unless the swap is
-// known to have committed: after a timeout or a rejection, another attempt of it may have won.
+// commitPages stores the fresh values of the records, and then calls swapPages.
 func (r *rewrite) commitPages(done func(error)) {
+	r.maintainer.storeInlineValues(r.newPutOperation, r.records, func(stored []*wire.Reference, err error) {
+		if r.relocated = append(r.relocated, stored...); err != nil {
+			r.maintainer.objects.DeleteLater(r.view.Shard, r.relocated...)
+			done(err)
+		} else {
+			r.swapPages(done)
+		}
+	})
+}
+
+// swapPages stores the records as pages and proposes the swap. It deletes nothing unless the swap is
+// known to have committed: after a timeout or a rejection, another attempt of it may have won.
+func (r *rewrite) swapPages(done func(error)) {
 	m, shard := r.maintainer, r.view.Shard
 	runs := index.SplitRecords(r.records, m.config.PageSize)
 	r.swap.NewPages = make([]wire.Page, len(runs))
@@ -184,14 +181,10 @@ func (r *rewrite) commitPages(done func(error)) {
 			previous := runs[run-1]
 			page.Start = index.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
 		}
-		operation := m.newOperation(shard)
-		operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace && len(r.swap.ImportedKeys) == 0
-		m.storePage(operation, page, runs[run], done)
+		m.storePage(r.newPutOperation(), page, runs[run], done)
 	}, func(err error) {
 		if err != nil {
-			for _, reference := range r.relocated {
-				m.objects.DeleteLater(shard, reference)
-			}
+			m.objects.DeleteLater(shard, r.relocated...)
 			done(err)
 			return
 		}
@@ -207,9 +200,7 @@ func (r *rewrite) commitPages(done func(error)) {
 			case result.Status != wire.StatusApplied:
 				err = errSwapRejected
 			default:
-				for _, reference := range r.superseded {
-					m.objects.DeleteLater(shard, reference)
-				}
+				m.objects.DeleteLater(shard, r.superseded...)
 			}
 			done(err)
 		})

@@ -37,6 +37,8 @@ type schedule struct {
 	relocationCount int
 	flushQueue      []index.Range
 	nextFlushPlanAt time.Duration
+	// nextSettlementAt is the maximum duration while a settlement is running.
+	nextSettlementAt time.Duration
 	// scanCredit and priorityCredit count the relocations that the rate limits allow now.
 	scanCredit     float64
 	priorityCredit float64
@@ -77,6 +79,7 @@ func (m *Maintainer) Schedule(state *index.State) {
 		m.scheduleRelocations(s, state)
 	}
 	m.scheduleRepairs(s, state)
+	m.scheduleSettlement(s, state)
 }
 
 func (m *Maintainer) scheduleIfLeader(shard wire.ShardID) {
@@ -111,7 +114,7 @@ func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Dur
 // scheduleFlushes flushes the fullest pages while recent is over its budget.
 func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 	now, budget := m.endpoint.Clock.Now(), m.getRecentBudget(state)
-	if len(s.flushQueue) == 0 && s.flushCount < maxFlushJobs && state.GetRecentSize() > budget && now >= s.nextFlushPlanAt {
+	if len(s.flushQueue) == 0 && s.flushCount < maxFlushJobs && state.GetRecentSize()-state.GetFreshSize() > budget && now >= s.nextFlushPlanAt {
 		s.nextFlushPlanAt = now + planInterval
 		ranges := m.getIdleRanges(s, state, now)
 		slices.SortStableFunc(ranges, func(first, second index.Range) int { return second.RecentSize - first.RecentSize })

@@ -31,10 +31,12 @@ type collector struct {
 	storedCount int
 }
 
-// DeleteLater deletes the copies of a superseded object after a delay, so that reads in progress finish.
-func (s *Store) DeleteLater(shard wire.ShardID, reference *wire.Reference) {
-	s.storeDeletionIfFull(shard, reference)
-	s.queueCopyDeletions(shard, reference)
+// DeleteLater deletes the copies of superseded objects after a delay, so that reads in progress finish.
+func (s *Store) DeleteLater(shard wire.ShardID, references ...*wire.Reference) {
+	for _, reference := range references {
+		s.storeDeletionIfFull(shard, reference)
+		s.queueCopyDeletions(shard, reference)
+	}
 }
 
 func (s *Store) queueCopyDeletions(shard wire.ShardID, reference *wire.Reference) {

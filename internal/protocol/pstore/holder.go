@@ -15,7 +15,7 @@ func (s *Store) handlePut(caller rpc.Caller, request *wire.PutRequest) {
 		return
 	}
 	if s.directory.HasShard(request.Object.Shard) {
-		s.syncCopy(caller, request.Object, request.Data)
+		s.syncCopy(caller, request)
 	}
 }
 

@@ -52,6 +52,10 @@ type target struct {
 // Put stores data under a fresh seed, around the roots of name. It uses spares for nodes that are
 // suspected, unresponsive or overloaded, and the reference lists the holders that synced.
 func (s *Store) Put(operation Operation, name string, data []byte, done func(*wire.Reference, error)) {
+	s.startPut(operation, name, data, nil, done)
+}
+
+func (s *Store) startPut(operation Operation, name string, data []byte, siblings []wire.Sibling, done func(*wire.Reference, error)) {
 	roster, descriptor := s.directory.Catalog.Roster, s.directory.GetDescriptor(operation.Shard)
 	reference := &wire.Reference{
 		Digest: sha256.Sum256(data), Size: uint32(len(data)), Seed: s.DrawSeed(),
@@ -59,7 +63,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 	}
 	p := &put{
 		store: s, reference: reference, holderSet: roster.Holders, done: done,
-		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data, FreesSpace: operation.FreesSpace},
+		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data, FreesSpace: operation.FreesSpace, Siblings: siblings},
 		sequence:  roster.Order.NewHolderSequence(name, reference.Seed),
 		copyCount: roster.CopyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), roster.CopyCount),
 	}
@@ -67,7 +71,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 		Class: operation.Class, Deadline: operation.Deadline, RunRound: p.runRound,
 		OnTimeout: p.reportTimeout,
 	}
-	setHedgeDelay(&p.race, &s.putLatency, len(data)*p.copyCount)
+	setHedgeDelay(&p.race, &s.putLatency, p.request.Msgsize()*p.copyCount)
 	s.endpoint.StartRace(&p.race)
 }
 
@@ -189,5 +193,7 @@ func (p *put) finishIfStored() bool {
 }
 
 func (p *put) deleteUnlistedCopy(on *target) {
-	p.store.queueDeletion(on.node, wire.Deletion{Object: p.request.Object, Size: p.reference.Size, IsUnlisted: true})
+	p.request.VisitObjects(func(object wire.ObjectID, data []byte) {
+		p.store.queueDeletion(on.node, wire.Deletion{Object: object, Size: uint32(len(data)), IsUnlisted: true})
+	})
 }

@@ -87,20 +87,24 @@ func (s *Store) DropWaitingPuts(shard wire.ShardID) {
 	s.shards[shard].waitingPuts = nil
 }
 
-// syncCopy stores a copy, and replies with its receipt.
-func (s *Store) syncCopy(caller rpc.Caller, object wire.ObjectID, data []byte) {
-	switch state := &s.shards[object.Shard]; {
+// syncCopy stores the copies of request, and replies with one receipt.
+func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
+	switch state := &s.shards[request.Object.Shard]; {
 	case !state.isVerified && s.waitingPutCount >= maxWaitingPuts:
 		caller.Refuse(wire.RefusalOverloaded)
 	case !state.isVerified:
 		s.waitingPutCount++
-		if state.waitingPuts = append(state.waitingPuts, func() { s.syncCopy(caller, object, data) }); len(state.waitingPuts) == 1 {
-			s.OnUnverifiedPut(object.Shard)
+		if state.waitingPuts = append(state.waitingPuts, func() { s.syncCopy(caller, request) }); len(state.waitingPuts) == 1 {
+			s.OnUnverifiedPut(request.Object.Shard)
 		}
 	default:
 		state.Sequence++
 		reply := &wire.PutReply{Sequence: state.Sequence}
-		s.endpoint.Disk.Write([]env.Mutation{{Key: getDiskKey(object), Value: data}, state.getMutation()}, func() { caller.Reply(reply) })
+		var mutations []env.Mutation
+		request.VisitObjects(func(object wire.ObjectID, data []byte) {
+			mutations = append(mutations, env.Mutation{Key: getDiskKey(object), Value: data})
+		})
+		s.endpoint.Disk.Write(append(mutations, state.getMutation()), func() { caller.Reply(reply) })
 	}
 }
 

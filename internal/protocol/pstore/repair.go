@@ -57,7 +57,7 @@ func (s *Store) handleAddCopy(caller rpc.Caller, request *wire.AddCopyRequest) {
 		}
 		state := &s.shards[request.Shard]
 		state.AddedEpoch = max(state.AddedEpoch, request.Object.Epoch)
-		s.syncCopy(caller, getObjectID(request.Shard, &request.Object), data)
+		s.syncCopy(caller, &wire.PutRequest{Object: getObjectID(request.Shard, &request.Object), Data: data})
 	})
 }
 

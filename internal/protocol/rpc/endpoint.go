@@ -142,6 +142,8 @@ func countOperations(body wire.Value) uint64 {
 	switch batch := body.(type) {
 	case *wire.RaftMessage:
 		return uint64(max(1, len(batch.Entries)))
+	case *wire.PutRequest:
+		return uint64(1 + len(batch.Siblings))
 	case *wire.DeleteNotice:
 		return uint64(len(batch.Objects))
 	}

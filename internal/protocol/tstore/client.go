@@ -240,7 +240,7 @@ func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
 // After ErrUnavailable the command may still commit, at any later time.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	receipts, onCommitted := c.GetReceipts(shard)
-	command.Nonce, command.Receipts = c.endpoint.Random.Uint64()|1, receipts
+	command.Nonce, command.Receipts = c.endpoint.Random.Uint64()|1, slices.Concat(command.Receipts, receipts)
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
 	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, isLeaderUnresponsive bool) {

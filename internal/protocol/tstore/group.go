@@ -130,7 +130,7 @@ func (g *group) applyEntry(entry wire.Entry) {
 	}
 	g.completeProposal(effect)
 	if effect.Superseded != nil && g.isLeader() {
-		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded)
+		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
 	}
 }
 

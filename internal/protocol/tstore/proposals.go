@@ -102,7 +102,7 @@ func (g *group) completeProposal(effect index.Effect) {
 			caller.Reply(refusal)
 			return
 		}
-		caller.Reply(&wire.Result{Status: effect.Result.Status, Version: effect.Result.Version})
+		caller.Reply(new(effect.Result))
 	}
 }
 

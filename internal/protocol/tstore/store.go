@@ -43,8 +43,8 @@ type Observer struct {
 type Hooks struct {
 	// OnLeaderProgress runs on a leader after it has applied entries, and at each heartbeat.
 	OnLeaderProgress func(state *index.State)
-	// OnSuperseded runs on a leader for each value that the state machine reports as superseded.
-	OnSuperseded func(shard wire.ShardID, value *wire.Reference)
+	// OnSuperseded runs on a leader for the values that the state machine reports as superseded.
+	OnSuperseded func(shard wire.ShardID, values ...*wire.Reference)
 	// CountDemand counts weight client reads of a shard, and reports whether the shard is hot.
 	CountDemand func(shard wire.ShardID, weight uint32) bool
 	// HoldsLease reports whether this node may answer for a data shard (see package fence).

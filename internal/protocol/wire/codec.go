@@ -111,6 +111,7 @@ var messageTypes = []Value{
 	new(ClockRequest), new(ClockReply),
 	new(LeaseRequest), new(LeaseReply),
 	new(PingRequest), new(DemandRequest), new(Demand),
+	new(RelayWriteRequest),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

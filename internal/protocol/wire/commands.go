@@ -23,6 +23,9 @@ type Command struct {
 	Receipts   []Receipt
 	// Token, unless zero, is charged with the results and the records that the command adds.
 	Token TokenTag
+	// Merged may accompany Write.
+	Merged     []MergedWrite
+	Settlement *Settlement
 }
 
 // Write stores Record, under a version that the state machine assigns.
@@ -59,6 +62,8 @@ type Swap struct {
 	CatalogVersion Version
 	// OldRevisionSum is the sum of the revisions of the old pages. A swap from before a repair would undo it.
 	OldRevisionSum uint32
+	// FreshVersions lists the records that the merge saw with a fresh value. NewPages lack their later references.
+	FreshVersions []Version
 }
 
 // Floors are lower bounds in a shard's state. They never decrease.
@@ -116,6 +121,8 @@ const (
 type Result struct {
 	Status  Status
 	Version Version
+	// Merged has the results of Command.Merged, in order.
+	Merged []MergedResult
 }
 
 // Scope says which reads must wait for an undecided entry.

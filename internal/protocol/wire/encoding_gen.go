@@ -820,8 +820,8 @@ func (z *ClusterID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Nonce)
 	if z.Write == nil {
 		o = msgp.AppendNil(o)
@@ -892,6 +892,26 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Receipts[za0003].Sequence)
 	}
 	o = msgp.AppendUint64(o, uint64(z.Token))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
+	for za0004 := range z.Merged {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Merged[za0004].Write.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Merged", za0004, "Write")
+			return
+		}
+		o = msgp.AppendUint64(o, uint64(z.Merged[za0004].Token))
+	}
+	if z.Settlement == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Settlement.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Settlement")
+			return
+		}
+	}
 	return
 }
 
@@ -1136,6 +1156,76 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Merged")
+			return
+		}
+		if cap(z.Merged) >= int(zb0008) {
+			z.Merged = (z.Merged)[:zb0008]
+		} else {
+			z.Merged = make([]MergedWrite, zb0008)
+		}
+		for za0004 := range z.Merged {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Merged", za0004)
+				return
+			}
+			for zb0009 > 0 {
+				bts, err = z.Merged[za0004].Write.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Merged", za0004, "Write")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				{
+					var zb0010 uint64
+					zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Merged", za0004, "Token")
+						return
+					}
+					z.Merged[za0004].Token = TokenTag(zb0010)
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Settlement = nil
+		} else {
+			if z.Settlement == nil {
+				z.Settlement = new(Settlement)
+			}
+			bts, err = z.Settlement.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settlement")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1185,7 +1275,15 @@ func (z *Command) Msgsize() (s int) {
 	for za0002 := range z.PageCopies {
 		s += z.PageCopies[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Merged {
+		s += 1 + z.Merged[za0004].Write.Msgsize() + msgp.Uint64Size
+	}
+	if z.Settlement == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Settlement.Msgsize()
+	}
 	return
 }
 
@@ -3868,6 +3966,128 @@ func (z Member) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z MergedResult) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, uint8(z.Status))
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MergedResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z MergedResult) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MergedWrite) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Write.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Write")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Token))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MergedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Write.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Write")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+			z.Token = TokenTag(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MergedWrite) Msgsize() (s int) {
+	s = 1 + z.Write.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
@@ -5012,8 +5232,8 @@ func (z PutReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Object.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Object")
@@ -5021,6 +5241,13 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Data)
 	o = msgp.AppendBool(o, z.FreesSpace)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Siblings)))
+	for za0001 := range z.Siblings {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, (z.Siblings[za0001].Seed)[:])
+		o = msgp.AppendBytes(o, z.Siblings[za0001].Data)
+	}
 	return
 }
 
@@ -5032,8 +5259,8 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Object.UnmarshalMsg(bts)
@@ -5051,13 +5278,49 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FreesSpace")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Siblings")
+		return
+	}
+	if cap(z.Siblings) >= int(zb0002) {
+		z.Siblings = (z.Siblings)[:zb0002]
+	} else {
+		z.Siblings = make([]Sibling, zb0002)
+	}
+	for za0001 := range z.Siblings {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Siblings", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Siblings[za0001].Seed)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Siblings", za0001, "Seed")
+			return
+		}
+		z.Siblings[za0001].Data, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Siblings", za0001, "Data")
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + z.Object.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize
+	s = 1 + z.Object.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Siblings {
+		s += 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Siblings[za0001].Data)
+	}
 	return
 }
 
@@ -6071,6 +6334,111 @@ func (z RefusalReason) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RelayWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Write.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Write")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Token))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
+	for za0001 := range z.Receipts {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint16(o, uint16(z.Receipts[za0001].Node))
+		o = msgp.AppendUint64(o, z.Receipts[za0001].Sequence)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Write.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Write")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		z.Token = TokenTag(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Receipts")
+		return
+	}
+	if cap(z.Receipts) >= int(zb0003) {
+		z.Receipts = (z.Receipts)[:zb0003]
+	} else {
+		z.Receipts = make([]Receipt, zb0003)
+	}
+	for za0001 := range z.Receipts {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0001)
+			return
+		}
+		for zb0004 > 0 {
+			{
+				var zb0005 uint16
+				zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Receipts", za0001, "Node")
+					return
+				}
+				z.Receipts[za0001].Node = NodeID(zb0005)
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Receipts[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Receipts", za0001, "Sequence")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RelayWriteRequest) Msgsize() (s int) {
+	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RepairReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -6153,12 +6521,20 @@ func (z *RepairRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Result) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
+	for za0001 := range z.Merged {
+		o, err = z.Merged[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Merged", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -6195,6 +6571,27 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Merged")
+			return
+		}
+		if cap(z.Merged) >= int(zb0004) {
+			z.Merged = (z.Merged)[:zb0004]
+		} else {
+			z.Merged = make([]MergedResult, zb0004)
+		}
+		for za0001 := range z.Merged {
+			bts, err = z.Merged[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Merged", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6208,8 +6605,11 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Result) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size
+func (z *Result) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Merged {
+		s += z.Merged[za0001].Msgsize()
+	}
 	return
 }
 
@@ -6489,6 +6889,82 @@ func (z *Settings) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0002 := range z.Records {
+		o, err = z.Records[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]Record, zb0002)
+		}
+		for za0002 := range z.Records {
+			bts, err = z.Records[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Settlement) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Records {
+		s += z.Records[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ShardID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint16(o, uint16(z))
@@ -6733,6 +7209,48 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
 	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Sibling) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Seed)[:])
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sibling) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Seed")
+		return
+	}
+	z.Data, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Data")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sibling) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 
@@ -7307,8 +7825,8 @@ func (z Substitutes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -7329,6 +7847,10 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.ImportID)[:])
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint32(o, z.OldRevisionSum)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FreshVersions)))
+	for za0006 := range z.FreshVersions {
+		o = msgp.AppendUint64(o, uint64(z.FreshVersions[za0006]))
+	}
 	return
 }
 
@@ -7448,6 +7970,31 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreshVersions")
+			return
+		}
+		if cap(z.FreshVersions) >= int(zb0008) {
+			z.FreshVersions = (z.FreshVersions)[:zb0008]
+		} else {
+			z.FreshVersions = make([]Version, zb0008)
+		}
+		for za0006 := range z.FreshVersions {
+			{
+				var zb0009 uint64
+				zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FreshVersions", za0006)
+					return
+				}
+				z.FreshVersions[za0006] = Version(zb0009)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7466,7 +8013,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size))
 	return
 }
 

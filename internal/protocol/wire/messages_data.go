@@ -16,6 +16,7 @@ type PutRequest struct {
 	Data   []byte `msg:"Data,zerocopy"`
 	// FreesSpace marks a page of a rewrite that supersedes more bytes than it stores.
 	FreesSpace bool
+	Siblings   []Sibling
 }
 
 // GetRequest asks a holder for its copy, which must match Digest.

@@ -38,6 +38,8 @@ type Disk struct {
 	ShouldFailSync bool
 	// FailedSyncCount counts the syncs that have failed.
 	FailedSyncCount int
+	// SyncCount counts the syncs that have started.
+	SyncCount int
 
 	machine   *Machine
 	durable   Image
@@ -90,6 +92,7 @@ func (d *Disk) dropPendingWrites(keptCount int) {
 
 func (d *Disk) startSync(process *Process) {
 	d.isSyncing = true
+	d.SyncCount++
 	writeCount := len(d.pending)
 	process.world.Schedule(d.Conditions.SyncLatency.Draw(process.world.Random), func() {
 		if !process.isStopped {

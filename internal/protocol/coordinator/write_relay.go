@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// The writes of one key reach the leader through one member in each time slot, which merges them. At any write rate,
+// the leader and the log get about 25 commands a second for that key. See journal/fresh-values.md.
+const (
+	writeSlotDuration = 200 * time.Millisecond
+	mergeInterval     = 50 * time.Millisecond
+	// baseRelayTimeout covers mergeInterval, the pacing of appends and a sync.
+	baseRelayTimeout = 450 * time.Millisecond
+	maxRelayedWrites = 4096
+)
+
+// writeRelay holds the writes that this node relays and has not answered.
+type writeRelay struct {
+	queues     map[string]*keyQueue
+	writeCount int
+}
+
+type keyQueue struct {
+	batcher    rpc.Batcher[relayedWrite]
+	writeCount int
+}
+
+type relayedWrite struct {
+	*wire.RelayWriteRequest
+	caller rpc.Caller
+}
+
+// getRelayDeadline allows for the round trips to the relay, the leader and the other members.
+func (c *Coordinator) getRelayDeadline() time.Duration {
+	return c.getDeadline(baseRelayTimeout + 3*c.endpoint.RoundTrip.GetTimeout())
+}
+
+// selectWriteRelay returns the member that the secret group ID selects for key in this time slot.
+func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string) wire.NodeID {
+	input := binary.BigEndian.AppendUint64([]byte(key), uint64(c.directory.GetDescriptor(shard).Group.ID))
+	input = binary.BigEndian.AppendUint64(input, uint64(c.endpoint.GetTimestamp())/uint64(writeSlotDuration.Milliseconds()))
+	members := c.directory.GetMembers(shard)
+	return c.endpoint.OrderCandidates(members, int(uint64(wire.HashKey(string(input)))%uint64(len(members))))[0]
+}
+
+// proposeThroughRelay is tstore.Client.Propose for a write. It proposes directly if the relay gives no result.
+func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
+	receipts, onCommitted := c.objects.GetReceipts(shard)
+	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, Receipts: receipts}
+	proposeDirectly := func() { c.groups.Propose(shard, class, command, deadline, done) }
+	race := &rpc.Race{Class: class, Delay: WriteTimeout, Deadline: min(deadline, c.getRelayDeadline()), OnTimeout: proposeDirectly}
+	race.RunRound = func(int) {
+		race.Call(c.selectWriteRelay(shard, request.Write.Record.Key), request, func(reply wire.Value) {
+			race.Finish()
+			if result, isResult := reply.(*wire.Result); isResult {
+				onCommitted()
+				done(*result, nil)
+			} else {
+				proposeDirectly()
+			}
+		})
+	}
+	c.endpoint.StartRace(race)
+}
+
+func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWriteRequest) {
+	if c.relay.writeCount >= maxRelayedWrites {
+		caller.Refuse(wire.RefusalOverloaded)
+		return
+	}
+	key := request.Write.Record.Key
+	queue := c.relay.queues[key]
+	if queue == nil {
+		queue = &keyQueue{batcher: rpc.Batcher[relayedWrite]{
+			Clock: c.endpoint.Clock, Interval: mergeInterval, MaxRunning: maxRelayedWrites, RunBatch: c.proposeMergedWrites,
+		}}
+		c.relay.queues[key] = queue
+	}
+	c.relay.writeCount++
+	queue.writeCount++
+	queue.batcher.Add(relayedWrite{request, caller})
+}
+
+// getValuePriority is highest for the write whose value a merged command most likely needs: an unconditional one, or
+// else the one whose condition held in the newest lookup.
+func getValuePriority(write *wire.Write) wire.Version {
+	switch {
+	case write.Condition.IsUnconditional():
+		return math.MaxUint64
+	case write.Condition.Accepts(write.PageVersion):
+		return write.PageVersion + 1
+	}
+	return 0
+}
+
+// mergeWrites returns a command with the value of writes[0] only.
+func mergeWrites(writes []relayedWrite) wire.Command {
+	command := wire.Command{Write: &writes[0].Write, Token: writes[0].Token, Receipts: slices.Clone(writes[0].Receipts)}
+	for _, other := range writes[1:] {
+		merged := wire.MergedWrite{Write: other.Write, Token: other.Token}
+		merged.Write.Record.Key, merged.Write.Record.Inline = "", nil
+		command.Merged, command.Receipts = append(command.Merged, merged), append(command.Receipts, other.Receipts...)
+	}
+	return command
+}
+
+func (c *Coordinator) proposeMergedWrites(writes []relayedWrite) {
+	slices.SortStableFunc(writes, func(first, second relayedWrite) int {
+		return cmp.Compare(getValuePriority(&second.Write), getValuePriority(&first.Write))
+	})
+	key := writes[0].Write.Record.Key
+	c.groups.Propose(c.getShard(key), wire.ClassWrite, mergeWrites(writes), c.getRelayDeadline(), func(result wire.Result, err error) {
+		results := append([]wire.MergedResult{{Status: result.Status, Version: result.Version}}, result.Merged...)
+		for index, write := range writes {
+			// The result of an entry after a seal has no merged results.
+			if err != nil || len(results) != len(writes) {
+				write.caller.Refuse(wire.RefusalUnavailable)
+			} else {
+				write.caller.Reply(&wire.Result{Status: results[index].Status, Version: results[index].Version})
+			}
+		}
+		queue := c.relay.queues[key]
+		queue.batcher.FinishBatch()
+		c.relay.writeCount -= len(writes)
+		if queue.writeCount -= len(writes); queue.writeCount == 0 {
+			delete(c.relay.queues, key)
+		}
+	})
+}

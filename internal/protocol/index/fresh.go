@@ -1,0 +1,52 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// GetFreshValueSize returns the size of the record's value if it is fresh, and otherwise zero. A fresh value is inline
+// in recent, and too large to stay inline in a page.
+func GetFreshValueSize(record *wire.Record) int {
+	if len(record.Inline) > DefaultInlineValueSize {
+		return len(record.Inline)
+	}
+	return 0
+}
+
+// GetFreshSize returns the part of GetRecentSize that is fresh values.
+func (s *State) GetFreshSize() int { return s.freshSize }
+
+// GetOldestFreshRecords returns the fresh records that were written first, until their values reach size bytes.
+func (s *State) GetOldestFreshRecords(size int) (oldest []wire.Record) {
+	var fresh []*wire.Record
+	s.visitRecent("", "", func(record *wire.Record) {
+		if GetFreshValueSize(record) > 0 {
+			fresh = append(fresh, record)
+		}
+	})
+	slices.SortFunc(fresh, func(first, second *wire.Record) int { return cmp.Compare(first.Version, second.Version) })
+	for ; size > 0 && len(fresh) > 0; fresh = fresh[1:] {
+		oldest, size = append(oldest, *fresh[0]), size-len(fresh[0].Inline)
+	}
+	return oldest
+}
+
+// applySettlement records its result, because a duplicate could not tell a reference that it never stored, which is
+// garbage, from one that has since moved to a page.
+func (s *State) applySettlement(settlement *wire.Settlement, effect *Effect) wire.Result {
+	if recorded, isRecorded := s.findResult(settlement.ID); isRecorded {
+		return getResult(recorded)
+	}
+	for _, record := range settlement.Records {
+		current := s.FindRecent(record.Key)
+		if current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {
+			s.storeRecord(&record)
+		} else {
+			effect.addSuperseded(&record)
+		}
+	}
+	return s.recordResult(wire.WriteRecord{ID: settlement.ID})
+}

@@ -1,0 +1,90 @@
+package index
+
+import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+
+// applyWrites applies command.Write and the writes that were merged with it. A merged write lacks its value, so it is
+// stored only if command.Write is certain to overwrite it within this entry, and no read can observe it.
+func (s *State) applyWrites(command *wire.Command, effect *Effect) {
+	final := command.Write
+	result, isAdmitted := s.admitWrite(final, command.Token)
+	if len(command.Merged) > 0 {
+		effect.Result.Merged = make([]wire.MergedResult, len(command.Merged))
+	}
+	applyMerged := func(isOverwritten bool) {
+		for index := range command.Merged {
+			merged := &command.Merged[index]
+			if isOverwritten != (isAdmitted && final.Condition.IsUnconditional() && merged.Write.ID != final.ID) {
+				continue
+			}
+			merged.Write.Record.Key = final.Record.Key
+			mergedResult, isNew := s.admitWrite(&merged.Write, merged.Token)
+			if isNew {
+				mergedResult = s.decideWrite(&merged.Write, merged.Token, isOverwritten, effect)
+			}
+			effect.Result.Merged[index] = mergedResult
+		}
+	}
+	applyMerged(true)
+	if isAdmitted {
+		result = s.decideWrite(final, command.Token, true, effect)
+	}
+	applyMerged(false)
+	effect.Result.Status, effect.Result.Version = result.Status, result.Version
+}
+
+// admitWrite returns the recorded result or the rejection of write, or reports that it has neither.
+func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.MergedResult, isAdmitted bool) {
+	recorded, isRecorded := s.findResult(scopeWriteID(write.ID, write.Record.Key))
+	hasFingerprint := isRecorded && (recorded.Status == wire.StatusApplied || recorded.Status == wire.StatusPreconditionFailed)
+	switch {
+	// This precedes the write ID, so that a revoked token cannot read a recorded result.
+	case write.CatalogVersion < s.Floors.CatalogVersion:
+		result.Status = wire.StatusCatalogOutdated
+	case hasFingerprint && recorded.Fingerprint != write.Fingerprint:
+		result.Status = wire.StatusIDReused
+	case isRecorded:
+		result = wire.MergedResult{Status: recorded.Status, Version: recorded.Version}
+	case s.IsRestoring():
+		result.Status = wire.StatusRestoring
+	case write.Record.Value != nil && write.Record.Value.Epoch < s.Watermark:
+		result.Status = wire.StatusBelowWatermark
+	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.hasRoomForResult(token):
+		result.Status = wire.StatusFull
+	default:
+		isAdmitted = true
+	}
+	return result, isAdmitted
+}
+
+// decideWrite evaluates the condition of an admitted write, and records its result. Without mayStore, a write that
+// would succeed changes nothing.
+func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore bool, effect *Effect) wire.MergedResult {
+	defer s.chargeToken(token, s.GetResultCount(), s.recentSize)
+	record, current := write.Record, write.PageVersion
+	if recent := s.FindRecent(record.Key); recent != nil {
+		current = recent.GetLiveVersion()
+	} else if !write.Condition.IsUnconditional() && s.FindPage(record.Key).Object.Seed != write.PageSeed {
+		return wire.MergedResult{Status: wire.StatusOutdated}
+	}
+	outcome := wire.WriteRecord{ID: scopeWriteID(write.ID, record.Key), Fingerprint: write.Fingerprint}
+	switch {
+	case !write.Condition.Accepts(current):
+		outcome.Status = wire.StatusPreconditionFailed
+		effect.addSuperseded(&record)
+	case !mayStore:
+		return wire.MergedResult{Status: wire.StatusOutdated}
+	default:
+		s.Floors.Version++
+		record.Version, outcome.Version = s.Floors.Version, s.Floors.Version
+		effect.addSuperseded(s.storeRecord(&record))
+	}
+	s.recordResult(outcome)
+	return wire.MergedResult{Status: outcome.Status, Version: outcome.Version}
+}
+
+// addSuperseded adds the value of record, if there is a record and it has a reference.
+func (e *Effect) addSuperseded(record *wire.Record) {
+	if record != nil && record.Value != nil {
+		e.Superseded = append(e.Superseded, record.Value)
+	}
+}

@@ -1,0 +1,46 @@
+package wire
+
+//msgp:vartuple MergedWrite MergedResult Settlement
+//msgp:tuple RelayWriteRequest Sibling
+
+// MergedWrite is a write of the same key as Command.Write. Its record has no key and no inline value, so it can only be
+// overwritten by Command.Write, fail, or repeat a recorded result. Otherwise its status is StatusOutdated.
+type MergedWrite struct {
+	Write Write
+	Token TokenTag
+}
+
+// MergedResult is the result of a MergedWrite.
+type MergedResult struct {
+	Status  Status
+	Version Version
+}
+
+// RelayWriteRequest asks a node to propose Write, merged with concurrent writes of its key. The reply is a Result,
+// which also confirms that Receipts are committed.
+type RelayWriteRequest struct {
+	Write    Write
+	Token    TokenTag
+	Receipts []Receipt
+}
+
+// Settlement replaces fresh values in recent with references. It is applied at most once under ID.
+type Settlement struct {
+	ID WriteID
+	// Records replace the fresh records that have the same key and version.
+	Records []Record
+}
+
+// Sibling is a further object of a PutRequest, with the same shard and epoch.
+type Sibling struct {
+	Seed Seed
+	Data []byte `msg:"Data,zerocopy"`
+}
+
+// VisitObjects calls visit for the request's first object, and for each sibling.
+func (r *PutRequest) VisitObjects(visit func(object ObjectID, data []byte)) {
+	visit(r.Object, r.Data)
+	for _, sibling := range r.Siblings {
+		visit(ObjectID{Shard: r.Object.Shard, Epoch: r.Object.Epoch, Seed: sibling.Seed}, sibling.Data)
+	}
+}
