@@ -280,7 +280,7 @@ func TestBarrierFetchIsAnsweredWithFewEntriesAndNoSnapshot(t *testing.T) {
 	f.require(len(replies.messages) > entryCount/maxFetchCount, "the member caught up in %d replies", len(replies.messages))
 	for _, sent := range replies.messages {
 		fetched := sent.Body.(*wire.FollowReply)
-		f.require(fetched.Snapshot == nil && len(fetched.Entries) <= maxFetchCount, "a reply has a snapshot, or %d entries", len(fetched.Entries))
+		f.require(!fetched.NeedsState && len(fetched.Entries) <= maxFetchCount, "a reply requires a snapshot, or has %d entries", len(fetched.Entries))
 	}
 }
 

@@ -27,6 +27,8 @@ type Config struct {
 	Settings   wire.Settings
 	Tuning     core.Tuning
 	CacheSize  int64
+	// GetInitialRecords, unless nil, returns what the disks hold before the first start.
+	GetInitialRecords func(*wire.Genesis) map[wire.NodeID][]env.Mutation
 	// Trace, unless nil, receives the logs of the nodes, the faults and the client operations.
 	Trace io.Writer
 	// TraceMessages adds every message to Trace.
@@ -73,8 +75,13 @@ func NewCluster(config Config) *Cluster {
 	if config.TraceMessages {
 		world.Network.Describe = describeMessage
 	}
+	var records map[wire.NodeID][]env.Mutation
+	if config.GetInitialRecords != nil {
+		records = config.GetInitialRecords(&cluster.Genesis)
+	}
 	for i := range cluster.Genesis.Nodes {
 		added := &node{machine: world.AddMachine(cluster.Genesis.Nodes[i].PublicKeys[0].GetInitialDiskID())}
+		added.machine.Disk.ApplyDurably(records[added.machine.ID])
 		added.machine.OnCrash = func() { cluster.handleCrash(added) }
 		cluster.nodes = append(cluster.nodes, added)
 	}

@@ -24,7 +24,7 @@ const (
 	// maxFuzzEventCount ends a run whose input has made the cluster very busy, as a tiny epoch does.
 	maxFuzzEventCount = 200_000
 	// messageKindCount is the number of message types of wire.FormatVersion.
-	messageKindCount = 46
+	messageKindCount = 48
 )
 
 func ignoreResult[Result any](Result, error) {}
@@ -118,7 +118,7 @@ func sampleMessages(t testing.TB) (samples []messageSample) {
 		case *wire.RaftMessage:
 			name += fmt.Sprint(body.Type, body.IsReject)
 		case *wire.FollowReply:
-			name += fmt.Sprint(body.Snapshot != nil)
+			name += fmt.Sprint(body.NeedsState)
 		case *wire.Refusal:
 			name += fmt.Sprint(body.Reason)
 		case *wire.ProposeRequest:
@@ -182,6 +182,8 @@ func newDiskValue(key string) wire.Value {
 		return new(wire.Descriptor)
 	case key[groupSuffixOffset] == 'b':
 		return new(wire.State)
+	case key[groupSuffixOffset] == 'c':
+		return new(wire.StatePiece)
 	case key[groupSuffixOffset] == 'e':
 		return new(wire.Entry)
 	}

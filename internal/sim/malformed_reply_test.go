@@ -3,6 +3,7 @@ package sim_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -21,21 +22,29 @@ func TestViewOfAnotherShardDoesNotPanic(t *testing.T) {
 	f.require(err != nil || result.StoredCount == 1, "Import returned %+v without an error", result)
 }
 
-// A member answers the leader's request for entries with a snapshot whose successor is in no shard.
-func TestSnapshotWithMalformedSuccessorDoesNotPanic(t *testing.T) {
-	f := startFixture(t, newConfig())
-	leader := f.getLeader()
-	snapshot := f.sendRequest(leader, &wire.FollowRequest{Group: f.getDescriptor().Group}).(*wire.FollowReply).Snapshot
-	snapshot.Applied.Index++
-	snapshot.Successor = &wire.Descriptor{Group: wire.GroupAddress{Shard: math.MaxUint16}}
-	dropMessages(f, func(sent message, _ *wire.BarrierReply) bool {
-		f.deliver(message{wire.Envelope{IsReply: true, RequestID: sent.RequestID, Body: &wire.BarrierReply{Last: snapshot.Applied, AffectsAllKeys: true}}, sent.from, sent.to})
-		return true
-	})
-	fetches := dropMessages(f, func(sent message, _ *wire.FollowRequest) bool { return sent.from == leader })
-	dropMessages[*wire.RaftMessage](f, nil)
-	read := f.startGet(leader, 0)
-	fetch := f.waitForMessage("the leader's request for entries", fetches)
-	f.deliver(message{wire.Envelope{IsReply: true, RequestID: fetch.RequestID, Body: &wire.FollowReply{Snapshot: snapshot}}, fetch.to, leader})
-	_, _ = read.wait(f)
+// Every source sends an invalid state at first, so no successor may start from one.
+func TestInvalidStateIsDiscarded(t *testing.T) {
+	for name, damageReply := range map[string]func(*wire.StateReply){
+		"successor in no shard": func(reply *wire.StateReply) {
+			reply.Header.Successor = &wire.Descriptor{Group: wire.GroupAddress{Shard: math.MaxUint16}}
+		},
+		"no header":   func(reply *wire.StateReply) { reply.Header = nil },
+		"flipped bit": func(reply *wire.StateReply) { reply.Piece.Items[10] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, newConfig())
+			writes, epoch := f.putKeys(3, inlineSize), f.getEpoch()
+			replies := dropMessages(f, func(sent message, reply *wire.StateReply) bool {
+				damageReply(reply)
+				f.deliver(sent)
+				return true
+			})
+			f.SetLayoutFrozen(false)
+			f.RunFor(5 * time.Second)
+			f.require(len(replies.messages) > 0 && f.getEpoch() == epoch, "after %d invalid replies the epoch is %d, expected %d", len(replies.messages), f.getEpoch(), epoch)
+			f.removeRules(replies)
+			f.rotate(1)
+			f.requireValues(writes)
+		})
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -211,15 +210,13 @@ func TestReadReplicaWithALostWriteGetsASnapshot(t *testing.T) {
 	f.ExceedFaultBound()
 	group, rollBackDisks := f.getDescriptor().Group, f.saveDisks(f.getMembers()...)
 	f.save(f.NewPut(0, inlineSize))
-	lost := f.sendRequest(f.getLeader(), &wire.FollowRequest{Group: group, NeedsBarrier: true}).(*wire.FollowReply).Snapshot
-	replica, err := index.LoadState(lost)
-	f.require(err == nil, "LoadState: %v", err)
+	lost := f.sendRequest(f.getLeader(), &wire.StateRequest{Group: group}).(*wire.StateReply).Checkpoint
 	f.DiscardHistory()
 	rollBackDisks()
 	f.freezeLayout()
 	f.putKeys(3, inlineSize)
-	reply, isReply := f.sendRequest(f.getLeader(), &wire.FollowRequest{Group: group, Applied: replica.GetCheckpoint(), NeedsBarrier: true}).(*wire.FollowReply)
-	f.require(isReply && reply.IsDiverged && reply.Snapshot != nil && len(reply.Entries) == 0, "reply = %+v, expected a snapshot with IsDiverged", reply)
+	reply, isReply := f.sendRequest(f.getLeader(), &wire.FollowRequest{Group: group, Applied: lost, NeedsBarrier: true}).(*wire.FollowReply)
+	f.require(isReply && reply.NeedsState && len(reply.Entries) == 0, "reply = %+v, expected NeedsState", reply)
 	f.require(f.getStatus().DivergedEpoch != 0, "status = %+v, expected a DivergedEpoch", f.getStatus())
 }
 

@@ -121,7 +121,7 @@ func (f *fixture) propose(command wire.Command) wire.Status {
 func (f *fixture) stopReplication(member wire.NodeID) *rule {
 	return dropMessages(f, func(sent message, body wire.Value) bool {
 		switch body.(type) {
-		case *wire.RaftMessage, *wire.FollowReply, *wire.WakeNotice:
+		case *wire.RaftMessage, *wire.FollowReply, *wire.StateReply, *wire.WakeNotice:
 			return sent.to == member || sent.from == member
 		}
 		return false

@@ -21,6 +21,9 @@ const initialBatchSize = 900
 // Its seeds derive from the cluster's ID, so the layout is no secret: it is for tests of a size that an import
 // cannot reach in time.
 type InitialLayout struct {
+	// EditState, unless nil, may add to the state of each shard before it is stored.
+	EditState func(*wire.State)
+
 	genesis  *wire.Genesis
 	startsAt wire.Timestamp
 	roster   *directory.Roster
@@ -77,6 +80,9 @@ func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent) (
 	}
 	if len(pages) > 0 {
 		snapshot.Pages = pages
+	}
+	if l.EditState != nil {
+		l.EditState(snapshot)
 	}
 	state, err := index.LoadState(snapshot)
 	if err != nil {

@@ -15,7 +15,7 @@ const (
 )
 
 // MaxCatalogSize limits the system shard, which is never flushed and keeps the tombstones of its tokens. Its
-// snapshot must fit one message.
+// view must fit one message.
 const MaxCatalogSize = 48 << 20
 
 // Effect is what applying one entry did.

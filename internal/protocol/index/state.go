@@ -4,7 +4,6 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -67,13 +66,7 @@ func (s *State) IsRestoring() bool {
 
 // LoadState builds a state from a snapshot, which it retains and does not modify.
 func LoadState(snapshot *wire.State) (*State, error) {
-	if len(snapshot.Pages) == 0 || snapshot.Pages[0].Start != "" {
-		return nil, errors.New("the page table of the snapshot does not start at the empty key")
-	}
-	if snapshot.Successor != nil && !isSuccessor(snapshot.Successor, snapshot.Shard, snapshot.Epoch) {
-		return nil, errors.New("the successor in the snapshot is not a later group of its shard")
-	}
-	return newState(snapshot), nil
+	return NewBuilder(snapshot).GetState(wire.Checkpoint{})
 }
 
 func newState(snapshot *wire.State) *State {
@@ -92,9 +85,9 @@ func newState(snapshot *wire.State) *State {
 	for index := range snapshot.Recent {
 		state.storeRecord(&snapshot.Recent[index])
 	}
-	for index, result := range snapshot.Results {
-		state.results.Load(result)
-		state.itemHashSum += state.hashItem(&snapshot.Results[index])
+	loadResult := state.newResultLoader()
+	for _, result := range snapshot.Results {
+		loadResult(result)
 	}
 	for node, sequence := range snapshot.Receipts {
 		state.storeReceipts(wire.Receipt{Node: wire.NodeID(node), Sequence: sequence})
@@ -102,17 +95,27 @@ func newState(snapshot *wire.State) *State {
 	return state
 }
 
-// getHeader returns the fields of a snapshot that have a small, bounded size.
-func (s *State) getHeader() *wire.State {
+// newResultLoader returns a function that adds a result, fastest in ascending order and with no allocation of its own.
+func (s *State) newResultLoader() func(wire.WriteRecord) {
+	var loaded wire.WriteRecord
+	return func(result wire.WriteRecord) {
+		loaded = result
+		s.results.Load(result)
+		s.itemHashSum += s.hashItem(&loaded)
+	}
+}
+
+// GetHeader returns the fields of a snapshot that have a small, bounded size.
+func (s *State) GetHeader() *wire.State {
 	return &wire.State{
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark,
 		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota,
 	}
 }
 
-// GetSnapshot returns the state in the form that is sent and stored.
+// GetSnapshot returns the header with all items.
 func (s *State) GetSnapshot() *wire.State {
-	snapshot := s.getHeader()
+	snapshot := s.GetHeader()
 	snapshot.Successor, snapshot.Results = s.Successor, s.results.Items()
 	snapshot.Pages, snapshot.Recent = make([]wire.Page, 0, s.pages.Len()), make([]wire.Record, 0, s.recent.Len())
 	for _, page := range s.pages.Values() {

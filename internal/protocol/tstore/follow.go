@@ -24,11 +24,6 @@ type follower struct {
 }
 
 func (g *group) applyFollowReply(reply *wire.FollowReply) {
-	if reply.Snapshot != nil {
-		if state, err := loadGroupState(reply.Snapshot, g.address); err == nil {
-			g.replaceState(state)
-		}
-	}
 	g.applyThrough(reply.Committed)
 	for _, entry := range reply.Entries {
 		g.applyEntry(entry)
@@ -73,13 +68,13 @@ func (g *group) serveFollowers() {
 	})
 }
 
-// serveFollower sends a blocked barrier only a few entries, and never a snapshot. Every barrier of a lagging member
+// serveFollower sends a blocked barrier only a few entries. Every barrier of a lagging member
 // asks, and discards a late reply, so large replies would saturate the link that the member needs to catch up.
 func (g *group) serveFollower(asker follower) {
 	switch {
 	case asker.caller.Class != wire.ClassRead:
 		asker.caller.Reply(g.getFollowReply(asker.applied))
-	case g.detectDivergence(asker.applied) || g.state.Applied.Index-asker.applied.Position.Index > uint64(len(g.history)):
+	case !g.hasHistoryAfter(asker.applied):
 		asker.caller.Refuse(wire.RefusalUnavailable)
 	default:
 		g.serveBarrierFetch(asker)
@@ -112,16 +107,32 @@ func limitEntries(entries []wire.Entry, maxSize int) []wire.Entry {
 	return entries
 }
 
+// hasHistoryAfter reports whether history has every entry after applied, and that lies on this member's log.
+func (g *group) hasHistoryAfter(applied wire.Checkpoint) bool {
+	return !g.detectDivergence(applied) && applied.Position.Index >= g.checkpoints[0].Position.Index
+}
+
 func (g *group) getFollowReply(applied wire.Checkpoint) *wire.FollowReply {
-	if g.detectDivergence(applied) {
-		return &wire.FollowReply{Snapshot: g.state.GetSnapshot(), IsDiverged: true}
+	if !g.hasHistoryAfter(applied) {
+		return &wire.FollowReply{NeedsState: true}
 	}
-	appliedIndex := applied.Position.Index
-	if appliedIndex >= g.state.Applied.Index {
-		return &wire.FollowReply{}
+	missing := g.history[min(applied.Position.Index-g.checkpoints[0].Position.Index, uint64(len(g.history))):]
+	entries := limitEntries(missing, maxAppendBytes)
+	return &wire.FollowReply{Entries: entries, HasMore: len(entries) < len(missing)}
+}
+
+// trimHistory drops the older half of a history that exceeds a limit. A node that is fetching a pinned state will
+// need the entries after it, so those stay up to pinnedHistoryFactor times the limits.
+func (g *group) trimHistory() {
+	exceedsLimit := func(factor int) bool {
+		return len(g.history) > factor*maxHistoryLength || g.historyBytes > factor*maxHistoryBytes
 	}
-	if missingCount := g.state.Applied.Index - appliedIndex; missingCount <= uint64(len(g.history)) {
-		return &wire.FollowReply{Entries: g.history[len(g.history)-int(missingCount):]}
+	dropCount := (len(g.history) + 1) / 2
+	needsDropped := func(pin *pinnedState) bool {
+		return pin.group == g.address && pin.checkpoint.Position.IsBefore(g.checkpoints[dropCount].Position)
 	}
-	return &wire.FollowReply{Snapshot: g.state.GetSnapshot()}
+	if exceedsLimit(pinnedHistoryFactor) || exceedsLimit(1) && !slices.ContainsFunc(g.store.pins, needsDropped) {
+		g.history, g.checkpoints = slices.Clone(g.history[dropCount:]), slices.Clone(g.checkpoints[dropCount:])
+		g.historyBytes = getEntriesSize(g.history)
+	}
 }

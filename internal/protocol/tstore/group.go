@@ -2,7 +2,6 @@ package tstore
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,8 +13,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// maxHistoryLength bounds the applied entries that a member keeps for those that follow its state.
-const maxHistoryLength = 8192
+// These bound the applied entries that a member keeps for those that follow its state.
+const (
+	maxHistoryLength    = 8192
+	maxHistoryBytes     = 6 << 20
+	pinnedHistoryFactor = 4
+)
 
 // group is this process's membership of one group. A member's Raft ID is its index in nodes, plus one.
 //
@@ -38,8 +41,9 @@ type group struct {
 	timerAt time.Duration
 
 	// state is nil until it is installed. history holds the entries that were applied last.
-	state   *index.State
-	history []wire.Entry
+	state        *index.State
+	history      []wire.Entry
+	historyBytes int
 	// checkpoints holds the checkpoint before history, and the one after each of its entries.
 	checkpoints []wire.Checkpoint
 	// fetchLimiters paces the replies to each member's blocked barriers.
@@ -125,9 +129,8 @@ func (g *group) applyEntry(entry wire.Entry) {
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
 	g.checkpoints = append(g.checkpoints, g.state.GetCheckpoint())
-	if g.history = append(g.history, entry); len(g.history) > maxHistoryLength {
-		g.history, g.checkpoints = slices.Clone(g.history[maxHistoryLength/2:]), slices.Clone(g.checkpoints[maxHistoryLength/2:])
-	}
+	g.history, g.historyBytes = append(g.history, entry), g.historyBytes+getEntrySize(entry)
+	g.trimHistory()
 	g.completeProposal(effect)
 	if effect.Superseded != nil && g.isLeader() {
 		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
@@ -150,7 +153,7 @@ func (g *group) applyThrough(committed wire.Position) {
 // replaceState adopts a committed state of this group, if it is newer.
 func (g *group) replaceState(state *index.State) {
 	if state.Applied.Index > g.getApplied().Index {
-		g.state, g.history, g.checkpoints = state, nil, []wire.Checkpoint{state.GetCheckpoint()}
+		g.state, g.history, g.historyBytes, g.checkpoints = state, nil, 0, []wire.Checkpoint{state.GetCheckpoint()}
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
 }

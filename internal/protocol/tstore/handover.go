@@ -93,6 +93,7 @@ func (g *group) retire() {
 	g.isRetired = true
 	g.leader.rotation.race.Finish()
 	g.recovery.round.Finish()
+	g.raft.snapshotTransfer.cancel()
 	g.failRequests(g.store.getRedirect(g.address.Shard))
 	g.scheduleAnnouncement()
 }
@@ -121,7 +122,7 @@ func (g *group) deleteGroup() {
 }
 
 func (g *group) isInstalling() bool {
-	return g.state == nil && g.endpoint.Clock.Now() < g.openedAt+installGrace
+	return g.state == nil && (g.endpoint.Clock.Now() < g.openedAt+installGrace || g.store.isFetchAdvancing(g.address.Shard))
 }
 
 // startInstall obtains the predecessor's state at exactly its seal, preferably from source. A reset group
@@ -129,6 +130,9 @@ func (g *group) isInstalling() bool {
 func (g *group) startInstall(source wire.NodeID) {
 	if g.descriptor.IsReset() {
 		g.installResetState()
+		return
+	}
+	if g.raft.snapshotTransfer.isRunning() {
 		return
 	}
 	g.store.fetchInitialState(g.descriptor, source, func(state *index.State) { g.installState(state.Clone()) })
@@ -139,9 +143,17 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 	switch {
 	case request.Incarnation != s.endpoint.Incarnation || len(request.Sources) == 0 || !s.directory.HasShard(request.Group.Shard):
 		caller.Refuse(wire.RefusalUnavailable)
+	case s.directory.GetDescriptor(request.Group.Shard).Group.Epoch > request.Group.Epoch:
+		caller.Reply(s.getRedirect(request.Group.Shard))
 	case g != nil && g.state != nil:
 		caller.Reply(&wire.Acknowledgement{})
 	default:
-		s.fetchAnyState(request.Group, request.Sources, func(*index.State) { caller.Reply(&wire.Acknowledgement{}) })
+		goal, done := fetchGoal{group: request.Group, minIndex: request.MinIndex}, func(*index.State) { caller.Reply(&wire.Acknowledgement{}) }
+		// The request that started the fetch receives the acknowledgement.
+		if s.isFetchAdvancing(request.Group.Shard) {
+			caller.Refuse(wire.RefusalInProgress)
+			done = ignoreState
+		}
+		s.fetchState(goal, request.Sources, done)
 	}
 }

@@ -23,6 +23,7 @@ const (
 	groupDiskPrefix  = 'g'
 	descriptorSuffix = 'a'
 	snapshotSuffix   = 'b'
+	pieceSuffix      = 'c'
 	entrySuffix      = 'e'
 	hardStateSuffix  = 'h'
 	endSuffix        = 'z'
@@ -55,6 +56,11 @@ type raftLog struct {
 	snapshotBytes    int
 	hasDiskRecords   bool
 	pendingCallbacks [][]func()
+	snapshotWriter   *snapshotWriter
+	snapshotLoader   *snapshotLoader
+	// isRestoring is set before the last write of a snapshot that replaces the log. Later writes wait in deferredCalls.
+	isRestoring   bool
+	deferredCalls []func()
 }
 
 func newLog(endpoint *rpc.Endpoint, descriptor *wire.Descriptor) *raftLog {
@@ -114,24 +120,42 @@ func (l *raftLog) getEntryKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(l.getKey(entrySuffix), index)
 }
 
-// getSnapshotMutations stores base, and deletes the entries up to lastIndex.
-func (l *raftLog) getSnapshotMutations(base *index.State, lastIndex uint64) []env.Mutation {
-	mutations := []env.Mutation{{Key: l.getKey(snapshotSuffix), Value: wire.EncodeDiskRecord(base.GetSnapshot())}}
-	l.entryBytes, l.snapshotBytes = 0, len(mutations[0].Value)
-	if l.writtenIndex > 0 {
-		mutations = append(mutations, env.Mutation{Kind: env.MutationDeleteRange, Key: l.getEntryKey(0), End: l.getEntryKey(lastIndex + 1)})
+func (l *raftLog) getDescriptorMutation() env.Mutation {
+	return env.Mutation{Key: l.getKey(descriptorSuffix), Value: wire.EncodeDiskRecord(l.descriptor)}
+}
+
+// writeToDisk adds the descriptor to the group's first write.
+func (l *raftLog) writeToDisk(mutations []env.Mutation, onDurable func()) {
+	if !l.hasDiskRecords {
+		l.hasDiskRecords, mutations = true, append(mutations, l.getDescriptorMutation())
 	}
-	return mutations
+	l.endpoint.Disk.Write(mutations, onDurable)
 }
 
 // write stores the content of a MsgStorageAppend. base is the state of its snapshot, if it has one.
 // onDurable runs once this write and all earlier ones are synced.
 func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()) {
-	var mutations []env.Mutation
-	if base != nil {
-		mutations = l.getSnapshotMutations(base, l.writtenIndex)
-		l.writtenIndex = base.Applied.Index
+	switch {
+	case l.isRestoring:
+		l.deferredCalls = append(l.deferredCalls, func() { l.write(message, base, onDurable) })
+	case base == nil:
+		l.writeEntries(message, nil, nil, onDurable)
+	default:
+		l.isRestoring = true
+		l.writeSnapshot(base, func(mutations []env.Mutation) {
+			mutations = append(mutations, l.getReplacedRanges(base, l.writtenIndex)...)
+			calls := l.deferredCalls
+			l.writtenIndex, l.entryBytes, l.isRestoring, l.deferredCalls = base.Applied.Index, 0, false, nil
+			l.writeEntries(message, base, mutations, onDurable)
+			for _, call := range calls {
+				call()
+			}
+		})
 	}
+}
+
+// writeEntries completes write. mutations is the last write of base.
+func (l *raftLog) writeEntries(message *pb.Message, base *index.State, mutations []env.Mutation, onDurable func()) {
 	entries := message.GetEntries()
 	for _, entry := range entries {
 		decoded := decodeEntry(entry)
@@ -153,13 +177,9 @@ func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()
 		l.runAfterSync(onDurable)
 		return
 	}
-	if !l.hasDiskRecords {
-		l.hasDiskRecords = true
-		mutations = append(mutations, env.Mutation{Key: l.getKey(descriptorSuffix), Value: wire.EncodeDiskRecord(l.descriptor)})
-	}
 	l.pendingCallbacks = append(l.pendingCallbacks, []func(){onDurable})
 	startedAt, term := l.endpoint.Clock.Now(), l.hardState.Term
-	l.endpoint.Disk.Write(mutations, func() {
+	l.writeToDisk(mutations, func() {
 		l.syncLatency.Observe(l.endpoint.Clock.Now() - startedAt)
 		if base != nil {
 			l.resetStorage(base)
@@ -175,11 +195,13 @@ func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()
 	})
 }
 
-func (l *raftLog) isSyncing() bool { return len(l.pendingCallbacks) > 0 }
+func (l *raftLog) isSyncing() bool { return len(l.pendingCallbacks) > 0 || l.isRestoring }
 
 // runAfterSync runs callback once every write so far is synced, which may be now.
 func (l *raftLog) runAfterSync(callback func()) {
-	if last := len(l.pendingCallbacks) - 1; last >= 0 {
+	if l.isRestoring {
+		l.deferredCalls = append(l.deferredCalls, func() { l.runAfterSync(callback) })
+	} else if last := len(l.pendingCallbacks) - 1; last >= 0 {
 		l.pendingCallbacks[last] = append(l.pendingCallbacks[last], callback)
 	} else {
 		callback()
@@ -191,11 +213,14 @@ func (l *raftLog) runAfterSync(callback func()) {
 // in memory, so that a member that lags slightly needs no snapshot.
 func (l *raftLog) compact(state *index.State, minimumBytes int) {
 	previousIndex := l.base.Applied.Index
-	if l.entryBytes < max(minimumBytes, l.snapshotBytes) || state.Applied.Index <= previousIndex {
+	if l.entryBytes < max(minimumBytes, l.snapshotBytes) || state.Applied.Index <= previousIndex || l.snapshotWriter != nil {
 		return
 	}
-	l.base = state.Clone()
-	l.endpoint.Disk.Write(l.getSnapshotMutations(l.base, state.Applied.Index), nil)
+	base := state.Clone()
+	l.base, l.entryBytes = base, 0
+	l.writeSnapshot(base, func(mutations []env.Mutation) {
+		l.writeToDisk(append(mutations, l.getReplacedRanges(base, base.Applied.Index)...), nil)
+	})
 	_, err := l.storage.CreateSnapshot(state.Applied.Index, nil, nil)
 	requireSuccess(err)
 	retainedCount := min(state.Applied.Index-previousIndex, maxRetainedEntries)
@@ -206,6 +231,7 @@ func (l *raftLog) compact(state *index.State, minimumBytes int) {
 
 // deleteRecords removes the group from the disk. The directory has recorded a later epoch before.
 func (l *raftLog) deleteRecords() {
+	l.snapshotWriter = nil
 	if l.hasDiskRecords {
 		l.endpoint.Disk.Write([]env.Mutation{{Kind: env.MutationDeleteRange, Key: l.getKey(descriptorSuffix), End: l.getKey(endSuffix)}}, nil)
 	}
@@ -228,7 +254,7 @@ func loadLogs(endpoint *rpc.Endpoint) (logs []*raftLog, err error) {
 		if len(logs) == 0 || len(key) <= groupPrefixSize || string(key[:groupPrefixSize]) != string(logs[len(logs)-1].getKey(0)[:groupPrefixSize]) {
 			return errors.New("the group's descriptor is missing")
 		}
-		return logs[len(logs)-1].loadRecord(key[groupPrefixSize], value)
+		return logs[len(logs)-1].loadRecord(key, value)
 	}
 	err = endpoint.Disk.Scan([]byte{groupDiskPrefix}, func(key, value []byte) error {
 		if err := loadRecord(key, value); err != nil {
@@ -236,23 +262,19 @@ func loadLogs(endpoint *rpc.Endpoint) (logs []*raftLog, err error) {
 		}
 		return nil
 	})
+	for _, l := range logs {
+		if loader := l.snapshotLoader; err == nil && loader != nil {
+			err = fmt.Errorf("group record %x is missing", l.getPieceKey(loader.header.Applied.Index, loader.pieceCount))
+		}
+	}
 	return logs, err
 }
 
-func (l *raftLog) loadRecord(suffix byte, value []byte) error {
+func (l *raftLog) loadRecord(key, value []byte) error {
 	l.hasDiskRecords = true
-	switch suffix {
-	case snapshotSuffix:
-		var snapshot wire.State
-		if err := wire.DecodeDiskRecord(value, &snapshot); err != nil {
-			return err
-		}
-		base, err := loadGroupState(&snapshot, l.descriptor.Group)
-		if err != nil {
-			return err
-		}
-		l.resetStorage(base)
-		l.snapshotBytes = len(value)
+	switch key[groupPrefixSize] {
+	case snapshotSuffix, pieceSuffix:
+		return l.loadSnapshotRecord(key, value)
 	case entrySuffix:
 		var entry wire.Entry
 		if err := wire.DecodeDiskRecord(value, &entry); err != nil {
@@ -270,21 +292,7 @@ func (l *raftLog) loadRecord(suffix byte, value []byte) error {
 	return nil
 }
 
-// loadGroupState builds the state of a snapshot, which must belong to the group at address.
-func loadGroupState(snapshot *wire.State, address wire.GroupAddress) (*index.State, error) {
-	if snapshot.Shard != address.Shard || snapshot.Epoch != address.Epoch || snapshot.Applied.Index == 0 {
-		return nil, fmt.Errorf("snapshot of shard %d, epoch %d, is not a state of this group", snapshot.Shard, snapshot.Epoch)
-	}
-	return index.LoadState(snapshot)
-}
-
 // getSyncAllowance returns the time to allow for one sync and one round trip.
 func (s *Store) getSyncAllowance() time.Duration {
 	return s.syncLatency.GetTimeout() + s.endpoint.RoundTrip.GetTimeout()
-}
-
-// EncodeInitialGroup returns the disk records of a member of a new cluster's group that starts from state.
-func EncodeInitialGroup(descriptor *wire.Descriptor, state *index.State) []env.Mutation {
-	l := newLog(nil, descriptor)
-	return append(l.getSnapshotMutations(state, 0), env.Mutation{Key: l.getKey(descriptorSuffix), Value: wire.EncodeDiskRecord(descriptor)})
 }

@@ -12,11 +12,8 @@ import (
 const (
 	// mirrorIdleTimeout drops a mirror that nothing has used.
 	mirrorIdleTimeout = 20 * time.Second
-	// snapshotHedgeDelay is the first hedge delay of a fetch that needs a whole snapshot. Later ones double, because
-	// each hedge slows the transfers that are in progress.
-	snapshotHedgeDelay    = 700 * time.Millisecond
-	maxSnapshotHedgeDelay = 3 * time.Second
-	mirrorFetchTimeout    = 8 * time.Second
+	// mirrorFetchTimeout ends a fetch that has not advanced.
+	mirrorFetchTimeout = 8 * time.Second
 )
 
 // mirror is a committed state of a shard that this node holds in memory without being a member: the
@@ -25,30 +22,39 @@ type mirror struct {
 	// state is nil until the first snapshot arrives.
 	state  *index.State
 	usedAt time.Duration
-	// fetch is the one running fetch. goal names it, and waiters receive its result.
-	fetch   *rpc.Race
-	goal    fetchGoal
-	waiters []func(*index.State)
+	// goal names the one running fetch, and waiters receive its result. It runs as a transfer until the mirror has
+	// a state of that group, and then as an entryRace. sources[0] is asked first.
+	goal      fetchGoal
+	sources   []wire.NodeID
+	waiters   []func(*index.State)
+	transfer  *transfer
+	entryRace *rpc.Race
+	// hasAdvanced is set once the fetch has received a state or entries.
+	hasAdvanced   bool
+	fetchDeadline time.Duration
 }
 
-// fetchGoal is any state of group, or if successor is not nil the state from which that starts.
+// fetchGoal is a state of group from minIndex on, or if successor is not nil the state from which that starts.
 type fetchGoal struct {
 	group     wire.GroupAddress
+	minIndex  uint64
 	successor *wire.Descriptor
 }
 
-// isEqual ignores the revision of the successor's descriptor.
-func (goal fetchGoal) isEqual(other fetchGoal) bool {
-	if goal.successor == nil || other.successor == nil {
-		return goal == other
-	}
-	return goal.successor.Group == other.successor.Group
+func ignoreState(*index.State) {}
+
+func (m *mirror) isFetching() bool { return m.transfer.isRunning() || m.entryRace.IsRunning() }
+
+// isFetchAdvancing reports that the mirror of shard has received a part of what it is fetching.
+func (s *Store) isFetchAdvancing(shard wire.ShardID) bool {
+	m := s.mirrors[shard]
+	return m != nil && (m.transfer.isReceiving() || m.entryRace.IsRunning() && m.hasAdvanced)
 }
 
 func (s *Store) useMirror(shard wire.ShardID) *mirror {
 	m := s.mirrors[shard]
 	if m == nil {
-		m = &mirror{}
+		m = &mirror{usedAt: s.endpoint.Clock.Now()}
 		s.mirrors[shard] = m
 		s.scheduleMirrorExpiry(shard)
 	}
@@ -57,11 +63,11 @@ func (s *Store) useMirror(shard wire.ShardID) *mirror {
 }
 
 func (s *Store) scheduleMirrorExpiry(shard wire.ShardID) {
-	s.endpoint.Clock.RunAfter(mirrorIdleTimeout/2, func() {
-		if s.endpoint.Clock.Now()-s.mirrors[shard].usedAt >= mirrorIdleTimeout {
-			delete(s.mirrors, shard)
-		} else {
+	s.runWhenIdle(&s.mirrors[shard].usedAt, mirrorIdleTimeout, func() {
+		if s.useMirror(shard).isFetching() {
 			s.scheduleMirrorExpiry(shard)
+		} else {
+			delete(s.mirrors, shard)
 		}
 	})
 }
@@ -84,10 +90,8 @@ func (m *mirror) getCheckpoint(address wire.GroupAddress) wire.Checkpoint {
 
 // applyReply advances the mirror with a reply from the group at address.
 func (m *mirror) applyReply(address wire.GroupAddress, reply *wire.FollowReply) {
-	if reply.Snapshot != nil && (reply.IsDiverged || reply.Snapshot.Applied.Index > m.getAppliedIndex(address)) {
-		if state, err := loadGroupState(reply.Snapshot, address); err == nil {
-			m.state = state
-		}
+	if reply.NeedsState && m.getAppliedIndex(address) > 0 {
+		m.state = nil
 	}
 	for _, entry := range reply.Entries {
 		if appliedIndex := m.getAppliedIndex(address); appliedIndex > 0 && entry.Position.Index == appliedIndex+1 {
@@ -100,7 +104,7 @@ func (m *mirror) applyReply(address wire.GroupAddress, reply *wire.FollowReply) 
 // the successor does not start from.
 func (m *mirror) reachGoal(goal fetchGoal) *index.State {
 	switch {
-	case m.getAppliedIndex(goal.group) == 0 || goal.successor != nil && m.state.Successor == nil:
+	case m.getAppliedIndex(goal.group) < max(1, goal.minIndex) || goal.successor != nil && m.state.Successor == nil:
 		return nil
 	case goal.successor == nil:
 	case m.state.IsSealedFor(goal.successor):
@@ -109,11 +113,6 @@ func (m *mirror) reachGoal(goal fetchGoal) *index.State {
 		m.state = nil
 	}
 	return m.state
-}
-
-// fetchAnyState makes the mirror hold some state of the group at address. done runs only on success.
-func (s *Store) fetchAnyState(address wire.GroupAddress, sources []wire.NodeID, done func(*index.State)) {
-	s.fetchState(fetchGoal{group: address}, sources, done)
 }
 
 // fetchInitialState makes the mirror hold the state from which a group starts. done runs only on success.
@@ -131,50 +130,97 @@ func (s *Store) fetchInitialState(descriptor *wire.Descriptor, source wire.NodeI
 	if first < 0 || source == s.endpoint.Self || m.getAppliedIndex(descriptor.Predecessor) == 0 {
 		first = s.endpoint.Random.IntN(len(nodes))
 	}
-	s.fetchState(fetchGoal{descriptor.Predecessor, descriptor}, s.endpoint.OrderCandidates(nodes, first), done)
+	s.fetchState(fetchGoal{group: descriptor.Predecessor, successor: descriptor}, s.endpoint.OrderCandidates(nodes, first), done)
 }
 
+// fetchState makes the mirror reach goal. done runs only on success.
 func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*index.State)) {
 	m := s.useMirror(goal.group.Shard)
-	if m.fetch.IsRunning() && m.goal.isEqual(goal) {
-		m.waiters = append(m.waiters, done)
-		return
+	if !m.isFetching() || m.goal.group != goal.group || (m.goal.successor == nil) != (goal.successor == nil) {
+		m.entryRace.Finish()
+		m.sources, m.waiters, m.hasAdvanced, m.fetchDeadline = sources, nil, false, s.endpoint.Clock.Now()+mirrorFetchTimeout
 	}
-	// A pre-copy that is still on its way is worth more than a second snapshot.
-	if m.fetch.IsRunning() && goal.successor != nil && m.goal.group == goal.group && m.getAppliedIndex(goal.group) == 0 {
-		m.waiters = append(m.waiters, func(*index.State) { s.fetchState(goal, sources, done) })
-		return
+	// A transfer from the same group goes on, also across the seal.
+	if m.goal.group != goal.group || m.getAppliedIndex(goal.group) > 0 {
+		m.transfer.cancel()
 	}
-	m.fetch.Finish()
-	if state := m.reachGoal(goal); state != nil {
-		done(state)
-		return
+	if m.goal, m.waiters = goal, append(m.waiters, done); !m.isFetching() {
+		s.continueFetch(m)
 	}
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: snapshotHedgeDelay, Deadline: s.endpoint.Clock.Now() + mirrorFetchTimeout}
-	if m.getAppliedIndex(goal.group) > 0 {
-		race.Delay = s.endpoint.RoundTrip.GetTimeout()
+}
+
+// continueFetch ends the fetch, or starts its next step.
+func (s *Store) continueFetch(m *mirror) {
+	hadState := m.state != nil
+	switch state := m.reachGoal(m.goal); {
+	case state != nil:
+		for _, waiter := range m.waiters {
+			waiter(state)
+		}
+	case s.endpoint.Clock.Now() >= m.fetchDeadline:
+	case hadState && m.state == nil:
+		// The first source has a state that the successor does not start from.
+		if m.sources = m.sources[1:]; len(m.sources) > 0 {
+			s.continueFetch(m)
+		}
+	case m.getAppliedIndex(m.goal.group) > 0:
+		s.fetchEntries(m)
+	default:
+		s.fetchWholeState(m, len(m.sources))
+	}
+}
+
+func (s *Store) recordFetchProgress(m *mirror) {
+	m.usedAt = s.endpoint.Clock.Now()
+	m.hasAdvanced, m.fetchDeadline = true, m.usedAt+mirrorFetchTimeout
+}
+
+func (m *mirror) rotateSources(count int) {
+	m.sources = slices.Concat(m.sources[count:], m.sources[:count])
+}
+
+// fetchWholeState tries up to attemptCount sources, one at a time.
+func (s *Store) fetchWholeState(m *mirror, attemptCount int) {
+	m.transfer = s.startTransfer(m.sources[0], m.goal.group, wire.Checkpoint{}, func(state *index.State) {
+		if state != nil {
+			m.state = state
+			s.recordFetchProgress(m)
+			s.continueFetch(m)
+		} else if m.rotateSources(1); attemptCount > 1 && s.endpoint.Clock.Now() < m.fetchDeadline {
+			s.fetchWholeState(m, attemptCount-1)
+		}
+	})
+}
+
+// fetchEntries asks the sources in turn, until a reply changes the mirror.
+func (s *Store) fetchEntries(m *mirror) {
+	address, applied, needsStateCount := m.goal.group, m.getCheckpoint(m.goal.group), 0
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: s.endpoint.RoundTrip.GetTimeout(), Deadline: m.fetchDeadline}
+	// Only an install delays requests, so only it is worth duplicate replies.
+	if m.goal.successor == nil {
+		race.Delay += pieceRetryDelay
 	}
 	race.RunRound = func(round int) {
-		request := &wire.FollowRequest{Group: goal.group, Applied: m.getCheckpoint(goal.group)}
-		if request.Applied.Position.Index == 0 && round > 0 {
-			race.Delay = min(2*race.Delay, maxSnapshotHedgeDelay)
-		}
-		race.Call(sources[round%len(sources)], request, func(body wire.Value) {
-			if reply, isReply := body.(*wire.FollowReply); isReply {
-				m.applyReply(goal.group, reply)
+		sourceIndex := round % len(m.sources)
+		race.Call(m.sources[sourceIndex], &wire.FollowRequest{Group: address, Applied: applied}, func(body wire.Value) {
+			// A source that has restarted lacks entries that another one has, which cost less than a state.
+			if reply, isReply := body.(*wire.FollowReply); isReply && reply.NeedsState && needsStateCount == 0 {
+				needsStateCount++
+			} else if isReply {
+				m.applyReply(address, reply)
 			}
-			state := m.reachGoal(goal)
-			if state == nil {
+			if m.getCheckpoint(address) == applied {
 				race.Retry()
 				return
 			}
 			race.Finish()
-			for _, waiter := range m.waiters {
-				waiter(state)
+			if m.rotateSources(sourceIndex); m.state != nil {
+				s.recordFetchProgress(m)
 			}
+			s.continueFetch(m)
 		})
 	}
-	m.fetch, m.goal, m.waiters = race, goal, []func(*index.State){done}
+	m.entryRace = race
 	s.endpoint.StartRace(race)
 }
 
@@ -182,15 +228,14 @@ func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*ind
 // to fetch the state.
 func (s *Store) PrepareReplica(shard wire.ShardID) bool {
 	m, descriptor := s.useMirror(shard), s.directory.GetDescriptor(shard)
-	ignoreState := func(*index.State) {}
 	switch members := s.directory.GetMembers(shard); {
 	case m.getAppliedIndex(descriptor.Group) > 0:
 		return true
-	case m.fetch.IsRunning():
-	case m.getAppliedIndex(descriptor.Predecessor) > 0 && m.goal.group != descriptor.Group && !m.goal.isEqual(fetchGoal{descriptor.Predecessor, descriptor}):
+	case m.isFetching():
+	case m.getAppliedIndex(descriptor.Predecessor) > 0 && m.goal.group != descriptor.Group && (m.goal.group != descriptor.Predecessor || m.goal.successor == nil):
 		s.fetchInitialState(descriptor, s.endpoint.Self, ignoreState)
 	default:
-		s.fetchAnyState(descriptor.Group, s.endpoint.OrderCandidates(members, s.endpoint.Random.IntN(len(members))), ignoreState)
+		s.fetchState(fetchGoal{group: descriptor.Group}, s.endpoint.OrderCandidates(members, s.endpoint.Random.IntN(len(members))), ignoreState)
 	}
 	return false
 }
@@ -216,7 +261,7 @@ func (c *Client) SyncReplica(shard wire.ShardID, weight uint32, deadline time.Du
 				return
 			}
 			m.applyReply(address, reply)
-			if m.state.IsRestoring() {
+			if reply.NeedsState || reply.HasMore || m.state.IsRestoring() {
 				done(nil, false)
 				return
 			}

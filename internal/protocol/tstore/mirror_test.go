@@ -17,7 +17,7 @@ func newSealedState(successor *wire.Descriptor, version wire.Version) *index.Sta
 
 func TestMirrorStartsSuccessorOnlyFromTheSealedState(t *testing.T) {
 	successor := &wire.Descriptor{Group: wire.GroupAddress{Shard: scriptShard, Epoch: 2}, Members: []wire.Member{{}}}
-	goal := fetchGoal{wire.GroupAddress{Shard: scriptShard, Epoch: 1}, successor}
+	goal := fetchGoal{group: wire.GroupAddress{Shard: scriptShard, Epoch: 1}, successor: successor}
 	sealed, diverged := newSealedState(successor, 1), newSealedState(successor, 2)
 	if m := (&mirror{state: diverged}); m.reachGoal(goal) == nil {
 		t.Error("a seal of format version 1, which has no digest, rejected a state")
@@ -27,7 +27,10 @@ func TestMirrorStartsSuccessorOnlyFromTheSealedState(t *testing.T) {
 		t.Error("the mirror kept a state with another digest than the seal's")
 	}
 	m := &mirror{state: diverged}
-	m.applyReply(goal.group, &wire.FollowReply{Snapshot: sealed.GetSnapshot(), IsDiverged: true})
+	if m.applyReply(goal.group, &wire.FollowReply{NeedsState: true}); m.state != nil {
+		t.Error("the mirror kept a state that a member has contradicted")
+	}
+	m.state = sealed
 	if state := m.reachGoal(goal); state == nil || state.Floors.Version != 1 {
 		t.Errorf("state = %+v, expected the sealed state at version 1", state)
 	}

@@ -32,6 +32,7 @@ type raftState struct {
 	appliedIndex uint64
 	// restoredState is the state of the snapshot that the RawNode is stepping.
 	restoredState    *index.State
+	snapshotTransfer *transfer
 	isReadyScheduled bool
 	reordered        reorderBuffer
 	// hasFailed is set by leaveGroup. The member then steps no message.
@@ -93,6 +94,18 @@ func catchPanic(call func()) (cause any) {
 // stepMessage steps one message. Step fails only for a message that Raft has no use for.
 func (g *group) stepMessage(message *pb.Message) {
 	g.runRaft(func(node *raft.RawNode) { _ = node.Step(message) })
+}
+
+// fetchSnapshot steps a MsgSnap once its state has arrived from the sender, which is only a delay to Raft.
+func (g *group) fetchSnapshot(sender int, message *pb.Message, checkpoint wire.Checkpoint) {
+	if g.raft.snapshotTransfer.isRunning() || g.isInstalling() {
+		return
+	}
+	g.raft.snapshotTransfer = g.store.startTransfer(g.nodes[sender], g.address, checkpoint, func(state *index.State) {
+		if state != nil && !g.isRecovering {
+			g.stepSnapshot(message, state)
+		}
+	})
 }
 
 // stepSnapshot steps a MsgSnap that carries state. Its Ready is handled at once, while state is at hand.

@@ -37,7 +37,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
 		envelope.Class = wire.ClassBackground
 	case pb.MsgSnap:
-		converted.Snapshot = g.log.base.GetSnapshot()
+		converted.Snapshot = &g.store.pinState(g.address, g.log.base).checkpoint
 		g.watchSnapshot(member)
 	case pb.MsgVote, pb.MsgPreVote:
 		if converted.Log.IsBefore(g.getVotingFloor()) {
@@ -91,9 +91,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		return
 	case pb.MsgSnap:
 		if received.Snapshot != nil {
-			if state, err := loadGroupState(received.Snapshot, g.address); err == nil {
-				g.stepSnapshot(message, state)
-			}
+			g.fetchSnapshot(sender, message, *received.Snapshot)
 		}
 		return
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:

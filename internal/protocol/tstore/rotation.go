@@ -19,9 +19,6 @@ const (
 	// rotationRetryDelay separates the attempts of one leader.
 	rotationRetryDelay = 500 * time.Millisecond
 	probeRoundCount    = 4
-	precopyInterval    = 500 * time.Millisecond
-	precopyTimeout     = 10 * time.Second
-	precopySourceCount = 4
 )
 
 type rotationState struct {
@@ -129,47 +126,6 @@ func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
 		Member: wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
 		IsBusy: (s.GetGroupCount()+1)*len(roster.Order) > 2*membershipCount+len(roster.Order)/2 || s.endpoint.IsImpaired(),
 	})
-}
-
-// precopyState has each future member copy the state from a random current one. It calls done, with the
-// members that have a copy first, once all have one, or majority + 2k after the first round.
-func (g *group) precopyState(members []wire.Member, done func([]wire.Member)) {
-	var sources []wire.NodeID
-	heardAfter := g.endpoint.Clock.Now() - missingTimeout
-	for member, progress := range g.leader.members {
-		if member == g.selfIndex || !progress.isRecovering && progress.heardAt >= heardAfter {
-			sources = append(sources, g.nodes[member])
-		}
-	}
-	var ready []wire.Member
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: precopyInterval, Deadline: g.endpoint.Clock.Now() + precopyTimeout}
-	finishPrecopy := func() {
-		race.Finish()
-		hasNoCopy := func(member wire.Member) bool { return !slices.Contains(ready, member) }
-		hasCopy := func(member wire.Member) bool { return !hasNoCopy(member) }
-		done(slices.Concat(slices.DeleteFunc(slices.Clone(members), hasNoCopy), slices.DeleteFunc(slices.Clone(members), hasCopy)))
-	}
-	race.RunRound = func(round int) {
-		if round > 0 && len(ready) >= placement.GetQuorums(len(members), int(g.store.getRollbackLimit())).Handover {
-			finishPrecopy()
-		}
-		for _, member := range members {
-			if slices.Contains(ready, member) {
-				continue
-			}
-			ordered := g.endpoint.OrderCandidates(sources, g.endpoint.Random.IntN(len(sources)))
-			request := &wire.PrecopyRequest{Group: g.address, Sources: ordered[:min(precopySourceCount, len(ordered))], Incarnation: member.Incarnation}
-			race.Call(member.Node, request, func(body wire.Value) {
-				if _, isReady := body.(*wire.Acknowledgement); isReady && !slices.Contains(ready, member) {
-					if ready = append(ready, member); len(ready) == len(members) {
-						finishPrecopy()
-					}
-				}
-			})
-		}
-	}
-	g.leader.rotation.race = race
-	g.endpoint.StartRace(race)
 }
 
 func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {

@@ -63,6 +63,7 @@ type Store struct {
 	config    Config
 	// groups holds few groups: about two, and the predecessors of those that are not established.
 	groups      []*group
+	pins        []*pinnedState
 	mirrors     map[wire.ShardID]*mirror
 	syncLatency hedging.Latency
 	// divergedEpochs holds the divergences that client is committing in their shards.
@@ -124,6 +125,7 @@ func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, (*group).handleRecoveryRequest)
 	rpc.Handle(s.endpoint, s.handlePropose)
 	rpc.Handle(s.endpoint, s.handleFollow)
+	rpc.Handle(s.endpoint, s.handleStateRequest)
 	rpc.Handle(s.endpoint, s.handleProbe)
 	rpc.Handle(s.endpoint, s.handlePrecopy)
 	rpc.Handle(s.endpoint, s.handleClock)

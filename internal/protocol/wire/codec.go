@@ -112,6 +112,7 @@ var messageTypes = []Value{
 	new(LeaseRequest), new(LeaseReply),
 	new(PingRequest), new(DemandRequest), new(Demand),
 	new(RelayWriteRequest),
+	new(StateRequest), new(StateReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -19,6 +19,8 @@ const (
 	RefusalMissingCopy
 	// RefusalDiskFull means that a node has no free space for a copy.
 	RefusalDiskFull
+	// RefusalInProgress means that a pre-copy is not complete, and is advancing.
+	RefusalInProgress
 )
 
 // Refusal is a possible reply to any request.
@@ -43,7 +45,8 @@ type RaftMessage struct {
 	IsReject   bool
 	RejectHint uint64
 	Entries    []Entry
-	Snapshot   *State
+	// Snapshot names the state of a MsgSnap, which the receiver fetches from the sender.
+	Snapshot *Checkpoint
 	// FenceSet is the sender's sorted fence set, on votes and their responses.
 	FenceSet []Incarnation
 	SentAt   Timestamp
@@ -106,12 +109,14 @@ type ProbeReply struct {
 type PrecopyRequest struct {
 	Group   GroupAddress
 	Sources []NodeID
+	// MinIndex is an applied index that the copy must reach.
+	MinIndex uint64
 	// Incarnation is the process that answered the probe. Any other refuses.
 	Incarnation Incarnation
 }
 
-// FollowRequest asks a member for the committed entries after Applied, or for a snapshot if
-// Applied is zero. Without NeedsBarrier, the member replies once it has applied a later entry.
+// FollowRequest asks a member for the committed entries after Applied.
+// Without NeedsBarrier, the member replies once it has applied a later entry.
 type FollowRequest struct {
 	Group   GroupAddress
 	Applied Checkpoint
@@ -122,15 +127,16 @@ type FollowRequest struct {
 	Weight uint32
 }
 
-// FollowReply brings the asker up to the responder's applied index, with entries or with a snapshot.
+// FollowReply brings the asker toward the responder's applied index.
 type FollowReply struct {
 	// Committed, unless zero, is a committed entry that the asker's log has.
 	Committed Position
 	Entries   []Entry
-	Snapshot  *State
-	IsHot     bool
-	// IsDiverged reports that the asker's state contradicts the responder's, which Snapshot then holds.
-	IsDiverged bool
+	// HasMore reports that the responder has applied entries after Entries.
+	HasMore bool
+	IsHot   bool
+	// NeedsState reports that the responder no longer has the entries, or that the asker's state contradicts its own.
+	NeedsState bool
 }
 
 // ProposeRequest asks the leader to commit Command. The reply is its Result.

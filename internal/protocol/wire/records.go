@@ -138,4 +138,6 @@ type State struct {
 	// ResultCharges and RecentCharges are empty while Results and Recent are below half of their limits.
 	ResultCharges []Charge
 	RecentCharges []Charge
+	// PieceCount is the number of StatePiece records that hold further items. It is set only on a disk.
+	PieceCount uint32
 }

@@ -20,7 +20,7 @@ const (
 	// maxPeerConnectionCount allows for connections that the peer has closed and that still hold data.
 	maxPeerConnectionCount = 8
 	// maxInboundByteCount limits the messages that are being read from all streams together.
-	maxInboundByteCount = 8 * env.MaxMessageSize
+	maxInboundByteCount = 3 * env.MaxMessageSize / 2
 	acceptRetryInterval = 100 * time.Millisecond
 )
 

@@ -16,11 +16,11 @@ const (
 	maxRetainedStreamCount = 128
 	// These limit one peer's queue, including the message that is being written.
 	maxStreamQueueLength    = 256
-	maxStreamQueueByteCount = 2 * env.MaxMessageSize
+	maxStreamQueueByteCount = env.MaxMessageSize / 2
 	// maxOutboundByteCount limits all queues together. A shared payload counts once for each destination.
 	// A peer with an empty queue may use all of it, and others only half, so that the backlogs of
 	// unreachable peers leave room for the rest.
-	maxOutboundByteCount = 1 << 30
+	maxOutboundByteCount = 3 * env.MaxMessageSize
 	// pingInterval is the time between the pings that precede a dial.
 	pingInterval        = 100 * time.Millisecond
 	maxDialAttemptCount = 3

@@ -15,8 +15,8 @@ const (
 // transmission is the outcome of sending the datagrams of one message.
 type transmission struct {
 	isDelivered bool
-	// resendDelay is the time that resends add to the latency.
-	resendDelay time.Duration
+	// extraDelay is the time that resends and queues add to the latency.
+	extraDelay  time.Duration
 	resentCount int
 }
 
@@ -32,20 +32,20 @@ func (n *Network) drawTransmission(message Message) (result transmission) {
 		}
 		return lostCount
 	}
-	fragmentCount := max(1, env.GetFragmentCount(len(message.Payload)))
+	fragmentCount := countDatagrams(message)
 	missingCount := countLosses(fragmentCount)
 	if fragmentCount > env.MaxFragmentCount {
 		delay := time.Duration(countLosses(missingCount)) * streamRetransmissionTimeout
-		return transmission{isDelivered: delay < streamTimeout, resendDelay: delay, resentCount: missingCount}
+		return transmission{isDelivered: delay < streamTimeout, extraDelay: delay, resentCount: missingCount}
 	}
 	var budget env.ResendBudget
 	for missingCount > 0 && missingCount < fragmentCount {
-		result.resendDelay += budget.GetDelay()
+		result.extraDelay += budget.GetDelay()
 		if !budget.TakeRequest(missingCount, fragmentCount) {
 			break
 		}
 		if countLosses(1) == 0 {
-			result.resendDelay += 2 * n.Conditions.Latency.Draw(random)
+			result.extraDelay += 2 * n.Conditions.Latency.Draw(random)
 			result.resentCount += missingCount
 			missingCount = countLosses(missingCount)
 		}

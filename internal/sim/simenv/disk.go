@@ -69,6 +69,9 @@ func (d *Disk) RestoreImage(image Image) {
 	d.durable = image.clone()
 }
 
+// ApplyDurably changes the durable content at once.
+func (d *Disk) ApplyDurably(mutations []env.Mutation) { d.durable.apply(mutations) }
+
 // FlipBit inverts a random bit of the durable value of key. It returns false if there is no such bit.
 func (d *Disk) FlipBit(key string) bool {
 	value, _ := d.durable.Get(key)

@@ -24,11 +24,15 @@ type Machine struct {
 	LossRate float64
 	// SentByteCount includes the fragments that were resent.
 	SentByteCount int
+	Capacity      Capacity
+	// CPUTime is the modeled cost of all batches.
+	CPUTime time.Duration
 	// OnCrash, unless nil, runs after each crash, including one that a failed sync causes.
 	OnCrash func()
 
-	world   *World
-	process *Process
+	world                         *World
+	process                       *Process
+	inboundIdleAt, outboundIdleAt time.Duration
 }
 
 // AddMachine adds a stopped machine with an empty disk. Machines have consecutive IDs from 0.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -122,8 +121,7 @@ func (n *Network) transmit(message Message) {
 	if n.Filter != nil {
 		verdict = n.Filter(message)
 	}
-	random, outcome := n.world.Random, n.drawTransmission(message)
-	n.world.machines[message.From].SentByteCount += len(message.Payload) + outcome.resentCount*env.FragmentSize
+	random, outcome := n.world.Random, n.applyBandwidth(message, n.drawTransmission(message))
 	switch {
 	case verdict == Hold:
 		n.traceMessage("message held", message)
@@ -135,7 +133,7 @@ func (n *Network) transmit(message Message) {
 		n.Counters.Lost++
 	default:
 		n.traceMessage("message sent", message)
-		n.scheduleDelivery(message, outcome.resendDelay+n.Conditions.Latency.Draw(random))
+		n.scheduleDelivery(message, outcome.extraDelay+n.Conditions.Latency.Draw(random))
 		if DrawBool(random, n.Conditions.DuplicationRate) {
 			n.Counters.Duplicated++
 			n.scheduleDelivery(message, n.Conditions.Latency.Draw(random))
@@ -149,7 +147,7 @@ func (n *Network) scheduleDelivery(message Message, delay time.Duration) {
 	delivery.callback = func() {
 		if delivery.process != nil {
 			n.deliver(delivery.process, message)
-		} else if process := n.world.machines[message.To].process; process != nil {
+		} else if process := n.world.machines[message.To].process; process != nil && !process.isInboxFull() {
 			delivery.process = process
 			process.enqueue(delivery)
 		}
@@ -164,6 +162,7 @@ func (n *Network) deliver(receiver *Process, message Message) {
 	}
 	if receiver.hasPeer(message.From) {
 		n.traceMessage("message received", message)
+		receiver.chargeDatagrams(message)
 		receiver.handler(message.From, message.Payload)
 	}
 }

@@ -25,6 +25,7 @@ type Process struct {
 	afterBatch       []func()
 	outbox           []Message
 	busyUntil        time.Duration
+	batchCPUTime     time.Duration
 	isBatchScheduled bool
 	isPaused         bool
 	isStopped        bool
@@ -120,6 +121,7 @@ func (p *Process) scheduleBatch() {
 func (p *Process) runBatch() {
 	for _, ready := range p.inbox {
 		if ready.callback != nil && !p.isStopped {
+			p.batchCPUTime += eventCPUTime
 			ready.callback()
 		}
 	}
@@ -139,9 +141,10 @@ func (p *Process) finishBatch() {
 	clear(p.afterBatch)
 	p.afterBatch = p.afterBatch[:0]
 	for i := 0; i < len(p.outbox) && !p.isStopped; i++ {
+		p.chargeDatagrams(p.outbox[i])
 		p.world.Network.transmit(p.outbox[i])
 	}
 	clear(p.outbox)
 	p.outbox = p.outbox[:0]
-	p.busyUntil = p.world.now + p.machine.BatchLatency.Draw(p.world.Random)
+	p.busyUntil = p.world.now + p.takeBatchDuration()
 }

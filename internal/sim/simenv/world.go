@@ -18,8 +18,7 @@ import (
 // originUnixSeconds is the true wall time at virtual time zero: 2030-01-01T00:00:00Z.
 const originUnixSeconds = 1893456000
 
-// maxEventCount turns a livelock or a message storm into a failure.
-const maxEventCount = 20_000_000
+const defaultMaxEventCount = 20_000_000
 
 // World is a set of machines, the network between them, and their shared event queue.
 type World struct {
@@ -28,6 +27,8 @@ type World struct {
 	Network *Network
 	// Logger writes to the trace, with the virtual time.
 	Logger *slog.Logger
+	// MaxEventCount turns a livelock or a message storm into a failure.
+	MaxEventCount int
 
 	isTracing    bool
 	machines     []*Machine
@@ -41,7 +42,7 @@ type World struct {
 
 // NewWorld returns a world without machines. If trace is nil, logs are discarded.
 func NewWorld(seed uint64, trace io.Writer) *World {
-	world := &World{Random: NewRandom(seed, 0), Logger: slog.New(slog.DiscardHandler), isTracing: trace != nil}
+	world := &World{Random: NewRandom(seed, 0), Logger: slog.New(slog.DiscardHandler), isTracing: trace != nil, MaxEventCount: defaultMaxEventCount}
 	world.Network = newNetwork(world)
 	if trace != nil {
 		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: world.replaceLogTime}
@@ -135,8 +136,8 @@ func (w *World) runNextEvent() {
 	w.MixIntoTraceHash(uint64(next.time))
 	w.eventCount++
 	switch {
-	case w.eventCount > maxEventCount:
-		w.Fail(fmt.Errorf("more than %d events ran, which indicates a livelock", maxEventCount))
+	case w.eventCount > w.MaxEventCount:
+		w.Fail(fmt.Errorf("more than %d events ran, which indicates a livelock", w.MaxEventCount))
 	case next.process == nil:
 		next.callback()
 	default:

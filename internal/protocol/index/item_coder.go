@@ -1,0 +1,140 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// itemCoder encodes or decodes each field of an item as its difference from the previous item. One function lists
+// the fields of a type for both directions. The encoding is stored, so a change to a list needs a new itemKind.
+type itemCoder struct {
+	// data is the output so far, or the remaining input.
+	data        []byte
+	isDecoding  bool
+	isMalformed bool
+}
+
+func (c *itemCoder) codePage(page, previous *wire.Page) {
+	codeText(c, &page.Start, previous.Start)
+	c.codeReference(&page.Object, &previous.Object)
+	codeInteger(c, &page.RecordCount, previous.RecordCount)
+	codeInteger(c, &page.OldestEpoch, page.Object.Epoch)
+	codeInteger(c, &page.OldestPlacedAt, page.Object.PlacedAt)
+	codeInteger(c, &page.MinCopyCount, previous.MinCopyCount)
+	codeInteger(c, &page.CountedVersion, previous.CountedVersion)
+	codeText(c, &page.Substitutes, previous.Substitutes)
+	codeInteger(c, &page.Revision, 0)
+}
+
+func (c *itemCoder) codeReference(reference, previous *wire.Reference) {
+	c.codeArray(reference.Digest[:])
+	codeInteger(c, &reference.Size, previous.Size)
+	c.codeArray(reference.Seed[:])
+	codeText(c, &reference.Holders, "")
+	codeInteger(c, &reference.Epoch, previous.Epoch)
+	codeInteger(c, &reference.PlacedAt, previous.PlacedAt)
+}
+
+func (c *itemCoder) codeRecord(record, previous *wire.Record) {
+	const tombstoneFlag, referenceFlag, inlineSizeShift = 1, 2, 2
+	codeText(c, &record.Key, previous.Key)
+	codeInteger(c, &record.Version, previous.Version)
+	flags := uint64(len(record.Inline)) << inlineSizeShift
+	if record.IsTombstone {
+		flags |= tombstoneFlag
+	}
+	if record.Value != nil {
+		flags |= referenceFlag
+	}
+	if flags = c.codeVarint(flags); c.isDecoding {
+		record.IsTombstone, record.Inline = flags&tombstoneFlag != 0, bytes.Clone(c.readBytes(flags>>inlineSizeShift))
+		if flags&referenceFlag != 0 {
+			record.Value = new(wire.Reference)
+		}
+	} else {
+		c.data = append(c.data, record.Inline...)
+	}
+	if record.Value != nil && previous.Value != nil {
+		c.codeReference(record.Value, previous.Value)
+	} else if record.Value != nil {
+		c.codeReference(record.Value, &wire.Reference{})
+	}
+}
+
+func (c *itemCoder) codeResult(result, previous *wire.WriteRecord) {
+	const timestampSize = 6
+	timestamp := result.ID.GetTimestamp()
+	if codeInteger(c, &timestamp, previous.ID.GetTimestamp()); c.isDecoding {
+		binary.BigEndian.PutUint64(result.ID[:], uint64(timestamp)<<16)
+	}
+	c.codeArray(result.ID[timestampSize:])
+	var fingerprint [8]byte
+	binary.BigEndian.PutUint64(fingerprint[:], result.Fingerprint)
+	if c.codeArray(fingerprint[:]); c.isDecoding {
+		result.Fingerprint = binary.BigEndian.Uint64(fingerprint[:])
+	}
+	codeInteger(c, &result.Status, 0)
+	codeInteger(c, &result.Version, previous.Version)
+}
+
+func (c *itemCoder) codeReceipt(receipt, previous *wire.Receipt) {
+	codeInteger(c, &receipt.Node, previous.Node)
+	codeInteger(c, &receipt.Sequence, previous.Sequence)
+}
+
+// codeVarint returns value, or the decoded value.
+func (c *itemCoder) codeVarint(value uint64) uint64 {
+	if !c.isDecoding {
+		c.data = binary.AppendUvarint(c.data, value)
+		return value
+	}
+	value, size := binary.Uvarint(c.data)
+	c.data, c.isMalformed = c.data[max(0, size):], c.isMalformed || size <= 0
+	return value
+}
+
+// readBytes returns nil if size is zero, or exceeds the input.
+func (c *itemCoder) readBytes(size uint64) (data []byte) {
+	if size > uint64(len(c.data)) {
+		c.isMalformed = true
+	} else if size > 0 {
+		data, c.data = c.data[:size], c.data[size:]
+	}
+	return data
+}
+
+func (c *itemCoder) codeArray(array []byte) {
+	if c.isDecoding {
+		copy(array, c.readBytes(uint64(len(array))))
+	} else {
+		c.data = append(c.data, array...)
+	}
+}
+
+// codeInteger codes the wrapping difference, in zigzag form.
+func codeInteger[Integer ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *itemCoder, value *Integer, previous Integer) {
+	difference := int64(*value) - int64(previous)
+	if zigzag := c.codeVarint(uint64(difference<<1 ^ difference>>63)); c.isDecoding {
+		*value = previous + Integer(zigzag>>1^-(zigzag&1))
+	}
+}
+
+// codeText codes the size of the prefix that text shares with a previous text that is not empty, and then the rest.
+func codeText[Text ~string](c *itemCoder, text *Text, previous Text) {
+	// The limit bounds what a decoder allocates for one byte of input.
+	previous = previous[:min(len(previous), wire.MaxKeySize)]
+	var sharedSize uint64
+	for limit := uint64(min(len(*text), len(previous))); sharedSize < limit && (*text)[sharedSize] == previous[sharedSize]; {
+		sharedSize++
+	}
+	if previous != "" {
+		sharedSize = min(c.codeVarint(sharedSize), uint64(len(previous)))
+	}
+	if suffixSize := c.codeVarint(uint64(len(*text)) - sharedSize); c.isDecoding {
+		*text = previous[:sharedSize] + Text(c.readBytes(suffixSize))
+	} else {
+		c.data = append(c.data, (*text)[sharedSize:]...)
+	}
+}

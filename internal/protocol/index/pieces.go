@@ -1,0 +1,160 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// A piece ends with the item that reaches either limit. It thus needs no stream, and takes about 1 ms to load.
+const (
+	targetPieceSize   = 48 << 10
+	maxPieceItemCount = 2048
+)
+
+// itemKind starts a run of items in a piece. A 16-bit item count follows it.
+type itemKind uint8
+
+const (
+	kindPage itemKind = iota
+	kindRecord
+	kindResult
+	kindReceipt
+	kindCount
+)
+
+var errMalformedPiece = errors.New("state piece is malformed")
+
+// PieceCursor is the first item of a piece. The zero value starts the first piece.
+type PieceCursor struct {
+	kind     itemKind
+	key      string
+	resultID wire.WriteID
+	node     int
+}
+
+// HasMore reports that the cursor is before the end of its state.
+func (c *PieceCursor) HasMore() bool { return c.kind < kindCount }
+
+type pieceEncoder struct {
+	itemCoder
+	itemCount int
+}
+
+// newRunEncoder returns a function that encodes the next item of a run, or returns false if the piece is full.
+func newRunEncoder[Item any](e *pieceEncoder, codeItem func(item, previous *Item)) func(Item) bool {
+	var current, previous Item
+	return func(item Item) bool {
+		if len(e.data) >= targetPieceSize || e.itemCount == maxPieceItemCount {
+			return false
+		}
+		current, previous = item, current
+		codeItem(&current, &previous)
+		e.itemCount++
+		return true
+	}
+}
+
+// EncodePiece returns the piece at cursor, and moves cursor to the next one.
+func (s *State) EncodePiece(cursor *PieceCursor) wire.StatePiece {
+	e := new(pieceEncoder)
+	for hasRoom := true; hasRoom && cursor.HasMore(); {
+		e.data = append(e.data, byte(cursor.kind), 0, 0)
+		countOffset, previousCount := len(e.data)-2, e.itemCount
+		if hasRoom = s.encodeRun(e, cursor); hasRoom {
+			*cursor = PieceCursor{kind: cursor.kind + 1}
+		}
+		binary.BigEndian.PutUint16(e.data[countOffset:], uint16(e.itemCount-previousCount))
+	}
+	return wire.StatePiece{Items: e.data}
+}
+
+// encodeRun encodes the items of one kind. If one does not fit, it leaves cursor there and returns false.
+func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
+	hasRoom = true
+	switch cursor.kind {
+	case kindPage:
+		encodeItem := newRunEncoder(e, e.codePage)
+		s.pages.Ascend(cursor.key, func(key string, page *wire.Page) bool {
+			cursor.key, hasRoom = key, encodeItem(*page)
+			return hasRoom
+		})
+	case kindRecord:
+		encodeItem := newRunEncoder(e, e.codeRecord)
+		s.recent.Ascend(cursor.key, func(key string, record *wire.Record) bool {
+			cursor.key, hasRoom = key, encodeItem(*record)
+			return hasRoom
+		})
+	case kindResult:
+		encodeItem := newRunEncoder(e, e.codeResult)
+		s.results.Ascend(wire.WriteRecord{ID: cursor.resultID}, func(result wire.WriteRecord) bool {
+			cursor.resultID, hasRoom = result.ID, encodeItem(result)
+			return hasRoom
+		})
+	default:
+		for encodeItem := newRunEncoder(e, e.codeReceipt); cursor.node < len(s.receipts); cursor.node++ {
+			if sequence := s.receipts[cursor.node]; sequence > 0 && !encodeItem(wire.Receipt{Node: wire.NodeID(cursor.node), Sequence: sequence}) {
+				return false
+			}
+		}
+	}
+	return hasRoom
+}
+
+// Builder assembles a state from its header and its pieces, in any order.
+type Builder struct{ state *State }
+
+// NewBuilder retains header and does not modify it.
+func NewBuilder(header *wire.State) *Builder { return &Builder{newState(header)} }
+
+// AddPiece must be called once for each piece. After an error the builder is unusable.
+func (b *Builder) AddPiece(piece wire.StatePiece) error {
+	const runHeaderSize = 3
+	s, c := b.state, &itemCoder{data: piece.Items, isDecoding: true}
+	for totalCount := 0; len(c.data) >= runHeaderSize && !c.isMalformed; {
+		header := c.readBytes(runHeaderSize)
+		kind, count := itemKind(header[0]), int(binary.BigEndian.Uint16(header[1:]))
+		if totalCount += count; totalCount > maxPieceItemCount {
+			return errMalformedPiece
+		}
+		switch kind {
+		case kindPage:
+			decodeRun(c, count, c.codePage, func(page wire.Page) { s.storePage(&page) })
+		case kindRecord:
+			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeRecord(&record) })
+		case kindResult:
+			decodeRun(c, count, c.codeResult, s.newResultLoader())
+		case kindReceipt:
+			decodeRun(c, count, c.codeReceipt, func(receipt wire.Receipt) { s.storeReceipts(receipt) })
+		default:
+			return errMalformedPiece
+		}
+	}
+	if c.isMalformed || len(c.data) > 0 {
+		return errMalformedPiece
+	}
+	return nil
+}
+
+func decodeRun[Item any](c *itemCoder, count int, codeItem func(item, previous *Item), storeItem func(Item)) {
+	var current, previous, zero Item
+	for ; count > 0 && !c.isMalformed; count-- {
+		current, previous = zero, current
+		codeItem(&current, &previous)
+		storeItem(current)
+	}
+}
+
+// GetState returns the state, unless it is invalid or differs from an expected checkpoint that is not zero.
+func (b *Builder) GetState(expected wire.Checkpoint) (*State, error) {
+	switch _, hasFirstPage := b.state.pages.Get(""); {
+	case !hasFirstPage:
+		return nil, errors.New("the page table of the snapshot does not start at the empty key")
+	case b.state.Successor != nil && !isSuccessor(b.state.Successor, b.state.Shard, b.state.Epoch):
+		return nil, errors.New("the successor in the snapshot is not a later group of its shard")
+	case expected != wire.Checkpoint{} && b.state.GetCheckpoint() != expected:
+		return nil, errors.New("the digest of the snapshot differs from its checkpoint")
+	}
+	return b.state, nil
+}
