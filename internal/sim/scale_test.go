@@ -35,12 +35,15 @@ const (
 	readsPerNode, writesPerNode, floodFactor          = 36.62, 1.221, 25
 )
 
+// firstScaleKey gives all key names one length, so that they sort like their indexes.
+const firstScaleKey = 1_000_000_000
+
 // fillerContent fills the pages between the keys of the workload. An inline value is as large as a reference.
 type fillerContent struct{ count, stride int }
 
 func (c fillerContent) GetCount() int { return c.count }
 func (c fillerContent) GetKey(position int) string {
-	return sim.GetKeyName(history.KeyIndex(position*c.stride)) + "/filler-of-a-typical-length"
+	return sim.GetKeyName(history.KeyIndex(firstScaleKey+position*c.stride)) + "/filler-of-a-typical-length"
 }
 func (fillerContent) GetValueSize(int) int  { return 100 }
 func (c fillerContent) GetValue(int) []byte { return make([]byte, c.GetValueSize(0)) }
@@ -68,7 +71,7 @@ func buildScaleRecords(t *testing.T, genesis *wire.Genesis) map[wire.NodeID][]en
 				snapshot.Recent, size = append(snapshot.Recent, record), size+index.GetRecordSize(&record)
 			}
 		}
-		built, err := layout.BuildShard(wire.ShardID((int(wire.GetShard(sim.GetKeyName(0), shardCount))-1+offset)%shardCount+1), content)
+		built, err := layout.BuildShard(wire.ShardID((int(wire.GetShard(sim.GetKeyName(firstScaleKey), shardCount))-1+offset)%shardCount+1), content)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -97,7 +100,7 @@ func (p *scalePhase) drawKey() history.KeyIndex {
 	const multiplier = 2_654_435_761
 	keyCount := uint64(keysPerShard * p.Config.ShardCount)
 	rank := uint64(math.Pow(float64(2*keyCount), p.Random.Float64())-1) / 2
-	return history.KeyIndex(rank * multiplier % keyCount)
+	return history.KeyIndex(firstScaleKey + rank*multiplier%keyCount)
 }
 
 // startLoad calls start for random nodes, as a Poisson process that ends with the phase.

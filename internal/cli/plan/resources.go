@@ -23,11 +23,12 @@ const (
 // Resources are means. The byte rates are the payload that one node receives, unless the name says otherwise.
 type Resources struct {
 	KeysPerShard float64 `json:"keys_per_shard"`
-	// ShardStateBytes is what every member keeps in memory, and what a rotation copies to every successor.
-	ShardStateBytes   float64 `json:"shard_state_bytes"`
-	ShardReadRate     float64 `json:"shard_read_rate"`
-	ShardWriteRate    float64 `json:"shard_write_rate"`
-	MaxShardWriteRate float64 `json:"max_shard_write_rate"`
+	// ShardStateBytes is what every member keeps in memory, and StateTransferBytes is its size on the network and on a disk.
+	ShardStateBytes    float64 `json:"shard_state_bytes"`
+	StateTransferBytes float64 `json:"state_transfer_bytes"`
+	ShardReadRate      float64 `json:"shard_read_rate"`
+	ShardWriteRate     float64 `json:"shard_write_rate"`
+	MaxShardWriteRate  float64 `json:"max_shard_write_rate"`
 	// MemberReadRatio is the rate of reads that one group's member serves, over the mean rate of a node.
 	MemberReadRatio float64 `json:"member_read_ratio"`
 	GroupsPerNode   float64 `json:"groups_per_node"`
@@ -47,13 +48,13 @@ type Resources struct {
 type encodedSizes struct{ record, pageRow, writeResult, valueObject float64 }
 
 // measureEncodings encodes typical values with the real codec.
-func measureEncodings(input Input, copyCount int) encodedSizes {
+func measureEncodings(input Input, copyCount int) (sizes, pieceSizes encodedSizes) {
 	const typicalVersion, typicalEpoch, typicalTime = 1 << 24, 1 << 16, 1 << 41
 	getSize := func(value wire.Value) float64 { return float64(len(wire.AppendValue(nil, value))) }
 	reference := wire.Reference{Size: index.DefaultPageSize, Holders: wire.NewHolders(make([]wire.NodeID, copyCount)), Epoch: typicalEpoch, PlacedAt: typicalTime}
 	record := wire.Record{Key: strings.Repeat("k", input.KeySize), Version: typicalVersion}
 	// A page starts with a prefix of a key, whose length depends on the keys. The whole key is the upper bound.
-	sizes := encodedSizes{
+	sizes = encodedSizes{
 		pageRow:     getSize(&wire.Page{Start: record.Key, Object: reference, OldestEpoch: typicalEpoch, OldestPlacedAt: typicalTime}),
 		writeResult: getSize(&wire.WriteRecord{Fingerprint: math.MaxUint64, Version: typicalVersion}),
 	}
@@ -63,13 +64,13 @@ func measureEncodings(input Input, copyCount int) encodedSizes {
 		record.Value, sizes.valueObject = &reference, float64(input.ValueSize+copyOverhead)
 	}
 	sizes.record = getSize(&record)
-	return sizes
+	return sizes, measurePieceSizes(record, reference)
 }
 
 func calculateResources(input Input, sizes Sizes) Resources {
 	nodeCount, shardCount := float64(sizes.NodeCount), float64(sizes.ShardCount)
 	groupSize, copyCount := float64(sizes.GroupSize), float64(sizes.CopyCount)
-	encoded := measureEncodings(input, sizes.CopyCount)
+	encoded, inPiece := measureEncodings(input, sizes.CopyCount)
 	result := Resources{
 		KeysPerShard: float64(input.KeyCount) / shardCount, ShardReadRate: input.ReadRate / shardCount, ShardWriteRate: input.WriteRate / shardCount,
 		MaxShardWriteRate: index.MaxResultCount / index.DefaultResultRetention.Seconds(),
@@ -77,9 +78,11 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	}
 	pageCount := max(1, result.KeysPerShard*encoded.record/(pageFillShare*index.DefaultPageSize))
 	recentSize := index.GetRecentBudget(pageCount)
-	result.ShardStateBytes = pageCount*encoded.pageRow + recentSize + min(result.ShardWriteRate, result.MaxShardWriteRate)*index.DefaultResultRetention.Seconds()*encoded.writeResult
+	resultCount := min(result.ShardWriteRate, result.MaxShardWriteRate) * index.DefaultResultRetention.Seconds()
+	result.StateTransferBytes = pageCount*inPiece.pageRow + recentSize/encoded.record*inPiece.record + resultCount*inPiece.writeResult
+	result.ShardStateBytes = pageCount*encoded.pageRow + recentSize + resultCount*encoded.writeResult
 	dataSize := float64(input.KeyCount) * (encoded.record + encoded.valueObject)
-	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.ShardStateBytes
+	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.StateTransferBytes
 	result.DiskBytes = result.TotalDiskBytes / nodeCount
 
 	// A value travels from a holder to a member, and from there to the coordinator.
@@ -92,7 +95,7 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	// A page that is flushed at k records holds (k-1)/2 of them on average. See journal/maintenance-bytes.md.
 	recordsPerFlush := 2*recentSize/encoded.record/pageCount + 1
 	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*pageFillShare*index.DefaultPageSize + groupSize*encoded.pageRow) / nodeCount
-	result.RotationBytesPerSecond = result.GroupsPerNode * result.ShardStateBytes / input.EpochDuration.Seconds()
+	result.RotationBytesPerSecond = result.GroupsPerNode * result.StateTransferBytes / input.EpochDuration.Seconds()
 	result.RelocationBytesPerSecond = dataSize * (copyCount + 1) / input.RelocationPeriod.Seconds() / nodeCount
 	result.MaintenanceBytesPerSecond = result.FlushBytesPerSecond + result.RotationBytesPerSecond + result.RelocationBytesPerSecond
 	return result
