@@ -82,10 +82,10 @@ func TestSlowLossyLinksDelayRotationAndFailNoWrite(t *testing.T) {
 	}
 	f.SetLayoutFrozen(false)
 	startedAt, epoch := f.Now(), f.getEpoch()
-	for key := history.KeyIndex(0); f.getEpoch() == epoch && f.Now()-startedAt < time.Minute; key++ {
+	for key := history.KeyIndex(0); f.getEpoch() == epoch && f.GetFailure() == nil && f.Now()-startedAt < time.Minute; key++ {
 		f.StartAttempt(wire.NodeID(key%24), f.NewPut(key, inlineSize), func(_ api.WriteResult, err error) {
 			if err != nil {
-				t.Errorf("write %d: %v", key, err)
+				f.Fail(fmt.Errorf("write %d: %w", key, err))
 			}
 		})
 		f.RunFor(200 * time.Millisecond)

@@ -49,7 +49,7 @@ func assemblePieces(original *State, pieces []wire.StatePiece) (*State, error) {
 }
 
 func TestPiecesRestoreEveryFieldInAnyOrder(t *testing.T) {
-	for _, itemCount := range []int{1, maxPieceItemCount, 5000} {
+	for _, itemCount := range []int{1, maxPieceItemCount + 1} {
 		state := drawState(itemCount)
 		pieces := encodePieces(state)
 		for range 2 {

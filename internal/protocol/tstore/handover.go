@@ -155,5 +155,7 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 			done = ignoreState
 		}
 		s.fetchState(goal, request.Sources, done)
+		m := s.useMirror(request.Group.Shard)
+		m.precopyExpiry = s.endpoint.Clock.RunAfter(precopyIdleTimeout, func() { m.transfer.cancel() })
 	}
 }

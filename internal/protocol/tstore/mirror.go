@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -32,6 +33,8 @@ type mirror struct {
 	// hasAdvanced is set once the fetch has received a state or entries.
 	hasAdvanced   bool
 	fetchDeadline time.Duration
+	// precopyExpiry ends a pre-copy that its leader has stopped asking for.
+	precopyExpiry env.Timer
 }
 
 // fetchGoal is a state of group from minIndex on, or if successor is not nil the state from which that starts.
@@ -136,6 +139,9 @@ func (s *Store) fetchInitialState(descriptor *wire.Descriptor, source wire.NodeI
 // fetchState makes the mirror reach goal. done runs only on success.
 func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*index.State)) {
 	m := s.useMirror(goal.group.Shard)
+	if m.precopyExpiry != nil {
+		m.precopyExpiry.Stop()
+	}
 	if !m.isFetching() || m.goal.group != goal.group || (m.goal.successor == nil) != (goal.successor == nil) {
 		m.entryRace.Finish()
 		m.sources, m.waiters, m.hasAdvanced, m.fetchDeadline = sources, nil, false, s.endpoint.Clock.Now()+mirrorFetchTimeout

@@ -13,6 +13,7 @@ const (
 	precopyInterval = 500 * time.Millisecond
 	// precopyTimeout ends an attempt in which too few members have a copy or are advancing toward one.
 	precopyTimeout     = 10 * time.Second
+	precopyIdleTimeout = 5 * precopyInterval
 	maxPrecopyDuration = 10 * time.Minute
 	precopySourceCount = 4
 )

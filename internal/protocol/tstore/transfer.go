@@ -17,6 +17,8 @@ const (
 	// pieceInterval limits a transfer to 6 MB/s, and to about a tenth of each event loop.
 	pieceInterval        = 8 * time.Millisecond
 	maxPendingPieceCount = 4
+	// A piece that takes maxQueueDelay more than a round trip shows a queue, which would delay reads too.
+	maxQueueDelay = 60 * time.Millisecond
 	// pieceRetryDelay, plus a round trip, lets the transport request lost fragments first.
 	pieceRetryDelay = 250 * time.Millisecond
 	// firstPieceTimeout is shorter than pieceTimeout, because giving up a source loses nothing yet.
@@ -111,6 +113,9 @@ type transfer struct {
 	pending  []*rpc.Race
 	hasMore  bool
 	isPacing bool
+	// queueDelay is how much longer than a round trip the last piece took.
+	queueDelay    time.Duration
+	nextRequestAt time.Duration
 	// done is nil once the transfer has ended.
 	done func(*index.State)
 }
@@ -146,15 +151,18 @@ func (t *transfer) finish(state *index.State, err error) {
 }
 
 func (t *transfer) requestPiece(timeout time.Duration) {
-	request, roundTrip := t.next, t.endpoint.RoundTrip.GetTimeout()
+	request, roundTrip := t.next, t.endpoint.RoundTrip.GetTimeout()+t.queueDelay
 	t.next.PieceIndex++
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: pieceRetryDelay + roundTrip, Deadline: t.endpoint.Clock.Now() + timeout + 4*roundTrip}
+	sentAt := t.endpoint.Clock.Now()
+	t.nextRequestAt = sentAt + pieceInterval
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: pieceRetryDelay + roundTrip, Deadline: sentAt + timeout + 4*roundTrip}
 	race.OnTimeout = func() { t.finish(nil, nil) }
 	race.RunRound = func(int) {
 		// A late piece is usually queued behind others, and each repeat would lengthen that queue.
 		race.Delay *= 2
 		race.Call(t.source, &request, func(body wire.Value) {
 			race.Finish()
+			t.recordLatency(t.endpoint.Clock.Now() - sentAt)
 			t.pending = slices.DeleteFunc(t.pending, func(other *rpc.Race) bool { return other == race })
 			if reply, isReply := body.(*wire.StateReply); !isReply {
 				t.finish(nil, nil)
@@ -169,6 +177,13 @@ func (t *transfer) requestPiece(timeout time.Duration) {
 	t.endpoint.StartRace(race)
 }
 
+// recordLatency leaves a congested path idle for as long as the last piece has occupied it.
+func (t *transfer) recordLatency(latency time.Duration) {
+	if t.queueDelay = max(0, latency-t.endpoint.RoundTrip.GetBase()); t.queueDelay > maxQueueDelay {
+		t.nextRequestAt = t.endpoint.Clock.Now() + min(t.queueDelay, pieceRetryDelay)
+	}
+}
+
 func (t *transfer) addPiece(reply *wire.StateReply) (err error) {
 	if t.builder == nil {
 		if t.builder, err = newGroupBuilder(reply.Header, t.next.Group); err != nil {
@@ -181,17 +196,20 @@ func (t *transfer) addPiece(reply *wire.StateReply) (err error) {
 }
 
 func (t *transfer) continueTransfer() {
-	switch {
+	switch delay := t.nextRequestAt - t.endpoint.Clock.Now(); {
 	case !t.isRunning():
 	case !t.hasMore && len(t.pending) == 0:
 		t.finish(t.builder.GetState(t.next.Checkpoint))
-	case t.hasMore && !t.isPacing && len(t.pending) < maxPendingPieceCount:
+	case !t.hasMore || t.isPacing || len(t.pending) == maxPendingPieceCount || len(t.pending) > 0 && t.queueDelay > maxQueueDelay:
+	case delay > 0:
 		t.isPacing = true
-		t.endpoint.Clock.RunAfter(pieceInterval, func() {
+		t.endpoint.Clock.RunAfter(delay, func() {
 			t.isPacing = false
 			t.continueTransfer()
 		})
+	default:
 		t.requestPiece(pieceTimeout)
+		t.continueTransfer()
 	}
 }
 

@@ -2435,17 +2435,9 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.Snapshot == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Snapshot.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Snapshot")
-			return
-		}
-	}
+	o = msgp.AppendBool(o, z.HasMore)
 	o = msgp.AppendBool(o, z.IsHot)
-	o = msgp.AppendBool(o, z.IsDiverged)
+	o = msgp.AppendBool(o, z.NeedsState)
 	return
 }
 
@@ -2510,30 +2502,19 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Snapshot = nil
-	} else {
-		if z.Snapshot == nil {
-			z.Snapshot = new(State)
-		}
-		bts, err = z.Snapshot.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Snapshot")
-			return
-		}
+	z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasMore")
+		return
 	}
 	z.IsHot, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsHot")
 		return
 	}
-	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
+	z.NeedsState, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "IsDiverged")
+		err = msgp.WrapError(err, "NeedsState")
 		return
 	}
 	o = bts
@@ -2546,12 +2527,7 @@ func (z *FollowReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	if z.Snapshot == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Snapshot.Msgsize()
-	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -4890,8 +4866,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrecopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -4901,6 +4877,7 @@ func (z *PrecopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sources {
 		o = msgp.AppendUint16(o, uint16(z.Sources[za0001]))
 	}
+	o = msgp.AppendUint64(o, z.MinIndex)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	return
 }
@@ -4913,8 +4890,8 @@ func (z *PrecopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -4944,6 +4921,11 @@ func (z *PrecopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Sources[za0001] = NodeID(zb0003)
 		}
 	}
+	z.MinIndex, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MinIndex")
+		return
+	}
 	{
 		var zb0004 uint64
 		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4959,7 +4941,7 @@ func (z *PrecopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PrecopyRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint16Size)) + msgp.Uint64Size
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -5472,7 +5454,7 @@ func (z *RaftMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Snapshot = nil
 	} else {
 		if z.Snapshot == nil {
-			z.Snapshot = new(State)
+			z.Snapshot = new(Checkpoint)
 		}
 		bts, err = z.Snapshot.UnmarshalMsg(bts)
 		if err != nil {
@@ -7257,8 +7239,8 @@ func (z *Sibling) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -7322,6 +7304,7 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.RecentCharges[za0006].Token))
 		o = msgp.AppendUint32(o, z.RecentCharges[za0006].Amount)
 	}
+	o = msgp.AppendUint32(o, z.PieceCount)
 	return
 }
 
@@ -7617,6 +7600,14 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PieceCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PieceCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7648,7 +7639,7 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Successor.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.ResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.RecentCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size))
+	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.ResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.RecentCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.Uint32Size
 	return
 }
 
@@ -7677,6 +7668,209 @@ func (z *StateDigest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z StateDigest) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StatePiece) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, z.Items)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StatePiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Items, bts, err = msgp.ReadBytesBytes(bts, z.Items)
+		if err != nil {
+			err = msgp.WrapError(err, "Items")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StatePiece) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Items)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StateReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	if z.Header == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Header.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Header")
+			return
+		}
+	}
+	o, err = z.Checkpoint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Checkpoint")
+		return
+	}
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, z.Piece.Items)
+	o = msgp.AppendBool(o, z.HasMore)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Header = nil
+	} else {
+		if z.Header == nil {
+			z.Header = new(State)
+		}
+		bts, err = z.Header.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Header")
+			return
+		}
+	}
+	bts, err = z.Checkpoint.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checkpoint")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Piece")
+		return
+	}
+	for zb0002 > 0 {
+		z.Piece.Items, bts, err = msgp.ReadBytesBytes(bts, z.Piece.Items)
+		if err != nil {
+			err = msgp.WrapError(err, "Piece", "Items")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasMore")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StateReply) Msgsize() (s int) {
+	s = 1
+	if z.Header == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Header.Msgsize()
+	}
+	s += z.Checkpoint.Msgsize() + 1 + msgp.BytesPrefixSize + len(z.Piece.Items) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StateRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o, err = z.Checkpoint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Checkpoint")
+		return
+	}
+	o = msgp.AppendUint32(o, z.PieceIndex)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Group.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	bts, err = z.Checkpoint.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Checkpoint")
+		return
+	}
+	z.PieceIndex, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PieceIndex")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StateRequest) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + z.Checkpoint.Msgsize() + msgp.Uint32Size
 	return
 }
 
