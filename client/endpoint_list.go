@@ -52,7 +52,7 @@ func ParseEndpointList(content []byte) (*EndpointList, error) {
 	var document publicapi.EndpointList
 	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err = cmp.Or(err, json.Unmarshal(content, &document)); err != nil {
-		return nil, fmt.Errorf("the endpoint list is not valid JSON: %w", err)
+		return nil, fmt.Errorf("the endpoint list is not the JSON of \"shiftkv endpoints export\": %w", err)
 	}
 	urls, err := document.ExpandURLs()
 	if err != nil {

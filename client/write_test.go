@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,7 +101,7 @@ func TestFullShardDelaysOnlyItsOwnWrite(t *testing.T) {
 	})
 }
 
-func TestConcurrentLargeWritesDoNotHedgeIntoAFullLink(t *testing.T) {
+func TestConcurrentLargeWritesSpreadOutAndDoNotHedge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const writeCount = 12
 		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour {
@@ -118,8 +119,9 @@ func TestConcurrentLargeWritesDoNotHedgeIntoAFullLink(t *testing.T) {
 				t.Error(err)
 			}
 		}
-		if attempts := network.client.GetCounters().Attempts; attempts != writeCount {
-			t.Errorf("%d writes made %d attempts", writeCount, attempts)
+		requests := network.getRequests()
+		if len(requests) != writeCount || !slices.ContainsFunc(requests, func(request receivedRequest) bool { return request.node != requests[0].node }) {
+			t.Errorf("expected %d requests to more than one node, got %+v", writeCount, requests)
 		}
 	})
 }

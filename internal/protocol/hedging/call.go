@@ -72,7 +72,7 @@ type attempt struct {
 
 // NewCall counts a call that sends bodySize bytes with each attempt.
 func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) Call {
-	selector.recordCall(now)
+	selector.recordCall(now, bodySize)
 	class.limiter.RecordCall()
 	return Call{selector: selector, class: class, bodySize: bodySize, firstDelay: class.latency.GetTimeout(), roundStartedAt: now, hasFreeAttempt: true}
 }

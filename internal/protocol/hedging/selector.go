@@ -9,6 +9,8 @@ import (
 const (
 	// callRatePerNode is the number of calls a second for which a client uses one more node.
 	callRatePerNode = 5
+	// bodySizePerCall bytes count as one more call, because a node sends a written value to up to 16 holders.
+	bodySizePerCall = 32 << 10
 	// spareNodeCount nodes that have answered are kept for hedges, because their connections are open.
 	spareNodeCount = 3
 	// maxDrawCount is also the greatest factor by which the suspicion of other nodes can raise a node's load.
@@ -79,8 +81,8 @@ func (s *Selector) DrawNode(now time.Duration, isEligible func(string) bool) (no
 	return findFromIndex(s.nodes, s.random.IntN(len(s.nodes)), isEligible)
 }
 
-func (s *Selector) recordCall(now time.Duration) {
-	s.width = 1 + int(s.callRate.Add(now, 1)/callRatePerNode)
+func (s *Selector) recordCall(now time.Duration, bodySize int) {
+	s.width = 1 + int(s.callRate.Add(now, 1+float64(bodySize)/bodySizePerCall)/callRatePerNode)
 }
 
 func (s *Selector) selectNode(now time.Duration, isEligible func(string) bool) (node string, isFound bool) {

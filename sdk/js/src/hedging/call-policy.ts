@@ -27,7 +27,7 @@ export class CallPolicy {
     private readonly bodySize: number,
     private roundStartedAt: number,
   ) {
-    selector.recordCall(roundStartedAt);
+    selector.recordCall(roundStartedAt, bodySize);
     trafficClass.recordCall();
     this.firstDelay = trafficClass.getHedgeDelay();
   }

@@ -2,6 +2,7 @@
 // All times are values of performance.now(), and all durations are milliseconds.
 
 const CALL_RATE_PER_NODE = 5;
+const BODY_SIZE_PER_CALL = 32 << 10;
 const RATE_WINDOW_MS = 3000;
 const SPARE_NODE_COUNT = 3;
 const MAX_DRAW_COUNT = 8;
@@ -30,8 +31,9 @@ export class Selector {
     this.preferred = this.preferred.filter((node) => nodes.includes(node));
   }
 
-  recordCall(now: number): void {
-    this.callCount = this.callCount * Math.exp((this.lastCallAt - now) / RATE_WINDOW_MS) + 1;
+  recordCall(now: number, bodySize: number): void {
+    this.callCount =
+      this.callCount * Math.exp((this.lastCallAt - now) / RATE_WINDOW_MS) + 1 + bodySize / BODY_SIZE_PER_CALL;
     this.lastCallAt = now;
     this.width = 1 + Math.floor((1000 * this.callCount) / RATE_WINDOW_MS / CALL_RATE_PER_NODE);
   }
