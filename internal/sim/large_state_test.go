@@ -33,9 +33,9 @@ func drawResults(genesis *wire.Genesis, count int) []wire.WriteRecord {
 }
 
 // newLargeStateConfig returns 24 nodes whose data shard has resultCount results, and pageCount rows with long keys.
-func newLargeStateConfig(t *testing.T, resultCount, pageCount int) sim.Config {
+func newLargeStateConfig(t *testing.T, groupSize, resultCount, pageCount int) sim.Config {
 	config := newConfig()
-	config.NodeCount = 24
+	config.NodeCount, config.Tuning.GroupSize = 24, groupSize
 	config.GetInitialRecords = func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
 		snapshot := index.NewGenesisState(dataShard, nil, genesis.CreatedAt, index.DefaultResultRetention).GetSnapshot()
 		snapshot.Results = drawResults(genesis, resultCount)
@@ -61,8 +61,8 @@ func newLargeStateConfig(t *testing.T, resultCount, pageCount int) sim.Config {
 
 func TestStateAboveMaxMessageSizeRotatesInDatagrams(t *testing.T) {
 	const pageCount = env.MaxMessageSize/wire.MaxKeySize + 1
-	config := newLargeStateConfig(t, 0, pageCount)
-	config.Tuning.GroupSize, config.Settings.EpochDuration = 3, time.Hour
+	config := newLargeStateConfig(t, 3, 0, pageCount)
+	config.Settings.EpochDuration = time.Hour
 	f, maxSize := newFixture(t, config), 0
 	f.Network.Filter = func(sent simenv.Message) simenv.Verdict {
 		maxSize = max(maxSize, len(sent.Payload))
@@ -75,7 +75,7 @@ func TestStateAboveMaxMessageSizeRotatesInDatagrams(t *testing.T) {
 
 // Each copy takes longer than the pre-copy's timeout, while writes go on.
 func TestSlowLossyLinksDelayRotationAndFailNoWrite(t *testing.T) {
-	f := startFixture(t, newLargeStateConfig(t, 150_000, 0))
+	f := startFixture(t, newLargeStateConfig(t, 5, 150_000, 0))
 	f.Network.Conditions.LossRate = 0.02
 	for _, node := range f.ListNodes() {
 		f.GetMachine(node).Capacity.BytesPerSecond = 250_000
@@ -95,7 +95,7 @@ func TestSlowLossyLinksDelayRotationAndFailNoWrite(t *testing.T) {
 }
 
 func TestLaggingMemberFetchesSnapshotInPieces(t *testing.T) {
-	config := newLargeStateConfig(t, 6000, 0)
+	config := newLargeStateConfig(t, 5, 6000, 0)
 	config.Tuning.CompactionBytes, config.Tuning.InlineValueSize = 1, 4096
 	f := startFixture(t, config)
 	followers := f.getFollowers()
@@ -117,7 +117,7 @@ func (f *fixture) listPieceKeys(node wire.NodeID, epoch wire.Epoch) []string {
 
 func TestPowerLossBetweenTheWritesOfASnapshot(t *testing.T) {
 	const resultCount = 80_000
-	f := startFixture(t, newLargeStateConfig(t, resultCount, 0))
+	f := startFixture(t, newLargeStateConfig(t, 5, resultCount, 0))
 	writes, epoch := f.putKeys(3, inlineSize), f.getEpoch()
 	fullCount, storedCount := len(f.listPieceKeys(f.getLeader(), epoch)), 0
 	f.SetLayoutFrozen(false)
@@ -134,7 +134,7 @@ func TestPowerLossBetweenTheWritesOfASnapshot(t *testing.T) {
 }
 
 func TestNodeRefusesADiskThatLacksAPiece(t *testing.T) {
-	f := startFixture(t, newLargeStateConfig(t, 5000, 0))
+	f := startFixture(t, newLargeStateConfig(t, 5, 5000, 0))
 	for pieceIndex, node := range f.getMembers()[:3] {
 		f.Crash(node)
 		f.GetMachine(node).Disk.ApplyDurably([]env.Mutation{{Kind: env.MutationDelete, Key: []byte(f.listPieceKeys(node, f.getEpoch())[pieceIndex])}})

@@ -55,12 +55,12 @@ func runHotWrites(t *testing.T, networkLossRate, floodedLossRate float64) (cost 
 
 func TestLossDoesNotMultiplyPeerBytes(t *testing.T) {
 	normal := runHotWrites(t, 0, 0)
-	for _, test := range []struct{ networkLossRate, floodedLossRate, maxRatio, maxErrorShare float64 }{
-		{0.01, 0, 1.15, 0}, {0.05, 0, 1.5, 0.001}, {0, 0.4, 1.25, 0}, {0, 0.7, 1.25, 0},
+	for _, test := range []struct{ networkLossRate, floodedLossRate, maxRatio float64 }{
+		{0.01, 0, 1.15}, {0.05, 0, 1.5}, {0, 0.4, 1.25}, {0, 0.7, 1.25},
 	} {
 		cost := runHotWrites(t, test.networkLossRate, test.floodedLossRate)
 		ratio := max(float64(cost.totalByteCount)/float64(normal.totalByteCount), float64(cost.leaderByteCount)/float64(normal.leaderByteCount))
-		if ratio > test.maxRatio || float64(cost.errorCount) > test.maxErrorShare*float64(cost.readCount) || cost.failedWriteCount > 0 || cost.maxLatency > 2*time.Second {
+		if ratio > test.maxRatio || cost.errorCount+cost.failedWriteCount > 0 || cost.maxLatency > 2*time.Second {
 			t.Errorf("%+v: the bytes grew by a factor of %.2f, with the outcome %+v", test, ratio, cost)
 		}
 	}
