@@ -81,6 +81,8 @@ The likely one is that a limit on the number of reads does not limit the time th
 
 ## Not done
 
+[A later entry](listener-overload.md) covers these.
+
 - TLS handshakes are limited only by the connection table, not shared fairly by CPU time.
 - Clients that read large responses slowly, from a dozen addresses, can hold the response budget for 15 s at a time.
   Values up to 8 KiB are not affected.
