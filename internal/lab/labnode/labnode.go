@@ -50,7 +50,7 @@ func Run(ctx context.Context, options Options) error {
 	signal.Ignore(syscall.SIGINT)
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, SignalFreezeLayout, SignalToggleProfile)
-	if err := errors.Join(scheduling.LowerPriority(nodeNiceness), scheduling.SetCores(options.Cores)); err != nil {
+	if err := separateFromGenerator(options.Cores); err != nil {
 		return err
 	}
 	if err := unmapProgramPages(); err != nil {
@@ -70,6 +70,13 @@ func Run(ctx context.Context, options Options) error {
 	go func() { failures <- writeSamples(ctx, server, options.SamplePath) }()
 	go func() { failures <- handleSignals(signals, server, options.ProfilePath) }()
 	return <-failures
+}
+
+func separateFromGenerator(cores []int) error {
+	if len(cores) > 0 {
+		return scheduling.SetCores(cores)
+	}
+	return scheduling.LowerPriority(nodeNiceness)
 }
 
 // unmapProgramPages drops the read-only pages of this program from the resident set. Initialization has

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +18,10 @@ import (
 )
 
 // The closed-loop phases keep batchConcurrencyPerNode operations in progress for each node, but at most
-// maxBatchConcurrency on one machine.
+// maxBatchConcurrency on one machine. Nodes that share few cores get batchConcurrencyPerCore for each core instead.
 const (
 	batchConcurrencyPerNode = 4
+	batchConcurrencyPerCore = 16
 	maxBatchConcurrency     = 512
 	batchRetryInterval      = 100 * time.Millisecond
 )
@@ -27,12 +29,18 @@ const (
 // writeIDRetention is how long a write ID is promised to be resolvable.
 const writeIDRetention = 15 * time.Minute
 
+func (g *Generator) getBatchConcurrency() int {
+	s := &g.config.Scenario
+	total := cmp.Or(batchConcurrencyPerCore*s.Cluster.CoreCount, batchConcurrencyPerNode*s.NodeCount)
+	return min(total/g.config.Count+1, maxBatchConcurrency)
+}
+
 // runBatch calls attempt for each index below count until it succeeds, on many goroutines.
 func (g *Generator) runBatch(ctx context.Context, count int, attempt func(index int, random *rand.Rand) error) error {
 	var nextIndex, completedCount atomic.Int64
 	var lastError atomic.Pointer[error]
 	var workers sync.WaitGroup
-	for range min(int(g.scaleRate(batchConcurrencyPerNode))+1, maxBatchConcurrency) {
+	for range g.getBatchConcurrency() {
 		workers.Go(func() {
 			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
 				random := g.newRandom(streamBatch | uint64(index)<<4)
