@@ -39,3 +39,9 @@ The released client turned twice the capacity into attempts at 10 times.
 A stream has one connection and one request in progress, so "all that the target accepts" needs no rate. The handshake flood repeats one
 ClientHello and closes after the first byte of the answer: the node pays for the key exchange and the signature, and the sender for neither.
 Only answered reads enter the history. On 20 released nodes, a flood of 2 without loss raised the others' requests 4.0 times.
+
+## The generator's cost
+
+One full-scale generator's rates, 4,700 reads/s and a flood of 11,800 a second, took 1.6 of 8 cores against 8 nodes. While an overloaded cluster
+answers nothing, each read holds about ten attempts, and the generator took 6 to 12 cores, with collections of up to 440 ms. All three such runs of `overload.yaml`,
+on a busy machine, were invalid. With the nodes on one core instead of two, the preload did not complete there.
