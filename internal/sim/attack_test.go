@@ -163,10 +163,10 @@ func (f *fixture) requireRelayedVersion(replies *rule, expected *sim.Write) {
 // A relay has sent one request for two merged reads, and its reply is delayed past a write. A read that
 // arrives after the write must not receive that reply, from a forwarding relay or from a replica.
 func TestRelayedReadNeverJoinsSentRequest(t *testing.T) {
-	for name, hotShardRate := range map[string]float64{"forwarding relay": 0, "read replica": 0.01} {
+	for name, readWeight := range map[string]uint32{"forwarding relay": 1, "read replica": 200} {
 		t.Run(name, func(t *testing.T) {
 			config := newConfig()
-			config.Tuning.HotShardRate = hotShardRate
+			config.Tuning.ReadWeight = readWeight
 			f := startFixture(t, config)
 			old, relay := f.putKeys(1, inlineSize)[0], f.getNonMembers()[0]
 			f.requireRelayedVersion(f.startRelayedRead(relay, 0), old)
@@ -186,7 +186,7 @@ func TestRelayedReadNeverJoinsSentRequest(t *testing.T) {
 			f.requireRelayedVersion(oldReads[1], old)
 			f.requireRelayedVersion(newRead, current)
 			_, isReplicaReply := oldReply.Body.(*wire.FollowReply)
-			f.require(isReplicaReply == (hotShardRate != 0), "the member's reply is a %T", oldReply.Body)
+			f.require(isReplicaReply == (readWeight > 1), "the member's reply is a %T", oldReply.Body)
 		})
 	}
 }
@@ -284,13 +284,12 @@ func TestBarrierFetchIsAnsweredWithFewEntriesAndNoSnapshot(t *testing.T) {
 	}
 }
 
-// The group of 13 is hot from 676 reads a second.
+// The group of 13 is hot from 1,430 reads a second.
 func TestSlightlyHotShardRelaysAMinorityOfItsReads(t *testing.T) {
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 64, 8, 1<<20, 13
 	f := startFixture(t, config)
-	key := f.FindKey(dataShard, 0)
-	load := f.runReads(f.ListNodes(), 750, 5*time.Second, func() history.KeyIndex { return key })
+	load := f.runReads(f.ListNodes(), 1590, 5*time.Second, func() history.KeyIndex { return f.FindKey(dataShard, history.KeyIndex(f.Random.IntN(50_000))) })
 	relayedCount := int(f.GetCounters().RelayedReads)
 	f.require(relayedCount > 0 && relayedCount < load.readCount/3, "%d of %d reads were relayed, expected some and under a third", relayedCount, load.readCount)
 }
@@ -299,6 +298,7 @@ func TestSlightlyHotShardRelaysAMinorityOfItsReads(t *testing.T) {
 func TestEvenLoadOnHotShardsUsesFewRelays(t *testing.T) {
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.CacheSize, config.Tuning.GroupSize = 32, 8, 1<<20, 9
+	config.Tuning.ReadWeight = 2
 	f := startFixture(t, config)
 	load := f.runReads(f.ListNodes(), 7500, 2*time.Second, func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(50_000)) })
 	relayedCount := int(f.GetCounters().RelayedReads)

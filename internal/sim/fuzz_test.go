@@ -37,7 +37,7 @@ func newFuzzCluster() *sim.Cluster {
 		Settings: wire.Settings{EpochDuration: 1500 * time.Millisecond, RelocationPeriod: 4 * time.Second},
 		Tuning: core.Tuning{
 			GroupSize: 3, CopyCount: 2, PageSize: 512, RecentBudget: 256, CompactionBytes: 1,
-			DeletionDelay: 100 * time.Millisecond, WatermarkWindow: 1, HotShardRate: 1,
+			DeletionDelay: 100 * time.Millisecond, WatermarkWindow: 1, ReadWeight: 200,
 		},
 	})
 	const interval = 100 * time.Millisecond

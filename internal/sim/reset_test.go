@@ -73,7 +73,7 @@ func (s resetScript) requireClientsRefused() {
 		result, err := s.read(node, "restored")
 		s.require(errors.Is(err, api.ErrUnavailable), "a read through node %d returned %+v and %v", node, result, err)
 	}
-	// With a low HotShardRate, the first of these makes the relay a read replica.
+	// With a high ReadWeight, the first of these makes the relay a read replica.
 	for range 3 {
 		reply := s.sendRequest(s.via, &wire.ReadRequest{Group: wire.GroupAddress{Shard: dataShard}, Key: "restored", IsForRelay: true, Weight: 1})
 		_, isRefusal := reply.(*wire.Refusal)
@@ -96,7 +96,7 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 			config := newConfig()
 			config.Seed, config.NodeCount = seed, 16
 			if seed%2 == 1 {
-				config.Tuning.HotShardRate = 0.001
+				config.Tuning.ReadWeight = 200
 			}
 			runResetScript(startFixture(t, config))
 		})

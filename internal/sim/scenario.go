@@ -35,6 +35,10 @@ func drawScenario(seed uint64) scenario {
 	random := simenv.NewRandom(seed, scenarioStream)
 	config := drawConfig(random)
 	config.Seed = seed
+	if groupSize := config.Tuning.GroupSize; config.Tuning.ReadWeight > 1 && groupSize >= 3 && groupSize <= 5 {
+		// Only a cluster of over three times the group size uses relays.
+		config.NodeCount = max(config.NodeCount, 3*groupSize+1)
+	}
 	drawn := scenario{
 		Config:            config,
 		Workload:          drawWorkloadConfig(random, config.Tuning.InlineValueSize),
@@ -81,7 +85,7 @@ func drawConfig(random *rand.Rand) Config {
 			DeletionDelay:   drawElement(random, time.Millisecond, 100*time.Millisecond, 2*time.Second),
 			ResultRetention: drawElement(random, 2*time.Second, 6*time.Second, time.Minute),
 			WatermarkWindow: drawElement(random, 1, 2, 4),
-			HotShardRate:    drawElement[float64](random, 0, 2, 20),
+			ReadWeight:      drawElement[uint32](random, 1, 1, 1, 1, 1, 1, 1, 20, 40, 200),
 		},
 	}
 }

@@ -43,8 +43,8 @@ func TestStatusShowsSizesAndTheCostOfTheShardCount(t *testing.T) {
 		}
 		return strings.Join(strings.Fields(output.String()), " ")
 	}
-	grown := formatStatus(adminapi.ClusterStatus{NodeCount: 256, ShardCount: 8})
-	for _, expected := range []string{"Group size: 25", "a write needs 16", "has 16, so each shard has 2 times", "plan --nodes 256 --shards 8"} {
+	grown := formatStatus(adminapi.ClusterStatus{NodeCount: 256, ShardCount: 2})
+	for _, expected := range []string{"Group size: 27", "a write needs 16", "has 5, so each shard has 2.5 times", "plan --nodes 256 --shards 2"} {
 		if !strings.Contains(grown, expected) {
 			t.Errorf("%q is missing from %q", expected, grown)
 		}

@@ -16,7 +16,7 @@ var fullScale = Input{
 func TestFullScale(t *testing.T) {
 	result, err := Calculate(fullScale)
 	expected := Sizes{
-		NodeCount: 4096, ZoneCount: 3, DownCount: 492, ShardCount: 256, GroupSize: 37, Majority: 19, RollbackLimit: 6,
+		NodeCount: 4096, ZoneCount: 3, DownCount: 492, ShardCount: 128, GroupSize: 37, Majority: 19, RollbackLimit: 6,
 		RecoveryQuorum: 25, HandoverQuorum: 31, ZoneMemberLimit: 17, CopyCount: 16, RequiredCopyCount: 16,
 	}
 	if err != nil || result.Sizes != expected || result.DefaultShards != nil {
@@ -38,7 +38,7 @@ func TestGrownClusterIsComparedWithNewCluster(t *testing.T) {
 	if err := result.WriteText(&text); err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{"has 256 shards", "64 times the keys", "would get 1250 writes/s", "exceeds 16 MiB"} {
+	for _, expected := range []string{"has 128 shards", "32 times the keys", "would get 1250 writes/s", "exceeds 16 MiB"} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("expected %q in:\n%s", expected, &text)
 		}

@@ -22,7 +22,7 @@ const (
 	ReadInterval = 5 * time.Millisecond
 	// The thresholds are just below the minimum hedge delays of a barrier and of a coordinator.
 	barrierHedgeThreshold = 14 * time.Millisecond
-	memberHedgeThreshold  = 48 * time.Millisecond
+	memberHedgeThreshold  = 29 * time.Millisecond
 	// noiseShare is the assumed share of observations whose outcome is independent of the blocked set.
 	noiseShare = 0.1
 	// updateInterval is the number of observations between two updates of the posterior.

@@ -6,7 +6,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/readserver"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -46,8 +45,8 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		r.done(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion, Weight: 1}
-	c.readServer.SendRead(r.operation, lookup, c.readServer.SelectRoute(r.operation.Shard), func(reply *wire.ReadReply) {
+	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
+	c.readServer.SendClientRead(r.operation, lookup, func(reply *wire.ReadReply) {
 		c.admissions.reads.releaseSlot(admittedAt, reply != nil)
 		if reply == nil {
 			r.done(api.ReadResult{}, api.ErrUnavailable)
@@ -101,5 +100,5 @@ func (r *read) fetchValue(reply *wire.ReadReply) {
 // CheckShard reports whether shard answers a read.
 func (c *Coordinator) CheckShard(shard wire.ShardID, done func(bool)) {
 	operation := pstore.Operation{Shard: shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(ReadTimeout)}
-	c.readServer.SendRead(operation, wire.ReadRequest{OmitValue: true}, tstore.RouteMember, func(reply *wire.ReadReply) { done(reply != nil) })
+	c.readServer.SendRead(operation, wire.ReadRequest{OmitValue: true}, func(reply *wire.ReadReply) { done(reply != nil) })
 }

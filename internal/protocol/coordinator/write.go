@@ -10,7 +10,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -136,7 +135,7 @@ func (w *write) lookUpVersion() {
 		w.propose()
 		return
 	}
-	w.coordinator.readServer.SendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, tstore.RouteMember, func(reply *wire.ReadReply) {
+	w.coordinator.readServer.SendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, func(reply *wire.ReadReply) {
 		if reply == nil {
 			w.abort(api.ErrUnavailable)
 			return

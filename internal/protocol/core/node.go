@@ -47,7 +47,7 @@ type Tuning struct {
 	DeletionDelay   time.Duration
 	ResultRetention time.Duration
 	WatermarkWindow int
-	HotShardRate    float64
+	ReadWeight      uint32
 }
 
 const (
@@ -104,7 +104,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 	})
 	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}
-	readServer := readserver.New(endpoint, shards, objects, store, groups, readserver.Config{HotShardRate: tuning.HotShardRate})
+	readServer := readserver.New(endpoint, shards, objects, store, groups, readserver.Config{ReadWeight: max(tuning.ReadWeight, 1)})
 	n.Coordinator = coordinator.New(endpoint, shards, objects, readServer, groups, coordinator.Config{
 		InlineValueSize: inlineValueSize, LargeGroupSize: cmp.Or(tuning.LargeGroupSize, defaultLargeGroupSize),
 		FreshValueSize: cmp.Or(tuning.FreshValueSize, index.DefaultFreshValueSize),

@@ -18,25 +18,42 @@ const (
 
 	smallClusterSize = 64
 	smallGroupSize   = 17
-	nodesPerShard    = 16
-	minShardCount    = 8
+	minShardCount    = 4
+	// Fewer shards let more reads share a barrier, and more writes an append. From largeClusterSize nodes on, the
+	// size of a shard's state matters more. See journal/read-path.md.
+	nodesPerShard, nodesPerLargeClusterShard = 48, 32
+	largeClusterSize                         = 1024
+	// Groups are sized for at least one shard for each nodesPerSizedShard nodes, and minSizedShardCount in all.
+	// Smaller groups would meet MaxStallOdds, but an attacker who probes would find their majority sooner.
+	nodesPerSizedShard, minSizedShardCount = 16, 8
 )
 
-// GetShardCount returns the number of data shards for a new cluster: a power of two, about one for every
-// 16 nodes, and at least 8 once there are 8 nodes.
+// GetShardCount returns the number of data shards for a new cluster.
 func GetShardCount(nodeCount int) int {
-	limit := max(nodeCount/nodesPerShard, min(nodeCount, minShardCount), 1)
-	return 1 << (bits.Len(uint(limit)) - 1)
+	if nodeCount >= largeClusterSize {
+		return nodeCount / nodesPerLargeClusterShard
+	}
+	return max(nodeCount/nodesPerShard, roundDownToPowerOfTwo(min(max(nodeCount, 1), minShardCount)))
 }
 
-// GetGroupSize returns the smallest odd group size, from 17, that meets MaxStallOdds. Below 64 nodes it
-// returns min(nodeCount, 17).
+func roundDownToPowerOfTwo(value int) int { return 1 << (bits.Len(uint(value)) - 1) }
+
+// GetGroupSize returns an odd group size, from 17, that meets MaxStallOdds. Below 64 nodes it returns
+// min(nodeCount, 17).
 func GetGroupSize(nodeCount, shardCount int) int {
+	shardCount = max(shardCount, roundDownToPowerOfTwo(max(nodeCount/nodesPerSizedShard, minSizedShardCount)))
 	size := min(nodeCount, smallGroupSize)
 	for nodeCount >= smallClusterSize && GetStallOdds(nodeCount, shardCount, size) > MaxStallOdds {
 		size += 2
 	}
 	return size
+}
+
+// GetMembershipLimit returns the number of groups from which a node comes last for a further one: twice the mean,
+// and about 2 above the mean at least. A lower limit would exclude many nodes, and an insider knows which.
+func GetMembershipLimit(nodeCount, shardCount, groupSize int) int {
+	mean := float64((shardCount+1)*groupSize) / float64(max(nodeCount, 1))
+	return int(max(2*mean+0.5, mean+2.25))
 }
 
 // GetStallOdds returns the odds that some shard has no majority when DownShare of the nodes go down. The

@@ -7,7 +7,7 @@ import (
 )
 
 func TestSizesMatchTheDocumentedTable(t *testing.T) {
-	for _, expected := range [][3]int{{1, 1, 1}, {3, 2, 3}, {63, 8, 17}, {64, 8, 17}, {256, 16, 27}, {1024, 64, 33}, {4096, 256, 37}, {16384, 1024, 41}} {
+	for _, expected := range [][3]int{{1, 1, 1}, {3, 2, 3}, {63, 4, 17}, {64, 4, 17}, {256, 5, 27}, {1024, 32, 33}, {4096, 128, 37}, {16384, 512, 41}} {
 		shardCount := GetShardCount(expected[0])
 		if actual := [3]int{expected[0], shardCount, GetGroupSize(expected[0], shardCount)}; actual != expected {
 			t.Errorf("nodes, shards and group size = %v, expected %v", actual, expected)
@@ -24,7 +24,7 @@ func TestGroupSizeFitsEveryNodeCountAndMeetsTheOdds(t *testing.T) {
 	for nodeCount := 1; nodeCount <= 5000; nodeCount++ {
 		shardCount := GetShardCount(nodeCount)
 		size := GetGroupSize(nodeCount, shardCount)
-		if size < 1 || size > nodeCount || shardCount > nodeCount || bits.OnesCount(uint(shardCount)) != 1 {
+		if size < 1 || size > nodeCount || shardCount > nodeCount || shardCount < GetShardCount(nodeCount-1) {
 			t.Fatalf("%d nodes have %d shards and groups of %d", nodeCount, shardCount, size)
 		}
 		if odds := GetStallOdds(nodeCount, shardCount, size); nodeCount >= 64 && (odds > MaxStallOdds || size%2 == 0) {

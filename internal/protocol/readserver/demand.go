@@ -1,7 +1,6 @@
 package readserver
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
@@ -10,40 +9,65 @@ import (
 
 const (
 	// A shard is hot when its client reads exceed hotRatePerMember a second for each member of its group.
-	// That is a little more than a node receives from its own clients at the design load.
-	hotRatePerMember = 52
+	hotRatePerMember = 110
+	// A key is hot above hotKeyRate client reads a second. Its excess does not count toward the shard.
+	hotKeyRate = 500
+	// maxConcentration is the ratio of a member's reads to a node's client reads up to which a relay would only add a hop.
+	maxConcentration = 3
 	// slotRequestRate is the rate of requests that one member should take during its slot. Above it a slot
 	// has several members, because one process would fall behind within the slot. Each of them runs its own
 	// barriers, so the rate is well above that of a shard that is not hot.
-	slotRequestRate = 2500
+	slotRequestRate = 4000
 	maxSlotWidth    = 16
 )
 
 // demand measures the reads of one shard that reach this node as a member. Only members can: a coordinator
 // that went by its own traffic would let a flood of one node scatter barriers over every group.
 type demand struct {
-	windowStart time.Duration
-	readCount   float64
+	windowStart   time.Duration
+	readCount     float64
+	keyReadCounts map[wire.KeyHash]uint32
 	// shardRequestCount estimates the requests to all members that share this window's slot.
 	shardRequestCount float64
 	hotUntil          time.Duration
 }
 
+// isConcentrated reports whether a shard with share of the cluster's reads exceeds maxConcentration.
+func (s *Server) isConcentrated(share float64) bool {
+	roster := s.directory.Catalog.Roster
+	return share*float64(len(roster.Order)) > float64(maxConcentration*roster.GroupSize)
+}
+
+// getDemand returns the current window of shard.
+func (s *Server) getDemand(shard wire.ShardID) *demand {
+	now, d := s.endpoint.Clock.Now(), &s.shards[shard].demand
+	if d.keyReadCounts == nil || now-d.windowStart >= tstore.SlotDuration {
+		*d = demand{windowStart: now, hotUntil: d.hotUntil, keyReadCounts: make(map[wire.KeyHash]uint32, len(d.keyReadCounts))}
+	}
+	return d
+}
+
+// countKeyDemand is CountDemand for the reads of one key.
+func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uint32) (isShardHot, isKeyHot bool) {
+	const hotCount = uint32(hotKeyRate * tstore.SlotDuration / time.Second)
+	if !s.isConcentrated(1) {
+		return false, false
+	}
+	counts := s.getDemand(shard).keyReadCounts
+	previousCount := counts[key]
+	counts[key] = min(previousCount+weight, hotCount)
+	return s.CountDemand(shard, counts[key]-previousCount), previousCount+weight > hotCount
+}
+
 // CountDemand counts weight client reads that reach this member, and reports whether the shard is hot.
 func (s *Server) CountDemand(shard wire.ShardID, weight uint32) bool {
-	now, d := s.endpoint.Clock.Now(), &s.shards[shard].demand
-	if now-d.windowStart >= tstore.SlotDuration {
-		*d = demand{windowStart: now, hotUntil: d.hotUntil}
-	}
-	// A group that is a third of the cluster spreads any load well enough.
-	roster := s.directory.Catalog.Roster
-	if len(roster.Order) <= 3*roster.GroupSize && s.config.HotShardRate == 0 {
+	if !s.isConcentrated(1) {
 		return false
 	}
-	hotRate := cmp.Or(s.config.HotShardRate, float64(hotRatePerMember*roster.GroupSize))
+	now, d := s.endpoint.Clock.Now(), s.getDemand(shard)
 	d.readCount += float64(weight)
 	// A slight excess moves only the coordinators of the excess reads, so a short burst costs few extra hops.
-	hotCount := hotRate * tstore.SlotDuration.Seconds()
+	hotCount := float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * tstore.SlotDuration.Seconds()
 	if d.readCount > 3*hotCount {
 		d.hotUntil = now + routingHintDuration
 	}

@@ -24,8 +24,13 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		s.relayRead(caller, request)
 		return
 	}
-	isHot, slotWidth := s.CountDemand(shard, request.Weight), s.computeSlotWidth(request)
-	s.store.PassBarrier(request.Group, tstore.Reader{From: caller.Node, Key: wire.HashKey(request.Key), Done: func(state *index.State, refusal *wire.Refusal) {
+	hash := wire.HashKey(request.Key)
+	isHot, isKeyHot := s.countKeyDemand(shard, hash, request.Weight)
+	slotWidth := s.computeSlotWidth(request)
+	fetch := &prefetch{key: request.Key, resolveKey: func(state *index.State, done func(*wire.ReadReply)) {
+		s.resolveKey(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout)}, state, request, done)
+	}}
+	s.store.PassBarrier(request.Group, tstore.Reader{From: caller.Node, Key: hash, Prefetch: fetch.start, Done: func(state *index.State, refusal *wire.Refusal) {
 		if refusal != nil {
 			caller.Reply(refusal)
 			return
@@ -35,13 +40,12 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 			caller.Refuse(wire.RefusalUnavailable)
 			return
 		}
-		operation := pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout)}
-		s.resolveKey(operation, state, request, func(reply *wire.ReadReply) {
+		fetch.finish(state, func(reply *wire.ReadReply) {
 			if reply == nil {
 				caller.Refuse(wire.RefusalMissingCopy)
 				return
 			}
-			reply.IsHot, reply.SlotWidth = isHot, slotWidth
+			reply.IsHot, reply.IsKeyHot, reply.SlotWidth = isHot, isKeyHot, slotWidth
 			caller.Reply(reply)
 		})
 	}})

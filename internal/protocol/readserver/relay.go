@@ -7,7 +7,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -29,7 +28,7 @@ const (
 	replicaSyncTimeout = 700 * time.Millisecond
 )
 
-// relay contracts the reads of one hot shard that come from this node's region of the roster. It sends one
+// relay contracts the reads of one hot shard that come from this node's region of the roster, or are of a hot key. It sends one
 // request for each key in a batch, or as a replica one request for the whole batch. A read only joins a
 // batch that has not been sent, so the barrier that answers it starts after it arrived.
 type relay struct {
@@ -107,7 +106,7 @@ func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 				}
 			}
 			if state == nil {
-				s.SendRead(operation, read.request, tstore.RouteMember, answer)
+				s.SendRead(operation, read.request, answer)
 				continue
 			}
 			s.endpoint.Counters.ReplicaReads += uint64(len(read.callers))
@@ -120,20 +119,22 @@ func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 		}
 		r.batcher.FinishBatch()
 	}
-	if s.shouldReplicate(r, len(merged)) && s.store.PrepareReplica(shard) {
+	if s.shouldReplicate(r, merged) && s.store.PrepareReplica(shard) {
 		s.groups.SyncReplica(shard, uint32(len(reads)), s.getDeadline(replicaSyncTimeout), answerReads)
 	} else {
 		answerReads(nil, false)
 	}
 }
 
-// shouldReplicate counts the requests that a replica would save on a batch of keyCount distinct keys.
-func (s *Server) shouldReplicate(r *relay, keyCount int) bool {
-	now, threshold := s.endpoint.Clock.Now(), float64(replicaKeyRate)
-	if s.config.HotShardRate != 0 {
-		threshold, keyCount = s.config.HotShardRate, keyCount+1
+// shouldReplicate counts the requests that a replica would save on a batch. Merging already saves those of hot keys.
+func (s *Server) shouldReplicate(r *relay, batch []*mergedRead) bool {
+	now, keyCount := s.endpoint.Clock.Now(), uint32(0)
+	for _, read := range batch {
+		if !read.request.IsKeyHot {
+			keyCount += s.config.ReadWeight
+		}
 	}
-	if r.keyRate.Add(now, float64(keyCount-1)) > threshold && (now < r.replicaUntil || s.mayReplicateAllShards() || s.countReplicas() < maxReplicaCount) {
+	if r.keyRate.Add(now, float64(keyCount)) > replicaKeyRate && (now < r.replicaUntil || s.mayReplicateAllShards() || s.countReplicas() < maxReplicaCount) {
 		r.replicaUntil = now + replicaDuration
 	}
 	return now < r.replicaUntil

@@ -1,8 +1,10 @@
 package readserver
 
 import (
+	"math"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -14,6 +16,12 @@ const (
 	// Each reply that calls a shard hot outweighs hotReplyWeight others, up to maxHotScore. A shard slightly above
 	// the threshold thus sends only about twice its excess through relays, each read of which costs an extra hop.
 	hotReplyWeight, maxHotScore = 2, 256
+	// hotKeyDuration spans several reads of a hot key at one coordinator of 4,096.
+	hotKeyDuration = 15 * time.Second
+	maxHotKeyCount = 512
+	// A key with the square of n times laneRate reads a second has n further relays in each slot. The load of
+	// a relay and that of the group thus both grow with the square root of the key's.
+	laneRate = 1000
 )
 
 // routingHint is what the members of a shard have told this node as a coordinator.
@@ -24,60 +32,85 @@ type routingHint struct {
 	widthUntil time.Duration
 }
 
-// SelectRoute counts a client's read of shard, and chooses where its first attempts go.
-func (s *Server) SelectRoute(shard wire.ShardID) tstore.Route {
-	if !s.isShardHot(shard) {
-		return tstore.RouteMember
-	}
-	now, roster := s.endpoint.Clock.Now(), s.directory.Catalog.Roster
-	shardRate, totalRate := s.shards[shard].hotReadRate.Add(now, 1), s.hotReadRate.Add(now, 1)
-	switch {
-	case len(roster.Order) <= maxLocalRelayNodes && s.mayReplicateAllShards() && shardRate*relayInterval.Seconds() > 1:
-		// This node's own reads fill a batch, so one request replaces a round trip to another relay for each read.
-		return tstore.RouteOwnRelay
-	case s.config.HotShardRate == 0 && shardRate/totalRate < float64(roster.GroupSize)/float64(len(roster.Order)):
-		// The hot shards' groups already spread their reads over the cluster, so a relay would only add a hop.
-		return tstore.RouteMember
-	default:
-		return tstore.RouteRelay
-	}
+// hotKey is a key that a member has called hot.
+type hotKey struct {
+	until time.Duration
+	// readRate counts the reads of this node's clients.
+	readRate hedging.Rate
 }
 
-// SendRead sends lookup to a member or a relay. done receives nil if none answered.
-func (s *Server) SendRead(operation pstore.Operation, lookup wire.ReadRequest, route tstore.Route, done func(*wire.ReadReply)) {
+// SendClientRead sends a client's read to a member or a relay. done receives nil if none answered.
+func (s *Server) SendClientRead(operation pstore.Operation, lookup wire.ReadRequest, done func(*wire.ReadReply)) {
+	now, nodeCount := s.endpoint.Clock.Now(), len(s.directory.Catalog.Roster.Order)
+	lookup.Weight = s.config.ReadWeight
+	call, weight := tstore.MemberCall{Key: wire.HashKey(lookup.Key)}, float64(lookup.Weight)
+	shard, totalRate := &s.shards[operation.Shard], s.readRate.Add(now, weight)
+	// This node's own reads may fill a batch, so that one request replaces a round trip for each read.
+	fillsBatch := shard.readRate.Add(now, weight)*relayInterval.Seconds() > 1
+	isShardHot := s.isShardHot(operation.Shard)
+	if key, isKnown := s.hotKeys.Peek(call.Key); isShardHot && fillsBatch && nodeCount <= maxLocalRelayNodes && s.mayReplicateAllShards() {
+		call.Route = tstore.RouteOwnRelay
+	} else if isKnown && now < key.until {
+		laneCount := 1 + int(math.Sqrt(key.readRate.Add(now, 0)*float64(nodeCount)/laneRate))
+		key.readRate.Add(now, weight)
+		call.Route, call.Lane, lookup.IsKeyHot = tstore.RouteKeyRelay, int(s.endpoint.Self)%laneCount, true
+	} else if share := shard.coldKeyReadRate.Add(now, weight) / totalRate; isShardHot && s.isConcentrated(share) {
+		call.Route = tstore.RouteRelay
+	}
+	s.sendRead(operation, lookup, call, done)
+}
+
+// SendRead sends lookup to a member. done receives nil if none answered.
+func (s *Server) SendRead(operation pstore.Operation, lookup wire.ReadRequest, done func(*wire.ReadReply)) {
+	s.sendRead(operation, lookup, tstore.MemberCall{Route: tstore.RouteMember}, done)
+}
+
+// sendRead completes call, which has only its route.
+func (s *Server) sendRead(operation pstore.Operation, lookup wire.ReadRequest, call tstore.MemberCall, done func(*wire.ReadReply)) {
 	lookup.SlotWidth = s.getSlotWidth(operation.Shard)
-	s.groups.CallMember(tstore.MemberCall{
-		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, Route: route, SlotWidth: lookup.SlotWidth,
-		BuildRequest: func(group wire.GroupAddress, isForRelay bool) wire.Value {
-			request := lookup
-			request.Group, request.IsForRelay = group, isForRelay
-			// A hedge is no further demand. Counting it would move a shard to relays whenever a member is unresponsive.
-			lookup.Weight = 0
-			return &request
-		},
-		Done: func(body wire.Value) {
-			reply, _ := body.(*wire.ReadReply)
-			if reply != nil {
-				s.applyRoutingHint(operation.Shard, reply)
-			}
-			done(reply)
-		},
-	})
+	call.Shard, call.Class, call.Deadline, call.SlotWidth = operation.Shard, operation.Class, operation.Deadline, lookup.SlotWidth
+	call.BuildRequest = func(group wire.GroupAddress, isForRelay bool) wire.Value {
+		request := lookup
+		request.Group, request.IsForRelay = group, isForRelay
+		// A hedge is no further demand. Counting it would move a shard to relays whenever a member is unresponsive.
+		lookup.Weight = 0
+		return &request
+	}
+	call.Done = func(body wire.Value) {
+		reply, _ := body.(*wire.ReadReply)
+		if reply != nil {
+			s.applyRoutingHint(operation.Shard, lookup.Key, reply)
+		}
+		done(reply)
+	}
+	s.groups.CallMember(call)
 }
 
-func (s *Server) applyRoutingHint(shard wire.ShardID, reply *wire.ReadReply) {
-	a := &s.shards[shard].routingHint
+func (s *Server) applyRoutingHint(shard wire.ShardID, key string, reply *wire.ReadReply) {
+	hint := &s.shards[shard].routingHint
 	if !s.isShardHot(shard) {
-		a.hotScore = 0
+		hint.hotScore = 0
 	}
 	if reply.IsHot {
-		a.hotUntil, a.hotScore = s.getDeadline(routingHintDuration), min(a.hotScore+hotReplyWeight, maxHotScore)
-	} else if a.hotScore--; a.hotScore <= 0 {
-		a.hotUntil = 0
+		hint.hotUntil, hint.hotScore = s.getDeadline(routingHintDuration), min(hint.hotScore+hotReplyWeight, maxHotScore)
+	} else if hint.hotScore--; hint.hotScore <= 0 {
+		hint.hotUntil = 0
 	}
 	if reply.SlotWidth != 0 {
-		a.slotWidth, a.widthUntil = reply.SlotWidth, s.getDeadline(routingHintDuration)
+		hint.slotWidth, hint.widthUntil = reply.SlotWidth, s.getDeadline(routingHintDuration)
 	}
+	if reply.IsKeyHot {
+		s.recordHotKey(wire.HashKey(key))
+	}
+}
+
+func (s *Server) recordHotKey(hash wire.KeyHash) {
+	key, isKnown := s.hotKeys.Get(hash)
+	if !isKnown {
+		key = new(hotKey)
+		s.hotKeys.Add(hash, key)
+	}
+	key.until = s.getDeadline(hotKeyDuration)
 }
 
 func (s *Server) isShardHot(shard wire.ShardID) bool {
@@ -85,8 +118,8 @@ func (s *Server) isShardHot(shard wire.ShardID) bool {
 }
 
 func (s *Server) getSlotWidth(shard wire.ShardID) uint8 {
-	if a := &s.shards[shard].routingHint; a.slotWidth > 1 && s.endpoint.Clock.Now() < a.widthUntil {
-		return a.slotWidth
+	if hint := &s.shards[shard].routingHint; hint.slotWidth > 1 && s.endpoint.Clock.Now() < hint.widthUntil {
+		return hint.slotWidth
 	}
 	return 1
 }

@@ -5,6 +5,8 @@ package readserver
 import (
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
@@ -15,9 +17,9 @@ import (
 
 // Config tunes a Server.
 type Config struct {
-	// HotShardRate, unless zero, replaces the read rate at which a shard is
-	// hot, and enables relays in a cluster of any size.
-	HotShardRate float64
+	// ReadWeight is the number of reads that each client read counts as, at least 1. A test raises it to reach the
+	// rates at which relays and replicas start.
+	ReadWeight uint32
 }
 
 // Server is one node's part of the read path.
@@ -33,8 +35,9 @@ type Server struct {
 	config    Config
 
 	shards []shardState
-	// hotReadRate is the sum of the shards' rates of that name.
-	hotReadRate hedging.Rate
+	// readRate counts the reads of this node's clients.
+	readRate hedging.Rate
+	hotKeys  *simplelru.LRU[wire.KeyHash, *hotKey]
 }
 
 // shardState is what this node has observed of one shard's read traffic.
@@ -42,8 +45,8 @@ type shardState struct {
 	demand      demand
 	routingHint routingHint
 	relay       *relay
-	// hotReadRate counts the reads of this node's clients while the shard is hot.
-	hotReadRate hedging.Rate
+	// readRate counts the reads of this node's clients, and coldKeyReadRate those that no hot key's relay or own relay takes.
+	readRate, coldKeyReadRate hedging.Rate
 }
 
 // New registers the handlers of the read path.
@@ -52,6 +55,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
 		shards: make([]shardState, shards.GetShardCount()+1),
 	}
+	// NewLRU fails only for a size that is not positive.
+	s.hotKeys, _ = simplelru.NewLRU[wire.KeyHash, *hotKey](maxHotKeyCount, nil)
 	rpc.Handle(endpoint, s.handleRead)
 	return s
 }

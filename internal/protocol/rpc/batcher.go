@@ -28,14 +28,6 @@ func (b *Batcher[Waiter]) Add(waiter Waiter) {
 	b.scheduleBatch()
 }
 
-// DelayIfIdle makes the next batch wait for one Interval, unless it is waiting already. A caller that expects
-// more waiters soon thus avoids a batch of one.
-func (b *Batcher[Waiter]) DelayIfIdle() {
-	if now := b.Clock.Now(); len(b.waiters) == 0 && now >= b.nextStartAt {
-		b.nextStartAt = now + b.Interval
-	}
-}
-
 // FinishBatch reports that one batch has finished.
 func (b *Batcher[Waiter]) FinishBatch() {
 	b.runningCount--

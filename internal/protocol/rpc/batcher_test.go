@@ -28,18 +28,3 @@ func TestBatcherPacesBatchesAndNeverAddsToStartedOne(t *testing.T) {
 		t.Errorf("batches = %q, expected %q", batches, expected)
 	}
 }
-
-func TestDelayIfIdleDelaysOnlyTheFirstWaiter(t *testing.T) {
-	n := newTestNetwork(t)
-	var batches []string
-	batcher := &Batcher[int]{Clock: n.client.Clock, Interval: 10 * time.Millisecond, MaxRunning: 2, RunBatch: func(waiters []int) {
-		batches = append(batches, fmt.Sprint(n.Now(), waiters))
-	}}
-	for _, milliseconds := range []int{0, 9, 15} {
-		n.client.Clock.RunAfter(time.Duration(milliseconds)*time.Millisecond, func() { batcher.DelayIfIdle(); batcher.Add(milliseconds) })
-	}
-	n.RunFor(time.Second)
-	if expected := []string{"10ms [0 9]", "20ms [15]"}; !slices.Equal(batches, expected) {
-		t.Errorf("batches = %q, expected %q", batches, expected)
-	}
-}

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,8 +55,12 @@ func (g *group) startBarrier(readers []Reader) {
 		RunRound: b.runRound, OnTimeout: b.fail, Breaker: &g.reads.breaker,
 	}
 	g.endpoint.Counters.Barriers++
-	g.recordBatchSize(len(readers))
 	g.endpoint.StartRace(&b.race)
+	for _, reader := range b.readers {
+		if reader.Prefetch != nil && g.state != nil {
+			reader.Prefetch(g.state)
+		}
+	}
 }
 
 func (b *barrier) hasMajority() bool { return b.replyCount >= b.group.majority }
@@ -112,22 +117,26 @@ func (b *barrier) runRound(round int) {
 	}
 }
 
-// askMembers asks count members, in ring order from this one so that the load is even. Those that are
-// suspected, recovering or have left this barrier unanswered come last.
+// askMembers asks the count least loaded members, and equal ones in ring order from this one. Those that are
+// suspected or have left this barrier unanswered come last.
 func (b *barrier) askMembers(count int, includesAnswered bool) {
-	g := b.group
+	g, now := b.group, b.group.endpoint.Clock.Now()
+	members := make([]int, 0, len(g.nodes))
 	var reserves []int
-	for offset := 1; offset < len(g.nodes) && count > 0; offset++ {
+	for offset := 1; offset < len(g.nodes); offset++ {
 		switch member := (g.selfIndex + offset) % len(g.nodes); {
 		case b.replies[member] != nil && !includesAnswered:
-		case b.isAsked[member] || g.reads.isMemberRecovering[member] || g.endpoint.IsSuspected(g.nodes[member]):
+		case b.isAsked[member] || g.reads.memberLoads[member].isRecovering || g.endpoint.IsSuspected(g.nodes[member]):
 			reserves = append(reserves, member)
 		default:
-			b.askMember(member)
-			count--
+			members = append(members, member)
 		}
 	}
-	for _, member := range reserves[:min(count, len(reserves))] {
+	slices.SortStableFunc(members, func(first, second int) int {
+		return cmp.Compare(g.reads.memberLoads[first].getRequestRate(now), g.reads.memberLoads[second].getRequestRate(now))
+	})
+	members = append(members, reserves...)
+	for _, member := range members[:min(count, len(members))] {
 		b.askMember(member)
 	}
 }
@@ -135,10 +144,14 @@ func (b *barrier) askMembers(count int, includesAnswered bool) {
 func (b *barrier) askMember(member int) {
 	g := b.group
 	b.isAsked[member] = true
+	load := &g.reads.memberLoads[member]
+	// A member that has never answered in time counts as loaded like this one.
+	load.requestRate, load.refreshAt = cmp.Or(load.requestRate, b.replies[g.selfIndex].RequestRate), g.endpoint.Clock.Now()+loadRefreshInterval
 	b.race.Call(g.nodes[member], b.request, func(body wire.Value) {
 		reply, isReply := body.(*wire.BarrierReply)
 		isReply = isReply && !g.detectDivergence(reply.Applied)
-		if g.reads.isMemberRecovering[member] = !isReply; isReply {
+		if load.isRecovering = !isReply; isReply {
+			load.requestRate = reply.RequestRate
 			b.addReply(member, reply)
 		}
 	})
@@ -253,7 +266,7 @@ func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.Bar
 // describeLog returns this member's reply to request.
 func (g *group) describeLog(request *wire.BarrierRequest) *wire.BarrierReply {
 	last, appliedIndex := g.log.last, max(request.Applied.Position.Index, wire.InitialPosition.Index)
-	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.getCheckpoint()}
+	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.getCheckpoint(), RequestRate: g.store.measureRequestRate()}
 	if last.IsBefore(g.recovery.floor) {
 		reply.Last, reply.AffectsAllKeys = g.recovery.floor, true
 		return reply

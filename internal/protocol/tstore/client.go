@@ -1,11 +1,8 @@
 package tstore
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
@@ -15,13 +12,12 @@ import (
 )
 
 const (
-	// SlotDuration is how long all coordinators send a shard's reads to the same member, so that those
-	// reads share barriers. Clock skew costs only batching.
-	SlotDuration = 100 * time.Millisecond
 	// maxLocalGroupSize is the largest group in which a member's own barrier is cheaper than a hop.
 	maxLocalGroupSize = 7
 	// relayRoundCount is the number of relays that a read tries before it goes to a member.
 	relayRoundCount = 2
+	// minReadHedgeDelay lets a member wait for a barrier and hedge once itself, before its caller hedges.
+	minReadHedgeDelay = 30 * time.Millisecond
 	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
 	slowCallDelay = 150 * time.Millisecond
 )
@@ -57,7 +53,7 @@ func NewClient(store *Store) *Client {
 		GetReceipts: func(wire.ShardID) ([]wire.Receipt, func()) { return nil, func() {} },
 		store:       store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]shardBreakers, store.directory.GetShardCount()+1),
-		readLatency:     hedging.Latency{Minimum: 65 * time.Millisecond, Maximum: 600 * time.Millisecond, DeviationCount: 4},
+		readLatency:     hedging.Latency{Minimum: minReadHedgeDelay, Maximum: 600 * time.Millisecond, DeviationCount: 4},
 		proposalLatency: hedging.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond, DeviationCount: 4},
 	}
 }
@@ -72,6 +68,8 @@ const (
 	RouteRelay
 	// RouteOwnRelay is RouteRelay with this node as the first relay.
 	RouteOwnRelay
+	// RouteKeyRelay uses relays from the whole roster, which MemberCall.Key and MemberCall.Lane select.
+	RouteKeyRelay
 )
 
 // MemberCall is a request that any member can serve.
@@ -80,6 +78,8 @@ type MemberCall struct {
 	Class    wire.Class
 	Deadline time.Duration
 	Route    Route
+	Key      wire.KeyHash
+	Lane     int
 	// SlotWidth, if above 1, is the number of consecutive members that share each time slot.
 	SlotWidth uint8
 	// BuildRequest returns the request for one attempt, or nil to give up.
@@ -123,37 +123,10 @@ func (c *Client) IsShardUnwritable(shard wire.ShardID) bool {
 	return c.IsShardDown(shard) || c.breakers[shard].proposals.IsProbing()
 }
 
-func (c *Client) getSlot() uint64 {
-	return uint64(c.endpoint.GetTimestamp()) / uint64(SlotDuration.Milliseconds())
-}
-
-// orderRelays orders a region from the relay of this slot. Relays are public, so they simply take turns.
-func (c *Client) orderRelays(region []wire.NodeID, shard wire.ShardID) []wire.NodeID {
-	return c.endpoint.OrderCandidates(region, int((c.getSlot()+7*uint64(shard))%uint64(len(region))))
-}
-
-// selectSlotMember returns the index of the member of this slot, which the secret group ID selects. If members
-// took turns, an attacker who blocks candidates and times its reads could search for each one separately
-// (journal/probing.md).
-func (c *Client) selectSlotMember(memberCount int, group wire.GroupID, slotWidth uint8) int {
-	var input [16]byte
-	binary.BigEndian.PutUint64(input[:], uint64(group))
-	binary.BigEndian.PutUint64(input[8:], c.getSlot())
-	first := xxhash.Sum64(input[:])
-	if slotWidth > 1 {
-		first += c.endpoint.Random.Uint64N(uint64(slotWidth))
-	}
-	return int(first % uint64(memberCount))
-}
-
 func (call *memberCall) runRound(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
-	if region := c.directory.Catalog.Roster.RelayRegion; call.Route != RouteMember && round < min(relayRoundCount, len(region)) {
-		relay := c.endpoint.Self
-		if round > 0 || call.Route != RouteOwnRelay {
-			relay = c.orderRelays(region, call.Shard)[round]
-		}
+	if relay, isRelayed := call.selectRelay(round, group.ID); isRelayed {
 		call.sendAttempt(relay, group, true)
 		return
 	}

@@ -21,6 +21,8 @@ type Reader struct {
 	// Key is the key to read, unless NeedsAllKeys is set.
 	Key          wire.KeyHash
 	NeedsAllKeys bool
+	// Prefetch, unless nil, may receive the state as the barrier starts. That state may be stale.
+	Prefetch func(*index.State)
 	// Done receives a refusal, or a state that is at least as new, for that key, as every write that was
 	// acknowledged or read before the reader arrived. The state is valid only during the call.
 	Done func(*index.State, *wire.Refusal)
@@ -34,17 +36,15 @@ type readState struct {
 	// blocked holds the barriers that have a majority, and readers that wait for an entry, oldest first.
 	blocked    []*barrier
 	spareCount int
-	// meanBatchSize is the smoothed number of readers of a barrier.
-	meanBatchSize float64
-	// isMemberRecovering marks the members whose last answer to a barrier was that they are recovering.
-	isMemberRecovering []bool
-	followers          []follower
+	// memberLoads is indexed by member.
+	memberLoads []memberLoad
+	followers   []follower
 }
 
 func (g *group) initializeReads() {
 	g.reads = readState{
 		batcher:      rpc.Batcher[Reader]{Clock: g.endpoint.Clock, RunBatch: g.startBarrier},
-		readerCounts: map[wire.NodeID]int{}, isMemberRecovering: make([]bool, len(g.nodes)),
+		readerCounts: map[wire.NodeID]int{}, memberLoads: make([]memberLoad, len(g.nodes)),
 		spareCount: len(g.nodes) / spareDivisor,
 	}
 }

@@ -121,10 +121,9 @@ func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
 		return
 	}
 	roster := s.directory.Catalog.Roster
-	membershipCount := (s.directory.GetShardCount() + 1) * roster.GroupSize
 	caller.Reply(&wire.ProbeReply{
 		Member: wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
-		IsBusy: (s.GetGroupCount()+1)*len(roster.Order) > 2*membershipCount+len(roster.Order)/2 || s.endpoint.IsImpaired(),
+		IsBusy: s.GetGroupCount() >= placement.GetMembershipLimit(len(roster.Order), s.directory.GetShardCount(), roster.GroupSize) || s.endpoint.IsImpaired(),
 	})
 }
 

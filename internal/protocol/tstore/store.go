@@ -66,6 +66,7 @@ type Store struct {
 	pins        []*pinnedState
 	mirrors     map[wire.ShardID]*mirror
 	syncLatency hedging.Latency
+	requestRate requestRateEstimator
 	// divergedEpochs holds the divergences that client is committing in their shards.
 	divergedEpochs map[wire.ShardID]wire.Epoch
 	client         *Client

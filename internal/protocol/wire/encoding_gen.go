@@ -89,8 +89,8 @@ func (z *AddCopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BarrierReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Last.Term)
@@ -109,6 +109,7 @@ func (z *BarrierReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.Keys[za0001]))
 	}
 	o = msgp.AppendBool(o, z.AffectsAllKeys)
+	o = msgp.AppendUint32(o, z.RequestRate)
 	return
 }
 
@@ -120,8 +121,8 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -218,13 +219,18 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "AffectsAllKeys")
 		return
 	}
+	z.RequestRate, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestRate")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BarrierReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -5520,8 +5526,8 @@ func (z *RaftMessage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint32(o, z.Size)
 	o = msgp.AppendBytes(o, z.Value)
@@ -5536,6 +5542,7 @@ func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, (z.PageSeed)[:])
 	o = msgp.AppendBool(o, z.IsHot)
+	o = msgp.AppendBool(o, z.IsKeyHot)
 	o = msgp.AppendUint8(o, z.SlotWidth)
 	return
 }
@@ -5548,8 +5555,8 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -5597,6 +5604,11 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsHot")
 		return
 	}
+	z.IsKeyHot, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsKeyHot")
+		return
+	}
 	z.SlotWidth, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "SlotWidth")
@@ -5614,15 +5626,15 @@ func (z *ReadReply) Msgsize() (s int) {
 	} else {
 		s += z.Reference.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -5632,6 +5644,7 @@ func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OmitValue)
 	o = msgp.AppendUint64(o, uint64(z.KnownVersion))
 	o = msgp.AppendBool(o, z.IsForRelay)
+	o = msgp.AppendBool(o, z.IsKeyHot)
 	o = msgp.AppendUint32(o, z.Weight)
 	o = msgp.AppendUint8(o, z.SlotWidth)
 	return
@@ -5645,8 +5658,8 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -5678,6 +5691,11 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsForRelay")
 		return
 	}
+	z.IsKeyHot, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsKeyHot")
+		return
+	}
 	z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Weight")
@@ -5694,7 +5712,7 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size
 	return
 }
 

@@ -61,6 +61,8 @@ type ReadRequest struct {
 	OmitValue    bool
 	KnownVersion Version
 	IsForRelay   bool
+	// IsKeyHot means that Key selected the relay.
+	IsKeyHot bool
 	// Weight is the number of client reads that wait for the reply.
 	Weight uint32
 	// SlotWidth is the number of members among which the sender chose.
@@ -77,8 +79,9 @@ type ReadReply struct {
 	Reference *Reference
 	// PageSeed identifies the page that gave the answer. It is zero if the answer came from recent.
 	PageSeed Seed
-	// IsHot asks the coordinator to read this shard through relays.
-	IsHot bool
+	// IsHot asks the coordinator to read this shard through relays, and IsKeyHot this key.
+	IsHot    bool
+	IsKeyHot bool
 	// SlotWidth asks the sender to spread each time slot over that many members. Zero leaves it unchanged.
 	SlotWidth uint8
 }

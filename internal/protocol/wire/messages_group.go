@@ -79,6 +79,8 @@ type BarrierReply struct {
 	// Keys lists the keys of the entries after the asker's applied index, unless AffectsAllKeys is set.
 	Keys           []KeyHash
 	AffectsAllKeys bool
+	// RequestRate is the number of peer requests that the responder receives each second.
+	RequestRate uint32
 }
 
 // RecoveryRequest is a Query if Term is zero, and otherwise a Raise.

@@ -1,0 +1,67 @@
+package tstore
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// SlotDuration is how long all coordinators send a shard's reads to the same member, so that those
+	// reads share barriers. Clock skew costs only batching.
+	SlotDuration = 100 * time.Millisecond
+	// slotsPerMember is the number of slots that each member serves in a cycle. Independent draws load the members
+	// unevenly, and with one slot each an attacker could count the members in a blocked set (journal/probing.md).
+	slotsPerMember = 3
+	// laneDistance separates the relays of one key by more nodes than a lane advances in 10 s.
+	laneDistance = 101
+)
+
+func (c *Client) getSlot() uint64 {
+	return uint64(c.endpoint.GetTimestamp()) / uint64(SlotDuration.Milliseconds())
+}
+
+// selectSlotMember returns the index of one of the slotWidth members of this slot.
+func (c *Client) selectSlotMember(memberCount int, group wire.GroupID, slotWidth uint8) int {
+	member := getSlotMember(memberCount, group, c.getSlot())
+	if slotWidth > 1 {
+		member += c.endpoint.Random.IntN(int(slotWidth))
+	}
+	return member % memberCount
+}
+
+// getSlotMember returns the index of the member of slot. The secret group ID shuffles the slots of each cycle.
+func getSlotMember(memberCount int, group wire.GroupID, slot uint64) int {
+	cycleLength := uint64(memberCount * slotsPerMember)
+	position := int(slot % cycleLength)
+	rand.New(rand.NewPCG(slot/cycleLength, uint64(group))).Shuffle(int(cycleLength), func(first, second int) {
+		switch position {
+		case first:
+			position = second
+		case second:
+			position = first
+		}
+	})
+	return position % memberCount
+}
+
+// selectRelay returns the relay of round, unless the round goes to a member. Relays take turns.
+func (call *memberCall) selectRelay(round int, group wire.GroupID) (relay wire.NodeID, isRelayed bool) {
+	c, roster := call.client, call.client.directory.Catalog.Roster
+	switch {
+	case call.Route == RouteMember || round >= min(relayRoundCount, len(roster.RelayRegion)):
+		return 0, false
+	case call.Route == RouteOwnRelay && round == 0:
+		return c.endpoint.Self, true
+	case call.Route == RouteKeyRelay:
+		var relays [relayRoundCount + 1]wire.NodeID
+		offsets := rand.NewPCG(uint64(call.Key), uint64(group))
+		for index := range relays {
+			relays[index] = roster.Order[(offsets.Uint64()+c.getSlot()+laneDistance*uint64(call.Lane))%uint64(len(roster.Order))]
+		}
+		return c.endpoint.OrderCandidates(relays[:], 0)[round], true
+	}
+	first := (c.getSlot() + 7*uint64(call.Shard)) % uint64(len(roster.RelayRegion))
+	return c.endpoint.OrderCandidates(roster.RelayRegion, int(first))[round], true
+}
