@@ -45,8 +45,8 @@ which ticks every 100 ms in case the allowed concurrency has changed. One idle s
 | With the health checker | 0.29 to 0.31 ms | 5.4 to 6.0 |
 | With neither (chosen) | 0.02, 0.02 and 0.17 ms | 0.4, 0.5 and 4.8 |
 
-For 256 nodes the ticker alone would be two thirds of a core. Pebble exports the scheduler without it only under a name
-that ends in `ForTest`. It is correct here because the concurrency is constant, and a test writes 64 MiB through it.
+For 256 nodes the ticker alone would be two thirds of a core. Pebble exports the scheduler without it only for tests,
+so the store has its own, for one compaction at a time. The figures are from the former.
 Without the health checker, a hung disk shows as a growing write queue: overloaded at 16 MiB, and an exit at 256 MiB.
 
 ## Memory and compaction

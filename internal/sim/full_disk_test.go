@@ -75,3 +75,22 @@ func TestDeletedValuesAreCollectedWithoutFurtherWrites(t *testing.T) {
 		f.waitForStoredValueCount(keyCount - deletedCount)
 	}
 }
+
+func TestRelocationDeletesItsCopiesIfItsPageCannotBeStored(t *testing.T) {
+	f := startFixture(t, newMaintenanceConfig())
+	writes := f.putKeys(1, objectSize)
+	deletedCount, isRelocated := 0, map[wire.ObjectID]bool{}
+	dropMessages(f, func(_ message, request *wire.PutRequest) bool {
+		isRelocated[request.Object] = len(request.Data) == objectSize
+		return !isRelocated[request.Object]
+	})
+	dropMessages(f, func(_ message, notice *wire.DeleteNotice) bool {
+		if isRelocated[notice.Objects[0].Object] {
+			deletedCount++
+		}
+		return false
+	})
+	f.SetLayoutFrozen(false)
+	f.waitUntil("the deletion of a relocated copy", func() bool { return deletedCount > 0 })
+	f.requireValues(writes)
+}
