@@ -21,8 +21,7 @@ report therefore makes a synced write, with a timeout of 1 s. `/readyz` is publi
 
 ## Space after deletes
 
-Three nodes, and 800 values of 256 KiB, all deleted: no space was freed. There were three causes, and the first and the last also
-apply to disks that are not full.
+Three nodes, and 800 values of 256 KiB, all deleted: no space was freed. Nor did deletes make a full cluster writable.
 
 1. Tombstones are small, so `recent` never exceeded its budget and no page was rewritten. A page is now flushed once a quarter of its
    keys have tombstones. A flush of idle shards was rejected, because any trickle of writes defeats it.

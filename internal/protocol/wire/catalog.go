@@ -34,9 +34,11 @@ type Node struct {
 	// PendingSteps is what the node has been asked to do. The node clears each step that it completes.
 	PendingSteps NodeSteps
 	// AddedBy is the holder of the token that added the node. SponsorToken is the ID of that token, or of the last one
-	// that corrected or kept the node. Both are empty for a node of the first cluster file, or of format version 1.
+	// that kept the node. Both are empty for a node of the first cluster file, or of format version 1.
 	AddedBy      string
 	SponsorToken string
+	// EditorToken is the ID of the token that has changed PublicURL since then, if any.
+	EditorToken string
 }
 
 // NodeSteps is a set of steps that a node performs by itself. The protocol packages ignore it.

@@ -4072,8 +4072,8 @@ func (z *MergedWrite) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint16(o, uint16(z.ID))
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendString(o, z.PublicURL)
@@ -4087,6 +4087,7 @@ func (z *Node) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.PendingSteps))
 	o = msgp.AppendString(o, z.AddedBy)
 	o = msgp.AppendString(o, z.SponsorToken)
+	o = msgp.AppendString(o, z.EditorToken)
 	return
 }
 
@@ -4200,6 +4201,14 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EditorToken, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EditorToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4214,7 +4223,7 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.PublicURL) + msgp.ArrayHeaderSize + (len(z.PublicKeys) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.BoolSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.AddedBy) + msgp.StringPrefixSize + len(z.SponsorToken)
+	s = 1 + msgp.Uint16Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.PublicURL) + msgp.ArrayHeaderSize + (len(z.PublicKeys) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(z.Host) + msgp.StringPrefixSize + len(z.Zone) + msgp.BoolSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.AddedBy) + msgp.StringPrefixSize + len(z.SponsorToken) + msgp.StringPrefixSize + len(z.EditorToken)
 	return
 }
 

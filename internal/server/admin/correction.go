@@ -21,9 +21,11 @@ func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, en
 		// As in PlanJoin, this makes the shards count their copies in the new zones.
 		update.EndAbsences = append(update.EndAbsences, node.ID)
 	}
+	if node.PublicURL != entry.PublicURL {
+		// Clients send their tokens to the public URL, so whoever sets it needs the trust of whoever adds a node.
+		node.EditorToken = entry.SponsorToken
+	}
 	node.PublicURL, node.Host, node.Zone = entry.PublicURL, entry.Host, entry.Zone
-	// Clients send their tokens to the public URL, so whoever sets it needs the trust of whoever adds a node.
-	node.SponsorToken = entry.SponsorToken
 	update.PutNodes = append(update.PutNodes, *node)
 	return nil
 }

@@ -42,11 +42,14 @@ func planReview(
 		return review, update, adminapi.ErrRefused.WithDetail("the ID to keep at position %d matches no remaining token", index+1)
 	}
 	if len(request.KeepNodes) > 0 {
-		update, err = planNodeChange(catalog, adminapi.NodeSelection{IDs: request.KeepNodes}, func(node *wire.Node) { node.SponsorToken = GetTokenID(actor.Hash) })
+		update, err = planNodeChange(catalog, adminapi.NodeSelection{IDs: request.KeepNodes}, func(node *wire.Node) {
+			node.SponsorToken, node.EditorToken = GetTokenID(actor.Hash), ""
+		})
 	}
 	isOriginal := findOriginalNodes(catalog, genesisNodes)
 	review.Nodes = DescribeNodes(slices.DeleteFunc(slices.Clone(catalog.Nodes), func(node wire.Node) bool {
-		return isTrusted[node.SponsorToken] || node.SponsorToken == "" && isOriginal[node.ID] || slices.Contains(request.KeepNodes, node.ID)
+		isSponsored := isTrusted[node.SponsorToken] || node.SponsorToken == "" && isOriginal[node.ID]
+		return isSponsored && (node.EditorToken == "" || isTrusted[node.EditorToken]) || slices.Contains(request.KeepNodes, node.ID)
 	}))
 	return review, update, err
 }

@@ -59,8 +59,11 @@ func TestReviewListsWhatDepartingPersonMayControl(t *testing.T) {
 	request.KeepNodes = nil
 	requireUndecided(rootToken, []wire.Token{renamed}, 1, 2, 6)
 
-	if err := planCorrection(new(api.CatalogUpdate), catalog.Nodes, 0, wire.Node{PublicURL: "other", SponsorToken: GetTokenID(contractor.Hash)}); err != nil {
-		t.Fatal(err)
+	// A correction by a trusted token does not vouch for the machine of node 6.
+	for nodeIndex, editor := range map[int]wire.Token{0: contractor, 6: rootToken} {
+		if err := planCorrection(new(api.CatalogUpdate), catalog.Nodes, nodeIndex, wire.Node{PublicURL: editor.Holder, SponsorToken: GetTokenID(editor.Hash)}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	requireUndecided(rootToken, []wire.Token{renamed}, 0, 1, 2, 6)
 

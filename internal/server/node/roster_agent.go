@@ -151,7 +151,7 @@ func (a *rosterAgent) saveRoster(nodes []wire.Node, version wire.Version) error 
 	genesis.LaterNodes, genesis.LaterVersion = slices.Clone(nodes), version
 	for index := range genesis.LaterNodes {
 		node := &genesis.LaterNodes[index]
-		node.PendingSteps, node.AddedBy, node.SponsorToken = 0, "", ""
+		node.PendingSteps, node.AddedBy, node.SponsorToken, node.EditorToken = 0, "", "", ""
 	}
 	if !reflect.DeepEqual(genesis.LaterNodes, a.savedNodes) {
 		a.savedAt = time.Now()

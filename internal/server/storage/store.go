@@ -144,8 +144,8 @@ func newStore(options Options) *Store {
 			fileSystem: options.FileSystem, directory: options.Directory, logger: options.Logger, origin: time.Now(),
 		},
 	}
-	store.reclaimer = reclaimer{freeSpace: &store.freeSpace, wakeSignal: make(chan struct{}, 1)}
-	store.reclaimer.lifetime, store.reclaimer.stop = context.WithCancel(context.Background())
+	lifetime, stop := context.WithCancel(context.Background())
+	store.reclaimer = reclaimer{freeSpace: &store.freeSpace, wakeSignal: make(chan struct{}, 1), lifetime: lifetime, stop: stop}
 	return store
 }
 
