@@ -8,6 +8,10 @@ import (
 const (
 	// maxImmediateRetries failures of a call are replaced before the next round.
 	maxImmediateRetries = 3
+	// retryCapacity lets a call that is refused everywhere make 12 attempts.
+	retryCapacity = 11
+	// freeRetryInterval separates the attempts of a call that has had a failure, if the limiter pays for none.
+	freeRetryInterval = 2 * time.Second
 	// uploadDelayPerByte assumes a link of 16 Mbit/s.
 	uploadDelayPerByte = 500 * time.Nanosecond
 )
@@ -16,7 +20,9 @@ const (
 type Class struct {
 	latency  Latency
 	schedule Schedule
-	limiter  Limiter
+	// hedges pays for the second round of a call that has had no failure. retries pays for every other repeat. It is
+	// small, because only an overload or an outage makes one client need it several times in a row.
+	hedges, retries Limiter
 	// attemptTotals[r] is the number of attempts up to round r. Each later round adds one.
 	attemptTotals []int
 	// uploadSize is the sum of the bodies of the pending attempts of unfinished calls.
@@ -40,7 +46,8 @@ func newClass(minDelay, initialDelay, maxDelay time.Duration, attemptTotals []in
 	return Class{
 		latency:   Latency{Initial: initialDelay, Minimum: minDelay, Maximum: maxDelay, DeviationCount: 3},
 		schedule:  Schedule{EarlyRoundCount: 1, Growth: 16, MaxDelay: maxDelay},
-		limiter:   Limiter{PerCall: 0.25, PerSecond: 0.5, Capacity: 200, Balance: 32},
+		hedges:    Limiter{PerCall: 0.25, PerSecond: 0.5, Capacity: 200, Balance: 32},
+		retries:   Limiter{PerCall: 0.25, PerSecond: 0.25, Balance: retryCapacity},
 		busyUntil: map[string]time.Duration{}, attemptTotals: attemptTotals,
 	}
 }
@@ -73,7 +80,7 @@ type attempt struct {
 // NewCall counts a call that sends bodySize bytes with each attempt.
 func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) Call {
 	selector.recordCall(now, bodySize)
-	class.limiter.RecordCall()
+	class.retries.Capacity = float64(retryCapacity - 1 + selector.width)
 	return Call{selector: selector, class: class, bodySize: bodySize, firstDelay: class.latency.GetTimeout(), roundStartedAt: now, hasFreeAttempt: true}
 }
 
@@ -82,14 +89,18 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 	if len(c.attempts) > 0 && now >= c.getRoundEnd() {
 		c.startRound(now)
 	}
-	if now < c.roundStartedAt || !c.hasFreeAttempt && (len(c.attempts) >= c.getDueCount() || !c.class.limiter.AllowsRepeat(now, 0)) {
+	limiter := &c.class.retries
+	if c.failureCount == 0 && c.round <= 1 {
+		limiter = &c.class.hedges
+	}
+	if now < c.roundStartedAt || !c.hasFreeAttempt && (len(c.attempts) >= c.getDueCount() || !limiter.AllowsRepeat(now, 0)) {
 		return "", false
 	}
 	if node, isDue = c.selectNode(now); !isDue {
 		return "", false
 	}
 	if !c.hasFreeAttempt {
-		c.class.limiter.RecordRepeat()
+		limiter.RecordRepeat()
 	}
 	c.hasFreeAttempt = false
 	c.attempts = append(c.attempts, attempt{node: node, startedAt: now, repeatAt: now + c.class.schedule.MaxDelay})
@@ -107,6 +118,8 @@ func (c *Call) GetWakeTime(now time.Duration) time.Duration {
 
 // RecordAnswer counts the attempt that ends the call. Losing attempts give no sample, or an attack would delay the hedges.
 func (c *Call) RecordAnswer(index int, now time.Duration) {
+	c.class.hedges.RecordCall()
+	c.class.retries.RecordCall()
 	c.class.latency.Observe(now - c.attempts[index].startedAt)
 	for earlierIndex := range c.attempts {
 		if c.attempts[earlierIndex].isFailed {
@@ -116,15 +129,15 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	c.selector.recordAnswer(c.attempts[index].node, now)
 }
 
-// RecordFailure counts an attempt that has ended without an answer. Without retryAfter, it counts against its node only
-// once another node answers, because a lost shard or the client's own link makes every node fail.
+// RecordFailure counts an attempt that has ended without an answer. The client leaves its node only once another
+// node answers, because a lost shard, an overload or the client's own link makes every node fail.
 func (c *Call) RecordFailure(index int, now, retryAfter time.Duration) {
 	c.failureCount++
 	c.class.uploadSize -= c.bodySize
 	c.attempts[index].repeatAt, c.attempts[index].isFailed = now, true
 	if retryAfter > 0 {
 		c.class.busyUntil[c.attempts[index].node] = now + retryAfter
-		c.recordLoss(&c.attempts[index])
+		c.selector.recordRefusal(c.attempts[index].node, c.attempts[index].startedAt)
 	}
 }
 
@@ -147,7 +160,11 @@ func (c *Call) getDueCount() int {
 
 func (c *Call) startRound(now time.Duration) {
 	c.round, c.roundStartedAt = c.round+1, now
-	c.hasFreeAttempt = now-c.attempts[len(c.attempts)-1].startedAt >= c.class.schedule.MaxDelay
+	freeInterval := c.class.schedule.MaxDelay
+	if c.failureCount > 0 {
+		freeInterval = freeRetryInterval
+	}
+	c.hasFreeAttempt = now-c.attempts[len(c.attempts)-1].startedAt >= freeInterval
 	for index := range c.attempts {
 		if !c.attempts[index].isFailed && now-c.attempts[index].startedAt >= c.firstDelay {
 			c.recordLoss(&c.attempts[index])

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -33,17 +36,21 @@ var matrix = []matrixCase{
 	{"cold", model{coldShare: 1, silentShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 600 * millisecond, handshakes: 2}},
 	{"cold-near", model{coldShare: 1, silentShare: 0.06, refusingShare: 0.06}, limits{handshakes: 1.3}},
 	{"old-list", model{coldShare: 1, silentShare: 0.56, roundTrip: 80 * millisecond, readRate: 2000}, limits{missShare: 0.0005}},
-	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 2.2}},
+	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 2.2, handshakes: 0.5}},
 	{"step-1s", model{addedLatency: time.Second, silentShare: 0.12}, limits{attempts: 8}},
-	{"lost-shard", model{clientCount: 256, lostShardShare: 0.125, silentShare: 0.12}, limits{p999: 500 * millisecond, attempts: 2.6, handshakes: 0.6}},
+	{"lost-shard", model{clientCount: 256, lostShardShare: 0.125, silentShare: 0.12}, limits{p999: 500 * millisecond, attempts: 1.5, handshakes: 0.1}},
 	{"surge", model{nodeCount: 64, clientCount: 8192, capacity: 500, readRate: 3200, addedReadRate: 19200}, limits{attempts: 1.1}},
-	{"overload", model{nodeCount: 64, clientCount: 1024, capacity: 100, readRate: 3200, addedReadRate: 9600}, limits{attempts: 6, missShare: 0.95}},
-	{"recovery", model{nodeCount: 64, clientCount: 1024, capacity: 100, readRate: 3200, addedReadRate: 9600, measuresRecovery: true}, limits{}},
+	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 3.5, missShare: 1}},
+	{"overload-2x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 15 * time.Second, readRate: 320, addedReadRate: 6080}, limits{attempts: 1.5, handshakes: 0.35, missShare: 0.7}},
+	{"overload-10x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 3 * time.Second, readRate: 320, addedReadRate: 31680}, limits{attempts: 1.7, missShare: 1}},
+	{"recovery", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 960, addedReadRate: 5440, measuresRecovery: true}, limits{}},
+	{"refusing-45", model{refusingShare: 0.45, coldShare: 0.05}, limits{}},
+	{"lost-refusing", model{clientCount: 256, lostShardShare: 0.125, refusingShare: 0.12}, limits{missShare: 0.001}},
 	{"busy", model{clientCount: 1, nodeCount: 1024, silentShare: 0.12}, limits{p999: 100 * millisecond, attempts: 1.1, loadRatio: 2}},
 	{"busy-3-nodes", model{clientCount: 1, nodeCount: 3, lossyShare: 0.33}, limits{p999: 100 * millisecond, attempts: 1.15}},
 	{"busy-40-nodes", model{clientCount: 1, nodeCount: 40, readRate: 1000, silentShare: 0.12, medianLatency: 23 * millisecond}, limits{loadRatio: 1.3}},
-	{"busy-overload", model{clientCount: 1, nodeCount: 64, capacity: 100, readRate: 3200, addedReadRate: 9600}, limits{attempts: 1.2, missShare: 0.6}},
-	{"busy-step", model{clientCount: 1, nodeCount: 64, addedLatency: 700 * millisecond, silentShare: 0.12}, limits{attempts: 2.5, missShare: 0.002}},
+	{"busy-overload", model{clientCount: 1, nodeCount: 64, capacity: 100, readRate: 3200, addedReadRate: 9600}, limits{attempts: 1.1, missShare: 0.6}},
+	{"busy-step", model{clientCount: 1, nodeCount: 64, addedLatency: 700 * millisecond, silentShare: 0.12}, limits{attempts: 2.5}},
 }
 
 func TestPolicyMatrix(t *testing.T) {
@@ -68,4 +75,21 @@ func (l limits) isExceededBy(result measurement) bool {
 	exceedsLimit := func(value, limit float64) bool { return limit > 0 && value > limit }
 	return float64(result.missCount) > l.missShare*float64(result.readCount) || exceedsLimit(float64(result.p999), float64(l.p999)) ||
 		exceedsLimit(result.attempts, l.attempts) || exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.loadRatio, l.loadRatio)
+}
+
+func TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle(t *testing.T) {
+	selector, class := NewSelector(strings.Split("abcdefghijklmnopqrst", ""), rand.New(rand.NewPCG(1, 1))), NewReadClass()
+	var attemptCounts []int
+	for _, startedAt := range []time.Duration{0, readDeadline, 2 * readDeadline, time.Minute} {
+		call := NewCall(selector, &class, 0, startedAt)
+		for now := startedAt; now < startedAt+readDeadline; now = call.GetWakeTime(now) {
+			for _, isDue := call.StartAttempt(now); isDue; _, isDue = call.StartAttempt(now) {
+				call.RecordFailure(len(call.attempts)-1, now, 0)
+			}
+		}
+		attemptCounts = append(attemptCounts, len(call.attempts))
+	}
+	if expected := []int{12, 1, 2, 12}; !slices.Equal(attemptCounts, expected) {
+		t.Errorf("the reads made %v attempts, expected %v", attemptCounts, expected)
+	}
 }

@@ -10,14 +10,13 @@ import (
 )
 
 const (
-	millisecond  = time.Millisecond
-	readDeadline = 2 * time.Second
-	// The fault of a model lasts from faultStart for faultDuration, and reads are measured during that time.
-	faultStart, faultDuration = 10 * time.Second, 5 * time.Second
+	millisecond                  = time.Millisecond
+	readDeadline                 = 2 * time.Second
+	faultStart, measuredDuration = 10 * time.Second, 5 * time.Second
 	// A node refuses a read that would wait for longer than maxQueueDelay.
 	maxQueueDelay = 200 * millisecond
-	// The costs of a refusal and of a handshake, in reads.
-	refusalCost, handshakeCost = 0.1, 1.0
+	// refusalCost is a share of the cost of a read.
+	refusalCost = 0.1
 )
 
 // model describes independent clients and a cluster, in virtual time.
@@ -36,6 +35,8 @@ type model struct {
 	addedReadRate                          float64
 	// lostShardShare of the reads are refused by every node, and are not measured.
 	lostShardShare float64
+	// The fault lasts for settlingDuration, and then while reads are measured.
+	settlingDuration time.Duration
 	// measuresRecovery moves the measurement to 2 s after the end of the fault.
 	measuresRecovery bool
 }
@@ -105,11 +106,11 @@ func (m model) measureReads(seed uint64) measurement {
 	for index := range clients {
 		clients[index] = run.newClient()
 	}
-	measuredFrom := faultStart
+	measuredFrom := faultStart + m.settlingDuration
 	if m.measuresRecovery {
-		measuredFrom += faultDuration + 2*time.Second
+		measuredFrom += measuredDuration + 2*time.Second
 	}
-	for arrival := time.Duration(0); arrival < measuredFrom+faultDuration; {
+	for arrival := time.Duration(0); arrival < measuredFrom+measuredDuration; {
 		run.advanceTime(arrival)
 		client, rate := clients[run.random.IntN(len(clients))], m.readRate
 		if run.random.Float64() < m.coldShare {
@@ -129,7 +130,9 @@ func (r *modelRun) newClient() *modelClient {
 	return &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), isConnected: map[string]bool{}}
 }
 
-func (r *modelRun) hasFault() bool { return r.now >= faultStart && r.now < faultStart+faultDuration }
+func (r *modelRun) hasFault() bool {
+	return r.now >= faultStart && r.now < faultStart+r.settlingDuration+measuredDuration
+}
 
 func (r *modelRun) scheduleEvent(at time.Duration, run func()) { heap.Push(&r.events, event{at, run}) }
 
@@ -211,10 +214,8 @@ func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, isConnected bo
 		latency, cost = r.roundTrip+queueDelay+r.drawLatency(node), 1
 	}
 	if !isConnected {
-		// An overloaded node closes a connection before its handshake.
-		if latency += 2 * r.roundTrip; !isRefused {
-			cost += handshakeCost
-		}
+		// A handshake costs as much as a read, and closing a connection before its handshake as much as a refusal.
+		latency, cost = latency+2*r.roundTrip, 2*cost
 	}
 	if r.capacity > 0 {
 		node.busyUntil = r.now + min(queueDelay+time.Duration(cost/r.capacity*float64(time.Second)), readDeadline)

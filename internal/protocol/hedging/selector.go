@@ -54,6 +54,14 @@ func (s *Selector) RecordLoss(node string, sentAt time.Duration) {
 	s.removePreferred(node)
 }
 
+// recordRefusal keeps node as the last spare. If every node refuses, a new one would only add a handshake to the overload.
+func (s *Selector) recordRefusal(node string, sentAt time.Duration) {
+	wasPreferred := s.isPreferred[node]
+	if s.RecordLoss(node, sentAt); wasPreferred && len(s.preferred) <= spareNodeCount {
+		s.addPreferred(node)
+	}
+}
+
 func (s *Selector) recordAnswer(node string, now time.Duration) {
 	s.suspicion.RecordReply(node)
 	if !s.isPreferred[node] && !s.suspicion.IsSuspected(node, now) {

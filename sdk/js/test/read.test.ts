@@ -88,7 +88,7 @@ test("a new client on a network with 120 ms of latency does not hedge", async (t
 test("the retry budget limits early hedges when every node is slow", async (t) => {
   const { client, runUntilSettled } = createFakeNetwork(t, () => sleepFor(300).then(() => createValueResponse("v")));
   await runUntilSettled(Promise.all(Array.from({ length: 2000 }, () => client.get("key"))));
-  assert.equal(client.getCounters().hedges, 200);
+  assert.equal(client.getCounters().hedges, 32);
 });
 
 test("a silent node receives only probes, and its share again once it replies", async (t) => {
@@ -239,4 +239,14 @@ test("getMany retries only the keys without a result, and rejects if one never g
   );
   assert.deepEqual(requests[1]!.url.searchParams.getAll("key"), ["late"]);
   await assert.rejects(runUntilSettled(client.getMany(["prompt", "lost"], { timeoutMs: 100 })), /key=lost/);
+});
+
+test("once every node has refused a read, later reads make few attempts", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, () => createProblemResponse(503, "overloaded"));
+  const attemptCounts = [];
+  for (let readIndex = 0; readIndex < 3; readIndex++) {
+    await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
+    attemptCounts.push(requests.splice(0).length);
+  }
+  assert.deepEqual(attemptCounts, [12, 1, 2]);
 });

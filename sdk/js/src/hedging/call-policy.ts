@@ -1,7 +1,8 @@
 import type { Selector } from "./selector.js";
-import type { TrafficClass } from "./traffic-class.js";
+import { RETRY_CAPACITY, type TrafficClass } from "./traffic-class.js";
 
 const MAX_IMMEDIATE_RETRIES = 3;
+const FREE_RETRY_INTERVAL_MS = 2000;
 const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
 
 export interface PlannedAttempt {
@@ -28,7 +29,7 @@ export class CallPolicy {
     private roundStartedAt: number,
   ) {
     selector.recordCall(roundStartedAt, bodySize);
-    trafficClass.recordCall();
+    trafficClass.retries.capacity = RETRY_CAPACITY - 1 + selector.width;
     this.firstDelay = trafficClass.getHedgeDelay();
   }
 
@@ -37,15 +38,16 @@ export class CallPolicy {
     if (this.attempts.length > 0 && now >= this.getRoundEnd()) {
       this.startRound(now);
     }
-    const isDue =
-      this.hasFreeAttempt || (this.attempts.length < this.getDueCount() && this.trafficClass.allowsRepeat(now));
+    const isEarlyHedge = this.failureCount === 0 && this.round <= 1;
+    const limiter = isEarlyHedge ? this.trafficClass.hedges : this.trafficClass.retries;
+    const isDue = this.hasFreeAttempt || (this.attempts.length < this.getDueCount() && limiter.allowsRepeat(now));
     const node =
       isDue && now >= this.roundStartedAt && this.selector.selectNode(now, (node) => this.isEligible(node, now));
     if (!node) {
       return undefined;
     }
     if (!this.hasFreeAttempt) {
-      this.trafficClass.recordRepeat();
+      limiter.recordRepeat();
     }
     this.hasFreeAttempt = false;
     this.trafficClass.uploadSize += this.bodySize;
@@ -60,6 +62,8 @@ export class CallPolicy {
   }
 
   recordAnswer(answer: PlannedAttempt, now: number): void {
+    this.trafficClass.hedges.recordAnswer();
+    this.trafficClass.retries.recordAnswer();
     this.trafficClass.recordLatency(now - answer.startedAt);
     this.recordLosses((attempt) => attempt.isFailed === true);
     this.selector.recordAnswer(answer.node, now);
@@ -71,7 +75,7 @@ export class CallPolicy {
     failure.isFailed = true;
     if (retryAfter > 0) {
       this.trafficClass.busyUntil.set(failure.node, now + retryAfter);
-      this.recordLosses((attempt) => attempt === failure);
+      this.selector.recordRefusal(failure.node, failure.startedAt);
     }
   }
 
@@ -97,7 +101,8 @@ export class CallPolicy {
   private startRound(now: number): void {
     this.round++;
     this.roundStartedAt = now;
-    this.hasFreeAttempt = now >= this.attempts.at(-1)!.startedAt + this.trafficClass.schedule.maxDelay;
+    const freeInterval = this.failureCount > 0 ? FREE_RETRY_INTERVAL_MS : this.trafficClass.schedule.maxDelay;
+    this.hasFreeAttempt = now >= this.attempts.at(-1)!.startedAt + freeInterval;
     this.recordLosses((attempt) => !attempt.isFailed && now >= attempt.startedAt + this.firstDelay);
   }
 

@@ -21,7 +21,7 @@ export class Selector {
   private preferred: string[] = [];
   private callCount = 0;
   private lastCallAt = 0;
-  private width = 1;
+  width = 1;
   private readonly suspects = new Map<string, { lossScore: number; until: number; nextLossAt: number }>();
 
   constructor(public nodes: readonly string[]) {}
@@ -59,6 +59,14 @@ export class Selector {
     const until = sentAt + factor * 1000 * 2 ** Math.floor(lossScore / REPLIES_PER_LOSS);
     const nextLossAt = lossScore < CONFIRMED_LOSS_SCORE ? sentAt + MIN_LOSS_INTERVAL_MS : until;
     this.suspects.set(node, { lossScore, until, nextLossAt });
+  }
+
+  recordRefusal(node: string, sentAt: number): void {
+    const wasPreferred = this.preferred.includes(node);
+    this.recordLoss(node, sentAt);
+    if (wasPreferred && this.preferred.length <= SPARE_NODE_COUNT) {
+      this.addPreferred(node);
+    }
   }
 
   recordAnswer(node: string, now: number, replyCount = 1): void {

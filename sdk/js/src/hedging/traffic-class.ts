@@ -1,9 +1,8 @@
+import { Limiter } from "./limiter.js";
+
 const SMOOTHING_SAMPLE_COUNT = 8;
 const DEVIATION_COUNT = 3;
-const REPEATS_PER_CALL = 0.25;
-const REPEATS_PER_SECOND = 0.5;
-const INITIAL_BALANCE = 32;
-const MAX_BALANCE = 200;
+export const RETRY_CAPACITY = 11;
 
 export interface Schedule {
   minDelay: number;
@@ -26,17 +25,17 @@ export const WRITE_SCHEDULE: Schedule = {
   attemptTotals: [1, 2, 3, 5, 7],
 };
 
-/** What a client knows about all of its reads, or all of its writes: the latency estimate and the limiter. */
+/** What a client knows about all of its reads, or all of its writes: the latency estimate and the limiters. */
 export class TrafficClass {
   /** The sum of the bodies of the pending attempts of unfinished calls. */
   uploadSize = 0;
   /** The end of each node's Retry-After. */
   readonly busyUntil = new Map<string, number>();
+  readonly hedges = new Limiter(32, 200, 0.5);
+  readonly retries = new Limiter(RETRY_CAPACITY, RETRY_CAPACITY, 0.25);
   private mean = 0;
   private deviation = 0;
   private sampleCount = 0;
-  private balance = INITIAL_BALANCE;
-  private balanceUpdatedAt = performance.now();
 
   constructor(readonly schedule: Schedule) {}
 
@@ -51,19 +50,5 @@ export class TrafficClass {
     const { minDelay, initialDelay, maxDelay } = this.schedule;
     const delay = this.sampleCount === 0 ? initialDelay : this.mean + DEVIATION_COUNT * this.deviation;
     return Math.min(Math.max(delay, minDelay), maxDelay);
-  }
-
-  recordCall(): void {
-    this.balance = Math.min(this.balance + REPEATS_PER_CALL, MAX_BALANCE);
-  }
-
-  allowsRepeat(now: number): boolean {
-    this.balance = Math.min(this.balance + (REPEATS_PER_SECOND * (now - this.balanceUpdatedAt)) / 1000, MAX_BALANCE);
-    this.balanceUpdatedAt = now;
-    return this.balance >= 1;
-  }
-
-  recordRepeat(): void {
-    this.balance--;
   }
 }
