@@ -97,7 +97,9 @@ func (r *readRun) startOperation() {
 			return
 		}
 		if r.latencies = append(r.latencies, r.Now()-startedAt); err != nil {
-			r.errorCount++
+			if r.errorCount++; r.errorCount%100 == 1 {
+				r.t.Logf("error %d at %v, after %v on node %d: %v", r.errorCount, r.Now(), r.Now()-startedAt, via, err)
+			}
 		}
 	})
 	if r.profile.hasWrites && r.Random.IntN(readsPerWrite) == 0 {

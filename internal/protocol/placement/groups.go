@@ -11,7 +11,7 @@ type Candidate struct {
 	Member wire.Member
 	Host   string
 	Zone   string
-	// IsBusy reports that the node is in twice the mean number of groups, or is impaired.
+	// IsBusy reports that the node has reached GetMembershipLimit, or is impaired.
 	IsBusy bool
 }
 

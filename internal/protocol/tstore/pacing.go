@@ -37,8 +37,9 @@ func (g *group) paceBarriers() {
 	if isLocal {
 		return
 	}
-	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read.
-	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-roundTrip.GetBase()), maxCongestedBarrierInterval))
+	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
+	// the base comes from unequal distances.
+	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-2*roundTrip.GetBase()), maxCongestedBarrierInterval))
 }
 
 func (g *group) getAppendInterval() time.Duration {

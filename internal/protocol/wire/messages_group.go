@@ -103,7 +103,7 @@ type ProbeRequest struct{}
 // ProbeReply accepts a probe.
 type ProbeReply struct {
 	Member Member
-	// IsBusy reports that the node is in twice the mean number of groups, or is impaired.
+	// IsBusy reports that the node has reached its limit of groups, or is impaired.
 	IsBusy bool
 }
 
