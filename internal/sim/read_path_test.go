@@ -15,6 +15,14 @@ func TestFewHotKeysStayWithinLoadRatio(t *testing.T) {
 	}
 }
 
+// Most nodes are in no group, and must still know that the latency is distance and not congestion.
+func TestDistantClusterReadsInTwoRoundTrips(t *testing.T) {
+	profile := readProfile{nodeCount: 48, shardCount: 1, keyCount: 2000, storedKeyCount: 2000, roundTrip: 80 * time.Millisecond, seconds: 5}
+	if result := startReadRun(t, profile, 1).measureReads(); result.errorCount > 0 || result.median > profile.roundTrip*5/2 {
+		t.Errorf("%v, expected no error and a median of at most 2.5 round trips", result)
+	}
+}
+
 // A lagging member fetches the old value while its barrier waits. It may return that only if the key is unchanged.
 func TestPrefetchedValueIsCheckedAfterTheBarrier(t *testing.T) {
 	for name, test := range map[string]struct{ isPaged, isOverwritten bool }{

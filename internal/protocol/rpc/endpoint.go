@@ -184,7 +184,8 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 	delete(e.calls, request.id)
 	request.isAnswered = true
 	e.detector.RecordReply(from)
-	if _, isRefusal := envelope.Body.(*wire.Refusal); request.latency != nil && !isRefusal {
+	isLocalRoundTrip := from == e.Self && request.latency == &e.RoundTrip
+	if _, isRefusal := envelope.Body.(*wire.Refusal); request.latency != nil && !isRefusal && !isLocalRoundTrip {
 		request.latency.Observe(e.Clock.Now() - request.sentAt)
 	}
 	if onReply := request.onReply; onReply != nil {

@@ -10,7 +10,7 @@ const (
 	barrierIntervalPerPeer = 400 * time.Microsecond
 	peersPerRoundTrip      = 4
 	minBarrierInterval     = 200 * time.Microsecond
-	maxBarrierInterval     = 24 * time.Millisecond
+	maxBarrierInterval     = 20 * time.Millisecond
 	// maxCongestedBarrierInterval lets one barrier serve a slot.
 	maxCongestedBarrierInterval = SlotDuration * 3 / 2
 	maxRunningBarriers          = 6
