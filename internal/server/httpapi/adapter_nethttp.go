@@ -39,8 +39,10 @@ func newNetHTTPAdapter(handler handler, address net.Addr, streamCount int, logge
 		ReadHeaderTimeout:            transferTimeout,
 		ReadTimeout:                  transferTimeout,
 		// This timeout starts before the handler runs.
-		WriteTimeout:   backendTimeout + 2*transferTimeout,
-		IdleTimeout:    idleTimeout,
+		WriteTimeout: backendTimeout + 2*transferTimeout,
+		// expireIdleConnections applies idleTimeout. net/http restarts its own timer when an HTTP/2 connection
+		// closes with open streams, and that timer keeps the connection's buffers and requests in memory.
+		IdleTimeout:    -1,
 		MaxHeaderBytes: maxHeaderSize,
 		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{

@@ -20,6 +20,7 @@ const (
 	// shareResolution is the number of steps in which an eviction compares the clients' shares of the table.
 	shareResolution    = 16
 	stallCheckInterval = 100 * time.Millisecond
+	idleCheckInterval  = 5 * time.Second
 )
 
 // connectionTable limits the number of connections. One client may hold all of them, until another needs
@@ -128,6 +129,26 @@ func (table *connectionTable) evictStalled(now time.Time) {
 		if candidate.isStalled(now) {
 			table.evict(candidate)
 		}
+	}
+}
+
+// expireIdleConnections closes the connections that exceed idleTimeout, until the table is drained.
+func (table *connectionTable) expireIdleConnections() {
+	for {
+		select {
+		case <-table.drained:
+			return
+		case <-time.After(idleCheckInterval):
+		}
+		table.mutex.Lock()
+		now := time.Now()
+		for _, candidate := range slices.Backward(table.connections) {
+			if candidate.getIdleDuration(now) >= idleTimeout {
+				table.remove(candidate)
+				_ = candidate.Conn.Close()
+			}
+		}
+		table.mutex.Unlock()
 	}
 }
 

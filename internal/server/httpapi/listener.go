@@ -65,6 +65,7 @@ func bindListener(ctx context.Context, config listenerConfig) (*listener, error)
 func (listener *listener) start() {
 	go listener.netHTTP.serve()
 	go listener.acceptConnections()
+	go listener.connections.expireIdleConnections()
 }
 
 func (listener *listener) acceptConnections() {
