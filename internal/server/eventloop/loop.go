@@ -9,6 +9,10 @@ import (
 const (
 	// maxQueuedTasks is the queue length at which Run blocks.
 	maxQueuedTasks = 1024
+	// maxQueuedBytes limits the memory that queued tasks hold. A task needs headroomFactor times its own size to be
+	// free, so large tasks cannot exclude small ones. A batch that has run maxQueuedBytes accepts no further tasks.
+	maxQueuedBytes = 8 << 20
+	headroomFactor = 4
 	// targetBatchSize is the task count at which a batch stops accepting tasks that arrive while it runs.
 	targetBatchSize = 64
 	// maxBatchesPerCaller limits the work that one call of Run does for other callers.
@@ -30,7 +34,7 @@ type Hooks struct {
 // timers that are due, the RunAfterBatch callbacks and the hooks. A caller that finds an owner queues its
 // task and returns, so under contention many tasks share one batch and nobody sleeps on a lock.
 //
-// Run, Close, Now and GetWallTime are safe on any goroutine. RunAfter, RunAfterBatch and Timer.Stop may be
+// Run, RunWithSize, Close, Now and GetWallTime are safe on any goroutine. RunAfter, RunAfterBatch and Timer.Stop may be
 // called only on the loop.
 type Loop struct {
 	hooks  Hooks
@@ -40,6 +44,7 @@ type Loop struct {
 	// stateChanged is signalled when the queue is emptied, and when a closed loop is released.
 	stateChanged sync.Cond
 	queue        []func()
+	queuedBytes  int
 	hasOwner     bool
 	isClosed     bool
 
@@ -63,13 +68,17 @@ func New(hooks Hooks) *Loop {
 
 // Run runs task on the loop, after every task that was passed to an earlier call. It may return before task
 // has run. It blocks while the queue is full, so code on the loop must not call it. After Close it discards task.
-func (l *Loop) Run(task func()) {
+func (l *Loop) Run(task func()) { l.RunWithSize(0, task) }
+
+// RunWithSize is Run for a task that holds byteCount bytes of messages or values.
+func (l *Loop) RunWithSize(byteCount int, task func()) {
 	l.mutex.Lock()
-	for len(l.queue) >= maxQueuedTasks {
+	for len(l.queue) >= maxQueuedTasks || (byteCount > 0 && l.queuedBytes > 0 && l.queuedBytes+headroomFactor*byteCount > maxQueuedBytes) {
 		l.stateChanged.Wait()
 	}
 	if !l.isClosed {
 		l.queue = append(l.queue, task)
+		l.queuedBytes += byteCount
 	}
 	l.runBatchesAndUnlock()
 }
@@ -85,7 +94,7 @@ func (l *Loop) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isClosed = true
-	l.queue = nil
+	l.queue, l.queuedBytes = nil, 0
 	l.stateChanged.Broadcast()
 	for l.hasOwner {
 		l.stateChanged.Wait()
@@ -132,9 +141,10 @@ func (l *Loop) runBatchesAndUnlock() {
 }
 
 func (l *Loop) runTasksAndUnlock() {
-	for taskCount := 0; len(l.queue) > 0 && taskCount < targetBatchSize; {
+	for taskCount, byteCount := 0, 0; len(l.queue) > 0 && taskCount < targetBatchSize && byteCount < maxQueuedBytes; {
 		tasks := l.queue
-		l.queue = l.spareQueue
+		byteCount += l.queuedBytes
+		l.queue, l.queuedBytes = l.spareQueue, 0
 		l.stateChanged.Broadcast()
 		l.mutex.Unlock()
 		for _, task := range tasks {

@@ -78,6 +78,33 @@ func TestRunBlocksWhileTheQueueIsFull(t *testing.T) {
 	})
 }
 
+func TestLargeTasksBlockBeforeSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const largeSize, largeCount = 1 << 20, 100
+		var acceptedCount atomic.Int64
+		var taskCount, batchBytes, maxBatchBytes int
+		loop := New(Hooks{EndBatch: func() { batchBytes, maxBatchBytes = 0, max(maxBatchBytes, batchBytes) }})
+		release := startBlockedBatch(loop)
+		for range largeCount {
+			go func() {
+				loop.RunWithSize(largeSize, func() { taskCount, batchBytes = taskCount+1, batchBytes+largeSize })
+				acceptedCount.Add(1)
+			}()
+		}
+		synctest.Wait()
+		if acceptedCount.Load() != 5 {
+			t.Errorf("acceptedCount = %d, expected 5", acceptedCount.Load())
+		}
+		// A deadlock fails the test if either of these calls blocks.
+		loop.RunWithSize(64<<10, func() {})
+		release()
+		loop.RunWithSize(2*maxQueuedBytes, func() {})
+		if taskCount != largeCount || maxBatchBytes > 2*maxQueuedBytes {
+			t.Errorf("taskCount = %d, maxBatchBytes = %d", taskCount, maxBatchBytes)
+		}
+	})
+}
+
 func TestCallerReturnsWhileTasksKeepArriving(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := New(Hooks{})

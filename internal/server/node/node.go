@@ -78,10 +78,11 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		Owner: storage.Owner{
 			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
 		},
-		Loop:         n.loop,
-		CacheSize:    n.resources.storageCacheSize,
-		MaxOpenFiles: n.resources.maxStorageFiles,
-		Logger:       n.logger,
+		Loop:                n.loop,
+		CacheSize:           n.resources.storageCacheSize,
+		MaxQueuedWriteBytes: n.resources.maxQueuedWriteBytes,
+		MaxOpenFiles:        n.resources.maxStorageFiles,
+		Logger:              n.logger,
 	})
 	if err != nil {
 		return err
@@ -90,6 +91,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		ClusterID:     loaded.genesis.ClusterID,
 		NodeID:        loaded.self.ID,
 		PrivateKey:    loaded.privateKey,
+		MemoryLimit:   n.resources.memoryLimit,
 		ListenAddress: cmp.Or(configuration.PeerListen, loaded.self.Address),
 		Logger:        n.logger,
 	})
@@ -170,8 +172,11 @@ func (n *Node) flushBatch() {
 
 func (n *Node) deliverMessages(batch []transport.Message) {
 	// The transport reuses batch, and the task may run after this call has returned.
-	messages := slices.Clone(batch)
-	n.loop.Run(func() {
+	messages, byteCount := slices.Clone(batch), 0
+	for _, message := range messages {
+		byteCount += len(message.Payload)
+	}
+	n.loop.RunWithSize(byteCount, func() {
 		for _, message := range messages {
 			n.core.HandleMessage(message.From, message.Payload)
 		}

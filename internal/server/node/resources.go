@@ -25,6 +25,7 @@ const (
 // resources is the division of a node's memory and file descriptors.
 type resources struct {
 	memoryLimit, cacheSize, storageCacheSize int64
+	maxQueuedWriteBytes                      int64
 	maxStorageFiles, maxConnections          int
 }
 
@@ -50,10 +51,11 @@ func divideResources(configuration config.Node, nodeCount, descriptorLimit int) 
 			`raise it to 65536 with "ulimit -n", or with LimitNOFILE in the systemd unit`, descriptorLimit, nodeCount)
 	}
 	return resources{
-		memoryLimit:      configuration.MemoryLimit,
-		cacheSize:        configuration.CacheSize,
-		storageCacheSize: cmp.Or(configuredCacheSize, min(configuration.CacheSize, maxDefaultStorageCacheSize)),
-		maxStorageFiles:  storageFileCount,
-		maxConnections:   min(cmp.Or(configuration.MaxConnections, httpapi.GetDefaultMaxConnections(configuration.MemoryLimit)), connectionCount),
+		memoryLimit:         configuration.MemoryLimit,
+		cacheSize:           configuration.CacheSize,
+		storageCacheSize:    cmp.Or(configuredCacheSize, min(configuration.CacheSize, maxDefaultStorageCacheSize)),
+		maxQueuedWriteBytes: configuration.MemoryLimit / 4,
+		maxStorageFiles:     storageFileCount,
+		maxConnections:      min(cmp.Or(configuration.MaxConnections, httpapi.GetDefaultMaxConnections(configuration.MemoryLimit)), connectionCount),
 	}, configuration.CheckMemory()
 }

@@ -13,6 +13,8 @@ const (
 	readerCount = 4
 	// readBatchSize is the number of reads that share one wake-up of a reader and one task on the event loop.
 	readBatchSize = 8
+	// maxHeldReadBytes is the size of the values at which a reader delivers part of its batch.
+	maxHeldReadBytes = 256 << 10
 	// maxPendingReads is the number of unfinished reads at which Read fails with ErrTooManyReads.
 	maxPendingReads = 1024
 )
@@ -45,6 +47,7 @@ func (s *Store) runReader() {
 		if requests == nil {
 			return
 		}
+		deliveredCount, byteCount := 0, 0
 		for index := range requests {
 			request := &requests[index]
 			request.err = callRecovering(func() (err error) {
@@ -54,17 +57,24 @@ func (s *Store) runReader() {
 			if request.err != nil && !errors.Is(request.err, env.ErrNotFound) {
 				s.counters.failedReads.Add(1)
 			}
-		}
-		s.counters.reads.Add(uint64(len(requests)))
-		s.loop.Run(func() {
-			s.pendingReadCount.Add(-int64(len(requests)))
-			for _, request := range requests {
-				request.done(request.value, request.err)
+			if byteCount += len(request.value); byteCount >= maxHeldReadBytes || index == len(requests)-1 {
+				s.deliverReads(requests[deliveredCount:index+1], byteCount)
+				deliveredCount, byteCount = index+1, 0
 			}
-			// The queue may share the array of requests, which would keep the values in memory.
-			clear(requests)
-		})
+		}
 	}
+}
+
+func (s *Store) deliverReads(requests []readRequest, byteCount int) {
+	s.counters.reads.Add(uint64(len(requests)))
+	s.loop.RunWithSize(byteCount, func() {
+		s.pendingReadCount.Add(-int64(len(requests)))
+		for _, request := range requests {
+			request.done(request.value, request.err)
+		}
+		// The queue may share the array of requests, which would keep the values in memory.
+		clear(requests)
+	})
 }
 
 func (s *Store) getValue(key []byte) ([]byte, error) {

@@ -2,6 +2,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheSize is the size of the node's cache of values and pages. Pebble's own memory grows with it.
 	CacheSize int64
+	// MaxQueuedWriteBytes limits the writes that wait for a slow disk. Zero selects defaultMaxQueuedWriteBytes.
+	MaxQueuedWriteBytes int64
 	// MaxOpenFiles limits the tables that stay open. Zero selects Pebble's default.
 	MaxOpenFiles int
 	// FileSystem is nil for that of the operating system.
@@ -57,8 +60,9 @@ type Store struct {
 	reads   *workQueue[readRequest]
 	workers sync.WaitGroup
 	// queuedWriteBytes and pendingReadCount include the requests that a worker is processing.
-	queuedWriteBytes atomic.Int64
-	pendingReadCount atomic.Int64
+	queuedWriteBytes    atomic.Int64
+	pendingReadCount    atomic.Int64
+	maxQueuedWriteBytes int64
 	// lastSequence, hasUnsyncedWrites and inventoryCheckedAt belong to the writer goroutine.
 	lastSequence       uint64
 	hasUnsyncedWrites  bool
@@ -145,6 +149,7 @@ func newStore(options Options) *Store {
 		},
 	}
 	lifetime, stop := context.WithCancel(context.Background())
+	store.maxQueuedWriteBytes = cmp.Or(options.MaxQueuedWriteBytes, defaultMaxQueuedWriteBytes)
 	store.reclaimer = reclaimer{freeSpace: &store.freeSpace, wakeSignal: make(chan struct{}, 1), lifetime: lifetime, stop: stop}
 	return store
 }

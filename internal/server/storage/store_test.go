@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -114,15 +115,22 @@ func TestHungDiskOverloadsAndThenFailsTheStoreWithoutBlockingWrite(t *testing.T)
 			}
 		})
 	}
-	queueWrites(overloadedWriteBytes / 2)
+	queueWrites(maxOverloadedWriteBytes / 2)
 	if store.IsOverloaded() {
 		t.Error("IsOverloaded is true at half of the limit")
 	}
-	queueWrites(overloadedWriteBytes / 2)
+	queueWrites(maxOverloadedWriteBytes / 2)
 	if !store.IsOverloaded() {
 		t.Error("IsOverloaded is false at the limit")
 	}
-	queueWrites(maxQueuedWriteBytes)
+	for store.getCommitDuration() == 0 {
+		runtime.Gosched()
+	}
+	store.commitStartTime.Store(new(time.Now().Add(time.Hour)))
+	queueWrites(defaultMaxQueuedWriteBytes)
+	requireNoError(t, store.GetFailure())
+	store.commitStartTime.Store(new(time.Now().Add(-fullQueueTimeout)))
+	queueWrites(len(value))
 	requireStorageError(t, store.Close(), 1, "waiting for the disk")
 }
 

@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// overloadedWriteBytes is the size of the write queue at which IsOverloaded becomes true.
-	overloadedWriteBytes = 16 << 20
-	// maxQueuedWriteBytes is the size of the write queue at which the store fails. Write can neither block nor
-	// refuse, so this is what limits memory when the disk hangs.
-	maxQueuedWriteBytes = 256 << 20
+	defaultMaxQueuedWriteBytes = 64 << 20
+	// IsOverloaded becomes true when the write queue has maxOverloadedWriteBytes, or a quarter of its limit.
+	maxOverloadedWriteBytes = 16 << 20
+	// fullQueueTimeout is how long a commit may take while the write queue is above its limit. Then the store fails:
+	// Write can neither block nor refuse, so this is what limits memory when the disk hangs. A fast disk survives a burst.
+	fullQueueTimeout = 2 * time.Second
 	// requestOverheadBytes approximates the memory of a request or a mutation, without its keys and value.
 	requestOverheadBytes = 96
 	// targetPebbleBatchBytes splits a group into several Pebble batches. A batch of half a memtable or more
@@ -43,9 +44,9 @@ func (s *Store) Write(mutations []env.Mutation, onDurable func()) {
 		size += int64(requestOverheadBytes + len(mutation.Key) + len(mutation.Value) + len(mutation.End))
 	}
 	s.freeSpace.pendingBytes.Add(size)
-	if s.queuedWriteBytes.Add(size) > maxQueuedWriteBytes {
+	if s.queuedWriteBytes.Add(size) > s.maxQueuedWriteBytes && s.getCommitDuration() >= fullQueueTimeout {
 		s.failure.fail(&Error{Kind: KindUnavailable,
-			Cause: fmt.Errorf("more than %d MiB of writes are waiting for the disk", maxQueuedWriteBytes>>20)})
+			Cause: fmt.Errorf("more than %d MiB of writes are waiting for the disk: use a faster disk, or raise memory_limit", s.maxQueuedWriteBytes>>20)})
 	}
 	if s.GetFailure() == nil {
 		s.writes.add(writeRequest{mutations: mutations, onDurable: onDurable, size: size})
@@ -59,13 +60,18 @@ func (s *Store) Probe(onDurable func()) {
 
 // IsOverloaded implements env.Disk.
 func (s *Store) IsOverloaded() bool {
-	return s.GetSpaceLevel() != env.SpaceSufficient || s.queuedWriteBytes.Load() >= overloadedWriteBytes || s.IsStalled()
+	return s.GetSpaceLevel() != env.SpaceSufficient || s.queuedWriteBytes.Load() >= min(maxOverloadedWriteBytes, s.maxQueuedWriteBytes/4) || s.IsStalled()
 }
 
 // IsStalled reports that a commit has been waiting for the disk for stallTimeout. It is safe on any goroutine.
-func (s *Store) IsStalled() bool {
-	startTime := s.commitStartTime.Load()
-	return startTime != nil && time.Since(*startTime) >= stallTimeout
+func (s *Store) IsStalled() bool { return s.getCommitDuration() >= stallTimeout }
+
+// getCommitDuration returns the age of the commit in progress, or zero.
+func (s *Store) getCommitDuration() time.Duration {
+	if startTime := s.commitStartTime.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
 }
 
 // runWriter commits everything that is queued as one group, with at most one fsync.

@@ -12,11 +12,11 @@ const (
 	maxRetryInterval = 400 * time.Millisecond
 
 	// maxWaitingFrameCount limits the frames of one peer that wait for a session. The limit falls to
-	// reducedWaitingFrameCount while all queues together exceed congestedFrameCount, so that unreachable
-	// peers cannot exhaust maxQueuedFrameCount.
+	// reducedWaitingFrameCount while all queues together exceed queueLimits.frameCount over congestionDivisor,
+	// so that unreachable peers leave room for the rest.
 	maxWaitingFrameCount     = 512
 	reducedWaitingFrameCount = 16
-	congestedFrameCount      = 1 << 14
+	congestionDivisor        = 8
 )
 
 // requestSession handles a peer that has frames and no usable session: it bounds the queue, adds a hello
@@ -45,7 +45,7 @@ func (t *Transport) trimWaitingFrames(p *peer, now time.Duration) {
 		expiredCount++
 	}
 	limit := maxWaitingFrameCount
-	if t.sender.queuedFrameCount > congestedFrameCount {
+	if t.sender.queuedFrameCount > t.limits.frameCount/congestionDivisor {
 		limit = reducedWaitingFrameCount
 	}
 	excessCount := max(0, len(p.queue)-expiredCount-limit)

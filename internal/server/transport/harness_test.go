@@ -266,6 +266,10 @@ func (n *testNode) waitForStreamsToClose(t testing.TB) {
 	t.Helper()
 	waitUntil(t, "every stream is closed and its memory is released", func() bool {
 		streams := readState(n, func() streamState { return n.streams })
-		return streams.outboundCount == 0 && streams.outboundByteCount == 0 && streams.inboundCount == 0 && streams.inboundByteCount == 0
+		return streams.outboundCount == 0 && streams.outboundByteCount == 0 && streams.inboundCount == 0
 	})
+	if !n.inboundBytes.TryAcquire(int64(n.limits.inboundBytes)) {
+		t.Fatal("inboundBytes is still reserved after every stream has closed")
+	}
+	n.inboundBytes.Release(int64(n.limits.inboundBytes))
 }

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxQueuedFrameCount limits the frames of all peers together.
-	maxQueuedFrameCount = 1 << 17
 	// maxSpareQueueCount and maxSpareQueueCapacity limit the empty queues that are kept for reuse.
 	maxSpareQueueCount    = 64
 	maxSpareQueueCapacity = 256
@@ -107,7 +105,7 @@ func (t *Transport) routeMessage(message outboundMessage) {
 // enqueueFrame requires mutex. The caller then calls flushReadyPeers.
 func (t *Transport) enqueueFrame(p *peer, queued frame) {
 	s := &t.sender
-	if s.queuedFrameCount == maxQueuedFrameCount {
+	if s.queuedFrameCount == t.limits.frameCount {
 		t.counters.addDrops(DropQueueFull, 1)
 		return
 	}

@@ -29,7 +29,7 @@ const (
 // streamState accounts for the streams of all peers. Transport.mutex guards it.
 type streamState struct {
 	outboundCount, outboundByteCount int
-	inboundCount, inboundByteCount   int
+	inboundCount                     int
 	// unauthenticated holds the accepted sockets that have not yet named a session, oldest first.
 	unauthenticated []net.Conn
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -19,9 +18,7 @@ const (
 	maxInboundStreamCount   = 1024
 	// maxPeerConnectionCount allows for connections that the peer has closed and that still hold data.
 	maxPeerConnectionCount = 8
-	// maxInboundByteCount limits the messages that are being read from all streams together.
-	maxInboundByteCount = 3 * env.MaxMessageSize / 2
-	acceptRetryInterval = 100 * time.Millisecond
+	acceptRetryInterval    = 100 * time.Millisecond
 )
 
 func (t *Transport) acceptStreams() {
@@ -125,27 +122,20 @@ func (t *Transport) receiveStreamMessage(from wire.NodeID, connection *streamCon
 	if err != nil {
 		return false
 	}
-	if !t.addInboundBytes(size) {
+	// While this waits, TCP's flow control delays the sender.
+	waiting, cancel := context.WithTimeout(t.lifetime, streamProgressTimeout)
+	defer cancel()
+	reservedSize := int64(min(size, t.limits.inboundBytes))
+	if t.inboundBytes.Acquire(waiting, reservedSize) != nil {
 		t.counters.addDrops(DropQueueFull, 1)
 		return false
 	}
-	defer t.addInboundBytes(-size)
+	defer t.inboundBytes.Release(reservedSize)
 	payload := make([]byte, size)
 	if connection.readPayload(payload) != nil {
 		return false
 	}
 	t.counters.bytesIn.Add(uint64(size))
 	t.deliver([]Message{{From: from, Payload: payload}})
-	return true
-}
-
-// addInboundBytes changes nothing and returns false if the total would exceed maxInboundByteCount.
-func (t *Transport) addInboundBytes(delta int) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.streams.inboundByteCount+delta > maxInboundByteCount {
-		return false
-	}
-	t.streams.inboundByteCount += delta
 	return true
 }

@@ -6,21 +6,14 @@ import (
 	"net"
 	"slices"
 	"time"
-
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
 
 const (
 	maxOutboundStreamCount = 1024
 	// maxRetainedStreamCount is the number of outbound streams above which an idle one closes at once.
 	maxRetainedStreamCount = 128
-	// These limit one peer's queue, including the message that is being written.
-	maxStreamQueueLength    = 256
-	maxStreamQueueByteCount = env.MaxMessageSize / 2
-	// maxOutboundByteCount limits all queues together. A shared payload counts once for each destination.
-	// A peer with an empty queue may use all of it, and others only half, so that the backlogs of
-	// unreachable peers leave room for the rest.
-	maxOutboundByteCount = 3 * env.MaxMessageSize
+	// maxStreamQueueLength limits one peer's queue, including the message that is being written.
+	maxStreamQueueLength = 256
 	// pingInterval is the time between the pings that precede a dial.
 	pingInterval        = 100 * time.Millisecond
 	maxDialAttemptCount = 3
@@ -69,15 +62,17 @@ func (t *Transport) enqueueStreamMessage(p *peer, payload []byte) {
 	}
 }
 
+// hasStreamCapacity lets a peer with an empty queue use all of outboundBytes. Others may use three quarters, and
+// each of them half, so that the backlogs of unreachable peers leave room for the rest.
 func (t *Transport) hasStreamCapacity(stream *outboundStream, size int) bool {
 	if stream == nil && t.streams.outboundCount == maxOutboundStreamCount {
 		return false
 	}
+	queuedBytes, limit := t.streams.outboundByteCount, t.limits.outboundBytes
 	if stream == nil || len(stream.queue) == 0 {
-		return t.streams.outboundByteCount+size <= maxOutboundByteCount
+		return queuedBytes == 0 || queuedBytes+size <= limit
 	}
-	return len(stream.queue) < maxStreamQueueLength && stream.byteCount+size <= maxStreamQueueByteCount &&
-		t.streams.outboundByteCount+size <= maxOutboundByteCount/2
+	return len(stream.queue) < maxStreamQueueLength && stream.byteCount+size <= limit/2 && queuedBytes+size <= limit/4*3
 }
 
 // removeStreamMessages removes the oldest count messages. The caller holds mutex.

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -31,6 +33,8 @@ type Config struct {
 	// ListenAddress is the host and port to bind. Port 0 selects a free port. A specific IP address is
 	// also the source address of outbound streams.
 	ListenAddress string
+	// MemoryLimit is that of the whole process, and sizes the queues. Zero selects defaultMemoryLimit.
+	MemoryLimit int64
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -54,6 +58,9 @@ type Transport struct {
 	listener  *net.TCPListener
 	counters  atomicCounters
 	outbox    outbox
+	limits    queueLimits
+	// inboundBytes has a capacity of limits.inboundBytes.
+	inboundBytes *semaphore.Weighted
 
 	// lifetime is cancelled by Close, under mutex. Goroutines start under mutex while it is not cancelled.
 	lifetime       context.Context
@@ -98,7 +105,9 @@ func Listen(config Config) (*Transport, error) {
 		flushBatch: new(sendBatch),
 		privateKey: config.PrivateKey,
 		sender:     newSenderState(),
+		limits:     newQueueLimits(config.MemoryLimit),
 	}
+	t.inboundBytes = semaphore.NewWeighted(int64(t.limits.inboundBytes))
 	if t.logger == nil {
 		t.logger = slog.New(slog.DiscardHandler)
 	}
