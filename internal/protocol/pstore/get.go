@@ -2,6 +2,7 @@ package pstore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -32,32 +33,73 @@ func (s *Store) escalate(operation Operation, reference *wire.Reference, request
 	}
 	holders = s.endpoint.OrderCandidates(holders, 0)
 	var lacking []wire.NodeID
-	race := &rpc.Race{Class: operation.Class, Deadline: operation.Deadline, OnTimeout: fail}
-	setHedgeDelay(race, &s.endpoint.RoundTrip, replySize)
+	race := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip, Deadline: operation.Deadline, OnTimeout: fail}
+	askHolder := func(holder wire.NodeID) {
+		race.Call(holder, request, func(reply wire.Value) {
+			if accept(holder, reply, lacking) {
+				race.Finish()
+				return
+			}
+			if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalMissingCopy && !slices.Contains(lacking, holder) {
+				lacking = append(lacking, holder)
+			}
+			if len(lacking) < len(holders) {
+				race.Retry()
+				return
+			}
+			race.Finish()
+			fail()
+		})
+	}
 	nextIndex := 0
 	race.RunRound = func(round int) {
-		// A second unresponsive holder suggests that the near regions are blocked, so later rounds ask two.
-		for range min(max(1, round), 2, len(holders)) {
-			holder := holders[nextIndex%len(holders)]
+		for range getRoundSize(round, holders) {
+			askHolder(holders[nextIndex%len(holders)])
 			nextIndex++
-			race.Call(holder, request, func(reply wire.Value) {
-				if accept(holder, reply, lacking) {
-					race.Finish()
-					return
-				}
-				if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalMissingCopy && !slices.Contains(lacking, holder) {
-					lacking = append(lacking, holder)
-				}
-				if len(lacking) < len(holders) {
-					race.Retry()
-					return
-				}
-				race.Finish()
-				fail()
+		}
+	}
+	if isLargeTransfer(replySize, race.Latency) {
+		var search *rpc.Race
+		race.Latency, race.Delay, race.GetTransferTime = nil, s.putLatency.GetTimeout(), s.inbound.getDrainTime
+		race.RunRound = func(int) {
+			if search.IsRunning() {
+				return
+			}
+			search = s.findResponsiveHolder(operation, holders, nextIndex, func(index int) {
+				nextIndex = index + 1
+				race.RestartRound()
+				askHolder(holders[index])
 			})
 		}
 	}
 	s.endpoint.StartRace(race)
+}
+
+// getRoundSize returns 2 from the third round on, because a second unresponsive holder suggests that the near regions are blocked.
+func getRoundSize(round int, holders []wire.NodeID) int { return min(max(1, round), 2, len(holders)) }
+
+// fetch is the transfer that concurrent gets of one object share. It has the deadline of the first.
+type fetch struct {
+	deadline time.Duration
+	waiters  []func([]byte, error)
+}
+
+// joinFetch keeps the deadline of operation, whether that is before or after the deadline of shared.
+func (s *Store) joinFetch(shared *fetch, operation Operation, reference *wire.Reference, done func([]byte, error)) {
+	clock, isExpired := s.endpoint.Clock, false
+	timer := clock.RunAfter(operation.Deadline-clock.Now(), func() {
+		isExpired = true
+		done(nil, api.ErrUnavailable)
+	})
+	shared.waiters = append(shared.waiters, func(data []byte, err error) {
+		switch timer.Stop(); {
+		case isExpired:
+		case err != nil && clock.Now() >= shared.deadline:
+			s.Get(operation, reference, done)
+		default:
+			done(data, err)
+		}
+	})
 }
 
 // Get returns the verified bytes of an object, which the caller must not modify. Concurrent gets of one
@@ -68,12 +110,16 @@ func (s *Store) Get(operation Operation, reference *wire.Reference, done func([]
 		done(data, nil)
 		return
 	}
-	if s.fetches[seed] = append(s.fetches[seed], done); len(s.fetches[seed]) > 1 {
+	if shared := s.fetches[seed]; shared != nil {
+		s.joinFetch(shared, operation, reference, done)
 		return
 	}
+	s.fetches[seed] = &fetch{deadline: operation.Deadline, waiters: []func([]byte, error){done}}
+	s.inbound.byteCount += int(reference.Size)
 	completeFetch := func(data []byte, err error) {
-		waiters := s.fetches[seed]
+		waiters := s.fetches[seed].waiters
 		delete(s.fetches, seed)
+		s.inbound.byteCount -= int(reference.Size)
 		for _, waiter := range waiters {
 			waiter(data, err)
 		}

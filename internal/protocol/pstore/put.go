@@ -2,9 +2,8 @@ package pstore
 
 import (
 	"crypto/sha256"
-	"time"
+	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -13,8 +12,6 @@ import (
 const (
 	// maxTargetFactor bounds the nodes that one put contacts, as a multiple of the copy count.
 	maxTargetFactor = 4
-	// transferRate is the bytes per second that a hedge delay allows for a large object.
-	transferRate = 20 << 20
 	// zoneRoundCount bounds the rounds that a put waits for copies in other zones, which may be down.
 	zoneRoundCount = 3
 	// maxZoneDrawCount draws all miss a sixteenth of the nodes with odds of 4e-15.
@@ -23,6 +20,7 @@ const (
 
 // put is one object that is being stored.
 type put struct {
+	distribution
 	store     *Store
 	race      rpc.Race
 	request   *wire.PutRequest
@@ -37,7 +35,9 @@ type put struct {
 	syncedCount   int
 	fullCount     int
 	round         int
-	done          func(*wire.Reference, error)
+	// pendingByteCount is this put's part of Store.outbound.
+	pendingByteCount int
+	done             func(*wire.Reference, error)
 }
 
 type target struct {
@@ -45,6 +45,8 @@ type target struct {
 	isContacted bool
 	isSynced    bool
 	isFull      bool
+	// isPushed is set if the node counts in distribution.pushCount.
+	isPushed bool
 	// isExpected is set until the node answers or misses its round.
 	isExpected bool
 }
@@ -62,7 +64,7 @@ func (s *Store) startPut(operation Operation, name string, data []byte, siblings
 		Epoch: descriptor.Group.Epoch, PlacedAt: s.endpoint.GetPlacementTime(descriptor.DrawnAt),
 	}
 	p := &put{
-		store: s, reference: reference, holderSet: roster.Holders, done: done,
+		store: s, reference: reference, holderSet: roster.Holders,
 		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data, FreesSpace: operation.FreesSpace, Siblings: siblings},
 		sequence:  roster.Order.NewHolderSequence(name, reference.Seed),
 		copyCount: roster.CopyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), roster.CopyCount),
@@ -71,36 +73,39 @@ func (s *Store) startPut(operation Operation, name string, data []byte, siblings
 		Class: operation.Class, Deadline: operation.Deadline, RunRound: p.runRound,
 		OnTimeout: p.reportTimeout,
 	}
-	setHedgeDelay(&p.race, &s.putLatency, p.request.Msgsize()*p.copyCount)
-	s.endpoint.StartRace(&p.race)
-}
-
-// setHedgeDelay keeps large transfers out of the latency estimate, and gives them time to finish.
-func setHedgeDelay(race *rpc.Race, latency *hedging.Latency, byteCount int) {
-	if transferTime := time.Duration(byteCount) * time.Second / transferRate; transferTime < latency.Minimum/2 {
-		race.Latency = latency
-	} else {
-		race.Delay = latency.GetTimeout() + transferTime
+	p.done = func(reference *wire.Reference, err error) {
+		p.countPendingBytes(-p.pendingByteCount)
+		done(reference, err)
 	}
+	if isLargeTransfer(p.request.Msgsize()*p.copyCount, &s.putLatency) || p.isDistributed() {
+		p.race.Delay, p.race.GetTransferTime = s.putLatency.GetTimeout(), p.getTransferTime
+	} else {
+		p.race.Latency = &s.putLatency
+	}
+	s.endpoint.StartRace(&p.race)
 }
 
 func (p *put) runRound(round int) {
 	p.round = round
+	p.restartDistribution()
 	for _, target := range p.targets {
-		target.isExpected = false
+		target.isExpected, target.isPushed = slices.Contains(p.waiting, target), false
 	}
 	if p.syncedCount >= p.requiredCount {
 		if round < zoneRoundCount {
 			p.contactOtherZones()
 		}
-		p.finishIfStored()
+		if !p.finishIfStored() {
+			p.startWaitingCopies()
+		}
 		return
 	}
 	missingCount := p.copyCount - p.syncedCount
 	if round > 0 {
 		// One further spare covers the odds that a spare is blocked too.
-		missingCount = p.requiredCount - p.syncedCount + 1
+		missingCount = p.requiredCount - p.syncedCount - len(p.waiting) + 1
 	}
+	p.startWaitingCopies()
 	for missingCount > 0 && p.contactNextNode() {
 		missingCount--
 	}
@@ -149,8 +154,18 @@ func (p *put) contactOtherZones() {
 }
 
 func (p *put) sendCopy(to *target) {
+	if p.isDistributed() && to.node != p.store.endpoint.Self {
+		p.pingTarget(to)
+	} else {
+		p.sendRequest(to, p.request)
+	}
+}
+
+func (p *put) sendRequest(to *target, request wire.Value) {
 	to.isContacted = true
-	p.race.Call(to.node, p.request, func(reply wire.Value) {
+	p.countPendingBytes(request.Msgsize())
+	p.race.Call(to.node, request, func(reply wire.Value) {
+		p.countPendingBytes(-request.Msgsize())
 		if p.failIfDisksAreFull(to, reply) {
 			return
 		}
@@ -159,7 +174,9 @@ func (p *put) sendCopy(to *target) {
 		if isSynced := p.store.recordReceipt(p.request.Object.Shard, to.node, reply); isSynced && !to.isSynced {
 			to.isSynced = true
 			p.syncedCount++
+			p.continueDistribution(to)
 		} else if !isSynced && wasExpected {
+			p.continueDistribution(to)
 			p.contactNextNode()
 			p.contactOtherZones()
 		}

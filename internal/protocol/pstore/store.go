@@ -26,13 +26,13 @@ type Store struct {
 	// OnUnverifiedPut must lead to VerifySequence or DropWaitingPuts for the shard.
 	OnUnverifiedPut func(wire.ShardID)
 
-	endpoint  *rpc.Endpoint
-	directory *directory.Directory
-	cache     *cache
-	// fetches holds the callers that wait for each object that is being fetched.
-	fetches    map[wire.Seed][]func([]byte, error)
-	putLatency hedging.Latency
-	collector  collector
+	endpoint          *rpc.Endpoint
+	directory         *directory.Directory
+	cache             *cache
+	inbound, outbound link
+	fetches           map[wire.Seed]*fetch
+	putLatency        hedging.Latency
+	collector         collector
 	// shards is indexed by shard.
 	shards          []shardState
 	waitingPutCount int
@@ -51,11 +51,13 @@ type Operation struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
 		endpoint: endpoint, directory: shards, cache: newCache(config.CacheSize),
-		fetches:    map[wire.Seed][]func([]byte, error){},
+		fetches: map[wire.Seed]*fetch{},
+		inbound: link{roundTrip: &endpoint.RoundTrip}, outbound: link{roundTrip: &endpoint.RoundTrip},
 		putLatency: hedging.Latency{Minimum: 40 * time.Millisecond, Maximum: time.Second, DeviationCount: 4},
 		collector:  collector{delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1)},
 	}
 	rpc.Handle(endpoint, s.handlePut)
+	rpc.Handle(endpoint, s.handleFetchCopy)
 	rpc.Handle(endpoint, s.handleGet)
 	rpc.Handle(endpoint, s.handleLookup)
 	rpc.Handle(endpoint, s.handleDelete)

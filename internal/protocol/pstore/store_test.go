@@ -177,3 +177,46 @@ func TestAddCopiesSkipsHoldersAndNodesThatAreDown(t *testing.T) {
 		t.Fatalf("added %v, expected a copy on node %d", added, others[1])
 	}
 }
+
+func TestLargePutSurvivesTheLossOfItsSources(t *testing.T) {
+	c, data := newTestCluster(t, "aaaaaaaaaaaa"), bytes.Repeat(testValue, maxPushedSize)
+	var crashed []wire.NodeID
+	c.Network.Filter = func(sent simenv.Message) simenv.Verdict {
+		envelope, _ := wire.DecodeMessage(sent.Payload)
+		if request, isFetch := envelope.Body.(*wire.FetchCopyRequest); isFetch {
+			crashed = append(crashed, request.Source)
+			c.GetMachine(request.Source).Crash()
+		}
+		return simenv.Deliver
+	}
+	var reference *wire.Reference
+	for name := 0; len(crashed) == 0 && name < 10; name++ {
+		c.runOperation(0, func(s *Store, operation Operation) {
+			s.Put(operation, fmt.Sprint(name), data, func(stored *wire.Reference, _ error) { reference = stored })
+		})
+	}
+	if reference == nil || len(crashed) == 0 || c.stores[0].outbound.byteCount != 0 {
+		t.Fatalf("got %+v with crashed sources %v and %d pending bytes", reference, crashed, c.stores[0].outbound.byteCount)
+	}
+	for _, holder := range reference.Holders.GetNodes() {
+		if stored, _ := c.GetMachine(holder).Disk.SaveImage().Get(string(getDiskKey(getObjectID(testShard, reference)))); !bytes.Equal(stored, data) {
+			t.Errorf("holder %d has no copy", holder)
+		}
+	}
+}
+
+func TestGetsThatShareAFetchKeepTheirOwnDeadlines(t *testing.T) {
+	c := newTestCluster(t, "aaa")
+	reference := &wire.Reference{Holders: wire.NewHolders([]wire.NodeID{1})}
+	c.GetMachine(1).Crash()
+	var failedAt []time.Duration
+	c.runOperation(0, func(s *Store, operation Operation) {
+		for _, timeout := range []time.Duration{2 * time.Second, 3 * time.Second, time.Second} {
+			operation.Deadline = s.endpoint.Clock.Now() + timeout
+			s.Get(operation, reference, func([]byte, error) { failedAt = append(failedAt, c.Now().Round(100*time.Millisecond)) })
+		}
+	})
+	if expected := []time.Duration{time.Second, 2 * time.Second, 3 * time.Second}; !slices.Equal(failedAt, expected) {
+		t.Errorf("the gets failed at %v, expected %v", failedAt, expected)
+	}
+}

@@ -7,9 +7,7 @@ const minBreakerTimeout = 800 * time.Millisecond
 
 // Breaker keeps the failure of one target, such as a shard, from affecting the races to other targets. It opens when
 // a race times out during which the target gave no answer, and closes at the next answer.
-//
-// While it is open, its races neither use nor earn the node's repeat budget. And a request of such a race raises
-// suspicion only once another peer has answered, because a healthy member holds the requests of a stalled shard.
+// While it is open, its races neither use nor earn the node's repeat budget.
 type Breaker struct {
 	answeredAt time.Duration
 	isOpen     bool

@@ -41,9 +41,7 @@ func (e *Endpoint) expireCalls(now time.Duration) {
 		if e.recordOutcome(now, request.to, !request.isAnswered); request.isAnswered {
 			continue
 		}
-		if !request.isLossDeferred {
-			e.recordLoss(request)
-		}
+		e.recordLoss(request)
 		if request.onReply == nil {
 			delete(e.calls, request.id)
 		}

@@ -43,8 +43,6 @@ type call struct {
 	isAnswered bool
 	// isWatched is set while the detector waits for the reply.
 	isWatched bool
-	// isLossDeferred is set until another request of the race is answered. See Breaker.
-	isLossDeferred bool
 }
 
 // NewEndpoint draws a new incarnation for node self.

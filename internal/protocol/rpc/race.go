@@ -130,7 +130,6 @@ func (r *Race) startCall(request *call, body wire.Value) {
 	if r.isFinished {
 		return
 	}
-	request.isLossDeferred = r.Breaker != nil && request.latency != nil && request.to != r.endpoint.Self
 	switch {
 	case request.latency == nil || r.isBreakerOpen():
 	case r.roundCount == 1:
@@ -141,6 +140,9 @@ func (r *Race) startCall(request *call, body wire.Value) {
 	r.calls = append(r.calls, request)
 	r.endpoint.startCall(request, r.Class, r.Deadline, body)
 }
+
+// RestartRound counts the transfer time of the current round from now.
+func (r *Race) RestartRound() { r.roundStartedAt = r.endpoint.Clock.Now() }
 
 // Retry starts the next round now if the repeat budget pays for it. Otherwise the schedule starts it.
 func (r *Race) Retry() {
@@ -162,12 +164,6 @@ func (r *Race) FollowRedirect() {
 func (r *Race) Finish() {
 	if r.IsRunning() && r.Breaker != nil {
 		r.Breaker.RecordAnswer(r.endpoint.Clock.Now())
-		for _, request := range r.calls {
-			if request.isLossDeferred && !request.isWatched && !request.isAnswered {
-				r.endpoint.recordLoss(request)
-			}
-			request.isLossDeferred = false
-		}
 	}
 	r.Cancel()
 }

@@ -110,7 +110,7 @@ var messageTypes = []Value{
 	new(DiagnosisRequest), new(Diagnosis),
 	new(ClockRequest), new(ClockReply),
 	new(LeaseRequest), new(LeaseReply),
-	new(PingRequest), new(DemandRequest), new(Demand),
+	new(PingRequest), new(DemandRequest), new(Demand), new(FetchCopyRequest),
 	new(RelayWriteRequest),
 	new(StateRequest), new(StateReply),
 }

@@ -2299,6 +2299,62 @@ func (z Epoch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FetchCopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Copy.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Copy")
+		return
+	}
+	o = msgp.AppendUint16(o, uint16(z.Source))
+	o = msgp.AppendBool(o, z.FreesSpace)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FetchCopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Copy.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Copy")
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		z.Source = NodeID(zb0002)
+	}
+	z.FreesSpace, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FreesSpace")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FetchCopyRequest) Msgsize() (s int) {
+	s = 1 + z.Copy.Msgsize() + msgp.Uint16Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7

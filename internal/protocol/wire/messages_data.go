@@ -1,5 +1,6 @@
 package wire
 
+//msgp:tuple FetchCopyRequest
 //msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice Deletion ReadRequest ReadReply
 //msgp:tuple ViewRequest View RewriteRequest StatusRequest ShardStatus GossipRequest DirectoryUpdate CatalogRequest
 
@@ -23,6 +24,13 @@ type PutRequest struct {
 type GetRequest struct {
 	Object ObjectID
 	Digest Digest
+}
+
+// FetchCopyRequest is a PutRequest whose data the node fetches from Source.
+type FetchCopyRequest struct {
+	Copy       GetRequest
+	Source     NodeID
+	FreesSpace bool
 }
 
 // GetReply carries a copy.
