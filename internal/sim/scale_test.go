@@ -25,6 +25,7 @@ import (
 var (
 	scaleNodeCount      = flag.Int("scale-nodes", 0, "run TestScale with this many nodes")
 	scaleFullShardCount = flag.Int("scale-full-shards", 8, "the shards of TestScale whose state has its full size, at about 1 GB each")
+	scaleEpochDuration  = flag.Duration("scale-epoch", time.Minute, "the epoch of TestScale, which is idle for 3/4 of one at first")
 	scalePhaseDuration  = flag.Duration("scale-phase", 3*time.Second, "the virtual duration of each phase of TestScale")
 )
 
@@ -182,12 +183,17 @@ func runScalePhase(f *fixture, name string, healthy, flooded []wire.NodeID) floa
 		}
 		f.t.Logf("  %s/s: mean %.0f, maximum %.0f", counter, meanRates[counter], maxRate)
 	}
+	p.logTraffic(*scalePhaseDuration)
+	return meanRates["peer requests"]
+}
+
+func (p *scalePhase) logTraffic(duration time.Duration) {
+	nodeSeconds := duration.Seconds() * float64(p.Config.NodeCount)
 	for _, kind := range p.traffic {
-		if messageRate, byteRate := float64(kind.messageCount)/seconds/nodeCount, float64(kind.byteCount)/seconds/nodeCount; messageRate > 10 || byteRate > 3000 {
-			f.t.Logf("  %s: %.1f/s and %.1f KB/s a node", kind.name, messageRate, byteRate/1000)
+		if messageRate, byteRate := float64(kind.messageCount)/nodeSeconds, float64(kind.byteCount)/nodeSeconds; messageRate > 5 || byteRate > 2000 {
+			p.t.Logf("  %s: %.1f/s and %.1f KB/s a node", kind.name, messageRate, byteRate/1000)
 		}
 	}
-	return meanRates["peer requests"]
 }
 
 func (p *scalePhase) checkOutcomes(name string, latencies []time.Duration, errorCount int, maxErrorShare float64) {
@@ -206,7 +212,7 @@ func TestScale(t *testing.T) {
 	}
 	f := newFixture(t, sim.Config{
 		Seed: 1, NodeCount: *scaleNodeCount, ShardCount: placement.GetShardCount(*scaleNodeCount), CacheSize: 4 << 20,
-		Settings:          wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour},
+		Settings:          wire.Settings{EpochDuration: *scaleEpochDuration, RelocationPeriod: 24 * time.Hour},
 		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation { return buildScaleRecords(t, genesis) },
 	})
 	f.MaxEventCount = math.MaxInt
@@ -214,8 +220,11 @@ func TestScale(t *testing.T) {
 	for _, node := range nodes {
 		f.GetMachine(node).Capacity = simenv.Capacity{CoreShare: 0.25, BytesPerSecond: 12_500_000}
 	}
-	t.Log("the nodes have started")
-	f.RunFor(46 * time.Second)
+	t.Log("start-up:")
+	startup, idleDuration := &scalePhase{fixture: f}, *scaleEpochDuration*3/4
+	f.Network.Filter = startup.countMessage
+	f.RunFor(idleDuration)
+	startup.logTraffic(idleDuration)
 	f.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	attacked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]
 	normalRate := runScalePhase(f, "normal", healthy, nil)
