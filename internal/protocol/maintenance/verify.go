@@ -16,13 +16,16 @@ const (
 	verifyRetryDelay  = 200 * time.Millisecond
 	// reverifyDelay lets every rewrite commit that has a receipt of the previous process.
 	reverifyDelay = relocateTimeout
+	// reverifyJitterPerNode limits nodes that start together to 200 requests a second for each shard.
+	reverifyJitterPerNode = 5 * time.Millisecond
 )
 
 // StartVerification compares this node's disk with its receipt in every shard, now and again after
 // reverifyDelay, and refills the shards in which the disk is behind.
 func (m *Maintainer) StartVerification() {
 	m.verifyShards(m.listDataShards(), func() {
-		m.endpoint.Clock.RunAfter(reverifyDelay, func() { m.verifyShards(m.listDataShards(), func() {}) })
+		jitter := m.endpoint.DrawDuration(time.Duration(len(m.directory.Catalog.Roster.Nodes)) * reverifyJitterPerNode)
+		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), func() {}) })
 	})
 }
 
