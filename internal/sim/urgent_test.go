@@ -20,6 +20,10 @@ func TestBlockedPagesDoNotStarveUrgentRelocation(t *testing.T) {
 	f.putKeys(keyCount, objectSize)
 	f.RunFor(time.Second)
 	blocked := f.getEntry(0).ValueHolders
+	// The script's requests go through the leader.
+	for key := history.KeyIndex(1); slices.Contains(blocked, f.getLeader()); key++ {
+		blocked = f.getEntry(key).ValueHolders
+	}
 	var reachableKeys []history.KeyIndex
 	for key := range history.KeyIndex(keyCount) {
 		if entry := f.getEntry(key); len(excludeNodes(slices.Concat(entry.PageHolders, entry.ValueHolders), blocked...)) == 2 {
