@@ -71,12 +71,13 @@ func buildScaleRecords(t *testing.T, genesis *wire.Genesis) map[wire.NodeID][]en
 				snapshot.Recent, size = append(snapshot.Recent, record), size+index.GetRecordSize(&record)
 			}
 		}
-		built, err := layout.BuildShard(wire.ShardID((int(wire.GetShard(sim.GetKeyName(firstScaleKey), shardCount))-1+offset)%shardCount+1), content)
+		err := layout.BuildShard(wire.ShardID((int(wire.GetShard(sim.GetKeyName(firstScaleKey), shardCount))-1+offset)%shardCount+1), content,
+			func(node wire.NodeID, mutations []env.Mutation) error {
+				records[node] = append(records[node], mutations...)
+				return nil
+			})
 		if err != nil {
 			t.Fatal(err)
-		}
-		for node, mutations := range built {
-			records[node] = append(records[node], mutations...)
 		}
 	}
 	return records

@@ -5,6 +5,7 @@
 package pregenerate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
@@ -45,26 +47,17 @@ func WriteDataDirectories(ctx context.Context, options Options) (err error) {
 	}
 	layout := core.NewInitialLayout(&options.Genesis, options.StartsAt, localNodes)
 	keysByShard := distributeKeys(options.Keys, options.Genesis.ShardCount)
-	shards, ctx := errgroup.WithContext(ctx)
+	shards, shardContext := errgroup.WithContext(ctx)
 	shards.SetLimit(runtime.GOMAXPROCS(0))
-	for shard := 1; shard <= options.Genesis.ShardCount; shard++ {
+	for shard := 1; shard <= options.Genesis.ShardCount && shardContext.Err() == nil; shard++ {
 		shards.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			mutationsByNode, err := layout.BuildShard(wire.ShardID(shard), shardContent{&options, slices.Concat(keysByShard[shard]...)})
-			if err != nil {
-				return fmt.Errorf("build shard %d: %w", shard, err)
-			}
-			for id, mutations := range mutationsByNode {
-				if err := loaders[id].AddTable(mutations); err != nil {
-					return fmt.Errorf("store shard %d on node %d: %w", shard, id, err)
-				}
-			}
-			return nil
+			content := shardContent{&options, slices.Concat(keysByShard[shard]...)}
+			return layout.BuildShard(wire.ShardID(shard), content, func(id wire.NodeID, mutations []env.Mutation) error {
+				return errors.Join(shardContext.Err(), loaders[id].AddTable(mutations))
+			})
 		})
 	}
-	return shards.Wait()
+	return cmp.Or(shards.Wait(), ctx.Err())
 }
 
 // distributeKeys returns each shard's keys in ascending order, in one part for each worker.

@@ -17,6 +17,9 @@ import (
 // initialBatchSize is the number of records that are divided into pages together, as in one step of an import.
 const initialBatchSize = 900
 
+// initialTableLength is the number of a node's copies that are stored together.
+const initialTableLength = 8192
+
 // InitialLayout computes what some nodes of a cluster would store if the cluster had been created with content.
 // Its seeds derive from the cluster's ID, so the layout is no secret: it is for tests of a size that an import
 // cannot reach in time.
@@ -52,31 +55,45 @@ func NewInitialLayout(genesis *wire.Genesis, startsAt wire.Timestamp, localNodes
 // shardBuilder draws the same seeds on every machine, whatever nodes are local.
 type shardBuilder struct {
 	*InitialLayout
-	shard     wire.ShardID
-	content   InitialContent
-	version   wire.Version
-	random    *rand.ChaCha8
-	mutations map[wire.NodeID][]env.Mutation
+	shard   wire.ShardID
+	content InitialContent
+	version wire.Version
+	random  *rand.ChaCha8
+	// copies holds the records that have not been stored yet.
+	copies map[wire.NodeID][]env.Mutation
+	// batchStart is the index of the first record of the current batch. Seeds start with it, so that disk keys ascend.
+	batchStart int
 	// hasLocalMember means that the page table is needed, and with it every digest.
 	hasLocalMember bool
 }
 
-// BuildShard returns the disk records of shard for each local node: its copies, and the state of the first group.
-func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent) (map[wire.NodeID][]env.Mutation, error) {
+// BuildShard passes the disk records of shard to storeRecords: each local node's copies, and the state of the first
+// group. The key ranges of two calls for one node do not overlap.
+func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent, storeRecords func(wire.NodeID, []env.Mutation) error) error {
 	descriptor := directory.DrawGenesisGroup(l.genesis, l.roster, shard)
 	snapshot := index.NewGenesisState(shard, nil, l.startsAt, index.DefaultResultRetention).GetSnapshot()
 	snapshot.Floors.Version = max(snapshot.Floors.Version, l.genesis.FirstVersion) + 1
 	b := &shardBuilder{
 		InitialLayout: l, shard: shard, content: content, version: snapshot.Floors.Version,
-		random:    rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clone(l.genesis.ClusterID[:]), uint16(shard)))),
-		mutations: map[wire.NodeID][]env.Mutation{}, hasLocalMember: l.hasLocalNode(descriptor.GetNodes()),
+		random: rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clone(l.genesis.ClusterID[:]), uint16(shard)))),
+		copies: map[wire.NodeID][]env.Mutation{}, hasLocalMember: l.hasLocalNode(descriptor.GetNodes()),
 	}
 	var pages []wire.Page
-	for start := 0; start < content.GetCount(); start += initialBatchSize {
-		pages = b.appendPages(pages, start, min(start+initialBatchSize, content.GetCount()))
+	for ; b.batchStart < content.GetCount(); b.batchStart += initialBatchSize {
+		end := min(b.batchStart+initialBatchSize, content.GetCount())
+		pages = b.appendPages(pages, b.batchStart, end)
+		for id, copies := range b.copies {
+			if len(copies) < initialTableLength && end < content.GetCount() {
+				continue
+			}
+			delete(b.copies, id)
+			if err := storeRecords(id, copies); err != nil {
+				return err
+			}
+		}
 	}
 	if !b.hasLocalMember {
-		return b.mutations, nil
+		return nil
 	}
 	if len(pages) > 0 {
 		snapshot.Pages = pages
@@ -86,28 +103,25 @@ func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent) (
 	}
 	state, err := index.LoadState(snapshot)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	b.storeOnLocalNodes(descriptor.GetNodes(), tstore.EncodeInitialGroup(descriptor, state)...)
-	return b.mutations, nil
+	for _, id := range descriptor.GetNodes() {
+		if l.isLocal[id] && err == nil {
+			err = storeRecords(id, tstore.EncodeInitialGroup(descriptor, state))
+		}
+	}
+	return err
 }
 
 func (l *InitialLayout) hasLocalNode(nodes []wire.NodeID) bool {
 	return slices.ContainsFunc(nodes, func(id wire.NodeID) bool { return l.isLocal[id] })
 }
 
-func (b *shardBuilder) storeOnLocalNodes(nodes []wire.NodeID, mutations ...env.Mutation) {
-	for _, id := range nodes {
-		if b.isLocal[id] {
-			b.mutations[id] = append(b.mutations[id], mutations...)
-		}
-	}
-}
-
 // placeObject returns a reference without its digest.
 func (b *shardBuilder) placeObject(name string) *wire.Reference {
 	reference := &wire.Reference{Epoch: 1, PlacedAt: b.genesis.CreatedAt}
 	_, _ = b.random.Read(reference.Seed[:]) // ChaCha8.Read never fails.
+	binary.BigEndian.PutUint32(reference.Seed[:], uint32(b.batchStart))
 	sequence, holders := b.roster.Order.NewHolderSequence(name, reference.Seed), make([]wire.NodeID, b.roster.CopyCount)
 	for position := range holders {
 		holders[position], _ = sequence.DrawNext()
@@ -118,7 +132,11 @@ func (b *shardBuilder) placeObject(name string) *wire.Reference {
 
 func (b *shardBuilder) storeObject(reference *wire.Reference, data []byte) {
 	reference.Digest, reference.Size = sha256.Sum256(data), uint32(len(data))
-	b.storeOnLocalNodes(reference.Holders.GetNodes(), pstore.EncodeCopy(b.shard, reference, data))
+	for _, id := range reference.Holders.GetNodes() {
+		if b.isLocal[id] {
+			b.copies[id] = append(b.copies[id], pstore.EncodeCopy(b.shard, reference, data))
+		}
+	}
 }
 
 // appendPages builds the pages of the records from start up to end.

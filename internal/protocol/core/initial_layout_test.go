@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -27,12 +28,19 @@ func TestInitialLayoutOfANodeDoesNotDependOnTheOtherLocalNodes(t *testing.T) {
 		allNodes = append(allNodes, id)
 	}
 	const content = numberedContent(2*initialBatchSize + 1)
-	expected, err := NewInitialLayout(genesis, genesis.CreatedAt, allNodes).BuildShard(1, content)
+	buildRecords := func(localNodes ...wire.NodeID) (map[wire.NodeID][]env.Mutation, error) {
+		records := map[wire.NodeID][]env.Mutation{}
+		return records, NewInitialLayout(genesis, genesis.CreatedAt, localNodes).BuildShard(1, content, func(id wire.NodeID, mutations []env.Mutation) error {
+			records[id] = append(records[id], mutations...)
+			return nil
+		})
+	}
+	expected, err := buildRecords(allNodes...)
 	if err != nil || len(expected) != len(allNodes) {
 		t.Fatalf("BuildShard returned error %v and records for %d nodes, expected %d", err, len(expected), len(allNodes))
 	}
 	for _, id := range allNodes {
-		actual, err := NewInitialLayout(genesis, genesis.CreatedAt, []wire.NodeID{id}).BuildShard(1, content)
+		actual, err := buildRecords(id)
 		if err != nil || len(actual) != 1 || !reflect.DeepEqual(actual[id], expected[id]) {
 			t.Errorf("node %d has other records when it is the only local node (error: %v)", id, err)
 		}
