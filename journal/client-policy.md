@@ -35,7 +35,23 @@ Three attempts all fail for 0.17% of the reads, so p99.9 needs four. Warm reader
 I expected three hedges at once to cost most. But one long delay fires less often than two short ones. A cold read at 80 ms makes 1.77 handshakes
 with one delay of 280 ms, and 2.53 with two of 140, at the same p99.9. Racing two connections from the start would make at least 2.
 
+## Refusals
+
+The first design had one limiter, which each call refilled, and a free attempt every 400 ms. I had accepted its 5 attempts a read in an overload.
+`overload.yaml` then showed 10 to 20 times the capacity in attempts, and no recovery. With 5% cold readers at twice the capacity:
+
+| Design | Attempts a read, first 5 s; later | Goodput, later | Misses of 4,800, from 2 s after the end |
+|---|---|---|---|
+| One limiter | 10.8; 6.2 | 0% | 529 |
+| A second, small one for retries, which answers refill | 3.3; 1.6 | 39% | 190 |
+| **Chosen:** and a client keeps its nodes if all refuse | 3.3; 1.4 | 66% | 0 |
+
+The onset remains: each app must make 12 attempts once to tell an overload from an attack, where all 12 fail for 1 read in 10^11. A lost shard
+empties the limiter, so with 12% of the nodes refusing too, 4 of 35,000 reads of other shards miss. A reserve for first retries made that 2, and was dropped.
+
 ## What each rule gains alone
+
+The rows from the limiters to blaming were measured with that reserve, and the others with one limiter.
 
 | Without | Case | Without | With |
 |---|---|---|---|
@@ -46,11 +62,13 @@ with one delay of 280 ms, and 2.53 with two of 140, at the same p99.9. Racing tw
 | Larger late rounds | old-list (56% silent), misses of 10,000 | 124 | 0 |
 | Longer late rounds | step-100ms, attempts | 2.35 | 1.97 |
 | Immediate retries | refusing, p99.9 | 78 ms | 64 |
-| The limiter | recovery, misses of 16,000 | 11,850 | 0 |
-| Its free attempts | busy-step, misses of 40,000 | 1,015 | 0 |
-| Its income from time | step-1s, misses of 40,000 | 2 | 0 |
-| `Retry-After` across calls | busy-overload, attempts; answers of a possible 32,000 | 4.54; 13,499 | 1.04; 30,821 |
-| Blaming a failure only if another node answers | lost-shard, p99.9 | 860 ms | 57 |
+| The limiter of early hedges | busy-step, attempts | 4.24 | 2.40 |
+| The limiter of retries | overload-2x, attempts | 15.99 | 1.41 |
+| Free attempts | busy-step, misses of 40,000 | 141 | 0 |
+| Their longer interval after a failure | overload-2x, attempts | 5.71 | 1.41 |
+| Keeping a node that refuses as a spare | recovery, misses of 4,800 | 158 | 0 |
+| `Retry-After` across calls | busy-overload, attempts | 1.14 | 1.05 |
+| Blaming a failure only if another node answers | lost-refusing, misses of 35,000 | 192 | 2 |
 | Keeping to nodes | calm, handshakes | 0.94 | 0.03 |
 | Spare nodes | step-100ms, handshakes | 1.04 | 0.38 |
 | Spreading out | busy, load ratio | 242 | 1.5 |
@@ -58,9 +76,10 @@ with one delay of 280 ms, and 2.53 with two of 140, at the same p99.9. Racing tw
 | Suspicion | busy-3-nodes, p99.9 | 604 ms | 71 |
 | Cancelling a loss by a prompt answer | busy-40-nodes, load ratio | 1.4 | 1.1 |
 
-The last rule raises the attempts of busy-3-nodes from 1.03 to 1.13. The model has no value sizes, so these rest on the clients' own tests:
+The last rule raises the attempts of busy-3-nodes from 1.03 to 1.13. These rules rest on other tests than the matrix:
 
-- Leaving a node at once after `Retry-After`: without it, a busy client made up to 60 retries in 5,000 reads, over the limit of 50.
+- The limiters' income from time gives a client its 12 attempts back a minute after an outage.
+- Suspecting a node at once after `Retry-After`: without it, a busy client made up to 60 retries in 5,000 reads, over the limit of 50.
 - Ending duplicate downloads: four of 1 MiB on one slow link all timed out. My first rule ended those that lagged, but on a fair link none does.
 - The upload delay keeps 12 writes of 1 MiB that take 5.5 s at 12 attempts.
 - Counting written bytes toward the number of nodes: 12 such writes from real browsers took 1.5 to 2.2 s, against 1.8 to 3.0 s through one node, in six alternate runs on a noisy machine.
@@ -78,7 +97,15 @@ capacity has no miss, and one to 80% misses 28%. With rounds of 1, 2 and 4, or w
 | Nodes refuse them while their queue exceeds 10 ms | 0; 0; 0 |
 
 A smaller budget for early hedges hardly helped, and raised p99.9 to 478 ms. The last row is the cure, and is not built: a real node's queue is in its peers, so it
-lacks such an immediate signal. At twice the capacity, independent apps make 5.3 attempts a read, and the refusals leave 23% of the capacity as goodput.
+lacks such an immediate signal.
+
+Nodes that drop their excess silently look like an attack. At 1.25 times the capacity, no damping that I tried helps without a price, so none is built:
+
+| Variant | Attempts a read; reads answered | step-1s, misses of 40,000 |
+|---|---|---|
+| **Chosen** | 8.2; 0% | 0 |
+| A free attempt each second | 5.3; 0% | 2 |
+| And no early hedge while the retry limiter is low | 2.7; 17% | 750 |
 
 ## Real runs
 

@@ -42,6 +42,7 @@ var matrix = []matrixCase{
 	{"surge", model{nodeCount: 64, clientCount: 8192, capacity: 500, readRate: 3200, addedReadRate: 19200}, limits{attempts: 1.1}},
 	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 3.5, missShare: 1}},
 	{"overload-2x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 15 * time.Second, readRate: 320, addedReadRate: 6080}, limits{attempts: 1.5, handshakes: 0.35, missShare: 0.7}},
+	{"wide-area", model{silentShare: 0.12, medianLatency: 270 * millisecond, roundTrip: 80 * millisecond, settlingDuration: 10 * time.Second}, limits{}},
 	{"overload-10x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 3 * time.Second, readRate: 320, addedReadRate: 31680}, limits{attempts: 1.7, missShare: 1}},
 	{"recovery", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 960, addedReadRate: 5440, measuresRecovery: true}, limits{}},
 	{"refusing-45", model{refusingShare: 0.45, coldShare: 0.05}, limits{}},
