@@ -28,6 +28,11 @@ func startLoadedFixture(t *testing.T) (*fixture, []readerApp) {
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.CacheSize = *floodNodeCount, max(*floodNodeCount/16, 8), 64<<10
 	config.Tuning.GroupSize, config.Tuning.CopyCount = min(*floodNodeCount/6, 27), 8
+	return startFixtureWithKeys(t, config)
+}
+
+func startFixtureWithKeys(t *testing.T, config sim.Config) (*fixture, []readerApp) {
+	t.Helper()
 	f := startFixture(t, config)
 	keys := make([]history.KeyIndex, floodedKeyCount)
 	for index := range keys {

@@ -18,9 +18,10 @@ const appTimeout = 2 * time.Second
 
 // readerApp is an independent client with the production policy and an address of its own.
 type readerApp struct {
-	address  uint64
-	selector *hedging.Selector
-	class    hedging.Class
+	address      uint64
+	selector     *hedging.Selector
+	class        hedging.Class
+	attemptCount int
 }
 
 func (f *fixture) createReaderApps() []readerApp {
@@ -30,7 +31,7 @@ func (f *fixture) createReaderApps() []readerApp {
 	}
 	apps := make([]readerApp, 64*len(names))
 	for index := range apps {
-		apps[index] = readerApp{uint64(index), hedging.NewSelector(names, f.Random), hedging.NewReadClass()}
+		apps[index] = readerApp{address: uint64(index), selector: hedging.NewSelector(names, f.Random), class: hedging.NewReadClass()}
 	}
 	return apps
 }
@@ -53,6 +54,7 @@ func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(t
 			node, _ := strconv.ParseUint(name, 10, 16)
 			index := attemptCount
 			attemptCount++
+			app.attemptCount++
 			sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, func(_ api.ReadResult, err error) {
 				switch {
 				case isDone:

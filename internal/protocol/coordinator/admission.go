@@ -1,75 +1,89 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
 	// maxImpairedCount bounds the requests in progress on a node that loses requests to many peers. It thus sends
 	// its clients elsewhere at once, and does not multiply their requests by hedges.
 	maxImpairedCount = 4
-	// minCongestedCount requests are always admitted, so their latency shows when the congestion ends.
-	minCongestedCount = 12
 )
 
-// admission limits one class of requests while the rest of the cluster is too slow for it. While their mean latency
-// exceeds the target, it admits as many at a time as it has lately completed within the target. By Little's law, more would
-// only wait in the queues of peers. Only successes give samples, so a shard that is down does not look like congestion.
-type admission struct {
-	endpoint *rpc.Endpoint
-	// The target is localLatency plus roundTripCount round trips without queueing.
+// requestClass is a kind of request whose latency has causes of its own. journal/peer-overload.md has the measurements.
+type requestClass struct {
+	minWindowSize int
+	// The target latency is localLatency plus roundTripCount round trips without queueing.
 	localLatency   time.Duration
 	roundTripCount int
-	latency        hedging.Latency
-	successRate    hedging.Rate
+	// isWrite also applies the window while successes are slow, because writes queue for disks and for the log. Reads must
+	// not do that: anyone can make them slow, by asking for keys whose copies are blocked.
+	isWrite bool
+}
+
+var (
+	readClass       = requestClass{minWindowSize: 4, localLatency: 200 * time.Millisecond, roundTripCount: 4}
+	smallWriteClass = requestClass{minWindowSize: 12, localLatency: time.Second, roundTripCount: 6, isWrite: true}
+	largeWriteClass = requestClass{minWindowSize: 4, localLatency: 2 * time.Second, roundTripCount: 12, isWrite: true}
+)
+
+// admission limits the requests of one class that are in progress while peers are congested. Each shard has a window of
+// its own, so a slow shard does not affect the others. A window holds its minimum, plus as many requests as it completes
+// within the target latency. By Little's law, more would only wait in the queues of peers. It has no queue, because the
+// client of a waiting request would send duplicates to other nodes.
+type admission struct {
+	requestClass
+	endpoint     *rpc.Endpoint
+	windows      []window
+	runningCount int
+}
+
+type window struct {
+	successes      hedging.Rate
+	successLatency hedging.Latency
 	runningCount   int
 }
 
-func newAdmission(endpoint *rpc.Endpoint, localLatency time.Duration, roundTripCount int) *admission {
-	return &admission{endpoint: endpoint, localLatency: localLatency, roundTripCount: roundTripCount, latency: hedging.Latency{Maximum: WriteTimeout}}
+// slot is an admitted request.
+type slot struct {
+	admission  *admission
+	window     *window
+	admittedAt time.Duration
 }
 
-// admissions has a class for each kind of request whose latency has causes of its own.
-type admissions struct {
-	reads, smallWrites, largeWrites *admission
+func newAdmission(endpoint *rpc.Endpoint, shardCount int, class requestClass) *admission {
+	empty := window{successes: hedging.Rate{Window: class.localLatency}, successLatency: hedging.Latency{Maximum: WriteTimeout}}
+	return &admission{requestClass: class, endpoint: endpoint, windows: slices.Repeat([]window{empty}, shardCount+1)}
 }
 
-func newAdmissions(endpoint *rpc.Endpoint) admissions {
-	return admissions{
-		reads:       newAdmission(endpoint, 200*time.Millisecond, 4),
-		smallWrites: newAdmission(endpoint, 750*time.Millisecond, 6),
-		largeWrites: newAdmission(endpoint, 2*time.Second, 8),
-	}
-}
-
-func (a admissions) selectWriteClass(valueSize int) *admission {
-	if valueSize > api.MaxAttachedValueSize {
-		return a.largeWrites
-	}
-	return a.smallWrites
-}
-
-// tryAdmit must be followed by releaseSlot if it admits the request.
-func (a *admission) tryAdmit() (admittedAt time.Duration, isAdmitted bool) {
-	now := a.endpoint.Clock.Now()
-	target := a.localLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
-	if a.runningCount >= maxImpairedCount && a.endpoint.IsImpaired() ||
-		a.latency.GetMean() > target && float64(a.runningCount) >= max(minCongestedCount, a.successRate.Add(now, 0)*target.Seconds()) {
+func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool) {
+	now, w := a.endpoint.Clock.Now(), &a.windows[shard]
+	if a.runningCount >= maxImpairedCount && a.endpoint.IsImpaired() || a.isWindowFull(w, now) {
 		a.endpoint.Counters.CongestionRefusals++
-		return 0, false
+		return slot{}, false
 	}
+	w.runningCount++
 	a.runningCount++
-	return now, true
+	return slot{a, w, now}, true
 }
 
-func (a *admission) releaseSlot(admittedAt time.Duration, isSuccess bool) {
-	if a.runningCount--; isSuccess {
-		now := a.endpoint.Clock.Now()
-		a.successRate.Add(now, 1)
-		a.latency.Observe(now - admittedAt)
+func (a *admission) isWindowFull(w *window, now time.Duration) bool {
+	target := a.localLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
+	return w.runningCount >= a.minWindowSize+int(w.successes.Add(now, 0)*target.Seconds()) &&
+		(a.isWrite && w.successLatency.GetMean() > target || a.endpoint.CheckCongestion())
+}
+
+func (s slot) releaseSlot(isSuccess bool) {
+	now, w := s.admission.endpoint.Clock.Now(), s.window
+	if isSuccess {
+		w.successes.Add(now, 1)
+		w.successLatency.Observe(now - s.admittedAt)
 	}
+	w.runningCount--
+	s.admission.runningCount--
 }

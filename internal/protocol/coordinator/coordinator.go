@@ -39,17 +39,20 @@ type Coordinator struct {
 	groups     *tstore.Client
 	config     Config
 
-	admissions admissions
-	budgets    forwardingBudgets
-	refresher  refresher
-	relay      writeRelay
+	reads, smallWrites, largeWrites *admission
+	budgets                         forwardingBudgets
+	refresher                       refresher
+	relay                           writeRelay
 }
 
 // New returns the coordinator of a node.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, readServer *readserver.Server, groups *tstore.Client, config Config) *Coordinator {
 	c := &Coordinator{
 		endpoint: endpoint, directory: shards, objects: objects, readServer: readServer, groups: groups, config: config,
-		admissions: newAdmissions(endpoint), budgets: newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
+		reads:       newAdmission(endpoint, shards.GetShardCount(), readClass),
+		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
+		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),
+		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
 	c.initializeRefresher()
 	c.relay.queues = map[string]*keyQueue{}

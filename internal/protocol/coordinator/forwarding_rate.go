@@ -89,7 +89,8 @@ func (f *forwardingRate) recordDemand(now time.Duration, cost float64, isHalfSpe
 	case isHalfSpent:
 		interval = shortSurveyInterval
 	}
-	if now-f.surveyedAt >= interval {
+	// During congestion, a rise consists of the clients' hedges.
+	if age := now - f.surveyedAt; age >= longSurveyInterval || age >= interval && !f.endpoint.CheckCongestion() {
 		f.surveyedAt, f.surveyedDemand = now, demand
 		f.startSurvey()
 	}

@@ -37,9 +37,9 @@ func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, er
 
 func (r *read) lookUpKey(isAdmitted bool) {
 	c := r.coordinator
-	var admittedAt time.Duration
+	var acquired slot
 	if isAdmitted {
-		admittedAt, isAdmitted = c.admissions.reads.tryAdmit()
+		acquired, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard)
 	}
 	if !isAdmitted {
 		r.done(api.ReadResult{}, api.ErrOverloaded)
@@ -47,7 +47,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 	}
 	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
 	c.readServer.SendClientRead(r.operation, lookup, func(reply *wire.ReadReply) {
-		c.admissions.reads.releaseSlot(admittedAt, reply != nil)
+		acquired.releaseSlot(reply != nil)
 		if reply == nil {
 			r.done(api.ReadResult{}, api.ErrUnavailable)
 			return

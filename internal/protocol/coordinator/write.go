@@ -35,8 +35,11 @@ type write struct {
 
 // Write implements api.Operations.
 func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult, error)) {
-	class := c.admissions.selectWriteClass(len(request.Value))
-	admittedAt, isAdmitted := class.tryAdmit()
+	class := c.smallWrites
+	if len(request.Value) > api.MaxAttachedValueSize {
+		class = c.largeWrites
+	}
+	acquired, isAdmitted := class.tryAcquireSlot(c.getShard(request.Key))
 	if !isAdmitted {
 		done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrOverloaded)
 		return
@@ -44,7 +47,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 	w := &write{
 		coordinator: c, request: request,
 		done: func(result api.WriteResult, err error) {
-			class.releaseSlot(admittedAt, result.Outcome == api.OutcomeSaved || result.Outcome == api.OutcomeFailed)
+			acquired.releaseSlot(result.Outcome == api.OutcomeSaved || result.Outcome == api.OutcomeFailed)
 			done(result, err)
 		},
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout - request.Origin.Age)},

@@ -28,6 +28,7 @@ type Endpoint struct {
 	detector      detector
 	health        selfHealth
 	repeats       hedging.Limiter
+	nextPingAt    time.Duration
 	activePeers   []wire.NodeID
 	clusterClock  clusterClock
 }

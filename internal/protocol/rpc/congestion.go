@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// Peers are congested once the mean round trip exceeds the base by maxQueueDelay. Peers at different distances may
+	// add the base again, up to maxDistanceSpread.
+	maxQueueDelay     = 20 * time.Millisecond
+	maxDistanceSpread = 60 * time.Millisecond
+	// CheckCongestion sends at most one ping in minPingInterval, or in two round trips.
+	minPingInterval = 20 * time.Millisecond
+	pingTimeout     = time.Second
+)
+
+// CheckCongestion reports that requests which peers answer at once have lately waited in queues. It keeps that current
+// by pinging random peers, because a node in no group has few other samples.
+func (e *Endpoint) CheckCongestion() bool {
+	if now := e.Clock.Now(); now >= e.nextPingAt && len(e.activePeers) > 0 {
+		e.nextPingAt = now + max(minPingInterval, 2*e.RoundTrip.GetMean())
+		race := &Race{Class: wire.ClassBackground, Delay: pingTimeout, Deadline: now + pingTimeout}
+		race.RunRound = func(int) {
+			race.Poll(e.activePeers[e.Random.IntN(len(e.activePeers))], &wire.PingRequest{}, func(wire.Value) {
+				race.Finish()
+				e.RoundTrip.Observe(e.Clock.Now() - now)
+			})
+		}
+		e.StartRace(race)
+	}
+	base := e.RoundTrip.GetBase()
+	return e.RoundTrip.GetMean() > base+min(base, maxDistanceSpread)+maxQueueDelay
+}
