@@ -30,8 +30,8 @@ const (
 	surveyLifetime      = 10 * time.Second
 
 	// Each reply adds shareIncrease to shareCount, and each busy node in a survey multiplies it by shareDecrease. It thus
-	// settles at a tenth of the nodes divided by the busy ones. A node is busy above busyShare of its base rate.
-	shareIncrease = 1.0 / 30
+	// settles below a tenth of the nodes divided by the busy ones. A node is busy above busyShare of its base rate.
+	shareIncrease = 1.0 / 40
 	shareDecrease = 2.0 / 3
 	maxShareCount = 32
 	busyShare     = 0.8

@@ -59,3 +59,50 @@ func TestRaceBoundsImmediateRetries(t *testing.T) {
 		n.RunFor(time.Second)
 	}
 }
+
+func TestHandlerReceivesTheDeadlineOfTheRace(t *testing.T) {
+	n := newTestNetwork(t)
+	caller := n.callOnce(1, func(wire.Value) {})
+	now := caller.endpoint.Clock.Now()
+	if timeout := caller.GetDeadline(time.Hour) - now; timeout.Round(10*time.Millisecond) != 100*time.Millisecond || caller.GetDeadline(time.Millisecond) != now+time.Millisecond {
+		t.Errorf("the handler has %v, expected the race's 100 ms or its own shorter timeout", timeout)
+	}
+	for _, expected := range []bool{false, true} {
+		if n.RunFor(60 * time.Millisecond); caller.IsExpired() != expected {
+			t.Errorf("IsExpired at %v is not %t", n.Now(), expected)
+		}
+	}
+}
+
+// startUnansweredRace asks 10 peers in each round for 1.5 s.
+func (n *testNetwork) startUnansweredRace(breaker *Breaker) *Race {
+	race := &Race{Latency: &n.client.RoundTrip, Breaker: breaker, Deadline: n.client.Clock.Now() + 1500*time.Millisecond}
+	race.RunRound = func(int) {
+		for range 10 {
+			race.Call(1, &wire.ProbeRequest{}, func(wire.Value) {})
+		}
+	}
+	n.runOn(0, func() { n.client.StartRace(race) })
+	return race
+}
+
+func TestOpenBreakerLeavesTheRepeatBudgetToOtherRaces(t *testing.T) {
+	for breaker, expected := range map[*Breaker]int{nil: 1, {}: 3} {
+		n := newTestNetwork(t)
+		for range 200 {
+			n.startUnansweredRace(breaker)
+			n.RunFor(50 * time.Millisecond)
+		}
+		race := &Race{Latency: &n.client.RoundTrip, Deadline: n.client.Clock.Now() + time.Second, RunRound: func(int) {}}
+		n.runOn(0, func() {
+			n.client.TryRepeat()
+			n.client.TryRepeat()
+			n.client.StartRace(race)
+			race.Retry()
+			race.Retry()
+		})
+		if race.roundCount != expected {
+			t.Errorf("with breaker %v, two retries made %d rounds, expected %d", breaker, race.roundCount, expected)
+		}
+	}
+}
