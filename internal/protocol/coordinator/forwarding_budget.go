@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
@@ -11,8 +12,10 @@ import (
 const (
 	// A budget holds one second of its rate. A client with under half of the activity of the median waiter may use
 	// reserveFactor times that, so it does not wait behind a flood.
-	reserveFactor    = 1.5
-	maxBudgetWaiters = 512
+	reserveFactor = 1.5
+	// While many nodes are busy, the budget does not apply to a client with up to exemptRequestRate requests a second.
+	exemptRequestRate = 1
+	maxBudgetWaiters  = 512
 )
 
 // forwardingBudget is a token bucket of the peer work that this node's clients cause, so that a flood stops here.
@@ -59,7 +62,9 @@ func (b *forwardingBudget) chargeClient(client uint64, cost float64, deadline ti
 	if isHalfSpent {
 		activity = b.activities.recordRequest(client, now, cost)
 	}
-	if waiters := b.queue.waiters; len(waiters) == 0 {
+	if waiters := b.queue.waiters; now < b.widespreadUntil && activity <= exemptRequestRate*cost {
+		limit = math.Inf(1)
+	} else if len(waiters) == 0 {
 		limit = rate
 	} else if activity < waiters[len(waiters)/2].activity/2 {
 		limit = reserveFactor * rate

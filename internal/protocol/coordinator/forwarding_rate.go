@@ -35,6 +35,8 @@ const (
 	shareDecrease = 2.0 / 3
 	maxShareCount = 32
 	busyShare     = 0.8
+	// With widespreadShare of the nodes busy, every node that a client tries might refuse it.
+	widespreadShare = 0.33
 
 	// Below minLimitedNodeCount nodes, one node is over a tenth of the cluster. Up to maxSmallNodeCount, a cluster whose
 	// typical node has under idleReadRate reads a second is idle. Neither has a limit.
@@ -55,6 +57,8 @@ type forwardingRate struct {
 	// baseRate is one share. Where few nodes are busy, as behind one proxy, each takes shareCount shares.
 	baseRate, shareCount float64
 	validUntil           time.Duration
+	// widespreadUntil is zero unless the last survey has found widespreadShare of the nodes busy.
+	widespreadUntil time.Duration
 
 	// surveyedAt is the start of the last survey, and appliedSurveyAt that of the last complete one.
 	surveyedAt, appliedSurveyAt time.Duration
@@ -133,15 +137,19 @@ func (f *forwardingRate) computeBaseRate(replies []*wire.Demand, surveySize int)
 
 func (f *forwardingRate) applySurvey(replies []*wire.Demand) {
 	baseRate, shareCount := f.computeBaseRate(replies, len(replies)), 1.0
-	if f.endpoint.Clock.Now() < f.validUntil && f.surveyedDemand > busyShare*baseRate {
-		// This node counts with its odds of being in a sample.
-		busyCount := float64(len(replies)) / float64(f.getNodeCount())
-		for _, reply := range replies {
-			if f.selectRate(reply) > busyShare*baseRate {
-				busyCount++
-			}
+	now, replyCount, busyCount := f.endpoint.Clock.Now(), float64(len(replies)), 0.0
+	for _, reply := range replies {
+		if f.selectRate(reply) > busyShare*baseRate {
+			busyCount++
 		}
-		shareCount = (f.shareCount + shareIncrease*float64(len(replies))) * math.Pow(shareDecrease, busyCount)
+	}
+	if f.widespreadUntil = 0; busyCount >= widespreadShare*replyCount {
+		f.widespreadUntil = now + surveyLifetime
+	}
+	if now < f.validUntil && f.surveyedDemand > busyShare*baseRate {
+		// This node counts with its odds of being in a sample.
+		busyCount += replyCount / float64(f.getNodeCount())
+		shareCount = (f.shareCount + shareIncrease*replyCount) * math.Pow(shareDecrease, busyCount)
 	}
 	f.setRate(baseRate, min(max(shareCount, 1), maxShareCount))
 }
