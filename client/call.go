@@ -181,11 +181,14 @@ func (call *call) recordFailure(failure *reply) {
 		call.lastFailure = failure
 	}
 	call.updatePolicy(failure, func(now time.Duration) {
-		if failure.isShardFull() {
+		switch {
+		case failure.isShardFull():
 			// This Retry-After applies to the write, and not to the node.
 			call.policy.RecordFailure(failure.index, now, 0)
 			call.policy.RestartRound(now + failure.retryAfter)
-		} else {
+		case failure.status == 0:
+			call.policy.RecordConnectionFailure(failure.index, now)
+		default:
 			call.policy.RecordFailure(failure.index, now, failure.retryAfter)
 		}
 	})

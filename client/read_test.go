@@ -191,3 +191,18 @@ func TestLargeValueIsDownloadedOnceOverASlowLink(t *testing.T) {
 		}
 	})
 }
+
+func TestClientWithoutRetryBudgetLeavesANodeThatHasCrashed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageReadCount = 20
+		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour { return dropConnection })
+		network.runReads(outageReadCount, 10*millisecond)
+		requests, isAsked := network.getRequests(), map[int]bool{}
+		for _, request := range requests[len(requests)-outageReadCount/2:] {
+			isAsked[request.node] = true
+		}
+		if len(isAsked) < outageReadCount/4 {
+			t.Errorf("the last reads asked only the nodes %v", isAsked)
+		}
+	})
+}

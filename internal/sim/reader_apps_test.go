@@ -64,6 +64,9 @@ func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(t
 				case errors.Is(err, api.ErrOverloaded):
 					call.RecordFailure(index, f.Now(), time.Second)
 					startAttempts()
+				case errors.Is(err, sim.ErrConnectionLost):
+					call.RecordConnectionFailure(index, f.Now())
+					startAttempts()
 				default:
 					call.RecordFailure(index, f.Now(), 0)
 					startAttempts()

@@ -141,6 +141,13 @@ func (c *Call) RecordFailure(index int, now, retryAfter time.Duration) {
 	}
 }
 
+// RecordConnectionFailure is RecordFailure for an attempt that has had no response. The client leaves its node at once: it
+// has no connection to keep, and with an empty retry budget it would never ask another node.
+func (c *Call) RecordConnectionFailure(index int, now time.Duration) {
+	c.RecordFailure(index, now, 0)
+	c.selector.removePreferred(c.attempts[index].node)
+}
+
 // RestartRound moves the start of the current round to at: to the latest part of a large response, with which a hedge would
 // only share the link, or to a future time before which no attempt can succeed.
 func (c *Call) RestartRound(at time.Duration) { c.roundStartedAt = max(c.roundStartedAt, at) }
