@@ -69,6 +69,11 @@ export class CallPolicy {
     this.selector.recordAnswer(answer.node, now);
   }
 
+  recordConnectionFailure(failure: PlannedAttempt, now: number): void {
+    this.recordFailure(failure, now, 0);
+    this.selector.removePreferred(failure.node);
+  }
+
   recordFailure(failure: PlannedAttempt, now: number, retryAfter: number): void {
     this.failureCount++;
     this.trafficClass.uploadSize -= this.bodySize;

@@ -48,8 +48,12 @@ export class Selector {
     return node;
   }
 
-  recordLoss(node: string, sentAt: number): void {
+  removePreferred(node: string): void {
     this.preferred = this.preferred.filter((other) => other !== node);
+  }
+
+  recordLoss(node: string, sentAt: number): void {
+    this.removePreferred(node);
     const suspect = this.suspects.get(node);
     if (suspect && sentAt < suspect.nextLossAt) {
       return;
