@@ -29,6 +29,7 @@ type Endpoint struct {
 	health        selfHealth
 	repeats       hedging.Limiter
 	nextPingAt    time.Duration
+	queue         fairQueue
 	activePeers   []wire.NodeID
 	clusterClock  clusterClock
 }
@@ -157,7 +158,7 @@ func (e *Endpoint) dispatch(from wire.NodeID, envelope wire.Envelope) {
 		if envelope.Timeout > 0 {
 			caller.deadline = e.Clock.Now() + envelope.Timeout
 		}
-		handler(caller, envelope.Body)
+		e.enqueueRequest(caller, func() { handler(caller, envelope.Body) })
 	}
 }
 
