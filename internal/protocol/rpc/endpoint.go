@@ -29,7 +29,6 @@ type Endpoint struct {
 	health        selfHealth
 	repeats       hedging.Limiter
 	nextPingAt    time.Duration
-	queue         fairQueue
 	activePeers   []wire.NodeID
 	clusterClock  clusterClock
 }
@@ -158,7 +157,7 @@ func (e *Endpoint) dispatch(from wire.NodeID, envelope wire.Envelope) {
 		if envelope.Timeout > 0 {
 			caller.deadline = e.Clock.Now() + envelope.Timeout
 		}
-		e.enqueueRequest(caller, func() { handler(caller, envelope.Body) })
+		handler(caller, envelope.Body)
 	}
 }
 
