@@ -93,6 +93,7 @@ type scalePhase struct {
 	traffic [256]struct {
 		name                    string
 		messageCount, byteCount int
+		receivedCounts          []int
 	}
 }
 
@@ -130,8 +131,9 @@ func (p *scalePhase) countMessage(sent simenv.Message) simenv.Verdict {
 	kind := &p.traffic[sent.Payload[1]]
 	if kind.name == "" {
 		envelope, _ := wire.DecodeMessage(sent.Payload)
-		kind.name = fmt.Sprintf("%T", envelope.Body)
+		kind.name, kind.receivedCounts = fmt.Sprintf("%T", envelope.Body), make([]int, p.Config.NodeCount)
 	}
+	kind.receivedCounts[sent.To]++
 	kind.messageCount, kind.byteCount = kind.messageCount+1, kind.byteCount+len(sent.Payload)
 	return simenv.Deliver
 }
@@ -177,15 +179,29 @@ func runScalePhase(f *fixture, name string, healthy, flooded []wire.NodeID) floa
 	p.checkOutcomes("writes", p.writeLatencies, p.writeErrorCount, 0.01)
 	after := p.getTotals()
 	for _, counter := range slices.Sorted(maps.Keys(after)) {
-		maxRate := 0.0
+		maxRate, busiest := 0.0, healthy[0]
 		for node, total := range after[counter] {
 			rate := (total - before[counter][node]) / seconds
-			meanRates[counter], maxRate = meanRates[counter]+rate/float64(len(healthy)), max(maxRate, rate)
+			if meanRates[counter] += rate / float64(len(healthy)); rate > maxRate {
+				maxRate, busiest = rate, healthy[node]
+			}
 		}
-		f.t.Logf("  %s/s: mean %.0f, maximum %.0f", counter, meanRates[counter], maxRate)
+		f.t.Logf("  %s/s: mean %.0f, maximum %.0f at a node that received %v", counter, meanRates[counter], maxRate, p.listFrequentMessages(busiest))
 	}
 	p.logTraffic(*scalePhaseDuration)
 	return meanRates["peer requests"]
+}
+
+func (p *scalePhase) listFrequentMessages(receiver wire.NodeID) (rates []string) {
+	for _, kind := range p.traffic {
+		if kind.name == "" {
+			continue
+		}
+		if rate := float64(kind.receivedCounts[receiver]) / scalePhaseDuration.Seconds(); rate > 40 {
+			rates = append(rates, fmt.Sprintf("%s=%.0f/s", kind.name, rate))
+		}
+	}
+	return rates
 }
 
 func (p *scalePhase) logTraffic(duration time.Duration) {
@@ -228,6 +244,7 @@ func TestScale(t *testing.T) {
 	startup.logTraffic(idleDuration)
 	f.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	attacked, healthy := nodes[:len(nodes)/10], nodes[len(nodes)/10:]
+	runScalePhase(f, "cold start", healthy, nil)
 	normalRate := runScalePhase(f, "normal", healthy, nil)
 	for _, node := range attacked {
 		f.GetMachine(node).LossRate = 1
