@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,11 +41,16 @@ type appliedEntry struct {
 	process           processID
 }
 
+func (e appliedEntry) differsFrom(other appliedEntry) bool {
+	return e.term != other.term || e.commandHash != other.commandHash
+}
+
 // invariantChecker fails the world if a term has two leaders, an index has two entries, or replicas differ.
 type invariantChecker struct {
 	world   *simenv.World
 	leaders map[groupPosition]processID
-	entries map[groupPosition]appliedEntry
+	// entries holds the first application of each index, or all of them if isPastBound is set.
+	entries map[groupPosition][]appliedEntry
 	// progress is indexed by shard, including the system shard.
 	progress []ShardProgress
 	// isPastBound records conflicts in conflictingShards, instead of failing. reporters holds the last process
@@ -57,7 +64,7 @@ func newInvariantChecker(world *simenv.World, shardCount int) *invariantChecker 
 	return &invariantChecker{
 		world:             world,
 		leaders:           map[groupPosition]processID{},
-		entries:           map[groupPosition]appliedEntry{},
+		entries:           map[groupPosition][]appliedEntry{},
 		progress:          make([]ShardProgress, shardCount+1),
 		conflictingShards: map[wire.ShardID]bool{},
 		reporters:         map[wire.ShardID]processID{},
@@ -98,12 +105,24 @@ func (c *invariantChecker) checkLeader(term groupPosition, leader processID) {
 }
 
 func (c *invariantChecker) checkEntry(index groupPosition, entry appliedEntry) {
-	earlier, exists := c.entries[index]
-	if !exists {
-		c.entries[index] = entry
-		c.progress[index.shard].AppliedEpoch = max(c.progress[index.shard].AppliedEpoch, index.epoch)
-	} else if earlier.term != entry.term || earlier.commandHash != entry.commandHash {
+	if len(c.entries[index]) == 0 || c.isPastBound {
+		c.entries[index] = append(c.entries[index], entry)
+	}
+	c.progress[index.shard].AppliedEpoch = max(c.progress[index.shard].AppliedEpoch, index.epoch)
+	if earlier := c.entries[index][0]; earlier.differsFrom(entry) {
 		c.recordConflict(index.shard, fmt.Errorf("shard %d, epoch %d, index %d has two applied entries: %+v and %+v",
 			index.shard, index.epoch, index.position, earlier, entry))
 	}
+}
+
+// findConflictingIndex returns the first index of shard at which two running processes have applied different entries.
+func (c *invariantChecker) findConflictingIndex(shard wire.ShardID, isRunning func(processID) bool) (first groupPosition, exists bool) {
+	for index, entries := range c.entries {
+		running := slices.DeleteFunc(slices.Clone(entries), func(entry appliedEntry) bool { return !isRunning(entry.process) })
+		if index.shard == shard && len(running) > 0 && slices.ContainsFunc(running, running[0].differsFrom) &&
+			(!exists || cmp.Or(cmp.Compare(index.epoch, first.epoch), cmp.Compare(index.position, first.position)) < 0) {
+			first, exists = index, true
+		}
+	}
+	return first, exists
 }

@@ -79,6 +79,7 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 	for shard := range wire.ShardID(r.Config.ShardCount + 1) {
 		status, err := r.GetShardStatus(r.workload.drawNode(), shard)
 		reporter, wasFound := r.invariants.reporters[shard]
+		index, hasConflict := r.invariants.findConflictingIndex(shard, r.isRunning)
 		switch {
 		case err != nil:
 			r.faults.counts[refusingShardCount]++
@@ -90,6 +91,8 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 			r.faults.counts[convergedShardCount]++
 		case wasFound && r.isRunning(reporter):
 			r.Fail(fmt.Errorf("node %d found a divergence of shard %d, whose status does not report it", reporter.node, shard))
+		case hasConflict:
+			r.Fail(fmt.Errorf("running processes have applied different entries at %+v, and the status does not report it: %+v", index, r.invariants.entries[index]))
 		case r.invariants.conflictingShards[shard]:
 			r.faults.counts[unreportedShardCount]++
 		}
