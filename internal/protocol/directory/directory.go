@@ -29,6 +29,7 @@ type Directory struct {
 	endpoint     *rpc.Endpoint
 	descriptors  []*wire.Descriptor
 	members      [][]wire.NodeID
+	histories    []groupHistory
 	catalogFetch *rpc.Race
 	nextRefresh  time.Duration
 	createdAt    wire.Timestamp
@@ -42,7 +43,7 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 	}
 	catalog.rebuildRoster()
 	d := &Directory{
-		Catalog: catalog, endpoint: endpoint, createdAt: genesis.CreatedAt,
+		Catalog: catalog, endpoint: endpoint, createdAt: genesis.CreatedAt, histories: make([]groupHistory, genesis.ShardCount+1),
 		descriptors: make([]*wire.Descriptor, genesis.ShardCount+1), members: make([][]wire.NodeID, genesis.ShardCount+1),
 	}
 	catalog.onChange = d.learnResetGroups
@@ -109,6 +110,7 @@ func (d *Directory) isValid(descriptor *wire.Descriptor) bool {
 func (d *Directory) storeDescriptor(descriptor *wire.Descriptor) {
 	shard := descriptor.Group.Shard
 	d.descriptors[shard], d.members[shard] = descriptor, descriptor.GetNodes()
+	d.recordGroups(descriptor)
 }
 
 // Learn records a committed descriptor from source. If the known one is newer, it sends that to source.
@@ -118,10 +120,12 @@ func (d *Directory) Learn(descriptor *wire.Descriptor, source wire.NodeID) {
 	}
 	shard := descriptor.Group.Shard
 	known := d.descriptors[shard]
-	for _, group := range []wire.GroupAddress{descriptor.Group, descriptor.Predecessor} {
-		if group.Epoch == known.Group.Epoch && group != known.Group {
-			defer d.OnFork(shard)
-		}
+	if d.IsFork(descriptor.Group) || d.IsFork(descriptor.Predecessor) {
+		defer d.OnFork(shard)
+	}
+	// Only a node that has seen the skipped epochs can tell whether descriptor descends from known.
+	if descriptor.Predecessor.Epoch > known.Group.Epoch && known.Group.Epoch > 1 {
+		d.Announce(shard, source)
 	}
 	switch {
 	case descriptor.GetRevision() > known.GetRevision():

@@ -13,6 +13,10 @@ const diagnosisTimeout = 600 * time.Millisecond
 // handleDiagnosis waives only nodes that the member is waiting for now. A waiver is held in memory and in
 // one group, so it never covers a later restart.
 func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisRequest) {
+	if request.Applied.Position.Index != 0 {
+		caller.Reply(&wire.Diagnosis{Applied: s.compareCheckpoint(request.Group, request.Applied)})
+		return
+	}
 	g := s.findGroup(request.Group)
 	if g == nil || g.isRetired {
 		caller.Reply(s.getRedirect(request.Group.Shard))

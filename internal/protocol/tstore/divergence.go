@@ -1,10 +1,12 @@
 package tstore
 
 import (
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -13,33 +15,25 @@ import (
 // the event, which makes the group rotate, and the successor installs only the state that the seal names.
 
 const (
+	// pendingReportDiskPrefix starts the disk keys of the divergences that their shards have not committed yet.
+	pendingReportDiskPrefix = "pending-divergence/"
 	divergenceCommitTimeout = 5 * time.Second
 	// divergenceReportInterval separates one node's attempts to record a divergence.
 	divergenceReportInterval = time.Second
 )
 
 // getCheckpoint returns the checkpoint of the member's state, which is zero without a state.
-func (g *group) getCheckpoint() wire.Checkpoint {
-	if g.state == nil {
-		return wire.Checkpoint{}
-	}
-	return g.checkpoints[len(g.checkpoints)-1]
+func (g *group) getCheckpoint() wire.Checkpoint { return g.getAppliedLog().getLastCheckpoint() }
+
+func (g *group) contradictsState(other wire.Checkpoint) bool {
+	return g.getAppliedLog().contradictsCheckpoint(other)
 }
 
-// contradictsState reports that no single log leads to both other and this member's state. Of two replicas,
-// the one that is further compares the digests. A zero digest compares only the position.
-func (g *group) contradictsState(other wire.Checkpoint) bool {
-	applied := g.getApplied()
-	switch {
-	case g.state == nil || other.Position.Index == 0:
-		return false
-	case other.Position.Index > applied.Index:
-		return other.Position.Term < applied.Term || g.state.Successor != nil
-	case applied.Index-other.Position.Index >= uint64(len(g.checkpoints)):
-		return other.Position.Term > g.checkpoints[0].Position.Term
+// advanceStoredCheckpoint compares the state with what an earlier process had applied, until it has passed that.
+func (g *group) advanceStoredCheckpoint() {
+	if g.detectDivergence(g.log.applied) || g.getApplied().Index > g.log.applied.Position.Index {
+		g.log.applied = g.getCheckpoint()
 	}
-	own := g.checkpoints[len(g.checkpoints)-1-int(applied.Index-other.Position.Index)]
-	return own.Position != other.Position || own.Digest.Contradicts(other.Digest)
 }
 
 // detectDivergence is contradictsState, and also reports a contradiction.
@@ -79,8 +73,31 @@ func (s *Store) reportDivergence(shard wire.ShardID) {
 	_, isPending := s.divergedEpochs[shard]
 	if s.divergedEpochs[shard] = s.directory.GetDescriptor(shard).Group.Epoch; !isPending {
 		s.endpoint.Logger.Error("replicas of a shard differ, so acknowledged writes may be lost", "shard", shard)
+		record := wire.EncodeDiskRecord(&wire.GroupAddress{Shard: shard})
+		s.endpoint.Disk.Write([]env.Mutation{{Key: getPendingReportKey(shard), Value: record}}, func() {})
 		s.endpoint.Clock.RunAfter(0, func() { s.proposeDivergence(shard) })
 	}
+}
+
+func getPendingReportKey(shard wire.ShardID) []byte {
+	return fmt.Appendf(nil, "%s%d", pendingReportDiskPrefix, shard)
+}
+
+// resumePendingReports repeats the reports of an earlier process.
+func (s *Store) resumePendingReports() error {
+	var shards []wire.ShardID
+	err := s.endpoint.Disk.Scan([]byte(pendingReportDiskPrefix), func(_, value []byte) error {
+		var address wire.GroupAddress
+		err := wire.DecodeDiskRecord(value, &address)
+		if err == nil && s.directory.HasShard(address.Shard) {
+			shards = append(shards, address.Shard)
+		}
+		return err
+	})
+	for _, shard := range shards {
+		s.reportDivergence(shard)
+	}
+	return err
 }
 
 func (s *Store) proposeDivergence(shard wire.ShardID) {
@@ -89,6 +106,7 @@ func (s *Store) proposeDivergence(shard wire.ShardID) {
 		s.endpoint.Clock.RunAfter(divergenceReportInterval, func() {
 			if err == nil && s.divergedEpochs[shard] == epoch {
 				delete(s.divergedEpochs, shard)
+				s.endpoint.Disk.Write([]env.Mutation{{Kind: env.MutationDelete, Key: getPendingReportKey(shard)}}, func() {})
 			} else {
 				s.proposeDivergence(shard)
 			}

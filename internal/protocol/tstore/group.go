@@ -129,6 +129,7 @@ func (g *group) applyEntry(entry wire.Entry) {
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
 	g.checkpoints = append(g.checkpoints, g.state.GetCheckpoint())
+	g.advanceStoredCheckpoint()
 	g.history, g.historyBytes = append(g.history, entry), g.historyBytes+getEntrySize(entry)
 	g.trimHistory()
 	g.completeProposal(effect)
@@ -154,6 +155,7 @@ func (g *group) applyThrough(committed wire.Position) {
 func (g *group) replaceState(state *index.State) {
 	if state.Applied.Index > g.getApplied().Index {
 		g.state, g.history, g.historyBytes, g.checkpoints = state, nil, 0, []wire.Checkpoint{state.GetCheckpoint()}
+		g.advanceStoredCheckpoint()
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
 }

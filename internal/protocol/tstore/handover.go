@@ -96,6 +96,7 @@ func (g *group) retire() {
 	g.raft.snapshotTransfer.cancel()
 	g.failRequests(g.store.getRedirect(g.address.Shard))
 	g.scheduleAnnouncement()
+	g.endpoint.Clock.RunAfter(comparisonDelay, g.compareUnsealedState)
 }
 
 // scheduleAnnouncement repeats the successor's descriptor to its members until it is established.
@@ -118,6 +119,7 @@ func (g *group) deleteGroup() {
 	s := g.store
 	s.endpoint.Clock.RunAfter(min(lingerDuration, s.directory.Catalog.Settings.EpochDuration), func() {
 		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
+		s.retainAppliedLog(g.getAppliedLog())
 	})
 }
 

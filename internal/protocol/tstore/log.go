@@ -48,6 +48,8 @@ type raftLog struct {
 	acknowledged wire.Position
 	// base is the state at the storage's snapshot. It is nil while the log is empty.
 	base *index.State
+	// applied is the newest checkpoint of this or an earlier process. It is stored with the next entries, so it costs no sync.
+	applied wire.Checkpoint
 
 	// The remaining fields include the writes that are not synced yet.
 	hardState        wire.HardState
@@ -169,7 +171,14 @@ func (l *raftLog) writeEntries(message *pb.Message, base *index.State, mutations
 		}
 		l.writtenIndex = lastIndex
 	}
-	if hardState := (wire.HardState{Term: message.GetTerm(), Vote: message.GetVote()}); message.Term != nil && hardState != l.hardState {
+	hardState := l.hardState
+	if message.Term != nil {
+		hardState.Term, hardState.Vote = message.GetTerm(), message.GetVote()
+	}
+	if len(mutations) > 0 {
+		hardState.Applied = l.applied
+	}
+	if hardState != l.hardState {
 		l.hardState = hardState
 		mutations = append(mutations, env.Mutation{Key: l.getKey(hardStateSuffix), Value: wire.EncodeDiskRecord(&hardState)})
 	}
@@ -263,6 +272,7 @@ func loadLogs(endpoint *rpc.Endpoint) (logs []*raftLog, err error) {
 		return nil
 	})
 	for _, l := range logs {
+		l.applied = l.hardState.Applied
 		if loader := l.snapshotLoader; err == nil && loader != nil {
 			err = fmt.Errorf("group record %x is missing", l.getPieceKey(loader.header.Applied.Index, loader.pieceCount))
 		}

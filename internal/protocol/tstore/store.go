@@ -67,6 +67,8 @@ type Store struct {
 	mirrors     map[wire.ShardID]*mirror
 	syncLatency hedging.Latency
 	requestRate requestRateEstimator
+	// retiredLogs holds the checkpoints of the groups that have left groups, newest first.
+	retiredLogs []appliedLog
 	// divergedEpochs holds the divergences that client is committing in their shards.
 	divergedEpochs map[wire.ShardID]wire.Epoch
 	client         *Client
@@ -115,7 +117,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 		}
 	}
 	s.registerHandlers()
-	return nil
+	return s.resumePendingReports()
 }
 
 func (s *Store) registerHandlers() {

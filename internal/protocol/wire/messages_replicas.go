@@ -1,6 +1,7 @@
 package wire
 
-//msgp:tuple Checkpoint DiagnosisRequest Diagnosis
+//msgp:vartuple Checkpoint
+//msgp:tuple DiagnosisRequest Diagnosis
 
 // StateDigest is a non-cryptographic hash of a shard's state. It covers the state's encoding, so its top byte
 // is the FormatVersion that computed it.
@@ -30,6 +31,8 @@ type DiagnosisRequest struct {
 	// WaivedNodes lists the nodes that the member must stop waiting for, if TokenHash names an admin token.
 	WaivedNodes []NodeID
 	TokenHash   Digest
+	// Applied, unless zero, makes any node only compare it with its own checkpoints of Group, which may be retired.
+	Applied Checkpoint
 }
 
 // Diagnosis says why a group does not serve.
@@ -40,4 +43,6 @@ type Diagnosis struct {
 	DivergedEpoch Epoch
 	// HasState reports that a responder holds a state of the group.
 	HasState bool
+	// Applied answers DiagnosisRequest.Applied with the responder's last checkpoint, or zero.
+	Applied Checkpoint
 }

@@ -119,6 +119,8 @@ type Entry struct {
 type HardState struct {
 	Term uint64
 	Vote uint64
+	// Applied is the member's checkpoint when it last wrote its log. It serves only to detect a divergence.
+	Applied Checkpoint
 }
 
 // State is a snapshot of a shard's state machine.

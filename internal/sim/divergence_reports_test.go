@@ -1,0 +1,102 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// loseWrites saves writes and runs onSaved. It then isolates node 0, and rolls all other disks back to before them.
+func loseWrites(t *testing.T, onSaved func(*fixture)) *fixture {
+	f := startSpanningFixture(t, 7)
+	f.ExceedFaultBound()
+	rollBackDisks := f.saveDisks(f.ListNodes()[1:]...)
+	for range 3 {
+		f.requireValue(0, 0, f.saveVia(0, f.NewPut(0, inlineSize)))
+		f.RunFor(time.Second)
+	}
+	onSaved(f)
+	f.DiscardHistory()
+	f.Isolate(0)
+	rollBackDisks()
+	return f
+}
+
+func (f *fixture) requireReportedDivergence() {
+	f.t.Helper()
+	f.RunFor(2 * recoveryTimeout)
+	f.requireValueOnAllNodes(f.saveVia(1, f.NewPut(0, inlineSize)))
+	f.require(f.getStatus().DivergedEpoch != 0, "status = %+v, expected a DivergedEpoch", f.getStatus())
+}
+
+// The only member with the lost writes returns when their group has long been retired.
+func TestDivergenceOfARetiredGroupIsReported(t *testing.T) {
+	for _, test := range []struct{ isRestarted, hasLostSuccessor bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			f := loseWrites(t, func(f *fixture) {
+				if test.hasLostSuccessor {
+					f.rotate(1)
+				}
+			})
+			f.rotate(6)
+			if test.isRestarted {
+				f.Restart(0)
+			}
+			f.Heal()
+			f.requireReportedDivergence()
+		})
+	}
+}
+
+func TestTwoGroupsOfOneEpochConvergeAndAreReported(t *testing.T) {
+	f := loseWrites(t, func(f *fixture) { f.rotate(1) })
+	getEpoch := func(node wire.NodeID) wire.Epoch { return f.GetNode(node).GetNodeStatus().Directory[dataShard].Epoch }
+	f.waitUntil("a second group of the lost epoch", func() bool { return getEpoch(1) == getEpoch(0) })
+	f.freezeLayout()
+	f.Heal()
+	f.RunFor(recoveryTimeout)
+	f.SetLayoutFrozen(false)
+	f.requireReportedDivergence()
+}
+
+// The diverged group is deleted before any node can commit its report.
+func TestUncommittedDivergenceReportSurvivesAPowerLoss(t *testing.T) {
+	f := loseWrites(t, func(*fixture) {})
+	f.rotate(1)
+	reports := dropMessages(f, func(_ message, request *wire.ProposeRequest) bool {
+		return request.Command.Floors != nil && request.Command.Floors.DivergedEpoch != 0
+	})
+	f.Heal()
+	f.waitForMessage("a report", reports)
+	f.rotate(3)
+	f.Crash(f.ListNodes()...)
+	f.removeRules(reports)
+	f.Restart(f.ListNodes()...)
+	f.requireReportedDivergence()
+}
+
+// The follower rejects every append, like one that has lost the entries that it accepted in this term.
+func TestLeaderDoesNotRepeatARejectedAppendWithoutDelay(t *testing.T) {
+	const maxAppendCount = 30
+	f := startFixture(t, newConfig())
+	f.putKeys(3, inlineSize)
+	f.RunFor(time.Second)
+	follower := f.getFollowers()[0]
+	appends := dropMessages(f, func(sent message, request *wire.RaftMessage) bool {
+		isAppend := sent.to == follower && pb.MessageType(request.Type) == pb.MsgApp
+		if isAppend {
+			rejection := &wire.RaftMessage{Group: request.Group, Type: int32(pb.MsgAppResp), Term: request.Term, Log: request.Log, IsReject: true, RejectHint: 1}
+			f.Schedule(time.Millisecond, func() {
+				f.deliver(message{wire.Envelope{Class: wire.ClassWrite, IsReply: true, Body: rejection}, follower, sent.from})
+			})
+		}
+		return isAppend
+	})
+	f.putKeys(1, inlineSize)
+	f.RunFor(time.Second)
+	f.require(len(appends.messages) > 1 && len(appends.messages) <= maxAppendCount, "the leader sent %d appends, expected 2 to %d", len(appends.messages), maxAppendCount)
+}
