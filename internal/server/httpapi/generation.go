@@ -62,6 +62,10 @@ func (handler *publicHandler) serveStartGeneration(request *request, token wire.
 	if _, problem := request.readBody(maxIgnoredBodySize); problem != nil {
 		return newProblemResponse(problem)
 	}
+	// A client can withhold the body until after its revocation.
+	if err := handler.node.confirmToken(token, api.SourceSystemShard); err != nil {
+		return newProblemResponse(getProblem(err))
+	}
 	clusterTime, err := callWithTimeout(handler.node, api.Operations.MeasureClusterTime)
 	if err != nil {
 		return newProblemResponse(getProblem(err))

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -159,4 +161,52 @@ func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 // The keys of any prefix hash to every shard, so their placement is that of the whole cluster.
 func TestTokenWithPrefixSeesNoPlacement(t *testing.T) {
 	visitTokenRoutes(t, fakebackend.EditorSecret, nil, func(route tokenRoute, response testResponse) { route.expectPlacement(response, false) })
+}
+
+// readerFunc adapts a function to io.Reader.
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
+
+// revokingHandler revokes every token when a route starts to read the body, and not before.
+type revokingHandler struct {
+	handler
+	setConfirmationError func(error)
+}
+
+func (h revokingHandler) serveRequest(request *request) response {
+	h.setConfirmationError(nil)
+	body := request.body
+	request.body = readerFunc(func(buffer []byte) (int, error) {
+		h.setConfirmationError(api.ErrUnauthenticated)
+		return body.Read(buffer)
+	})
+	return h.handler.serveRequest(request)
+}
+
+// An import is exempt, because each shard compares its token floor when it commits.
+func TestNoRouteAcceptsATokenThatIsRevokedDuringTheUpload(t *testing.T) {
+	fixtures := make(chan *fixture, 1)
+	getFixture := sync.OnceValue(func() *fixture { return <-fixtures })
+	setConfirmationError := func(err error) {
+		f := getFixture()
+		f.configureBackend(func() {
+			f.backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: err, api.SourceAnyShard: err, api.SourceShardOrPeers: err}
+		})
+	}
+	certificate := writeCertificate(t, t.TempDir())
+	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}, PublicTLS: certificate, AdminTLS: certificate}, func(server *Server) {
+		server.public.netHTTP.handler = revokingHandler{server.public.handler, setConfirmationError}
+		server.admin.netHTTP.handler = revokingHandler{server.admin.handler, setConfirmationError}
+	})
+	fixtures <- f
+	f.transport.ForceAttemptHTTP2 = true
+	for address, routes := range map[string][]tokenRoute{f.server.GetPublicAddress(): publicTokenRoutes, f.server.GetAdminAddress(): adminTokenRoutes} {
+		f.baseURL = "https://" + address
+		for _, route := range routes {
+			if route.method == http.MethodPost && route.target != publicapi.ImportPath {
+				f.send(route.method, route.target, cmp.Or(route.body, "ignored"), adminAuthorization).expectStatus(http.StatusUnauthorized)
+			}
+		}
+	}
 }
