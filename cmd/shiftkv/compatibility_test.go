@@ -38,6 +38,7 @@ type fixtureRecord struct {
 	Value     []byte `json:"value"`
 	Version   uint64 `json:"version"`
 	IsDeleted bool   `json:"is_deleted"`
+	WriteID   string `json:"write_id,omitempty"`
 }
 
 func getFixturePath(formatVersion int) string {
@@ -76,34 +77,49 @@ func TestFixturesRemainReadable(t *testing.T) {
 // extractFixture moves all listeners to free ports. The roster keeps its addresses, which one node never uses.
 func extractFixture(t *testing.T, formatVersion int) (singleNode, fixtureManifest) {
 	t.Helper()
-	archive, err := zip.OpenReader(getFixturePath(formatVersion))
-	requireNoError(t, err)
-	basePort := findFreePorts(t, 3)
-	node := singleNode{directory: t.TempDir(), url: "http://" + getLoopbackAddress(basePort), adminURL: "http://" + getLoopbackAddress(basePort+2)}
-	requireNoError(t, errors.Join(os.CopyFS(node.directory, archive), archive.Close(), os.Chmod(node.getPath("node.key"), 0o600)))
-
-	configuration, err := os.ReadFile(node.getPath("config.yaml"))
-	requireNoError(t, err)
-	configuration = fmt.Appendf(regexp.MustCompile(`(?m)^\w+_listen:.*\n`).ReplaceAll(configuration, nil),
-		"public_listen: %s\npeer_listen: %s\nadmin_listen: %s\n", getLoopbackAddress(basePort), getLoopbackAddress(basePort+1), getLoopbackAddress(basePort+2))
-	requireNoError(t, os.WriteFile(node.getPath("config.yaml"), configuration, 0o600))
-
-	var manifest fixtureManifest
-	content, err := os.ReadFile(node.getPath(fixtureManifestName))
-	requireNoError(t, errors.Join(err, json.Unmarshal(content, &manifest)))
-	if len(manifest.Records) == 0 {
-		t.Fatalf("%s has no records", fixtureManifestName)
-	}
+	directory, manifest := extractArchive(t, getFixturePath(formatVersion))
+	node := configureFixtureNode(t, directory, findFreePorts(t, 3), "")
 	node.token = manifest.AdminToken
 	return node, manifest
 }
 
-func checkFixtureDataDirectory(t *testing.T, node singleNode, manifest fixtureManifest) {
-	server := node.startServeAndWait(t)
+func extractArchive(t *testing.T, path string) (directory string, manifest fixtureManifest) {
+	t.Helper()
+	archive, err := zip.OpenReader(path)
+	requireNoError(t, err)
+	directory = t.TempDir()
+	requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	content, err := os.ReadFile(filepath.Join(directory, fixtureManifestName))
+	requireNoError(t, errors.Join(err, json.Unmarshal(content, &manifest)))
+	if len(manifest.Records) == 0 {
+		t.Fatalf("%s has no records", fixtureManifestName)
+	}
+	return directory, manifest
+}
+
+// configureFixtureNode moves the listeners to the three ports from basePort on, and appends settings.
+func configureFixtureNode(t *testing.T, directory string, basePort int, settings string) singleNode {
+	t.Helper()
+	node := singleNode{directory: directory, url: "http://" + getLoopbackAddress(basePort), adminURL: "http://" + getLoopbackAddress(basePort+2)}
+	configuration, err := os.ReadFile(node.getPath("config.yaml"))
+	requireNoError(t, errors.Join(err, os.Chmod(node.getPath("node.key"), 0o600)))
+	configuration = fmt.Appendf(regexp.MustCompile(`(?m)^\w+_listen:.*\n`).ReplaceAll(configuration, nil),
+		"public_listen: %s\npeer_listen: %s\nadmin_listen: %s\n%s", getLoopbackAddress(basePort), getLoopbackAddress(basePort+1), getLoopbackAddress(basePort+2), settings)
+	requireNoError(t, os.WriteFile(node.getPath("config.yaml"), configuration, 0o600))
+	return node
+}
+
+func requireFixtureContent(t *testing.T, node singleNode, manifest fixtureManifest) {
+	t.Helper()
 	requireRecords(t, node, manifest.Records)
 	requireStatus(t, http.StatusOK, http.MethodGet, node.adminURL+"/v1/status", manifest.AdminToken)
 	requireStatus(t, http.StatusForbidden, http.MethodPut, node.url+"/v1/kv/other", manifest.ScopedToken)
 	requireStatus(t, http.StatusUnauthorized, http.MethodPut, node.url+"/v1/kv/other", manifest.RevokedToken)
+}
+
+func checkFixtureDataDirectory(t *testing.T, node singleNode, manifest fixtureManifest) {
+	server := node.startServeAndWait(t)
+	requireFixtureContent(t, node, manifest)
 
 	// With a clock before WrittenAt, a new write ID may be below the shard's write ID floor.
 	if time.Now().After(manifest.WrittenAt) {
