@@ -63,19 +63,17 @@ func TestTwoGroupsOfOneEpochConvergeAndAreReported(t *testing.T) {
 	f.requireReportedDivergence()
 }
 
-// The diverged group is deleted before any node can commit its report.
-func TestUncommittedDivergenceReportSurvivesAPowerLoss(t *testing.T) {
-	f := loseWrites(t, func(*fixture) {})
-	f.rotate(1)
-	reports := dropMessages(f, func(_ message, request *wire.ProposeRequest) bool {
-		return request.Command.Floors != nil && request.Command.Floors.DivergedEpoch != 0
-	})
+// Only an isolated node learns of a second group in the current epoch.
+func TestUncommittedDivergenceReportSurvivesARestart(t *testing.T) {
+	f := startFixture(t, newConfig())
+	f.ExceedFaultBound()
+	node, fork := f.getNonMembers()[0], f.getDescriptor()
+	fork.Group.ID++
+	f.Isolate(node)
+	f.deliver(message{wire.Envelope{Class: wire.ClassBackground, Body: &wire.DirectoryUpdate{Descriptors: []*wire.Descriptor{fork}}}, f.getLeader(), node})
+	f.RunFor(time.Second)
+	f.Restart(node)
 	f.Heal()
-	f.waitForMessage("a report", reports)
-	f.rotate(3)
-	f.Crash(f.ListNodes()...)
-	f.removeRules(reports)
-	f.Restart(f.ListNodes()...)
 	f.requireReportedDivergence()
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -67,7 +68,10 @@ func (f *fixture) requireValueOnAllNodes(write *sim.Write) {
 
 // A bare majority saves a write. Then k of its members lose it, and the others are paused.
 func TestRestartedMembersWaitForAnIntactDisk(t *testing.T) {
-	for _, test := range []struct{ nodeCount, groupSize, lostCount int }{{2, 2, 1}, {3, 3, 1}, {4, 4, 1}, {4, 3, 1}, {5, 5, 1}, {12, 11, 2}} {
+	for _, test := range []struct {
+		nodeCount, groupSize, lostCount int
+		isFormat1                       bool
+	}{{2, 2, 1, false}, {3, 3, 1, false}, {4, 4, 1, false}, {4, 3, 1, false}, {5, 5, 1, false}, {12, 11, 2, false}, {12, 11, 2, true}} {
 		for _, isEmpty := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%+v isEmpty=%t", test, isEmpty), func(t *testing.T) {
 				f := startSpanningFixture(t, test.nodeCount)
@@ -76,6 +80,9 @@ func TestRestartedMembersWaitForAnIntactDisk(t *testing.T) {
 				f.Crash(nodes[test.groupSize:]...)
 				f.rotate(1)
 				f.require(len(f.getMembers()) == test.groupSize, "members = %v, expected %d", f.getMembers(), test.groupSize)
+				if test.isFormat1 {
+					f.eraseRollbackLimits()
+				}
 				rollBackDisks := f.saveDisks(lost...)
 				f.Crash(lagging...)
 				write := f.saveVia(0, f.NewPut(0, inlineSize))
@@ -88,6 +95,21 @@ func TestRestartedMembersWaitForAnIntactDisk(t *testing.T) {
 				f.Resume(intact...)
 				f.requireValueOnAllNodes(write)
 			})
+		}
+	}
+}
+
+// eraseRollbackLimits makes the stored descriptors like those of format version 1, which record no k.
+func (f *fixture) eraseRollbackLimits() {
+	for _, node := range f.ListNodes() {
+		image := f.SaveDiskImage(node)
+		for _, key := range slices.Concat(image.ListKeys("d"), image.ListKeys("g")) {
+			if descriptor, isDescriptor := newDiskValue(key).(*wire.Descriptor); isDescriptor {
+				stored, _ := image.Get(key)
+				f.require(wire.DecodeDiskRecord(stored, descriptor) == nil, "record %q is not a descriptor", key)
+				descriptor.RollbackLimit = 0
+				f.GetMachine(node).Disk.ApplyDurably([]env.Mutation{{Key: []byte(key), Value: wire.EncodeDiskRecord(descriptor)}})
+			}
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package tstore
 
 import (
-	"fmt"
+	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -80,7 +80,7 @@ func (s *Store) reportDivergence(shard wire.ShardID) {
 }
 
 func getPendingReportKey(shard wire.ShardID) []byte {
-	return fmt.Appendf(nil, "%s%d", pendingReportDiskPrefix, shard)
+	return binary.BigEndian.AppendUint16([]byte(pendingReportDiskPrefix), uint16(shard))
 }
 
 // resumePendingReports repeats the reports of an earlier process.
