@@ -84,7 +84,4 @@ nodes beside a zone of 90 held 1.33 times theirs.
 
 ## Known gaps
 
-- Copies from format version 1 have no receipts until their first relocation, so an image that lacks only those is not noticed.
-- A reference that commits over 30 s after its holder restarted from an old image lists one copy too many until its relocation.
-  So does one that commits sooner, if new receipts have passed its number and no earlier commit revealed the image.
-- A start no longer checks digests below 32 nodes. Reads, compactions and relocation find damaged copies at every size.
+[independent-check-8.md](independent-check-8.md) covers copies of format version 1, late references and damaged copies.

@@ -61,6 +61,7 @@ three nodes then gave equal answers.
 
 A report needs a process that still has the other history, and a restarted one does not know what was committed. In an earlier run
 of 600 seeds, one unreported shard had two running processes that had applied different entries.
+[independent-check-8.md](independent-check-8.md) has the cause, and fixes both.
 
 One seed of that run did not end. It was handling appends, and Raft answers a member that rejects an entry that it has acknowledged
 with the same append. The leader now drops such rejections, and no later sweep hung.
@@ -73,7 +74,7 @@ for all, in each of two rounds, and only while a member is silent. `TestSlowInta
 | Bound | Why it stays |
 |---|---|
 | More than k old disks, while every intact holder of a write is unreachable | The running nodes see exactly what they would see had the write never happened. Only waiting for every member is safe, and then one blocked node stops a large cluster after a power loss. |
-| Such a loss can go unreported | If every holder is rolled back, no evidence exists. A synced commit index would keep it in restarted processes, at a second sync for each write. |
+| Such a loss can go unreported | If every holder is rolled back, no evidence exists. |
 | A disk that ignores fsync | It is an old disk, and counts against k. |
 | A node that lies | It needs Byzantine agreement, and the attacker controls no node. |
 | A scan is not a snapshot, and an import is not atomic | Each key's answer is right. More needs transactions across shards. |

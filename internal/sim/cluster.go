@@ -93,9 +93,10 @@ func NewCluster(config Config) *Cluster {
 
 func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
 	genesis := wire.Genesis{
-		CreatedAt:  createdAt,
-		ShardCount: config.ShardCount,
-		Settings:   config.Settings,
+		CreatedAt:    createdAt,
+		ShardCount:   config.ShardCount,
+		FirstVersion: 1,
+		Settings:     config.Settings,
 		Tokens: []wire.Token{
 			{Hash: sha256.Sum256([]byte("simulator")), Roles: wire.AllRoles, Holder: "simulator", CreatedAt: createdAt},
 		},

@@ -108,11 +108,12 @@ func (c Cluster) BuildGenesis() wire.Genesis {
 		createdAt = createdAt.Add(-c.Scenario.Cluster.RelocationPeriod / 2)
 	}
 	genesis := wire.Genesis{
-		ClusterID:  c.GetClusterID(),
-		CreatedAt:  createdAt,
-		ShardCount: cmp.Or(c.Scenario.Cluster.ShardCount, placement.GetShardCount(len(c.Topology.Nodes))),
-		Tokens:     []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},
-		Settings:   wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
+		FirstVersion: 1, // Zero means a cluster of format version 1, whose nodes all refill at their first start.
+		ClusterID:    c.GetClusterID(),
+		CreatedAt:    createdAt,
+		ShardCount:   cmp.Or(c.Scenario.Cluster.ShardCount, placement.GetShardCount(len(c.Topology.Nodes))),
+		Tokens:       []wire.Token{{Hash: auth.HashSecret(c.GetToken()), Roles: wire.AllRoles, Holder: "lab", CreatedAt: createdAt}},
+		Settings:     wire.Settings{EpochDuration: c.Scenario.Cluster.Epoch, RelocationPeriod: c.Scenario.Cluster.RelocationPeriod},
 	}
 	for _, node := range c.Topology.Nodes {
 		genesis.Nodes = append(genesis.Nodes, wire.Node{

@@ -10,24 +10,34 @@ import (
 // refilledKey is on a node's first disk, and on a later one once it has been refilled.
 const refilledKey = "refilled"
 
+// firstReceiptFormat is the first wire.FormatVersion whose copies have receipts.
+const firstReceiptFormat = 2
+
 // startRefill verifies the node's copies, and restores those that the disk lacks. Receipts reveal an old image. A
-// new disk refills every shard, because the copies that format version 1 stored have no receipts.
+// disk refills every shard if it is new, or may lack copies of format version 1, which have no receipts.
 func (n *Node) startRefill(genesis *wire.Genesis) error {
-	isRefilled := false
+	markerFormat := 0
 	err := n.endpoint.Disk.Scan([]byte(refilledKey), func(_, value []byte) error {
-		isRefilled = true
-		return wire.DecodeDiskRecord(value, &wire.Acknowledgement{})
+		err := wire.DecodeDiskRecord(value, &wire.Acknowledgement{})
+		if err == nil {
+			markerFormat = int(value[0])
+		}
+		return err
 	})
-	switch {
+	n.hasNewDisk = markerFormat == 0 && !n.hasFirstDisk(genesis)
+	switch isFormat1Cluster := genesis.FirstVersion == 0; {
 	case err != nil:
 		return err
-	case isRefilled:
-	case n.hasFirstDisk(genesis):
+	case markerFormat >= firstReceiptFormat:
+	case markerFormat == 0 && !n.hasNewDisk && !isFormat1Cluster:
 		n.markRefilled()
 	default:
-		n.hasNewDisk = true
 		for offset := range n.directory.GetShardCount() {
 			n.maintainer.RefillShard(wire.ShardID(offset + 1))
+		}
+		// Each shard now has its own flag on the disk, so a restart repeats only the unfinished shards.
+		if !n.hasNewDisk {
+			n.markRefilled()
 		}
 	}
 	n.maintainer.OnRefilled = n.markRefilled

@@ -29,6 +29,8 @@ type refill struct {
 	nextRound   []keyRange
 	// idleRoundCount counts the rounds that have ended since a batch was last completed.
 	idleRoundCount int
+	// earlyRanges were refilled before finishVerification of their shard.
+	earlyRanges []keyRange
 }
 
 // keyRange has no upper bound if end is empty.
@@ -42,19 +44,22 @@ func (m *Maintainer) IsRefillStalled() bool { return m.refill.idleRoundCount >= 
 
 // RefillShard restores every copy that a reference of shard expects on this node.
 func (m *Maintainer) RefillShard(shard wire.ShardID) {
-	r := &m.refill
-	if len(r.rangeCounts) == 0 {
-		m.endpoint.Logger.Warn("the data directory is new or an old image: the node refills its copies from its peers")
-		*r = refill{rangeCounts: map[wire.ShardID]int{}}
-		m.endpoint.Clock.RunAfter(refillDelay, m.runRefillRound)
-	}
-	if r.rangeCounts[shard] == 0 {
-		m.objects.SetNeedsRefill(shard, true)
-		r.addRange(keyRange{shard: shard})
+	if m.refill.rangeCounts[shard] == 0 {
+		m.queueRange(keyRange{shard: shard})
 	}
 }
 
-func (r *refill) addRange(keys keyRange) {
+// queueRange adds keys to the next round, and starts the rounds if none is running.
+func (m *Maintainer) queueRange(keys keyRange) {
+	r := &m.refill
+	if len(r.rangeCounts) == 0 {
+		m.endpoint.Logger.Warn("the data directory is new, upgraded or an old image: the node checks its copies, and refills them from its peers")
+		r.rangeCounts, r.idleRoundCount = map[wire.ShardID]int{}, 0
+		m.endpoint.Clock.RunAfter(refillDelay, m.runRefillRound)
+	}
+	if r.rangeCounts[keys.shard] == 0 {
+		m.objects.SetNeedsRefill(keys.shard, true)
+	}
 	r.rangeCounts[keys.shard]++
 	r.nextRound = append(r.nextRound, keys)
 }
@@ -64,7 +69,7 @@ func (m *Maintainer) runRefillRound() {
 	r.nextRound = nil
 	rpc.RunParallel(len(ranges), refillRangeParallelism, func(index int, done func(error)) {
 		shard := ranges[index].shard
-		m.refillRange(ranges[index], func() {
+		m.refillRange(ranges[index], func() { r.idleRoundCount = 0 }, func() {
 			if r.rangeCounts[shard]--; r.rangeCounts[shard] == 0 {
 				delete(r.rangeCounts, shard)
 				m.objects.SetNeedsRefill(shard, false)
@@ -83,28 +88,31 @@ func (m *Maintainer) runRefillRound() {
 }
 
 // refillRange leaves the parts of keys that fail to the next round.
-func (m *Maintainer) refillRange(keys keyRange, done func()) {
+func (m *Maintainer) refillRange(keys keyRange, onProgress, done func()) {
 	m.getInventory(keys.shard, keys.start, refillBatchSize, func(inventory *wire.InventoryReply) {
 		if inventory == nil {
-			m.refill.addRange(keys)
+			m.queueRange(keys)
 			done()
 			return
 		}
 		m.objects.VerifySequence(keys.shard, inventory.Sequence)
+		batch, isLast := keys, inventory.End == "" || keys.end != "" && inventory.End >= keys.end
+		if !isLast {
+			batch.end, keys.start = inventory.End, inventory.End
+		}
+		if !m.objects.IsVerificationFinished(keys.shard) {
+			m.refill.earlyRanges = append(m.refill.earlyRanges, batch)
+		}
 		m.restoreInventory(keys.shard, inventory, func(isComplete bool) {
-			batch, isLast := keys, inventory.End == "" || keys.end != "" && inventory.End >= keys.end
-			if !isLast {
-				batch.end, keys.start = inventory.End, inventory.End
-			}
 			if isComplete {
-				m.refill.idleRoundCount = 0
+				onProgress()
 			} else {
-				m.refill.addRange(batch)
+				m.queueRange(batch)
 			}
 			if isLast {
 				done()
 			} else {
-				m.endpoint.Clock.RunAfter(refillBatchInterval, func() { m.refillRange(keys, done) })
+				m.endpoint.Clock.RunAfter(refillBatchInterval, func() { m.refillRange(keys, onProgress, done) })
 			}
 		})
 	})

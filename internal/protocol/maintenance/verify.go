@@ -23,10 +23,31 @@ const (
 // StartVerification compares this node's disk with its receipt in every shard, now and again after
 // reverifyDelay, and refills the shards in which the disk is behind.
 func (m *Maintainer) StartVerification() {
-	m.verifyShards(m.listDataShards(), func() {
+	m.verifyShards(m.listDataShards(), func(wire.ShardID) {}, func() {
 		jitter := m.endpoint.DrawDuration(time.Duration(len(m.directory.Catalog.Roster.Nodes)) * reverifyJitterPerNode)
-		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), func() {}) })
+		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), m.finishVerification, func() {}) })
 	})
+}
+
+// finishVerification repeats the refill of the key ranges that a rewrite may have changed after their refill. The
+// receipts of that rewrite may be below the committed one, so they reveal nothing.
+func (m *Maintainer) finishVerification(shard wire.ShardID) {
+	m.objects.FinishVerification(shard)
+	m.repeatEarlyRanges(shard)
+}
+
+func (m *Maintainer) repeatEarlyRanges(shard wire.ShardID) {
+	r := &m.refill
+	index := slices.IndexFunc(r.earlyRanges, func(keys keyRange) bool { return keys.shard == shard })
+	if index < 0 {
+		if m.objects.NeedsRefill(shard) {
+			m.RefillShard(shard)
+		}
+		return
+	}
+	keys := r.earlyRanges[index]
+	r.earlyRanges = slices.Delete(r.earlyRanges, index, index+1)
+	m.refillRange(keys, func() {}, func() { m.repeatEarlyRanges(shard) })
 }
 
 // listDataShards returns the shards in random order, so that nodes that start together ask different groups.
@@ -37,12 +58,14 @@ func (m *Maintainer) listDataShards() (shards []wire.ShardID) {
 	return shards
 }
 
-// verifyShards calls done once each of shards has answered.
-func (m *Maintainer) verifyShards(shards []wire.ShardID, done func()) {
+// verifyShards calls onVerified for each of shards when it has answered, and then done.
+func (m *Maintainer) verifyShards(shards []wire.ShardID, onVerified func(wire.ShardID), done func()) {
 	var failed []wire.ShardID
 	rpc.RunParallel(len(shards), verifyParallelism, func(index int, done func(error)) {
 		m.verifyShard(shards[index], func(isAnswered bool) {
-			if !isAnswered {
+			if isAnswered {
+				onVerified(shards[index])
+			} else {
 				failed = append(failed, shards[index])
 			}
 			done(nil)
@@ -51,7 +74,7 @@ func (m *Maintainer) verifyShards(shards []wire.ShardID, done func()) {
 		if len(failed) == 0 {
 			done()
 		} else {
-			m.endpoint.Clock.RunAfter(verifyRetryDelay, func() { m.verifyShards(failed, done) })
+			m.endpoint.Clock.RunAfter(verifyRetryDelay, func() { m.verifyShards(failed, onVerified, done) })
 		}
 	})
 }

@@ -15,6 +15,10 @@ const (
 	holderStateDiskPrefix = "holder/"
 	// maxWaitingPuts bounds the copies that wait in memory for the verification of their shard.
 	maxWaitingPuts = 16
+	// finalSequenceStep exceeds the copies of one shard that a process syncs before FinishVerification.
+	finalSequenceStep = 1 << 16
+	// replacementSequenceGap exceeds the uncommitted receipts of a disk that was replaced, and may return later.
+	replacementSequenceGap = finalSequenceStep << 10
 )
 
 // shardState detects an old disk without reading the index.
@@ -22,10 +26,14 @@ const (
 // A holder numbers the copies that it syncs for a shard, and stores the number in the same write. The sender
 // commits that receipt in the shard, at the latest with the reference. A disk holds a prefix of its writes, so it
 // has every listed copy if its number is not below the committed one. A process syncs no copy before it has
-// compared the two, because new receipts would hide the difference.
+// compared the two, because new receipts would hide the difference. A receipt of the previous process may still
+// commit after that, so the number advances by 1 until FinishVerification, and by finalSequenceStep from then on.
 type shardState struct {
 	wire.HolderState
-	isVerified  bool
+	isVerified   bool
+	sequenceStep uint64
+	// pendingGap is added once, to the next receipt.
+	pendingGap  uint64
 	waitingPuts []func()
 	// uncommitted has the newest receipt that this node has received from each holder, sorted by node.
 	uncommitted []wire.Receipt
@@ -35,7 +43,7 @@ type shardState struct {
 func (s *Store) LoadHolderStates() error {
 	s.shards = make([]shardState, s.directory.GetShardCount()+1)
 	for shard := range s.shards {
-		s.shards[shard].Shard = wire.ShardID(shard)
+		s.shards[shard].Shard, s.shards[shard].sequenceStep = wire.ShardID(shard), 1
 	}
 	s.shards[wire.SystemShard].isVerified = true
 	return s.endpoint.Disk.Scan([]byte(holderStateDiskPrefix), func(key, value []byte) error {
@@ -71,14 +79,28 @@ func (s *Store) SetNeedsRefill(shard wire.ShardID, needsRefill bool) {
 // VerifySequence compares the disk with the sequence of this node's newest committed receipt in shard.
 func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) {
 	state := &s.shards[shard]
-	if state.isVerified = true; committed > state.Sequence {
+	if committed > state.Sequence {
 		state.Sequence = committed
 		s.SetNeedsRefill(shard, true)
 	}
+	if state.NeedsRefill && !state.isVerified {
+		state.pendingGap = replacementSequenceGap
+	}
+	state.isVerified = true
 	for _, resume := range state.waitingPuts {
 		resume()
 	}
 	s.DropWaitingPuts(shard)
+}
+
+// FinishVerification follows the VerifySequence that has seen every receipt of earlier processes.
+func (s *Store) FinishVerification(shard wire.ShardID) {
+	s.shards[shard].sequenceStep = finalSequenceStep
+}
+
+// IsVerificationFinished reports whether this process has called FinishVerification for shard.
+func (s *Store) IsVerificationFinished(shard wire.ShardID) bool {
+	return s.shards[shard].sequenceStep == finalSequenceStep
 }
 
 // DropWaitingPuts frees the copies that wait for the verification of shard.
@@ -98,7 +120,7 @@ func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
 			s.OnUnverifiedPut(request.Object.Shard)
 		}
 	default:
-		state.Sequence++
+		state.Sequence, state.pendingGap = state.Sequence+state.pendingGap+state.sequenceStep, 0
 		reply := &wire.PutReply{Sequence: state.Sequence}
 		var mutations []env.Mutation
 		request.VisitObjects(func(object wire.ObjectID, data []byte) {

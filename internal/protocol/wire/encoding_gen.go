@@ -323,49 +323,60 @@ func (z *BarrierRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
-	if zb0006 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-		return
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied", "Position")
-		return
-	}
-	for zb0007 > 0 {
-		z.Applied.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0006 > 0 {
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Applied", "Position", "Term")
+			err = msgp.WrapError(err, "Applied", "Position")
 			return
 		}
-		if zb0007--; zb0007 == 0 {
+		for zb0007 > 0 {
+			z.Applied.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Position", "Term")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			z.Applied.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Position", "Index")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0006--; zb0006 == 0 {
 			break
 		}
-		z.Applied.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied", "Position", "Index")
-			return
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Applied", "Digest")
+				return
+			}
+			z.Applied.Digest = StateDigest(zb0008)
 		}
-		if zb0007--; zb0007 == 0 {
+		if zb0006--; zb0006 == 0 {
 			break
 		}
-		for ; zb0007 > 0; zb0007-- {
+		for ; zb0006 > 0; zb0006-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
 			}
 		}
-	}
-	{
-		var zb0008 uint64
-		zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied", "Digest")
-			return
-		}
-		z.Applied.Digest = StateDigest(zb0008)
 	}
 	o = bts
 	return
@@ -647,49 +658,60 @@ func (z *Checkpoint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Position")
-		return
-	}
-	for zb0002 > 0 {
-		z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Position", "Term")
+			err = msgp.WrapError(err, "Position")
 			return
 		}
-		if zb0002--; zb0002 == 0 {
+		for zb0002 > 0 {
+			z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position", "Index")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position", "Index")
-			return
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Digest")
+				return
+			}
+			z.Digest = StateDigest(zb0003)
 		}
-		if zb0002--; zb0002 == 0 {
+		if zb0001--; zb0001 == 0 {
 			break
 		}
-		for ; zb0002 > 0; zb0002-- {
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
 			}
 		}
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Digest")
-			return
-		}
-		z.Digest = StateDigest(zb0003)
 	}
 	o = bts
 	return
@@ -1906,14 +1928,19 @@ func (z *Descriptor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedNodes)))
 	for za0001 := range z.AwaitedNodes {
 		o = msgp.AppendUint16(o, uint16(z.AwaitedNodes[za0001]))
 	}
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o = msgp.AppendBool(o, z.HasState)
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	return
 }
 
@@ -1925,8 +1952,8 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -1965,21 +1992,26 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasState")
 		return
 	}
+	bts, err = z.Applied.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Diagnosis) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + z.Applied.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DiagnosisRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -1990,6 +2022,11 @@ func (z *DiagnosisRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint16(o, uint16(z.WaivedNodes[za0001]))
 	}
 	o = msgp.AppendBytes(o, (z.TokenHash)[:])
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	return
 }
 
@@ -2001,8 +2038,8 @@ func (z *DiagnosisRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -2037,13 +2074,18 @@ func (z *DiagnosisRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "TokenHash")
 		return
 	}
+	bts, err = z.Applied.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DiagnosisRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.WaivedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize + (len(z.WaivedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Applied.Msgsize()
 	return
 }
 
@@ -3203,12 +3245,17 @@ func (z GroupID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z HardState) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *HardState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Vote)
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	return
 }
 
@@ -3237,6 +3284,14 @@ func (z *HardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Applied.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3250,8 +3305,8 @@ func (z *HardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z HardState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z *HardState) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize()
 	return
 }
 

@@ -1,0 +1,88 @@
+package sim_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+// verificationTimeout covers the second comparison of a process's receipts, and the refill that it starts.
+const verificationTimeout = 45 * time.Second
+
+// holdWrite stores the copies of a new value of key 0, and returns its command, which is not proposed.
+func (f *fixture) holdWrite(via wire.NodeID) (*sim.Write, wire.Command) {
+	write, proposals := f.NewPut(0, objectSize), f.holdProposals(via)
+	f.startAttempt(via, write)
+	command := f.waitForCommand(proposals)
+	f.Restart(via)
+	f.removeRules(proposals)
+	return write, command
+}
+
+// The disk is one that format version 1 has used, or one from before the node's first start.
+func TestOldDiskThatLacksCopiesOfFormat1IsRefilled(t *testing.T) {
+	for _, wasStarted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("wasStarted=%t", wasStarted), func(t *testing.T) {
+			f := startFixture(t, newCopiesConfig(10))
+			f.Genesis.FirstVersion = 0
+			node := f.getNonMembers()[0]
+			write, command := f.holdWrite(f.getNonMembers()[1])
+			command.Receipts = nil
+			f.require(f.propose(command) == wire.StatusApplied, "the write was not applied")
+			f.RestoreDiskImage(node, sim.DiskImage{Image: simenv.NewEmptyImage(f.Genesis.Nodes[node].PublicKeys[0].GetInitialDiskID())})
+			if wasStarted {
+				marker := wire.AppendValue([]byte{1}, &wire.Acknowledgement{})
+				marker = binary.BigEndian.AppendUint32(marker, crc32.Checksum(marker, crc32.MakeTable(crc32.Castagnoli)))
+				f.GetMachine(node).Disk.ApplyDurably([]env.Mutation{{Key: []byte("refilled"), Value: marker}})
+			}
+			f.Restart(node)
+			f.RunFor(time.Second)
+			f.Restart(node)
+			f.pollUntil("the refill", func() bool { return !f.getReport(node).IsRefilling })
+			f.requireListedCopies([]*sim.Write{write}, 10)
+		})
+	}
+}
+
+// A reference commits after its holder has restarted from an old image, refilled, and issued new receipts.
+func TestCopyOfALateReferenceIsRefilled(t *testing.T) {
+	for _, hasCommittedReceipt := range []bool{false, true} {
+		t.Run(fmt.Sprintf("hasCommittedReceipt=%t", hasCommittedReceipt), func(t *testing.T) {
+			f := startFixture(t, newCopiesConfig(10))
+			f.RunFor(verificationTimeout)
+			rollBackDisk := f.saveDisks(f.getNonMembers()[0])
+			write, command := f.holdWrite(f.getNonMembers()[1])
+			if hasCommittedReceipt {
+				f.save(f.NewPut(1, objectSize))
+			}
+			rollBackDisk()
+			f.RunFor(10 * time.Second)
+			later := f.save(f.NewPut(1, objectSize))
+			f.require(f.propose(command) == wire.StatusApplied, "the write was not applied")
+			f.RunFor(verificationTimeout)
+			f.requireListedCopies([]*sim.Write{write, later}, 10)
+		})
+	}
+}
+
+// The first disk has an uncommitted receipt, and returns after an empty disk has taken a copy in its place.
+func TestDiskThatReturnsAfterItsReplacementIsRefilled(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(10))
+	f.RunFor(verificationTimeout)
+	node := f.getNonMembers()[0]
+	f.holdWrite(f.getNonMembers()[1])
+	restoreFirstDisk := f.saveDisks(node)
+	f.restartWithEmptyDisks(node)
+	f.RunFor(10 * time.Second)
+	writes := f.putKeys(1, objectSize)
+	restoreFirstDisk()
+	f.pollUntil("the refill", func() bool { return !f.getReport(node).IsRefilling })
+	f.requireListedCopies(writes, 10)
+}
