@@ -16,6 +16,9 @@ const (
 	refillBatchSize        = 32
 	refillBatchInterval    = 32 * time.Millisecond
 	refillParallelism      = 8
+	// Each restored copy waits for a sync, so up to maxRestoreParallelism small ones share it.
+	maxRestoreParallelism = 64
+	maxRestoreBytes       = 256 << 10
 	// Each round without progress adds refillRetryDelay before the next, up to stalledRoundCount times.
 	refillRetryDelay  = time.Second
 	stalledRoundCount = 3
@@ -118,6 +121,16 @@ func (m *Maintainer) refillRange(keys keyRange, onProgress, done func()) {
 	})
 }
 
+func getRestoreParallelism(references []*wire.Reference) int {
+	totalSize := 1
+	for _, reference := range references {
+		if totalSize += int(reference.Size); reference.Size > maxRestoreBytes/refillParallelism {
+			return refillParallelism
+		}
+	}
+	return max(refillParallelism, min(maxRestoreParallelism, maxRestoreBytes*len(references)/totalSize))
+}
+
 // restoreInventory restores this node's copies of the pages of inventory, and of the values in their key range.
 func (m *Maintainer) restoreInventory(shard wire.ShardID, inventory *wire.InventoryReply, done func(isComplete bool)) {
 	var held []*wire.Reference
@@ -143,7 +156,7 @@ func (m *Maintainer) restoreInventory(shard wire.ShardID, inventory *wire.Invent
 		})
 	}, func(error) {
 		held = slices.DeleteFunc(held, func(reference *wire.Reference) bool { return reference == nil })
-		rpc.RunParallel(len(held), refillParallelism, func(index int, done func(error)) {
+		rpc.RunParallel(len(held), getRestoreParallelism(held), func(index int, done func(error)) {
 			m.objects.RestoreCopy(m.newOperation(shard), held[index], func(isRestored bool) {
 				isComplete = isComplete && isRestored
 				done(nil)
