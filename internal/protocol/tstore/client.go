@@ -17,7 +17,8 @@ const (
 	// relayRoundCount is the number of relays that a read tries before it goes to a member.
 	relayRoundCount = 2
 	// minReadHedgeDelay lets a member wait for a barrier and hedge once itself, before its caller hedges.
-	minReadHedgeDelay = 30 * time.Millisecond
+	minReadHedgeDelay     = 30 * time.Millisecond
+	minProposalHedgeDelay = 120 * time.Millisecond
 	// slowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
 	slowCallDelay = 150 * time.Millisecond
 )
@@ -54,7 +55,7 @@ func NewClient(store *Store) *Client {
 		store:       store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]shardBreakers, store.directory.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: minReadHedgeDelay, Maximum: 600 * time.Millisecond, DeviationCount: 4},
-		proposalLatency: hedging.Latency{Minimum: 120 * time.Millisecond, Maximum: 500 * time.Millisecond, DeviationCount: 4},
+		proposalLatency: hedging.Latency{Maximum: 500 * time.Millisecond, DeviationCount: 4},
 	}
 }
 
@@ -212,6 +213,7 @@ func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
 // After ErrUnavailable the command may still commit, at any later time.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
+	c.proposalLatency.Minimum = minProposalHedgeDelay + getMaxLinger(c.directory.Catalog.Roster.GroupSize)
 	receipts, onCommitted := c.GetReceipts(shard)
 	command.Nonce, command.Receipts = c.endpoint.Random.Uint64()|1, slices.Concat(command.Receipts, receipts)
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}

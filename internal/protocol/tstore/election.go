@@ -127,15 +127,16 @@ func (g *group) recordCommitProgress() {
 	}
 }
 
-func (g *group) expectCommit() {
-	if g.election.stallAt == 0 {
-		g.election.stallAt = g.endpoint.Clock.Now() + g.getStallTimeout()
+// expectCommit starts the stall timeout after delay, unless it would end earlier anyway.
+func (g *group) expectCommit(delay time.Duration) {
+	if stallAt := g.endpoint.Clock.Now() + delay + g.getStallTimeout(); g.election.stallAt == 0 || stallAt < g.election.stallAt {
+		g.election.stallAt = stallAt
 	}
 }
 
 func (g *group) watchUndecidedEntries() {
 	if g.log.last.Index > g.raft.commit {
-		g.expectCommit()
+		g.expectCommit(getMaxLinger(len(g.nodes)))
 	}
 }
 
@@ -153,7 +154,7 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 	// Each term's leader gets one whole timeout to commit, counted from the first contact with it.
 	if wasLeader || g.raft.leaderID != raft.None && g.raft.term != g.election.contactTerm {
 		g.election.contactTerm, g.election.stallAt = g.raft.term, 0
-		g.expectCommit()
+		g.expectCommit(0)
 	}
 }
 
@@ -173,6 +174,6 @@ func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
 		g.proposeProgress()
 		return
 	}
-	g.expectCommit()
+	g.expectCommit(0)
 	g.scheduleTimer()
 }

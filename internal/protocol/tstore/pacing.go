@@ -14,10 +14,6 @@ const (
 	// maxCongestedBarrierInterval lets one barrier serve a slot.
 	maxCongestedBarrierInterval = SlotDuration * 3 / 2
 	maxRunningBarriers          = 6
-
-	appendIntervalPerPeer = 8 * time.Millisecond
-	// maxAppendInterval lets the next batch announce a commit, before a heartbeat would.
-	maxAppendInterval = activeHeartbeatInterval * 9 / 10
 )
 
 // paceBarriers sets the start of the barrier that the next reader joins.
@@ -40,8 +36,4 @@ func (g *group) paceBarriers() {
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
 	// the base comes from unequal distances.
 	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-2*roundTrip.GetBase()), maxCongestedBarrierInterval))
-}
-
-func (g *group) getAppendInterval() time.Duration {
-	return min(time.Duration(g.majority-2)*appendIntervalPerPeer, maxAppendInterval)
 }

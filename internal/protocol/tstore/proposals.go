@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -24,9 +25,12 @@ type proposalState struct {
 	seal *wire.Descriptor
 	// callers holds the newest attempt for each nonce. Earlier attempts come from the same race.
 	callers map[uint64]rpc.Caller
-	// nextAppendAt is the earliest time of the next batch. hasTimer is set while a timer waits for it.
-	nextAppendAt time.Duration
-	hasTimer     bool
+	// nextAppendAt is the earliest time of the next batch. getAppendTime returns the actual one.
+	nextAppendAt   time.Duration
+	lingerUntil    time.Duration
+	hasUrgentEntry bool
+	mergedCount    int
+	timer          env.Timer
 }
 
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
@@ -57,12 +61,17 @@ func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
 		}
 	}
 	g.proposals.queue = append(g.proposals.queue, &pb.Entry{Data: wire.EncodeCommand(command)})
+	g.proposals.mergedCount += len(command.Merged)
+	g.extendLinger(command.Write != nil || command.Settlement != nil)
 	g.scheduleReady()
 }
 
 // proposeProgress makes sure that an entry is on its way to be committed.
 func (g *group) proposeProgress() {
-	if g.raft.commit >= g.leader.lastIndex && len(g.proposals.queue) == 0 {
+	if len(g.proposals.queue) > 0 {
+		g.extendLinger(false)
+		g.scheduleReady()
+	} else if g.raft.commit >= g.leader.lastIndex {
 		g.queueProposal(&wire.Command{}, nil)
 	}
 }
@@ -73,16 +82,11 @@ func (g *group) flushProposals() {
 	case len(g.proposals.queue) == 0 && g.proposals.seal == nil || g.raft.leaderID == raft.None:
 	case !g.isLeader():
 		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &g.nodes[g.raft.leaderID-1]})
-	case now < g.proposals.nextAppendAt:
-		if !g.proposals.hasTimer {
-			g.proposals.hasTimer = true
-			g.endpoint.Clock.RunAfter(g.proposals.nextAppendAt-now, func() {
-				g.proposals.hasTimer = false
-				g.scheduleReady()
-			})
-		}
+	case now < g.getAppendTime():
+		g.scheduleAppend(g.getAppendTime())
 	case !g.log.isSyncing():
-		g.proposals.nextAppendAt = now + g.getAppendInterval()
+		g.proposals.nextAppendAt = now + getAppendInterval(len(g.nodes))
+		g.proposals.lingerUntil, g.proposals.hasUrgentEntry, g.proposals.mergedCount = g.proposals.nextAppendAt, false, 0
 		entries := g.proposals.queue
 		if g.proposals.seal != nil {
 			entries = append(entries, g.encodeSeal(g.proposals.seal, entries))

@@ -87,7 +87,7 @@ func (g *group) finishRecovery(highestTerm uint64, floor wire.Position) {
 		g.endpoint.Counters.Recoveries++
 		g.postponeRecovery()
 		g.election.idleTermCount = 0
-		g.expectCommit()
+		g.expectCommit(0)
 		g.holdCampaign()
 		g.scheduleTimer()
 	})
