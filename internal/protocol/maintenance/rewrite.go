@@ -82,6 +82,8 @@ type rewrite struct {
 	superseded  []*wire.Reference
 	swap        wire.Swap
 	parallelism int
+	// collector is the node that deletes superseded.
+	collector wire.NodeID
 	// token is set for an import.
 	token wire.TokenTag
 	// freesSpace reports that the records from recent are smaller than the values that they replace.
@@ -95,7 +97,7 @@ type rewrite struct {
 func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 	m.objects.LoadView(m.newOperation(view.Shard), view, func(records []wire.Record, replaced []*wire.Reference, err error) {
 		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{OldRevisionSum: index.SumRevisions(view.Pages), Version: view.Version}, parallelism: copyParallelism}
-		r.freesSpace = isSpaceFreed(view, replaced)
+		r.freesSpace, r.collector = isSpaceFreed(view, replaced), m.endpoint.Self
 		for _, record := range view.Records {
 			if index.GetFreshValueSize(&record) > 0 {
 				r.swap.FreshVersions = append(r.swap.FreshVersions, record.Version)
@@ -134,6 +136,10 @@ func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire
 
 func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteRequest) {
 	m.serveRewrite(caller, &request.View, &wire.Acknowledgement{}, func(r *rewrite, done func(error)) {
+		// The objects of a relocation share holders, while those of a flush share them only with other flushes.
+		if request.RelocateBefore == 0 {
+			r.collector = caller.Node
+		}
 		r.relocateValues(request.RelocateBefore, func(isComplete bool) {
 			r.commitPages(func(err error) {
 				switch {
@@ -200,7 +206,7 @@ func (r *rewrite) swapPages(done func(error)) {
 			case result.Status != wire.StatusApplied:
 				err = errSwapRejected
 			default:
-				m.objects.DeleteLater(shard, r.superseded...)
+				m.objects.DeleteThrough(r.collector, shard, r.superseded)
 			}
 			done(err)
 		})

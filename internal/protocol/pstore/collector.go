@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -14,6 +15,8 @@ const (
 	maxQueuedDeletions = 1 << 18
 	// deletionsPerNotice keeps a notice within one datagram.
 	deletionsPerNotice = 35
+	// A generation fills for one delay for each nodesPerFillDelay nodes, so that its notices stay large in any cluster.
+	nodesPerFillDelay = 256
 	// sweepEpochs is the number of epochs between two sweeps below the watermarks.
 	sweepEpochs = 5
 )
@@ -22,7 +25,7 @@ const (
 // or a watermark. Deletion of superseded objects is best-effort, and the watermark is the backstop.
 type collector struct {
 	delay time.Duration
-	// filling collects deletions by holder for one delay. They are sent over the course of a further one.
+	// filling collects deletions by holder. They are sent between one and two delays after it closes.
 	filling      map[wire.NodeID][]wire.Deletion
 	fillingCount int
 	// watermarks holds the watermark of each shard at the last sweep.
@@ -39,6 +42,22 @@ func (s *Store) DeleteLater(shard wire.ShardID, references ...*wire.Reference) {
 	}
 }
 
+// DeleteThrough has another node call DeleteLater. A node that deletes many objects has many for each notice. A node
+// whose disk is full deletes them itself, so that it stores the deletions.
+func (s *Store) DeleteThrough(node wire.NodeID, shard wire.ShardID, references []*wire.Reference) {
+	if node == s.endpoint.Self || s.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient {
+		s.DeleteLater(shard, references...)
+	} else {
+		s.endpoint.Notify(node, wire.ClassMaintenance, &wire.SupersededNotice{Shard: shard, Objects: references})
+	}
+}
+
+func (s *Store) handleSuperseded(_ rpc.Caller, notice *wire.SupersededNotice) {
+	if !slices.Contains(notice.Objects, nil) {
+		s.DeleteLater(notice.Shard, notice.Objects...)
+	}
+}
+
 func (s *Store) queueCopyDeletions(shard wire.ShardID, reference *wire.Reference) {
 	for _, holder := range reference.Holders.GetNodes() {
 		s.queueDeletion(holder, wire.Deletion{Object: getObjectID(shard, reference), Size: reference.Size})
@@ -49,7 +68,7 @@ func (s *Store) queueDeletion(holder wire.NodeID, deletion wire.Deletion) {
 	c := &s.collector
 	if c.filling == nil {
 		c.filling = map[wire.NodeID][]wire.Deletion{}
-		s.endpoint.Clock.RunAfter(c.delay, s.scheduleDeletions)
+		s.endpoint.Clock.RunAfter(c.delay*time.Duration(max(1, len(s.directory.Catalog.Roster.Order)/nodesPerFillDelay)), s.scheduleDeletions)
 	}
 	if c.fillingCount < maxQueuedDeletions {
 		c.filling[holder] = append(c.filling[holder], deletion)

@@ -61,6 +61,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	rpc.Handle(endpoint, s.handleGet)
 	rpc.Handle(endpoint, s.handleLookup)
 	rpc.Handle(endpoint, s.handleDelete)
+	rpc.Handle(endpoint, s.handleSuperseded)
 	rpc.Handle(endpoint, s.handleAddCopy)
 	rpc.Handle(endpoint, s.handleInspectPage)
 	s.scheduleSweep()

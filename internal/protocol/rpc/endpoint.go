@@ -143,6 +143,8 @@ func countOperations(body wire.Value) uint64 {
 		return uint64(max(1, len(batch.Entries)))
 	case *wire.PutRequest:
 		return uint64(1 + len(batch.Siblings))
+	case *wire.SupersededNotice:
+		return uint64(len(batch.Objects))
 	case *wire.DeleteNotice:
 		return uint64(len(batch.Objects))
 	}

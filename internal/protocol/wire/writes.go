@@ -1,7 +1,7 @@
 package wire
 
 //msgp:vartuple MergedWrite MergedResult Settlement
-//msgp:tuple RelayWriteRequest Sibling
+//msgp:tuple RelayWriteRequest Sibling SupersededNotice
 
 // MergedWrite is a write of the same key as Command.Write. Its record has no key and no inline value, so it can only be
 // overwritten by Command.Write, fail, or repeat a recorded result. Otherwise its status is StatusOutdated.
@@ -43,4 +43,10 @@ func (r *PutRequest) VisitObjects(visit func(object ObjectID, data []byte)) {
 	for _, sibling := range r.Siblings {
 		visit(ObjectID{Shard: r.Object.Shard, Epoch: r.Object.Epoch, Seed: sibling.Seed}, sibling.Data)
 	}
+}
+
+// SupersededNotice asks a node to delete objects that a committed swap has superseded.
+type SupersededNotice struct {
+	Shard   ShardID
+	Objects []*Reference
 }
