@@ -81,6 +81,13 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	resultCount := min(result.ShardWriteRate, result.MaxShardWriteRate) * index.DefaultResultRetention.Seconds()
 	result.StateTransferBytes = pageCount*inPiece.pageRow + recentSize/encoded.record*inPiece.record + resultCount*inPiece.writeResult
 	result.ShardStateBytes = pageCount*encoded.pageRow + recentSize + resultCount*encoded.writeResult
+	// A fresh value reaches every member, and a flush makes its copies. The model assumes that none is overwritten before.
+	loggedValueSize, writtenCopySize, settledCopySize := 0.0, copyCount*encoded.valueObject, 0.0
+	if sizes.GroupSize >= index.DefaultLargeGroupSize && encoded.valueObject > 0 && input.ValueSize <= index.DefaultFreshValueSize {
+		loggedValueSize, writtenCopySize, settledCopySize = float64(input.ValueSize), 0, writtenCopySize
+		result.StateTransferBytes += index.DefaultFreshBudget
+		result.ShardStateBytes += index.DefaultFreshBudget
+	}
 	dataSize := float64(input.KeyCount) * (encoded.record + encoded.valueObject)
 	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.StateTransferBytes
 	result.DiskBytes = result.TotalDiskBytes / nodeCount
@@ -89,12 +96,13 @@ func calculateResources(input Input, sizes Sizes) Resources {
 	readSize := encoded.valueObject + float64(input.ValueSize+3*input.KeySize) + encoded.record + (3+barrierMessagesPerRead)*messageOverhead
 	result.ReadBytesPerSecond = input.ReadRate * readSize / nodeCount
 	result.ClientOutputBytesPerSecond = input.ReadRate * float64(input.ValueSize) / nodeCount
-	writeSize := float64(input.ValueSize) + copyCount*encoded.valueObject + groupSize*(encoded.record+messageOverhead)
+	writeSize := float64(input.ValueSize) + writtenCopySize + groupSize*(loggedValueSize+encoded.record+messageOverhead)
 	result.WriteBytesPerSecond = input.WriteRate * writeSize / nodeCount
 
 	// A page that is flushed at k records holds (k-1)/2 of them on average. See journal/maintenance-bytes.md.
 	recordsPerFlush := 2*recentSize/encoded.record/pageCount + 1
 	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*pageFillShare*index.DefaultPageSize + groupSize*encoded.pageRow) / nodeCount
+	result.FlushBytesPerSecond += input.WriteRate * settledCopySize / nodeCount
 	result.RotationBytesPerSecond = result.GroupsPerNode * result.StateTransferBytes / input.EpochDuration.Seconds()
 	result.RelocationBytesPerSecond = dataSize * (copyCount + 1) / input.RelocationPeriod.Seconds() / nodeCount
 	result.MaintenanceBytesPerSecond = result.FlushBytesPerSecond + result.RotationBytesPerSecond + result.RelocationBytesPerSecond

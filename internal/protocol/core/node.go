@@ -55,7 +55,6 @@ const (
 	defaultDeletionDelay   = 5 * time.Second
 	stragglerTimeout       = 200 * time.Millisecond
 	defaultWatermarkWindow = 16
-	defaultLargeGroupSize  = 8
 )
 
 // Node is one process start of one node.
@@ -106,7 +105,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}
 	readServer := readserver.New(endpoint, shards, objects, store, groups, readserver.Config{ReadWeight: max(tuning.ReadWeight, 1)})
 	n.Coordinator = coordinator.New(endpoint, shards, objects, readServer, groups, coordinator.Config{
-		InlineValueSize: inlineValueSize, LargeGroupSize: cmp.Or(tuning.LargeGroupSize, defaultLargeGroupSize),
+		InlineValueSize: inlineValueSize, LargeGroupSize: cmp.Or(tuning.LargeGroupSize, index.DefaultLargeGroupSize),
 		FreshValueSize: cmp.Or(tuning.FreshValueSize, index.DefaultFreshValueSize),
 	})
 	n.maintainer = maintenance.New(endpoint, shards, objects, store, groups, maintenance.Config{

@@ -10,6 +10,8 @@ const (
 	DefaultPageSize = 16 << 10
 	// DefaultInlineValueSize is about the size of a reference, so an inline value never enlarges a record much.
 	DefaultInlineValueSize = 128
+	// DefaultLargeGroupSize is the least group size at which writes are merged and have fresh values.
+	DefaultLargeGroupSize = 8
 	// DefaultFreshValueSize is the largest value that a write stores in the log, and in recent.
 	DefaultFreshValueSize = 4 << 10
 	// DefaultFreshBudget is the size of the fresh values in recent above which the oldest move to the p-store.
