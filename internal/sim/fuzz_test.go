@@ -24,7 +24,7 @@ const (
 	// maxFuzzEventCount ends a run whose input has made the cluster very busy, as a tiny epoch does.
 	maxFuzzEventCount = 200_000
 	// messageKindCount is the number of message types of wire.FormatVersion.
-	messageKindCount = 50
+	messageKindCount = 52
 )
 
 func ignoreResult[Result any](Result, error) {}
@@ -36,7 +36,7 @@ func newFuzzCluster() *sim.Cluster {
 		Seed: 1, NodeCount: 5, ShardCount: 1,
 		Settings: wire.Settings{EpochDuration: 1500 * time.Millisecond, RelocationPeriod: 4 * time.Second},
 		Tuning: core.Tuning{
-			GroupSize: 3, CopyCount: 2, PageSize: 512, RecentBudget: 256, CompactionBytes: 1,
+			GroupSize: 3, CopyCount: 2, PageSize: 512, RecentBudget: 256, CompactionBytes: 1, LargeGroupSize: 1, FreshValueSize: 128,
 			DeletionDelay: 100 * time.Millisecond, WatermarkWindow: 1, ReadWeight: 200,
 		},
 	})

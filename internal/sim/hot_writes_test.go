@@ -61,7 +61,7 @@ func TestHotWrittenKeyStaysWithinLoadRatio(t *testing.T) {
 	for _, valueSize := range []int{1 << 10, 8 << 10} {
 		t.Run(fmt.Sprint(valueSize, " bytes"), func(t *testing.T) {
 			config := newConfig()
-			config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 256, 16, 37, 0
+			config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 256, 8, 37, 0
 			f := startFixture(t, config)
 			drawKey := func() history.KeyIndex { return history.KeyIndex(1 + f.Random.IntN(50_000)) }
 			f.scheduleWrites(writeRate, duration, func() *sim.Write { return f.NewPut(drawKey(), 1<<10) })

@@ -8155,6 +8155,94 @@ func (z Substitutes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SupersededNotice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Objects)))
+	for za0001 := range z.Objects {
+		if z.Objects[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Objects[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SupersededNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		z.Shard = ShardID(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Objects")
+		return
+	}
+	if cap(z.Objects) >= int(zb0003) {
+		z.Objects = (z.Objects)[:zb0003]
+	} else {
+		z.Objects = make([]*Reference, zb0003)
+	}
+	for za0001 := range z.Objects {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Objects[za0001] = nil
+		} else {
+			if z.Objects[za0001] == nil {
+				z.Objects[za0001] = new(Reference)
+			}
+			bts, err = z.Objects[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Objects", za0001)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SupersededNotice) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Objects {
+		if z.Objects[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Objects[za0001].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
