@@ -114,3 +114,4 @@ Nodes that drop their excess silently look like an attack. At 1.25 times the cap
 | `shiftkv-lab bench`, 3 nodes, three alternate runs on an idle machine | 78,500 to 93,100 reads a second, against 78,600 to 98,300 with the window. The generator uses about 10% more CPU time a read. |
 | 60 nodes with TLS, 6 blocked, 80 ms added by a TCP proxy, a new browser context for each read | All 200 reads in Chromium and 193 in Firefox were right within 0.6 s, with 1.36 and 1.98 attempts. |
 | 12 concurrent writes of 1 MiB at 100 ms | All saved in 17 of 18 runs. The other saved none, on an overloaded machine. With the nodes confined to two busy cores, 9 of 12 runs had failures, because the nodes timed out. |
+| `phones-blocked.yaml` at 64 nodes, on a machine that was short of CPU time | All 8 runs were invalid, and missed 17 to 93% of the reads, also before the attack. Slow answers cause hedges, whose handshakes slow everything further, up to the generator's limit of open files. The previous client, run at the same time as one of them, missed 93% too. |
