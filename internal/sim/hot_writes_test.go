@@ -63,6 +63,15 @@ func TestHotWrittenKeyStaysWithinLoadRatio(t *testing.T) {
 			config := newConfig()
 			config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 256, 8, 37, 0
 			f := startFixture(t, config)
+			// Every node polls a shard that has never rotated.
+			f.rotate(1)
+			hotCounts, _ := f.measurePeerRequests(func() {
+				f.waitForWrites(f.scheduleWrites(hotRate, duration, func() *sim.Write { return f.NewPut(0, valueSize) }))
+			})
+			maxRate := slices.Max(hotCounts) / duration.Seconds()
+			t.Logf("the hot key alone causes at most %.0f requests a second on a node", maxRate)
+			f.require(maxRate < hotRate/2, "a node received a request for at least half of the writes")
+
 			drawKey := func() history.KeyIndex { return history.KeyIndex(1 + f.Random.IntN(50_000)) }
 			f.scheduleWrites(writeRate, duration, func() *sim.Write { return f.NewPut(drawKey(), 1<<10) })
 			hot := f.scheduleWrites(hotRate, duration, func() *sim.Write {
