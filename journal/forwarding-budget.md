@@ -78,3 +78,6 @@ The third rule gained nothing, and was removed.
 | **Chosen:** also, a target must answer a ping first, and sources outlast a round | 2.0, 0.48 s | 2.0, 0.77 s | 2.0, 2.8 s |
 
 A large get pings too. At 100 ms, a value was fetched 4.5 times before, and at most once now, which takes one round trip longer.
+
+On a machine with saturated disks, an import of 2 GB of copies then wrote 20 GB and did not finish. Rounds now allow 500 ms for the sync, and grow. With syncs of 2 s, a
+simulated put sends 31 copies instead of 45. That import was not repeated.

@@ -85,3 +85,17 @@ func TestLargeValuesDoNotFillALink(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowDisksReceiveFewSpareCopiesOfALargeValue(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.Tuning.CopyCount = 70, 16
+	f := startFixture(t, config)
+	for _, node := range f.getNonMembers() {
+		f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: 2 * time.Second, Max: 2 * time.Second}
+	}
+	sentBefore := f.sumSentMebibytes(f.ListNodes()...)
+	f.save(f.NewPut(0, wire.MaxValueSize))
+	sentCopies := f.sumSentMebibytes(f.ListNodes()...) - sentBefore
+	t.Logf("the value was sent %.0f times", sentCopies)
+	f.require(sentCopies < 35, "expected at most one round of spares")
+}

@@ -20,6 +20,7 @@ const (
 	maxPushedSize    = 64 << 10
 	pushesPerRound   = 2
 	fetchesPerSource = 7
+	largeSyncTime    = 500 * time.Millisecond
 	pingRoundCount   = 3
 )
 
@@ -149,7 +150,8 @@ func (p *put) getTransferTime() time.Duration {
 		return getTransferTime(p.store.outbound.byteCount)
 	}
 	source := link{&p.store.endpoint.RoundTrip, min(fetchesPerSource, p.copyCount/pushesPerRound) * len(p.request.Data)}
-	return p.store.outbound.getDrainTime() + source.getDrainTime()
+	// A late target has answered its ping, so it is probably slow, and spares would add to the load.
+	return (p.store.outbound.getDrainTime() + source.getDrainTime() + largeSyncTime) * time.Duration(p.round+1)
 }
 
 // handleFetchCopy does not repeat its request, because the put replaces a target that is late.
