@@ -26,6 +26,7 @@ var (
 	scaleNodeCount      = flag.Int("scale-nodes", 0, "run TestScale with this many nodes")
 	scaleFullShardCount = flag.Int("scale-full-shards", 8, "the shards of TestScale whose state has its full size, at about 1 GB each")
 	scaleEpochDuration  = flag.Duration("scale-epoch", time.Minute, "the epoch of TestScale, which is idle for 3/4 of one at first")
+	scaleLossRate       = flag.Float64("scale-loss", 0, "the share of all datagrams that TestScale loses")
 	scalePhaseDuration  = flag.Duration("scale-phase", 3*time.Second, "the virtual duration of each phase of TestScale")
 )
 
@@ -57,7 +58,7 @@ func buildScaleRecords(t *testing.T, genesis *wire.Genesis) map[wire.NodeID][]en
 	layout, shardCount := core.NewInitialLayout(genesis, genesis.CreatedAt, slices.Collect(maps.Keys(records))), genesis.ShardCount
 	for offset := range shardCount {
 		keyCount, resultCount := 1000, 0
-		if offset == 0 {
+		if offset == 0 && *scaleFullShardCount > 0 {
 			keyCount, resultCount = keysPerShard, hottestResultCount
 		} else if offset < *scaleFullShardCount {
 			keyCount, resultCount = keysPerShard, resultsPerShard
@@ -232,7 +233,7 @@ func TestScale(t *testing.T) {
 		Settings:          wire.Settings{EpochDuration: *scaleEpochDuration, RelocationPeriod: 24 * time.Hour},
 		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation { return buildScaleRecords(t, genesis) },
 	})
-	f.MaxEventCount = math.MaxInt
+	f.MaxEventCount, f.Network.Conditions.LossRate = math.MaxInt, *scaleLossRate
 	nodes := f.ListNodes()
 	for _, node := range nodes {
 		f.GetMachine(node).Capacity = simenv.Capacity{CoreShare: 0.25, BytesPerSecond: 12_500_000}
