@@ -40,11 +40,11 @@ const (
 const firstScaleKey = 1_000_000_000
 
 // fillerContent fills the pages between the keys of the workload. An inline value is as large as a reference.
-type fillerContent struct{ count, stride int }
+type fillerContent struct{ count, stride, offset int }
 
 func (c fillerContent) GetCount() int { return c.count }
 func (c fillerContent) GetKey(position int) string {
-	return sim.GetKeyName(history.KeyIndex(firstScaleKey+position*c.stride)) + "/filler-of-a-typical-length"
+	return sim.GetKeyName(history.KeyIndex(firstScaleKey+position*c.stride+c.offset)) + "/filler-of-a-typical-length"
 }
 func (fillerContent) GetValueSize(int) int  { return 100 }
 func (c fillerContent) GetValue(int) []byte { return make([]byte, c.GetValueSize(0)) }
@@ -63,7 +63,7 @@ func buildScaleRecords(t *testing.T, genesis *wire.Genesis) map[wire.NodeID][]en
 		} else if offset < *scaleFullShardCount {
 			keyCount, resultCount = keysPerShard, resultsPerShard
 		}
-		content := fillerContent{keyCount, keysPerShard * shardCount / keyCount}
+		content := fillerContent{keyCount, keysPerShard * shardCount / keyCount, offset}
 		layout.EditState = func(snapshot *wire.State) {
 			snapshot.Results = drawResults(genesis, resultCount)
 			random := simenv.NewRandom(1, 1)

@@ -157,7 +157,7 @@ func (b *shardBuilder) appendPages(pages []wire.Page, start, end int) []wire.Pag
 		if start > 0 {
 			page.Start = index.GetShortestSeparator(b.content.GetKey(start-1), run[0].Key)
 		}
-		page.Object = *b.placeObject(page.Start)
+		page.Object = *b.placeObject(run[0].Key)
 		isPageNeeded := b.hasLocalMember || b.hasLocalNode(page.Object.Holders.GetNodes())
 		for offset, record := range run {
 			if record.Value != nil && (isPageNeeded || b.hasLocalNode(record.Value.Holders.GetNodes())) {

@@ -219,7 +219,8 @@ func (m *Maintainer) storePage(operation pstore.Operation, page *wire.Page, reco
 		done(nil)
 		return
 	}
-	m.objects.Put(operation, page.Start, index.EncodePage(records), func(reference *wire.Reference, err error) {
+	// A key names one page, whereas pages of different shards can have the same Start, and would share their roots.
+	m.objects.Put(operation, records[0].Key, index.EncodePage(records), func(reference *wire.Reference, err error) {
 		if err == nil {
 			page.Object, page.OldestEpoch, page.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
 			copies := m.getPageCopies(page, reference.Holders, records)
