@@ -53,17 +53,27 @@ type Loop struct {
 	afterBatchCallbacks []func()
 	timers              timerHeap
 	timerCount          uint64
-	runtimeTimer        *time.Timer
-	// armedDeadline is when runtimeTimer fires, or zero if it is stopped or has fired.
+	alarm               alarm
+	// armedDeadline is when alarm fires, or zero if it is stopped or has fired.
 	armedDeadline time.Duration
 }
 
-// New returns an idle loop.
+// New returns an idle loop whose timers use the Go runtime, and so follow testing/synctest.
 func New(hooks Hooks) *Loop {
 	// The offset keeps Now positive.
 	loop := &Loop{hooks: hooks, origin: time.Now().Add(-time.Second)}
 	loop.stateChanged.L = &loop.mutex
+	loop.alarm = newRuntimeAlarm(loop.handleAlarm)
 	return loop
+}
+
+// NewWithSystemTimer returns an idle loop with the cheapest timer of the operating system. The caller must Close it.
+func NewWithSystemTimer(hooks Hooks) (loop *Loop, err error) {
+	loop = New(hooks)
+	if loop.alarm, err = newSystemAlarm(loop.handleAlarm); err != nil {
+		return nil, err
+	}
+	return loop, nil
 }
 
 // Run runs task on the loop, after every task that was passed to an earlier call. It may return before task
@@ -92,16 +102,14 @@ func (l *Loop) RunAfterBatch(callback func()) {
 // after it returns. Code on the loop must not call it.
 func (l *Loop) Close() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.isClosed = true
 	l.queue, l.queuedBytes = nil, 0
 	l.stateChanged.Broadcast()
 	for l.hasOwner {
 		l.stateChanged.Wait()
 	}
-	if l.runtimeTimer != nil {
-		l.runtimeTimer.Stop()
-	}
+	l.mutex.Unlock()
+	l.alarm.close()
 }
 
 // runBatchesAndUnlock returns once the queue is empty or another goroutine is responsible for it.
@@ -169,5 +177,5 @@ func (l *Loop) finishBatch() {
 	if l.hooks.EndBatch != nil {
 		l.hooks.EndBatch()
 	}
-	l.armRuntimeTimer()
+	l.updateAlarm()
 }

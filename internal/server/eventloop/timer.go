@@ -45,9 +45,9 @@ func (l *Loop) runDueTimers() {
 	}
 }
 
-// armRuntimeTimer makes the runtime timer follow the earliest deadline, in both directions, so that a
+// updateAlarm makes the alarm follow the earliest deadline, in both directions, so that a
 // stopped timer starts no batch.
-func (l *Loop) armRuntimeTimer() {
+func (l *Loop) updateAlarm() {
 	var deadline time.Duration
 	if len(l.timers) > 0 {
 		deadline = l.timers[0].deadline
@@ -56,16 +56,14 @@ func (l *Loop) armRuntimeTimer() {
 		return
 	}
 	l.armedDeadline = deadline
-	switch {
-	case deadline == 0:
-		l.runtimeTimer.Stop()
-	case l.runtimeTimer == nil:
-		markFired := func() { l.armedDeadline = 0 }
-		l.runtimeTimer = time.AfterFunc(deadline-l.Now(), func() { l.Run(markFired) })
-	default:
-		l.runtimeTimer.Reset(deadline - l.Now())
+	if deadline == 0 {
+		l.alarm.disarm()
+	} else {
+		l.alarm.arm(deadline - l.Now())
 	}
 }
+
+func (l *Loop) handleAlarm() { l.Run(func() { l.armedDeadline = 0 }) }
 
 type timer struct {
 	timers   *timerHeap

@@ -59,7 +59,9 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	limitRuntimeMemory(divided.memoryLimit)
 	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
-	n.loop = eventloop.New(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch})
+	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch}); err != nil {
+		return nil, err
+	}
 	if err := n.startComponents(configuration, loaded); err != nil {
 		if closeErr := n.closeComponents(); closeErr != nil && !errors.Is(err, closeErr) {
 			err = errors.Join(err, closeErr)
@@ -225,6 +227,7 @@ func (n *Node) Wait(ctx context.Context) error {
 // closeComponents closes what Start has opened, other than the HTTP listeners.
 func (n *Node) closeComponents() error {
 	if n.store == nil {
+		n.loop.Close()
 		return nil
 	}
 	loopClosed := make(chan struct{})

@@ -140,10 +140,15 @@ func (s *datagramSocket) readBatches(handle func([]addressedDatagram)) error {
 			if count < receiveBatchSize {
 				return false
 			}
+			wakeSystemMonitor()
 		}
 		return true
 	})
 }
+
+// wakeSystemMonitor makes a system call that is not raw. The runtime's sysmon thread would otherwise sleep until
+// the next Go timer, and only sysmon preempts a goroutine that a flood keeps busy, or polls the other sockets.
+func wakeSystemMonitor() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 // openUnresponsiveConnection binds a second socket to the same address. The first one gets SO_REUSEPORT only now, so
 // that its own bind has failed if the port was taken.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package eventloop
+
+func newSystemAlarm(onExpiry func()) (alarm, error) { return newRuntimeAlarm(onExpiry), nil }
