@@ -14,6 +14,7 @@ test that fails when the fix is removed.
 | An old disk that lacked only copies of format version 1 passed as complete | They have no receipts. | The first start on such a directory refills every shard. |
 | A reference that committed after its holder's rollback listed a missing copy | The receipts of the new process hid the late one, or the refill had passed its key. | Receipts advance by 1 until the second comparison, and by 65,536 after it. That comparison repeats the ranges refilled before it. |
 | A disk that returned after a temporary replacement passed as complete | Its uncommitted receipts covered those of the replacement. | The first receipt of a refilling process skips 2^26. |
+| A refill of 20,000 values did not end within 60 s | Each fetch asked the refilling node first, so it became a retry, which the repeat budget limits. | It asks only the other holders. In 1.5 virtual seconds it restores all 2,000 values, instead of 338 copies. |
 
 For late references, a second receipt for each node in the state would double that part of every transfer, and a notice to each holder
 after a slow commit would double a relocation's messages. Neither was built. The larger step adds 2 to 4 bytes to an encoded receipt.

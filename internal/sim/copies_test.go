@@ -249,3 +249,15 @@ func TestSubstitutesOutliveAllFirstHoldersAndRejectAnOlderFlush(t *testing.T) {
 	f.requireListedCopies(writes, 2, oldNodes...)
 	f.requireValues(writes)
 }
+
+// The budget holds 200 repeats, and a refill starts after 5 s.
+func TestRefillIsNotLimitedByTheRepeatBudget(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(10))
+	node := f.getNonMembers()[0]
+	rollBackDisk := f.saveDisks(node)
+	f.putKeys(2000, objectSize)
+	rollBackDisk()
+	f.RunFor(6500 * time.Millisecond)
+	copyCount := len(f.SaveDiskImage(node).ListKeys(sim.ObjectKeyPrefix))
+	f.require(!f.getReport(node).IsRefilling && copyCount >= 2000, "node %d has %d copies, expected a complete refill", node, copyCount)
+}

@@ -154,7 +154,10 @@ func (s *Store) RestoreCopy(operation Operation, reference *wire.Reference, done
 			done(true)
 			return
 		}
-		s.Get(operation, reference, func(data []byte, err error) {
+		// Asking this node first would make every fetch a retry, which the repeat budget limits.
+		remote := *reference
+		remote.Holders = wire.NewHolders(slices.DeleteFunc(reference.Holders.GetNodes(), func(holder wire.NodeID) bool { return holder == s.endpoint.Self }))
+		s.Get(operation, &remote, func(data []byte, err error) {
 			if err != nil || s.endpoint.Disk.IsOverloaded() {
 				done(false)
 			} else {
