@@ -104,7 +104,5 @@ forge answers, and could decrypt recorded TLS 1.2 sessions. Ticket keys therefor
 
 ## Open
 
-- 200 connections that reset streams, right after two other HTTP/2 floods, took a node to 287 and 293 MiB. Alone they took 53. I did not find the cause.
 - While 6,000 addresses opened connections with zero windows, about half of another address's handshakes were refused. It sent 100 a second, which made it the heaviest client.
 - The pacer sees only its own process. Where nodes share a core, the coordinator's admission must limit the rest.
-- The queues of the peer transport and of storage have fixed limits, which do not follow `memory_limit`.
