@@ -6,16 +6,21 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func TestOutboundQueuesFollowTheMemoryLimit(t *testing.T) {
+// startLimitedNode returns node 1, and six peers from createPeer.
+func startLimitedNode(t *testing.T, memoryLimit int64, createPeer func(testing.TB, Config) *testNode) (limited *testNode, peers []*testNode) {
 	config := newTestConfig(t, 1)
-	config.MemoryLimit = 16 << 20
-	sender := startNode(t, config)
-	nodes := []*testNode{sender}
+	config.MemoryLimit = memoryLimit
+	nodes := []*testNode{startNode(t, config)}
 	for id := range wire.NodeID(6) {
-		nodes = append(nodes, listenNode(t, newTestConfig(t, id+2)))
+		nodes = append(nodes, createPeer(t, newTestConfig(t, id+2)))
 	}
 	connectNodes(nodes...)
-	for _, unresponsive := range nodes[1:] {
+	return nodes[0], nodes[1:]
+}
+
+func TestOutboundQueuesFollowTheMemoryLimit(t *testing.T) {
+	sender, unresponsivePeers := startLimitedNode(t, 16<<20, listenNode)
+	for _, unresponsive := range unresponsivePeers {
 		sender.Send(unresponsive.nodeID, make([]byte, 1<<20))
 	}
 	sender.Flush()
@@ -25,18 +30,11 @@ func TestOutboundQueuesFollowTheMemoryLimit(t *testing.T) {
 }
 
 func TestInboundMessagesWaitForMemory(t *testing.T) {
-	config := newTestConfig(t, 1)
-	config.MemoryLimit = 1 << 20
-	receiver := startNode(t, config)
-	nodes := []*testNode{receiver}
-	for id := range wire.NodeID(6) {
-		nodes = append(nodes, startNode(t, newTestConfig(t, id+2)))
-	}
-	connectNodes(nodes...)
-	for _, sender := range nodes[1:] {
+	receiver, senders := startLimitedNode(t, 1<<20, startNode)
+	for _, sender := range senders {
 		sender.sendNow(1, make([]byte, 4<<20))
 	}
-	waitUntil(t, "all 6 messages have arrived", func() bool { return len(receiver.received) == 6 })
+	waitUntil(t, "all messages have arrived", func() bool { return len(receiver.received) == len(senders) })
 	if count := receiver.GetCounters().Drops[DropQueueFull]; count != 0 {
 		t.Errorf("%d streams were closed for lack of memory, expected 0", count)
 	}
