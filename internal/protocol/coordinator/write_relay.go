@@ -18,7 +18,9 @@ const (
 	mergeInterval     = 50 * time.Millisecond
 	// baseRelayTimeout covers mergeInterval, the pacing of appends and a sync.
 	baseRelayTimeout = 450 * time.Millisecond
-	maxRelayedWrites = 4096
+	// secondRelayTimeout outlasts a short stall of the leader, which unmerged proposals would prolong.
+	secondRelayTimeout = time.Second
+	maxRelayedWrites   = 4096
 )
 
 // writeRelay holds the writes that this node relays and has not answered.
@@ -37,9 +39,9 @@ type relayedWrite struct {
 	caller rpc.Caller
 }
 
-// getRelayDeadline allows for the round trips to the relay, the leader and the other members.
-func (c *Coordinator) getRelayDeadline() time.Duration {
-	return c.getDeadline(baseRelayTimeout + 3*c.endpoint.RoundTrip.GetTimeout())
+// getRelayTimeout allows for the round trips to the relay, the leader and the other members.
+func (c *Coordinator) getRelayTimeout() time.Duration {
+	return baseRelayTimeout + 3*c.endpoint.RoundTrip.GetTimeout()
 }
 
 // selectWriteRelay returns the member that the secret group ID selects for key in this time slot.
@@ -50,13 +52,18 @@ func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string) wire.Node
 	return c.endpoint.OrderCandidates(members, int(uint64(wire.HashKey(string(input)))%uint64(len(members))))[0]
 }
 
-// proposeThroughRelay is tstore.Client.Propose for a write. It proposes directly if the relay gives no result.
+// proposeThroughRelay is tstore.Client.Propose for a write. It hedges to a second relay, and proposes directly after a
+// refusal or if neither answers.
 func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	receipts, onCommitted := c.objects.GetReceipts(shard)
 	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, Receipts: receipts}
 	proposeDirectly := func() { c.groups.Propose(shard, class, command, deadline, done) }
-	race := &rpc.Race{Class: class, Delay: WriteTimeout, Deadline: min(deadline, c.getRelayDeadline()), OnTimeout: proposeDirectly}
-	race.RunRound = func(int) {
+	delay := c.getRelayTimeout()
+	race := &rpc.Race{Class: class, Delay: delay, Deadline: min(deadline, c.getDeadline(delay+secondRelayTimeout)), OnTimeout: proposeDirectly}
+	race.RunRound = func(round int) {
+		if round > 1 {
+			return
+		}
 		race.Call(c.selectWriteRelay(shard, request.Write.Record.Key), request, func(reply wire.Value) {
 			race.Finish()
 			if result, isResult := reply.(*wire.Result); isResult {
@@ -116,7 +123,7 @@ func (c *Coordinator) proposeMergedWrites(writes []relayedWrite) {
 		return cmp.Compare(getValuePriority(&second.Write), getValuePriority(&first.Write))
 	})
 	key := writes[0].Write.Record.Key
-	c.groups.Propose(c.getShard(key), wire.ClassWrite, mergeWrites(writes), c.getRelayDeadline(), func(result wire.Result, err error) {
+	c.groups.Propose(c.getShard(key), wire.ClassWrite, mergeWrites(writes), c.getDeadline(c.getRelayTimeout()+secondRelayTimeout), func(result wire.Result, err error) {
 		results := append([]wire.MergedResult{{Status: result.Status, Version: result.Version}}, result.Merged...)
 		for index, write := range writes {
 			// The result of an entry after a seal has no merged results.
