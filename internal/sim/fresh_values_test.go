@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -22,6 +24,76 @@ func (f *fixture) countSyncs() (count int) {
 		count += f.GetMachine(node).Disk.SyncCount
 	}
 	return count
+}
+
+// isOnRoots reports whether the first holders of the key's value are the four roots of the key.
+func (f *fixture) isOnRoots(key history.KeyIndex) bool {
+	holders := f.getEntry(key).ValueHolders
+	sequence := placement.NewOrder(f.Genesis.Nodes).NewHolderSequence(sim.GetKeyName(key), wire.Seed{})
+	return len(holders) >= 4 && !slices.ContainsFunc(holders[:4], func(holder wire.NodeID) bool {
+		root, _ := sequence.DrawNext()
+		return holder != root
+	})
+}
+
+func TestSettledAndRelocatedValuesLieOnTheRootsOfTheirKeys(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.Tuning.GroupSize, config.Tuning.CopyCount, config.Tuning.FreshBudget = 64, 9, 16, 30<<10
+	config.Settings.EpochDuration, config.Settings.RelocationPeriod, config.Settings.IsRelocationPaused = 20*time.Second, time.Minute, false
+	f := newFixture(t, config)
+	f.RunFor(5 * time.Second)
+	writes := f.putKeys(31, 1<<10)
+	f.RunFor(3 * time.Second)
+	f.require(f.GetCounters().Relocations == 0, "a relocation preceded the check of the settlement")
+	for key := range history.KeyIndex(11) {
+		f.require(f.isOnRoots(key), "the value of key %d has not settled on its roots", key)
+	}
+	f.RunFor(time.Minute)
+	f.require(f.GetCounters().Relocations > 0, "no relocation ran within the period")
+	for key := range history.KeyIndex(len(writes)) {
+		f.require(f.isOnRoots(key), "the relocated value of key %d is off its roots", key)
+	}
+	f.requireValues(writes)
+}
+
+func TestFlushMovesAnOverwrittenLargeValueToItsRoots(t *testing.T) {
+	const key = 100
+	for valueSize, isFirstOnRoots := range map[int]bool{8 << 10: false, 32 << 10: true} {
+		config := newConfig()
+		config.NodeCount, config.Tuning.CopyCount, config.Tuning.RecentBudget = 64, 16, 1000
+		f := startFixture(t, config)
+		f.saveVia(0, f.NewPut(key, valueSize))
+		f.require(f.isOnRoots(key) == isFirstOnRoots, "for the first value of %d bytes, isOnRoots is not %t", valueSize, isFirstOnRoots)
+		puts := recordMessages[*wire.PutRequest](f, nil)
+		last := f.saveVia(0, f.NewPut(key, valueSize))
+		f.require(!f.isOnRoots(key), "the second value is on its roots before a flush")
+		original := puts.messages[0].Body.(*wire.PutRequest).Object
+		deletions := recordMessages(f, func(_ message, notice *wire.DeleteNotice) bool {
+			return slices.ContainsFunc(notice.Objects, func(deletion wire.Deletion) bool { return deletion.Object == original })
+		})
+		f.putKeys(40, inlineSize)
+		f.RunFor(deletionTimeout)
+		f.require(f.isOnRoots(key), "the second value is off its roots after %d flushes", f.GetCounters().Flushes)
+		f.require(len(deletions.messages) >= config.Tuning.CopyCount-1, "only %d original copies were deleted", len(deletions.messages))
+		f.restartAll()
+		f.requireValue(0, key, last)
+	}
+}
+
+func TestWritesStayMergedWhileTheLeaderStalls(t *testing.T) {
+	f := startLargeGroupFixture(t)
+	proposals := recordMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.Write != nil })
+	stalled := dropMessages[*wire.ProposeRequest](f, nil)
+	load := f.scheduleWrites(400, time.Second, func() *sim.Write { return f.NewPut(0, objectSize) })
+	f.RunFor(1200 * time.Millisecond)
+	f.releaseMessages(stalled)
+	f.waitForWrites(load)
+	nonces := map[uint64]bool{}
+	for _, sent := range proposals.messages {
+		nonces[sent.Body.(*wire.ProposeRequest).Command.Nonce] = true
+	}
+	f.require(len(nonces) < load.writeCount/5, "%d writes caused %d commands", load.writeCount, len(nonces))
+	t.Logf("%d writes caused %d commands", load.writeCount, len(nonces))
 }
 
 // At the higher rate, flushes and settlements store the same values concurrently.

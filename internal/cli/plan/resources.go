@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -87,6 +88,9 @@ func calculateResources(input Input, sizes Sizes) Resources {
 		loggedValueSize, writtenCopySize, settledCopySize = float64(input.ValueSize), 0, writtenCopySize
 		result.StateTransferBytes += index.DefaultFreshBudget
 		result.ShardStateBytes += index.DefaultFreshBudget
+	} else if nodeCount > copyCount && input.ValueSize > index.DefaultFreshValueSize && input.ValueSize <= api.MaxAttachedValueSize {
+		// A flush reads such a value, and copies it to the roots of its key.
+		settledCopySize = writtenCopySize + encoded.valueObject
 	}
 	dataSize := float64(input.KeyCount) * (encoded.record + encoded.valueObject)
 	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.StateTransferBytes

@@ -43,6 +43,7 @@ type Coordinator struct {
 	budgets                         forwardingBudgets
 	refresher                       refresher
 	relay                           writeRelay
+	storedKeys                      storedKeyCache
 }
 
 // New returns the coordinator of a node.

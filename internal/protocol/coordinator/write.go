@@ -118,8 +118,7 @@ func (w *write) storeValue() {
 	case len(w.request.Value) <= c.getMaxLoggedValueSize():
 		record.Inline = w.request.Value
 	default:
-		// The name includes the write ID, so the versions of a key have different roots.
-		c.objects.Put(w.operation, record.Key+string(w.request.ID[:]), w.request.Value, func(reference *wire.Reference, err error) {
+		c.objects.Put(w.operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, err error) {
 			if record.Value = reference; err != nil {
 				w.abort(err)
 			} else {

@@ -20,7 +20,7 @@ const (
 	stepTimeout = 3 * time.Second
 	// maxRunningRewrites bounds the rewrites that one node runs for leaders.
 	maxRunningRewrites = 8
-	// copyParallelism bounds the objects that one flush or relocation moves at a time, so that it yields to
+	// copyParallelism bounds the pages or batches of values that one flush or relocation moves at a time, so that it yields to
 	// reads. An import, which an operator is waiting for, uses importParallelism.
 	copyParallelism   = 4
 	importParallelism = 64
@@ -136,7 +136,7 @@ func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire
 
 func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteRequest) {
 	m.serveRewrite(caller, &request.View, &wire.Acknowledgement{}, func(r *rewrite, done func(error)) {
-		// The objects of a relocation share holders, while those of a flush share them only with other flushes.
+		// A relocation has several deletions for each holder, while a flush shares notices only with other flushes.
 		if request.RelocateBefore == 0 {
 			r.collector = caller.Node
 		}
@@ -144,7 +144,7 @@ func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteReque
 			r.commitPages(func(err error) {
 				switch {
 				case err != nil:
-				case !isComplete:
+				case !isComplete && request.RelocateBefore != 0:
 					err = api.ErrUnavailable
 				case request.RelocateBefore == 0:
 					m.endpoint.Counters.Flushes++

@@ -13,6 +13,8 @@ import (
 const (
 	// maxSettlementSize bounds the bytes of the values of one settlement.
 	maxSettlementSize = 2 << 20
+	// settlementSyncDelay is how long a holder may wait for a sync to share.
+	settlementSyncDelay = time.Second
 	// settlementIDLead is how far the ID of a settlement is ahead of the write ID floor. No clock affects it.
 	settlementIDLead = time.Minute
 )
@@ -35,7 +37,15 @@ func (m *Maintainer) scheduleSettlement(s *schedule, state *index.State) {
 		}
 		m.scheduleIfLeader(shard)
 	}
-	m.storeInlineValues(func() pstore.Operation { return m.newOperation(shard) }, settlement.Records, func(stored []*wire.Reference, err error) {
+	newOperation := func() pstore.Operation {
+		operation := m.newOperation(shard)
+		// A backlog is settled without delay.
+		if size <= m.config.FreshBudget {
+			operation.SyncDelay = settlementSyncDelay
+		}
+		return operation
+	}
+	m.storeInlineValues(newOperation, settlement.Records, func(stored []*wire.Reference, err error) {
 		if err == nil {
 			m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Settlement: settlement}, m.newOperation(shard).Deadline, finish)
 			return

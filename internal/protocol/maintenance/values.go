@@ -1,12 +1,15 @@
 package maintenance
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// valueBatchSize bounds the bytes of the values that share their holders. It keeps their message in datagrams.
+// valueBatchSize bounds the bytes of the values whose puts start together, and so share datagrams and syncs.
 const valueBatchSize = 48 << 10
 
 // selectBatches divides the selected records into runs of at most valueBatchSize bytes of values, or of one value.
@@ -25,14 +28,25 @@ func selectBatches(records []wire.Record, isSelected func(*wire.Record) bool) (b
 	return batches
 }
 
-// putValues stores values around the roots of the first key, and on success makes records refer to them.
-func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Record, values [][]byte, done func([]*wire.Reference, error)) {
-	m.objects.PutBatch(operation, records[0].Key, values, func(references []*wire.Reference, err error) {
-		for index, reference := range references {
-			records[index].Inline, records[index].Value = nil, reference
-		}
-		done(references, err)
-	})
+// putValues stores each value around the roots of its key, and makes its record refer to it. done receives the new
+// references and those that they replace, also after an error.
+func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Record, values [][]byte, done func(stored, replaced []*wire.Reference, err error)) {
+	if len(records) > 1 {
+		operation.SyncDelay = max(operation.SyncDelay, pstore.MinSyncDelay)
+	}
+	var stored, replaced []*wire.Reference
+	rpc.RunParallel(len(records), len(records), func(index int, done func(error)) {
+		record := records[index]
+		m.objects.Put(operation, record.Key, values[index], func(reference *wire.Reference, err error) {
+			if err == nil {
+				if stored = append(stored, reference); record.Value != nil {
+					replaced = append(replaced, record.Value)
+				}
+				record.Inline, record.Value = nil, reference
+			}
+			done(err)
+		})
+	}, func(err error) { done(stored, replaced, err) })
 }
 
 // storeInlineValues moves the values that are too large for a page from records to the p-store. done receives their
@@ -45,35 +59,31 @@ func (m *Maintainer) storeInlineValues(newOperation func() pstore.Operation, rec
 		for _, record := range batches[index] {
 			values = append(values, record.Inline)
 		}
-		m.putValues(newOperation(), batches[index], values, func(references []*wire.Reference, err error) {
+		m.putValues(newOperation(), batches[index], values, func(references, _ []*wire.Reference, err error) {
 			stored = append(stored, references...)
 			done(err)
 		})
 	}, func(err error) { done(stored, err) })
 }
 
-// relocateValues copies the values that were placed before a time under fresh seeds. A value that cannot
-// be copied now keeps its reference, so one blocked value does not expose the others.
+// isOffRoots reports whether record is from recent, and its write kept the value off the roots of its key.
+func (r *rewrite) isOffRoots(record *wire.Record) bool {
+	_, isRecent := slices.BinarySearchFunc(r.view.Records, record.Key, func(recent wire.Record, key string) int { return cmp.Compare(recent.Key, key) })
+	return isRecent && !r.maintainer.objects.IsPlacedAround(record.Key, record.Value)
+}
+
+// relocateValues copies, under fresh seeds, the values that were placed before placedBefore or are off their roots. A
+// value that cannot be copied now keeps its reference, so one blocked value does not expose the others.
 func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComplete bool)) {
 	bounds := r.maintainer.directory.GetPlacementBounds()
 	batches := selectBatches(r.records, func(record *wire.Record) bool {
-		return record.Value != nil && bounds.Correct(record.Value.PlacedAt) < placedBefore
+		return record.Value != nil && (bounds.Correct(record.Value.PlacedAt) < placedBefore || r.isOffRoots(record))
 	})
 	rpc.RunParallel(len(batches), r.parallelism, func(index int, done func(error)) {
 		r.fetchValues(batches[index], func(records []*wire.Record, values [][]byte) {
-			if len(records) == 0 {
-				done(nil)
-				return
-			}
-			var previous []*wire.Reference
-			for _, record := range records {
-				previous = append(previous, record.Value)
-			}
-			r.maintainer.putValues(r.maintainer.newOperation(r.view.Shard), records, values, func(references []*wire.Reference, err error) {
-				if err != nil {
+			r.maintainer.putValues(r.maintainer.newOperation(r.view.Shard), records, values, func(stored, replaced []*wire.Reference, err error) {
+				if r.superseded, r.relocated = append(r.superseded, replaced...), append(r.relocated, stored...); err != nil {
 					r.copyFailureCount++
-				} else {
-					r.superseded, r.relocated = append(r.superseded, previous...), append(r.relocated, references...)
 				}
 				done(nil)
 			})

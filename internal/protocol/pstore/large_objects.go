@@ -73,7 +73,7 @@ type distribution struct {
 }
 
 func (p *put) isDistributed() bool {
-	return len(p.request.Data) > maxPushedSize && len(p.request.Siblings) == 0
+	return len(p.request.Data) > maxPushedSize
 }
 
 // pingTarget queues a target once it answers. It replaces one that does not, long before the round ends.
@@ -147,7 +147,7 @@ func (p *put) countPendingBytes(byteCount int) {
 
 func (p *put) getTransferTime() time.Duration {
 	if !p.isDistributed() {
-		return getTransferTime(p.store.outbound.byteCount)
+		return getTransferTime(p.store.outbound.byteCount) + getSyncDelay(p.request)
 	}
 	source := link{&p.store.endpoint.RoundTrip, min(fetchesPerSource, p.copyCount/pushesPerRound) * len(p.request.Data)}
 	// A late target has answered its ping, so it is probably slow, and spares would add to the load.

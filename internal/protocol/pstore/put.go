@@ -3,6 +3,7 @@ package pstore
 import (
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -10,6 +11,8 @@ import (
 )
 
 const (
+	// MinSyncDelay lets the copies of one bundle share a sync.
+	MinSyncDelay = time.Millisecond
 	// maxTargetFactor bounds the nodes that one put contacts, as a multiple of the copy count.
 	maxTargetFactor = 4
 	// zoneRoundCount bounds the rounds that a put waits for copies in other zones, which may be down.
@@ -54,10 +57,6 @@ type target struct {
 // Put stores data under a fresh seed, around the roots of name. It uses spares for nodes that are
 // suspected, unresponsive or overloaded, and the reference lists the holders that synced.
 func (s *Store) Put(operation Operation, name string, data []byte, done func(*wire.Reference, error)) {
-	s.startPut(operation, name, data, nil, done)
-}
-
-func (s *Store) startPut(operation Operation, name string, data []byte, siblings []wire.Sibling, done func(*wire.Reference, error)) {
 	roster, descriptor := s.directory.Catalog.Roster, s.directory.GetDescriptor(operation.Shard)
 	reference := &wire.Reference{
 		Digest: sha256.Sum256(data), Size: uint32(len(data)), Seed: s.DrawSeed(),
@@ -65,19 +64,22 @@ func (s *Store) startPut(operation Operation, name string, data []byte, siblings
 	}
 	p := &put{
 		store: s, reference: reference, holderSet: roster.Holders,
-		request:   &wire.PutRequest{Object: getObjectID(operation.Shard, reference), Data: data, FreesSpace: operation.FreesSpace, Siblings: siblings},
+		request: &wire.PutRequest{
+			Object: getObjectID(operation.Shard, reference), Data: data, FreesSpace: operation.FreesSpace,
+			SyncDelayMillis: uint16(operation.SyncDelay.Milliseconds()),
+		},
 		sequence:  roster.Order.NewHolderSequence(name, reference.Seed),
 		copyCount: roster.CopyCount, requiredCount: placement.GetRequiredCopyCount(len(roster.Order), roster.CopyCount),
 	}
 	p.race = rpc.Race{
-		Class: operation.Class, Deadline: operation.Deadline, RunRound: p.runRound,
+		Class: operation.Class, Deadline: operation.Deadline + operation.SyncDelay, RunRound: p.runRound,
 		OnTimeout: p.reportTimeout,
 	}
 	p.done = func(reference *wire.Reference, err error) {
 		p.countPendingBytes(-p.pendingByteCount)
 		done(reference, err)
 	}
-	if isLargeTransfer(p.request.Msgsize()*p.copyCount, &s.putLatency) || p.isDistributed() {
+	if isLargeTransfer(p.request.Msgsize()*p.copyCount, &s.putLatency) || p.isDistributed() || operation.SyncDelay > 0 {
 		p.race.Delay, p.race.GetTransferTime = s.putLatency.GetTimeout(), p.getTransferTime
 	} else {
 		p.race.Latency = &s.putLatency
@@ -86,7 +88,11 @@ func (s *Store) startPut(operation Operation, name string, data []byte, siblings
 }
 
 func (p *put) runRound(round int) {
-	p.round = round
+	if p.round = round; round == 1 && getSyncDelay(p.request) > MinSyncDelay {
+		// A message that was sent must not be modified.
+		p.request = new(*p.request)
+		p.request.SyncDelayMillis = uint16(MinSyncDelay.Milliseconds())
+	}
 	p.restartDistribution()
 	for _, target := range p.targets {
 		target.isExpected, target.isPushed = slices.Contains(p.waiting, target), false
@@ -164,7 +170,11 @@ func (p *put) sendCopy(to *target) {
 func (p *put) sendRequest(to *target, request wire.Value) {
 	to.isContacted = true
 	p.countPendingBytes(request.Msgsize())
-	p.race.Call(to.node, request, func(reply wire.Value) {
+	call := p.race.Call
+	if p.request.SyncDelayMillis > 0 {
+		call = p.race.CallBundled
+	}
+	call(to.node, request, func(reply wire.Value) {
 		p.countPendingBytes(-request.Msgsize())
 		if p.failIfDisksAreFull(to, reply) {
 			return
@@ -210,7 +220,27 @@ func (p *put) finishIfStored() bool {
 }
 
 func (p *put) deleteUnlistedCopy(on *target) {
-	p.request.VisitObjects(func(object wire.ObjectID, data []byte) {
-		p.store.queueDeletion(on.node, wire.Deletion{Object: object, Size: uint32(len(data)), IsUnlisted: true})
-	})
+	p.store.queueDeletion(on.node, wire.Deletion{Object: p.request.Object, Size: p.reference.Size, IsUnlisted: true})
+}
+
+func getSyncDelay(request *wire.PutRequest) time.Duration {
+	return time.Duration(request.SyncDelayMillis) * time.Millisecond
+}
+
+// IsPlacedAround reports whether the object lies around the roots of name. Its first two holders are then among the
+// first candidates of its sequence, unless most roots were unresponsive or the roster has changed.
+func (s *Store) IsPlacedAround(name string, reference *wire.Reference) bool {
+	const checkedHolderCount, candidateCount = 2, 4
+	roster, holders := s.directory.Catalog.Roster, reference.Holders.GetNodes()
+	if len(roster.Order) <= roster.CopyCount {
+		return true
+	}
+	holders = holders[:min(len(holders), checkedHolderCount)]
+	sequence := roster.Order.NewHolderSequence(name, reference.Seed)
+	for range candidateCount {
+		if node, exists := sequence.DrawNext(); exists && len(holders) > 0 && holders[0] == node {
+			holders = holders[1:]
+		}
+	}
+	return len(holders) == 0
 }

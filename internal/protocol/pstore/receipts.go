@@ -15,6 +15,8 @@ const (
 	holderStateDiskPrefix = "holder/"
 	// maxWaitingPuts bounds the copies that wait in memory for the verification of their shard.
 	maxWaitingPuts = 16
+	// maxWaitingBundledPuts replaces maxWaitingPuts for the small copies that arrive together.
+	maxWaitingBundledPuts = 256
 	// finalSequenceStep exceeds the copies of one shard that a process syncs before FinishVerification.
 	finalSequenceStep = 1 << 16
 	// replacementSequenceGap exceeds the uncommitted receipts of a disk that was replaced, and may return later.
@@ -109,10 +111,14 @@ func (s *Store) DropWaitingPuts(shard wire.ShardID) {
 	s.shards[shard].waitingPuts = nil
 }
 
-// syncCopy stores the copies of request, and replies with one receipt.
+// syncCopy stores the copy of request, and replies with its receipt.
 func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
+	waitingLimit := maxWaitingPuts
+	if request.SyncDelayMillis > 0 {
+		waitingLimit = maxWaitingBundledPuts
+	}
 	switch state := &s.shards[request.Object.Shard]; {
-	case !state.isVerified && s.waitingPutCount >= maxWaitingPuts:
+	case !state.isVerified && s.waitingPutCount >= waitingLimit:
 		caller.Refuse(wire.RefusalOverloaded)
 	case !state.isVerified:
 		s.waitingPutCount++
@@ -122,11 +128,12 @@ func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
 	default:
 		state.Sequence, state.pendingGap = state.Sequence+state.pendingGap+state.sequenceStep, 0
 		reply := &wire.PutReply{Sequence: state.Sequence}
-		var mutations []env.Mutation
-		request.VisitObjects(func(object wire.ObjectID, data []byte) {
-			mutations = append(mutations, env.Mutation{Key: getDiskKey(object), Value: data})
-		})
-		s.endpoint.Disk.Write(append(mutations, state.getMutation()), func() { caller.Reply(reply) })
+		mutations := []env.Mutation{{Key: getDiskKey(request.Object), Value: request.Data}, state.getMutation()}
+		if delay := getSyncDelay(request); delay > 0 {
+			s.endpoint.WriteWithDeferredSync(mutations, delay, func() { caller.ReplyBundled(reply) })
+		} else {
+			s.endpoint.Disk.Write(mutations, func() { caller.Reply(reply) })
+		}
 	}
 }
 

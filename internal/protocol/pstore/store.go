@@ -45,6 +45,9 @@ type Operation struct {
 	Deadline time.Duration
 	// FreesSpace sets wire.PutRequest.FreesSpace.
 	FreesSpace bool
+	// SyncDelay, unless zero, marks a put as one of a batch, whose copies share datagrams and syncs. It is at least
+	// MinSyncDelay, and sets wire.PutRequest.SyncDelayMillis in the first round.
+	SyncDelay time.Duration
 }
 
 // New registers the holder's handlers, and starts collection.

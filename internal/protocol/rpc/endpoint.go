@@ -31,6 +31,8 @@ type Endpoint struct {
 	nextPingAt    time.Duration
 	activePeers   []wire.NodeID
 	clusterClock  clusterClock
+	bundles       map[wire.NodeID]*bundle
+	deferredSync  deferredSyncDisk
 }
 
 // call is a request that has not been answered.
@@ -42,6 +44,7 @@ type call struct {
 	// onReply is nil once the caller has lost interest.
 	onReply    func(wire.Value)
 	isAnswered bool
+	isBundled  bool
 	// isWatched is set while the detector waits for the reply.
 	isWatched bool
 }
@@ -60,6 +63,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		repeats:       hedging.Limiter{PerCall: repeatsPerCall, PerSecond: repeatsPerSecond, Capacity: maxRepeatBalance, Balance: maxRepeatBalance},
 		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
 	}
+	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
 	Handle(e, func(caller Caller, _ *wire.PingRequest) { caller.Reply(&wire.Acknowledgement{}) })
 	return e
 }
@@ -119,9 +123,20 @@ func (e *Endpoint) SendEnvelope(to wire.NodeID, envelope wire.Envelope) {
 
 // HandleMessage counts and dispatches a message from a peer.
 func (e *Endpoint) HandleMessage(from wire.NodeID, payload []byte) {
+	e.handlePayload(from, payload, false)
+}
+
+func (e *Endpoint) handlePayload(from wire.NodeID, payload []byte, isBundled bool) {
 	envelope, err := wire.DecodeMessage(payload)
-	if err != nil {
+	received, isBundle := envelope.Body.(*wire.Bundle)
+	if err != nil || isBundle && isBundled {
 		e.Counters.MalformedMessages++
+		return
+	}
+	if isBundle {
+		for _, bundled := range received.Payloads {
+			e.handlePayload(from, bundled, true)
+		}
 		return
 	}
 	e.Counters.InboundBytes += uint64(len(payload))
@@ -141,8 +156,6 @@ func countOperations(body wire.Value) uint64 {
 	switch batch := body.(type) {
 	case *wire.RaftMessage:
 		return uint64(max(1, len(batch.Entries)))
-	case *wire.PutRequest:
-		return uint64(1 + len(batch.Siblings))
 	case *wire.SupersededNotice:
 		return uint64(len(batch.Objects))
 	case *wire.DeleteNotice:
@@ -174,7 +187,11 @@ func (e *Endpoint) startCall(request *call, class wire.Class, deadline time.Dura
 	if timeout := deadline - request.sentAt; timeout <= wire.MaxTimeout {
 		envelope.Timeout = max(timeout, time.Millisecond)
 	}
-	e.SendEnvelope(request.to, envelope)
+	if request.isBundled {
+		e.sendBundled(request.to, envelope)
+	} else {
+		e.SendEnvelope(request.to, envelope)
+	}
 }
 
 func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {

@@ -111,7 +111,7 @@ var messageTypes = []Value{
 	new(ClockRequest), new(ClockReply),
 	new(LeaseRequest), new(LeaseReply),
 	new(PingRequest), new(DemandRequest), new(Demand), new(FetchCopyRequest),
-	new(RelayWriteRequest), new(SupersededNotice),
+	new(RelayWriteRequest), new(SupersededNotice), new(Bundle),
 	new(StateRequest), new(StateReply),
 }
 

@@ -389,6 +389,61 @@ func (z *BarrierRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Bundle) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Payloads)))
+	for za0001 := range z.Payloads {
+		o = msgp.AppendBytes(o, z.Payloads[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bundle) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Payloads")
+		return
+	}
+	if cap(z.Payloads) >= int(zb0002) {
+		z.Payloads = (z.Payloads)[:zb0002]
+	} else {
+		z.Payloads = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Payloads {
+		z.Payloads[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Payloads[za0001])
+		if err != nil {
+			err = msgp.WrapError(err, "Payloads", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Bundle) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Payloads {
+		s += msgp.BytesPrefixSize + len(z.Payloads[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Cancel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5349,13 +5404,7 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Data)
 	o = msgp.AppendBool(o, z.FreesSpace)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Siblings)))
-	for za0001 := range z.Siblings {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Siblings[za0001].Seed)[:])
-		o = msgp.AppendBytes(o, z.Siblings[za0001].Data)
-	}
+	o = msgp.AppendUint16(o, z.SyncDelayMillis)
 	return
 }
 
@@ -5386,38 +5435,10 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FreesSpace")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.SyncDelayMillis, bts, err = msgp.ReadUint16Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Siblings")
+		err = msgp.WrapError(err, "SyncDelayMillis")
 		return
-	}
-	if cap(z.Siblings) >= int(zb0002) {
-		z.Siblings = (z.Siblings)[:zb0002]
-	} else {
-		z.Siblings = make([]Sibling, zb0002)
-	}
-	for za0001 := range z.Siblings {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Siblings", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Siblings[za0001].Seed)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "Siblings", za0001, "Seed")
-			return
-		}
-		z.Siblings[za0001].Data, bts, err = msgp.ReadBytesZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Siblings", za0001, "Data")
-			return
-		}
 	}
 	o = bts
 	return
@@ -5425,10 +5446,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + z.Object.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Siblings {
-		s += 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Siblings[za0001].Data)
-	}
+	s = 1 + z.Object.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.BoolSize + msgp.Uint16Size
 	return
 }
 
@@ -7329,48 +7347,6 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
 	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Sibling) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.Seed)[:])
-	o = msgp.AppendBytes(o, z.Data)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Sibling) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Seed")
-		return
-	}
-	z.Data, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Sibling) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 

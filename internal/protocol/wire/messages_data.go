@@ -17,7 +17,8 @@ type PutRequest struct {
 	Data   []byte `msg:"Data,zerocopy"`
 	// FreesSpace marks a page of a rewrite that supersedes more bytes than it stores.
 	FreesSpace bool
-	Siblings   []Sibling
+	// SyncDelayMillis, unless zero, lets the holder wait that long for the sync of another write, and bundle its reply.
+	SyncDelayMillis uint16
 }
 
 // GetRequest asks a holder for its copy, which must match Digest.

@@ -1,7 +1,7 @@
 package wire
 
 //msgp:vartuple MergedWrite MergedResult Settlement
-//msgp:tuple RelayWriteRequest Sibling SupersededNotice
+//msgp:tuple RelayWriteRequest Bundle SupersededNotice
 
 // MergedWrite is a write of the same key as Command.Write. Its record has no key and no inline value, so it can only be
 // overwritten by Command.Write, fail, or repeat a recorded result. Otherwise its status is StatusOutdated.
@@ -31,18 +31,9 @@ type Settlement struct {
 	Records []Record
 }
 
-// Sibling is a further object of a PutRequest, with the same shard and epoch.
-type Sibling struct {
-	Seed Seed
-	Data []byte `msg:"Data,zerocopy"`
-}
-
-// VisitObjects calls visit for the request's first object, and for each sibling.
-func (r *PutRequest) VisitObjects(visit func(object ObjectID, data []byte)) {
-	visit(r.Object, r.Data)
-	for _, sibling := range r.Siblings {
-		visit(ObjectID{Shard: r.Object.Shard, Epoch: r.Object.Epoch, Seed: sibling.Seed}, sibling.Data)
-	}
+// Bundle carries encoded messages for one node, so that they share datagrams. None of them is a Bundle.
+type Bundle struct {
+	Payloads [][]byte
 }
 
 // SupersededNotice asks a node to delete objects that a committed swap has superseded.
