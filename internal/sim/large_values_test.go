@@ -86,16 +86,20 @@ func TestLargeValuesDoNotFillALink(t *testing.T) {
 	}
 }
 
+// The copies spread in two steps, so a write fits its timeout only if two consecutive syncs do.
 func TestSlowDisksReceiveFewSpareCopiesOfALargeValue(t *testing.T) {
-	config := newConfig()
-	config.NodeCount, config.Tuning.CopyCount = 70, 16
-	f := startFixture(t, config)
-	for _, node := range f.getNonMembers() {
-		f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: 2 * time.Second, Max: 2 * time.Second}
+	for _, syncLatency := range []time.Duration{1900 * time.Millisecond, 2 * time.Second} {
+		config := newConfig()
+		config.NodeCount, config.Tuning.CopyCount = 70, 16
+		f := startFixture(t, config)
+		for _, node := range f.getNonMembers() {
+			f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: syncLatency, Max: syncLatency}
+		}
+		sentBefore := f.sumSentMebibytes(f.ListNodes()...)
+		_, err := f.Attempt(f.getLeader(), f.NewPut(0, wire.MaxValueSize))
+		f.require(err == nil || 2*syncLatency >= api.WriteTimeout, "with syncs of %v: %v", syncLatency, err)
+		sentCopies := f.sumSentMebibytes(f.ListNodes()...) - sentBefore
+		t.Logf("the value was sent %.0f times", sentCopies)
+		f.require(sentCopies < 35, "expected at most one round of spares")
 	}
-	sentBefore := f.sumSentMebibytes(f.ListNodes()...)
-	f.save(f.NewPut(0, wire.MaxValueSize))
-	sentCopies := f.sumSentMebibytes(f.ListNodes()...) - sentBefore
-	t.Logf("the value was sent %.0f times", sentCopies)
-	f.require(sentCopies < 35, "expected at most one round of spares")
 }
