@@ -8,6 +8,7 @@
 
 ## The cost of a write
 
+In this section, the values of a batch share their holders. [That was replaced](#each-value-on-its-own-roots).
 Simulated, one seed: 256 nodes, groups of 27, two shards of 6,250 keys, Zipf writes of 32 to 2,016 bytes for 120 s, and no reads.
 The counts are for each write, less those of the idle cluster. The first four rows each add one change.
 
@@ -49,30 +50,57 @@ and 50 a sync, that is 17 µs a read. The counts above would cost 30. The remain
 
 ## Options
 
-Only the adopted ones were built. The figures are calculated.
+The figures are calculated.
 
 | Option | Verdict |
 |---|---|
 | Values stay inline in pages | Seven times the rows in the page table, which every rotation copies. |
-| Each settled value goes to its own 16 holders | 8 syncs a write remain. Its own four roots alone cost 2. |
-| Copies wait for the holder's next sync | Saves no message, and a node outside all groups has no sync to share. |
 | Several values in one object | A deletion needs reference counts or compaction, and a read needs offsets. |
-| **Several objects on the same holders** | The same saving, and references, reads, repairs and deletions do not change. Relocation uses it too. |
+| Several objects on the same holders | The same saving. Built, and then removed. |
 | Appends to a majority and spares | At most 10 of 27 syncs. Any member serves reads, and the others would first fetch entries for every hot key. |
 | A fixed append interval of 270 ms | A writer that waits for each write would be three times slower. |
 | **Each write restarts the interval, up to 270 ms or 16 writes** | Such a writer keeps 90 ms. A proposal's hedge comes 180 ms later. |
 
-A batch has four public roots and nested regions like any object, so the odds for one value are the same. But they are the roots of its first key,
-and its values are unavailable together, as the keys of a page already are. An import still gives each value its own holders.
-
 At full scale a node receives about 45 KB/s of values in appends, and the mean leader sends 1.7 MB/s. Fresh values add 2.4 KB/s to rotation. Their copies, at
 most 20 KB/s, now count as maintenance instead of as writes.
+
+At 4,096 simulated nodes the busiest leader sent 4.7 to 5.4 MB/s. Each value goes to 36 members, so 39 writes/s and a hot key's 25 commands/s explain about 3 of them.
+Only a tree of members would lower that, at a further hop for each commit. It was not built.
+
+## Each value on its own roots
+
+Up to 69f189f, a batch of 48 KiB shared the 16 holders of its first key. So settled data had lost Chameleon's hash points, and about 48 values
+failed together. Now each value has its key's roots and its own seed, and only datagrams and syncs are shared. The simulation is the one above, for each write:
+
+| Variant | Writes/s a shard | Syncs | Messages | Datagrams |
+|---|---|---|---|---|
+| Shared holders (69f189f) | 78 | 2.1 | 8.9 | 39.3 |
+| Own holders | 78 | 8.9 | 22.5 | 50.9 |
+| Also, a batch's copies for one node share a bundle, a sync and a reply | 78 | 4.4 | 13.3 | 43.4 |
+| **Also, a holder waits up to 1 s for another sync** | 78 | 2.9 | 13.4 | 43.9 |
+| Shared holders, and the adopted design | 39 | 3.2, 4.1 | 11.8, 16.6 | 43.0, 48.0 |
+
+Requests and a write's latency are the same in all. At 4,096 nodes a batch's 640 copies rarely share a node, so the messages should approach the second row.
+
+Only a settlement without a backlog waits for syncs, because a flush or a relocation occupies a job. Relocating a page with 125 values of 1 KiB on 256 nodes:
+
+| Variant | Duration, ms | Syncs | Datagrams |
+|---|---|---|---|
+| Four values at a time, as in 3741562 | 200 | 2,072 | 4,895 |
+| Shared holders | 40 | 125 | 2,595 |
+| **Own holders, in bundles** | 42 | 616 | 3,460 |
 
 ## A hot key
 
 Merging at the leader would leave it 280 requests/s. Advice to use a relay comes too late, since one of 4,096 coordinators sees that key once in 15 s.
 So every write takes the extra hop. A merged command has one value and stores one record, and so counts as one entry, as a relay's merged read counts as one request.
-A value of over 4 KiB is stored before the merge, under a name with its write ID. Its first relocation moves it to the roots of its key or batch.
+
+A value of over 4 KiB is stored before the merge. Under a name with its write ID it spares the roots, and its flush then copies it to them, which doubles its cost.
+A coordinator could pay that only for a key that it has stored within a minute. But at the onset each coordinator's first write still reaches the roots: at 256
+nodes, 243 requests/s instead of 105. So that rule applies only above 16 KiB, where hundreds of writes a second are least likely.
+
+A write that its relay had not answered in 0.5 s went to the leader unmerged. When the leader stalled for 1.2 s, 400 writes of one key became 320 commands.
+Now it hedges to a second relay, and goes directly only after 1.5 s: 46 commands.
 
 Simulated load ratios over 5 s, with Zipf reads and writes at the full scale's rate for each node, and no preloaded keys:
 
@@ -84,3 +112,5 @@ Simulated load ratios over 5 s, with Zipf reads and writes at the full scale's r
 | 1,024 nodes, 32 shards, groups of 37 | 277 | 2.01 |
 
 The hot key now adds 0.15. Cheaper writes lower the mean, which raises the ratio of a node in two of only four groups.
+With each value on its own roots, the busiest node is still in two groups. At 304 and 24 writes/s its ratio is 3.10 and 3.14 with 4 shards, and 2.86 and 2.88
+with the default of 5. Reads and barriers are 70% of its peer requests there, and log entries 28%.
