@@ -69,3 +69,17 @@ pages and no page table at all, the best budget leaves about 195 KB/s (calculate
   all. It stays an upper bound, since it assumes whole keys in the page table.
 - Filling pages at import was proposed as a free gain. It saves 27 KB/s of rotation and adds 7 to flushes, and lasts only
   until inserts split the pages.
+
+## The model of `shiftkv plan`
+
+| Figure | Model |
+|---|---|
+| Live data on disk | Copies × (values + records). Provide twice that, for compaction and for copies that await deletion. |
+| State of a shard | The page table with pages 75% full and a whole key in each row (an upper bound), the write buffer, and 19 minutes of write results |
+| Reads | No cache hit: a value goes from a holder to a member, and then to the coordinator |
+| Writes | The value to every holder, and its record to every member |
+| Rotation | The state to every successor, once an epoch, in an encoding that omits what an item shares with the previous one (assumed: half of a key) |
+| Flush | One page read and written to every holder, for twice the mean number of buffered records of a page, plus one |
+| Relocation | All data read once and written to every holder, once a period |
+
+For 40,000 values of 1 kB on 16 nodes, the model gives 804 MB of disk, and `du` showed 827 MB after the import.

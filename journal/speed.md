@@ -167,3 +167,37 @@ to each node, but not their total.
 One pair of runs gave 17 puts a CPU-second against etcd's 24, at 112 MiB resident against 2,788. Writes of table files were 26% of the
 profile, the rest of the flushes 17%, compactions 12% and garbage collection 14%. Each value fills a table of its own, after it was written to
 the log. Nothing was changed.
+
+## How etcd was built and started
+
+Build etcd 3.7 in a directory outside this repository:
+
+```sh
+mkdir etcd-build && cd etcd-build && go mod init etcd
+cat > main.go <<'END'
+package main
+
+import (
+	"os"
+
+	"go.etcd.io/etcd/server/v3/etcdmain"
+)
+
+func main() { etcdmain.Main(os.Args) }
+END
+go get go.etcd.io/etcd/server/v3/etcdmain@v3.7.5 && CGO_ENABLED=0 go build -o etcd .
+```
+
+Start three members, with their data on the same disk as shiftkv's:
+
+```sh
+pids=
+for i in 0 1 2; do
+  ./etcd --name m$i --data-dir data-$i --log-level error --quota-backend-bytes 8589934592 \
+    --listen-client-urls http://127.0.0.1:2700$i --advertise-client-urls http://127.0.0.1:2700$i \
+    --listen-peer-urls http://127.0.0.1:2701$i --initial-advertise-peer-urls http://127.0.0.1:2701$i \
+    --initial-cluster m0=http://127.0.0.1:27010,m1=http://127.0.0.1:27011,m2=http://127.0.0.1:27012 &
+  pids=$pids${pids:+,}$!
+done
+shiftkv-lab bench --etcd-endpoints 127.0.0.1:27000,127.0.0.1:27001,127.0.0.1:27002 --etcd-pids $pids
+```

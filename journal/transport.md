@@ -77,3 +77,22 @@ makes three attempts within one deadline.
   probably drop a page's datagrams together, which would make loss tests milder than a real flood.
 - Retransmission of single fragments. At 40% loss a 16 KB page arrives with probability 0.6^13, or 0.1%, so the layers
   above must use another node.
+
+## Measured cost at 3741562
+
+`go test -run '^$' -bench . -count 3 ./internal/server/transport`, over loopback on a shared 32-core AMD EPYC virtual
+machine with Go 1.26.8. Round trips have one flush in flight, and their CPU time covers both nodes and their wake-ups.
+
+| Work | Time | CPU time |
+|---|---|---|
+| Round trip of one 1 KB message | 62 to 65 µs | 76 to 80 µs |
+| Round trip of 20 messages of 50 bytes | 78 to 81 µs | 95 to 101 µs |
+| Round trip of 32 messages of 1 KB | 527 to 571 µs | 1.1 to 1.2 ms |
+| Round trip of 16 KB | 251 to 259 µs | 435 to 462 µs |
+| Round trip of 1 MiB | 3.1 to 3.4 ms | 7.0 to 7.9 ms |
+| One side of a handshake | 156 to 171 µs | |
+| A spoofed packet, without the socket calls | 61 to 111 ns | |
+| A flush with nothing queued | 2 to 3 ns | |
+| Setting an unchanged roster of 4,096 nodes | 2.0 to 2.1 ms | |
+
+A peer with a session takes 1,315 bytes, or 5.4 MB for 4,096 peers.
