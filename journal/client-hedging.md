@@ -22,7 +22,7 @@ These were compared by reasoning. Only the chosen one was built and measured.
 latest times are as late as ten attempts in 2 s allow, so the first is 400 ms. The early delay follows the median.
 Hedges and retries honour `Retry-After` strictly, and first attempts only when some node is free. That separates the
 two cases with no detector: during an attack 90% of the nodes are free, and during an overload none is.
-[docs/go-client.md](../docs/go-client.md) has the schedule.
+[docs/clients.md](../docs/clients.md) has the schedule.
 
 ## Measurements
 

@@ -62,7 +62,7 @@ A test without a package name is in `internal/sim`. A name that ends in `.yaml` 
 
 | | Promise | Scenarios | Scripts |
 |---|---|---|---|
-| A1 | Every read of a key that was written after the cutoff is right within 2 s. | `insider.yaml`, `flood.yaml`, `moving.yaml`, `cold-clients.yaml` | `client`: `TestReadReachesTenDistinctNodesWithAndWithoutBudget` |
+| A1 | Every read of a key that was written after the cutoff is right within 2 s. | `insider.yaml`, `flood.yaml`, `moving.yaml`, `cold-clients.yaml` | `client`: `TestReadReachesSixteenNodesInTime` |
 | A2 | The same for older and absent keys, once the oldest live placement is newer than the cutoff. That takes up to one relocation period. | `censorship.yaml`, and `censorship-exposed.yaml` for the time before | `TestExposureAgeFallsWithRelocation` |
 | A3 | From 37 reads/s a node, the busiest unblocked node receives at most 4 times the mean number of requests in any 10 s, also when one key or shard takes most reads. | `breaking-story.yaml`, `hot-shard.yaml`, `shifting-ranking.yaml` | `TestHotKeyIsRelayedWithinLoadRatio`, `TestHotShardGetsReadReplicas` |
 | A4 | 99% of the writes are acknowledged within 5 s. | `insider.yaml`, `flooded-leader.yaml` | `TestFloodedLeaderIsReplacedWithinOneSecond` |

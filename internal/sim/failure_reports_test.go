@@ -1,6 +1,6 @@
 package sim_test
 
-// The scripts in this file restate public reports of failures in other stores. docs/guarantees.md lists all.
+// The scripts in this file restate public reports of failures in other stores. journal/promise-tests.md lists all.
 
 import (
 	"errors"

@@ -30,7 +30,7 @@ type Gate struct {
 	IsGoalMet *bool `json:"is_goal_met,omitempty"`
 }
 
-// Report is the evaluation of one run. Its times are seconds from Start. docs/report.md defines each figure.
+// Report is the evaluation of one run. Its times are seconds from Start. docs/lab.md says how gates are counted.
 type Report struct {
 	Scenario   string            `json:"scenario"`
 	Seed       uint64            `json:"seed"`
