@@ -39,7 +39,8 @@ size, because all would need over 100 GB. Phases lasted 2.5 s, epochs 12 s, and 
 
 - In a second run, the busiest node after the cold start got 885 of its 1,253 requests/s as a holder of pages. Pages with the same
   start shared their roots. The test's equal keys exaggerated that, but every shard's first page has the same start. Pages are now
-  named by their first key. That was not simulated again at 4,096 nodes.
+  named by their first key. With that and distinct keys, the busiest of 2,048 nodes got 556 requests/s, against a mean of 166.
+  At 4,096 only the cold start was repeated: 1,608 against 155, nearly all of them reads.
 - Nodes that start together verified every shard again at the same moment, with half a million requests (calculated). That is now spread.
 - Nothing like 1.2 GiB appeared, but the simulator has no stream queues. Those could hold 1 GiB outbound and 512 MiB inbound, which
   matches a node that queued snapshots and long replies for flooded peers. They now hold 192 and 96 MiB. The cause is unconfirmed.
