@@ -81,3 +81,19 @@ A large get pings too. At 100 ms, a value was fetched 4.5 times before, and at m
 
 On a machine with saturated disks, an import of 2 GB of copies then wrote 20 GB and did not finish. Rounds now allow 500 ms for the sync, and grow. With syncs of 2 s, a
 simulated put sends 31 copies instead of 45. That import was not repeated.
+
+## Real processes
+
+Single shortened runs, each on one 32-core machine:
+
+| Scenario | Nodes | Machine | Result |
+|---|---|---|---|
+| `flood-large` | 20 | Shared, 41% busy | No miss, A5 1.00, A8 1.23 |
+| `flood-one-shard` | 20 | Shared, 41% busy | No miss, A8 1.48. The harness's own reads rose by over half during this short attack. |
+| `flood-one-shard`, twice | 40 | Shared, 85 and 96% busy | 2,178 and 19,364 misses, A8 1.67 and 2.04. The second run was invalid. |
+| `flood-distinct`, at `c34811f` | 256 | Quiet, but 78% busy | Invalid: 1,347 misses, A5 1.11, A8 1.50 |
+| `control`, seed 7340981 | 256 | Shared, 79% busy | Invalid: A10 64.6% |
+| The same | 256 | Quiet | Invalid, with a generator lag of 567 ms: A10 97.7% |
+
+**So A10 is not shown on real processes.** That seed now disables 2 of 5 shards, which have 45% of the reads. Such a loss costs 1 of 73,097 healthy reads in the simulator.
+The probable cause of the difference is the 1.5 s before the breakers open, in which each failing read holds up to 15 of the generator's connections. I did not confirm that.
