@@ -65,6 +65,7 @@ func startReadRun(t *testing.T, profile readProfile, seed uint64) *readRun {
 		Seed: seed, NodeCount: profile.nodeCount, ShardCount: cmp.Or(profile.shardCount, placement.GetShardCount(profile.nodeCount)),
 		CacheSize: 16 << 20, Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour},
 	})}
+	f.MaxEventCount *= 1 + profile.nodeCount/256
 	roundTrip := cmp.Or(profile.roundTrip, time.Millisecond)
 	jitter := min(roundTrip/4, time.Millisecond)
 	f.Network.Conditions.Latency = simenv.Latency{Min: roundTrip/2 - jitter, Max: roundTrip/2 + jitter}

@@ -7,10 +7,11 @@ import "time"
 const (
 	// The interval between barriers is barrierIntervalPerPeer for each peer after the first. On slow or busy nodes
 	// it is a round trip for each peersPerRoundTrip peers.
-	barrierIntervalPerPeer = 400 * time.Microsecond
-	peersPerRoundTrip      = 4
-	minBarrierInterval     = 200 * time.Microsecond
-	maxBarrierInterval     = 20 * time.Millisecond
+	barrierIntervalPerPeer  = 400 * time.Microsecond
+	peersPerRoundTrip       = 4
+	minLocalBarrierInterval = 200 * time.Microsecond
+	minBarrierInterval      = 6 * time.Millisecond
+	maxBarrierInterval      = 20 * time.Millisecond
 	// maxCongestedBarrierInterval lets one barrier serve a slot.
 	maxCongestedBarrierInterval = SlotDuration * 3 / 2
 	maxRunningBarriers          = 6
@@ -23,16 +24,14 @@ func (g *group) paceBarriers() {
 	if batcher.MaxRunning = maxRunningBarriers; g.endpoint.IsImpaired() {
 		batcher.MaxRunning = 1
 	}
-	intervalPerPeer := max(barrierIntervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
-	isLocal := len(g.nodes) <= maxLocalGroupSize
-	if isLocal {
+	peerCount := time.Duration(g.majority - 2 + g.reads.spareCount)
+	if len(g.nodes) <= maxLocalGroupSize {
 		// All members run barriers at once.
-		intervalPerPeer = barrierIntervalPerPeer * time.Duration(len(g.nodes))
-	}
-	batcher.Interval = min(max(time.Duration(g.majority-2+g.reads.spareCount)*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
-	if isLocal {
+		batcher.Interval = max(peerCount*barrierIntervalPerPeer*time.Duration(len(g.nodes)), minLocalBarrierInterval)
 		return
 	}
+	intervalPerPeer := max(barrierIntervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
+	batcher.Interval = min(max(peerCount*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
 	// the base comes from unequal distances.
 	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-2*roundTrip.GetBase()), maxCongestedBarrierInterval))
