@@ -1,5 +1,7 @@
 # Pacing barriers and appends
 
+The [read path](read-path.md) has the present pacing of barriers.
+
 ## The problem
 
 The first run of 256 nodes on a 32-core virtual machine did not keep its schedule. The load generator fell behind, ran out

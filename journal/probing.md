@@ -96,3 +96,22 @@ code no seed reached a majority at 120 s, which is 1.6 times the longest life of
 
 `scenarios/probing.yaml` runs the `bayesian` strategy against real processes, with rotation, load and crashes.
 `TestAttackersStayBelowAMajority` fails if either closed leak returns.
+
+## After faster barriers and hedges
+
+256 nodes, at 60 s, before (`d947f10`) and after (`86da4c0`) the [changes to the read path](read-path.md):
+
+| Attacker | Seeds | Before | After |
+|---|---|---|---|
+| `bayesian`, 100 ms | 5 | 6–11 | 7–11 |
+| The same at 120 s | 5 | **10–15** | **7–14** |
+| `turns`, 100 ms | 5 | 2–4 | 1–5 |
+| `within-slot`, 25 ms | 10 | **9–15** | **12–17** |
+| The same, with a timeout of 40 ms instead of waiting for the hedge | 10 | **10–17** | |
+| `within-slot`, 10 ms, without relays for its key | 5 | **17–20** | **20–23** |
+
+An earlier hedge tells `within-slot` its result earlier, as a timeout always could. Both versions are weaker against fast switching than the
+tables above suggest: at 10 ms the earlier one lost a majority within 15 s on one seed.
+
+Each member now has three slots in a shuffled cycle. With independent draws, the 25 ms attacker covered 15 to 19. With one slot each, a set that is held
+for a cycle would reveal its exact count of members: about 2.7 bits in 2.7 s, against 0.7 (calculated).

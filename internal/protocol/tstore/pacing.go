@@ -24,14 +24,14 @@ func (g *group) paceBarriers() {
 	if batcher.MaxRunning = maxRunningBarriers; g.endpoint.IsImpaired() {
 		batcher.MaxRunning = 1
 	}
-	peerCount := time.Duration(g.majority - 2 + g.reads.spareCount)
+	peerCount := g.majority - 2 + g.reads.spareCount
 	if len(g.nodes) <= maxLocalGroupSize {
 		// All members run barriers at once.
-		batcher.Interval = max(peerCount*barrierIntervalPerPeer*time.Duration(len(g.nodes)), minLocalBarrierInterval)
+		batcher.Interval = max(time.Duration(peerCount*len(g.nodes))*barrierIntervalPerPeer, minLocalBarrierInterval)
 		return
 	}
 	intervalPerPeer := max(barrierIntervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
-	batcher.Interval = min(max(peerCount*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
+	batcher.Interval = min(max(time.Duration(peerCount)*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
 	// the base comes from unequal distances.
 	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-2*roundTrip.GetBase()), maxCongestedBarrierInterval))
