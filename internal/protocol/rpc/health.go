@@ -36,7 +36,7 @@ func (e *Endpoint) recordOutcome(now time.Duration, peer wire.NodeID, isLost boo
 			h.impairedUntil = 0
 		} else if now >= h.nextCheckAt {
 			h.nextCheckAt = now + minCheckInterval
-			e.checkHealth()
+			e.checkHealth(now < h.impairedUntil)
 		}
 		clear(h.isSampled)
 		h.windowStart, h.lossCount = now, 0
@@ -49,12 +49,17 @@ func (e *Endpoint) recordOutcome(now time.Duration, peer wire.NodeID, isLost boo
 }
 
 // checkHealth pings random peers. The peers that requests go to are a biased sample: a shard that is down attracts
-// hedges to all of its members.
-func (e *Endpoint) checkHealth() {
+// hedges to all of its members. It takes two failed checks, because one sample in about 100 has too many nodes that are down.
+func (e *Endpoint) checkHealth(hasFailedBefore bool) {
 	surveySize, replyCount := e.GetSurveySize(), 0
 	e.StartSurvey(&wire.PingRequest{}, func(wire.Value) { replyCount++ }, func() {
-		if e.health.impairedUntil = 0; float64(surveySize-replyCount) > maxLossShare*float64(surveySize) {
+		switch {
+		case float64(surveySize-replyCount) <= maxLossShare*float64(surveySize):
+			e.health.impairedUntil = 0
+		case hasFailedBefore:
 			e.health.impairedUntil = e.Clock.Now() + impairedDuration
+		default:
+			e.checkHealth(true)
 		}
 	})
 }
