@@ -48,6 +48,8 @@ Relays used to serve a region each, so one saw about 2 reads of a key in a batch
 With all changes, A3 with 7 keys at 256 nodes fell from 4.4 to 1.7, and with 16 keys at 1,024 nodes from 5.3 to 2.0.
 
 From 1,024 nodes on there is a shard for each 32. With 200 million keys, 64 shards would have states of 16 MB, and 128 have 9 MB.
+One simulated window of 10 s at 4,096 nodes, from the onset of a 10% block, had A3 2.4, a median of 12.5 ms, p99.9 of 130 ms and no error. It used Zipf 0.99
+over 200 million keys and round trips of 2 ms, but began empty, so it had almost no fetches.
 
 ## A paused leader
 
