@@ -139,7 +139,7 @@ const (
 
 var errRefused = errors.New("connection refused")
 
-func staySilent(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+func dropRequest(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
 
 func dropConnection(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 

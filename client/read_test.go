@@ -39,17 +39,17 @@ func TestFailuresMoveOnAtOnceAndNeverMeanNotFound(t *testing.T) {
 	}
 }
 
-// A tenth of the nodes are silent from 1 s to 6 s. During that time, the others need one, two or three
+// A tenth of the nodes are unresponsive from 1 s to 6 s. During that time, the others need one, two or three
 // hedges of 30 ms for 20%, 4% and 0.8% of the reads.
 func TestAttackKeepsTheTailShortAndTheLoadEven(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, silentCount, readCount = 40, 4, 12000
+		const nodeCount, unresponsiveCount, readCount = 40, 4, 12000
 		startedAt := time.Now()
 		network := startFakeNetwork(t, nodeCount, func(request receivedRequest) behaviour {
 			latency := 2*millisecond + rand.N(10*millisecond)
 			if elapsed := time.Since(startedAt); elapsed >= time.Second && elapsed < 6*time.Second {
-				if request.node < silentCount {
-					return staySilent
+				if request.node < unresponsiveCount {
+					return dropRequest
 				}
 				for hedgeCount := 0; hedgeCount < 3 && rand.IntN(5) == 0; hedgeCount++ {
 					latency += 30 * millisecond
@@ -67,13 +67,13 @@ func TestAttackKeepsTheTailShortAndTheLoadEven(t *testing.T) {
 			}
 		}
 		worst, counters := latencies[len(latencies)-1], network.client.GetCounters()
-		silentMax, healthyMin, healthyMax := slices.Max(duringAttack[:silentCount]), slices.Min(duringAttack[silentCount:]), slices.Max(duringAttack[silentCount:])
-		t.Logf("p99.9 of the attack %s, worst %s, %+v, requests of a silent node %d, of healthy nodes %d to %d",
-			latencies[len(latencies)-5], worst, counters, silentMax, healthyMin, healthyMax)
+		unresponsiveMax, healthyMin, healthyMax := slices.Max(duringAttack[:unresponsiveCount]), slices.Min(duringAttack[unresponsiveCount:]), slices.Max(duringAttack[unresponsiveCount:])
+		t.Logf("p99.9 of the attack %s, worst %s, %+v, requests of an unresponsive node %d, of healthy nodes %d to %d",
+			latencies[len(latencies)-5], worst, counters, unresponsiveMax, healthyMin, healthyMax)
 		if len(latencies) != readCount || latencies[len(latencies)-5] > 250*millisecond || counters.Attempts > readCount*11/10 {
 			t.Error("reads failed, were slow, or were amplified")
 		}
-		if silentMax > 20 || healthyMax > 2*healthyMin || slices.Min(afterRecovery[:]) < 10 {
+		if unresponsiveMax > 20 || healthyMax > 2*healthyMin || slices.Min(afterRecovery[:]) < 10 {
 			t.Errorf("uneven load: %v during the attack, %v afterwards", duringAttack, afterRecovery)
 		}
 	})
@@ -122,7 +122,7 @@ func TestBusyClientAvoidsARefusingNode(t *testing.T) {
 
 func TestCancellationAndCloseEndARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network := startFakeNetwork(t, 3, func(receivedRequest) behaviour { return staySilent })
+		network := startFakeNetwork(t, 3, func(receivedRequest) behaviour { return dropRequest })
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(10*millisecond, cancel)
 		startedAt := time.Now()
@@ -140,7 +140,7 @@ func TestReadReachesSixteenNodesInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startFakeNetwork(t, 16, func(request receivedRequest) behaviour {
 			if request.index < 15 {
-				return staySilent
+				return dropRequest
 			}
 			return sendValue
 		})

@@ -40,7 +40,7 @@ func TestOldListWorksAndIsRefreshedAndSaved(t *testing.T) {
 			return func(writer http.ResponseWriter, httpRequest *http.Request) {
 				switch {
 				case request.node < 10:
-					staySilent(writer, httpRequest)
+					dropRequest(writer, httpRequest)
 				case httpRequest.URL.Path != publicapi.EndpointsPath:
 					sendValue(writer, httpRequest)
 				case httpRequest.Header.Get("If-None-Match") == `"5"`:

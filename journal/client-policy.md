@@ -55,10 +55,10 @@ The rows from the limiters to blaming were measured with that reserve, and the o
 
 | Without | Case | Without | With |
 |---|---|---|---|
-| The estimator | silent-6ms, p99.9 | 293 ms | 58 |
+| The estimator | unresponsive-6ms, p99.9 | 293 ms | 58 |
 | The least delay of 50 ms (25 instead) | surge, misses of 112,000 | 28,225 | 0 |
 | The initial delay (50 ms instead) | cold, handshakes | 4.00 | 1.77 |
-| Three hedges in the second round (one instead) | silent-6ms, p99.9 | 454 ms | 58 |
+| Three hedges in the second round (one instead) | unresponsive-6ms, p99.9 | 454 ms | 58 |
 | Larger late rounds | old-list (56% silent), misses of 10,000 | 124 | 0 |
 | Longer late rounds | step-100ms, attempts | 2.35 | 1.97 |
 | Immediate retries | refusing, p99.9 | 78 ms | 64 |
@@ -72,7 +72,7 @@ The rows from the limiters to blaming were measured with that reserve, and the o
 | Keeping to nodes | calm, handshakes | 0.94 | 0.03 |
 | Spare nodes | step-100ms, handshakes | 1.04 | 0.38 |
 | Spreading out | busy, load ratio | 242 | 1.5 |
-| Leaving a late node | silent-6ms, p99.9 | 452 ms | 58 |
+| Leaving a late node | unresponsive-6ms, p99.9 | 452 ms | 58 |
 | Suspicion | busy-3-nodes, p99.9 | 604 ms | 71 |
 | Cancelling a loss by a prompt answer | busy-40-nodes, load ratio | 1.4 | 1.1 |
 

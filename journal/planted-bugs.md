@@ -23,7 +23,7 @@ scripts were not run on that bug. The scripts are in `internal/tstore/recovery_*
 | A read joins a barrier that is already running | seed 3; 13 of 120 |  |
 | The key list starts at the responder's applied index | seed 1; 12 of 31 |  |
 | A member answers a read replica's sync without a barrier | seed 9; 10 of 54 |  |
-| A silent member answers barriers | **missed** in 200 | `TestSilentMemberAnswersNoBarrier` |
+| A recovering member answers barriers | **missed** in 200 | `TestRecoveringMemberAnswersNoBarrier` |
 | A reply reports an unsynced entry as acknowledged | seed 5; 9 of 200 | `TestBarrierReplyOmitsUnsyncedEntries` |
 | The commit inference counts an entry that arrived in a later term (Raft's figure 8) | **missed** in 200 | `TestBarrierInfersNoCommitFromEarlierTerm` |
 | The commit inference counts acknowledgements of different terms | **missed** in 200 | `TestBarrierInfersNoCommitFromMixedTerms` |
@@ -35,8 +35,8 @@ scripts were not run on that bug. The scripts are in `internal/tstore/recovery_*
 | A follower acknowledges an entry before its sync | seed 5; 11 of 36 | `TestAcknowledgementWaitsForSync` |
 | A candidate requests votes before its term is synced | **missed** in 200 | `TestVoteRequestsWaitForSyncOfTerm` |
 | A Raise reply does not wait for a pending sync | **missed** in 200 | `TestRaiseReplyCoversPendingSync` |
-| A member stops being silent before its final term is synced | **missed** in 200 | `TestMemberIsSilentUntilFinalTermIsSynced` |
-| A restarted member is not silent | seeds 123 and 177 (see below) | `TestSilentMemberGrantsNoVote` |
+| A member stops being recovering before its final term is synced | **missed** in 200 | `TestMemberIsRecoveringUntilFinalTermIsSynced` |
+| A restarted member is not recovering | seeds 123 and 177 (see below) | `TestRecoveringMemberGrantsNoVote` |
 | A recovery needs a majority, not majority + k | **missed** in 200 (seed 93 failed only for lack of a relocation) | `TestDeadMemberLimit` |
 | A predecessor is deleted before its successor is established | **missed** in 200 | `TestPredecessorStaysOnDiskUntilSuccessorIsEstablished` |
 | A group is established at majority + k holders, not majority + 2k | **missed** in 200 | `TestGroupIsEstablishedAtHandoverQuorum` |
@@ -84,7 +84,7 @@ scripts were not run on that bug. The scripts are in `internal/tstore/recovery_*
   200 seeds is a small sample: a miss does not show that 100,000 seeds would miss too.
 - **A rare catch needs a script too.** One seed in 200 caught the unsynced copy, and it is not among the 100 of the
   quick set, so a script was added.
-- **A bug can stall the simulator.** With restarted members that are not silent, two seeds reported two leaders in one
+- **A bug can stall the simulator.** With restarted members that are not recovering, two seeds reported two leaders in one
   term, but other seeds were still running at the 200 s timeout, so that row has no share.
 - **A second check can hide a bug.** `startCampaign` refuses to campaign below the floor, so the script for the filter
   on vote responses calls the `RawNode` directly.

@@ -33,7 +33,7 @@ messages out of 600, in three runs.
 | 208 KiB | 8 | 67 to 68 | 335 to 336 |
 | 4 MiB | 48 | 195 to 196 | 600 |
 
-Silent peers now use a second socket on the same port (`transport/silent_peers.go`). A larger buffer alone only raises the
+Silent peers now use a second socket on the same port (`transport/unresponsive_peers.go`). A larger buffer alone only raises the
 number of hosts. A rate limit for silent peers was not built, because it would also drop messages to a flooded peer. Two limits remain:
 
 - The first 250 ms of traffic to a silent peer use the main socket. Here the hosts had no ARP entry, which is the likely cause of

@@ -30,9 +30,9 @@ type model struct {
 	capacity float64
 
 	// The fault. A lossy node answers a fifth of its requests on time, and the others after retransmissions.
-	silentShare, refusingShare, lossyShare float64
-	addedLatency                           time.Duration
-	addedReadRate                          float64
+	unresponsiveShare, refusingShare, lossyShare float64
+	addedLatency                                 time.Duration
+	addedReadRate                                float64
 	// lostShardShare of the reads are refused by every node, and are not measured.
 	lostShardShare float64
 	// The fault lasts for settlingDuration, and then while reads are measured.
@@ -182,7 +182,7 @@ func (r *modelRun) startAttempts(read *modelRead) {
 				r.handshakeCount++
 			}
 		}
-		if r.hasFault() && node.rank < r.silentShare {
+		if r.hasFault() && node.rank < r.unresponsiveShare {
 			continue
 		}
 		latency, isAnswer := r.serveAttempt(node, read, isConnected)
@@ -208,7 +208,7 @@ func (r *modelRun) startAttempts(read *modelRead) {
 
 func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, isConnected bool) (latency time.Duration, isAnswer bool) {
 	queueDelay := max(node.busyUntil-r.now, 0)
-	isRefused := read.isInLostShard || queueDelay > maxQueueDelay || r.hasFault() && node.rank < r.silentShare+r.refusingShare
+	isRefused := read.isInLostShard || queueDelay > maxQueueDelay || r.hasFault() && node.rank < r.unresponsiveShare+r.refusingShare
 	latency, cost := r.roundTrip+millisecond, refusalCost
 	if !isRefused {
 		latency, cost = r.roundTrip+queueDelay+r.drawLatency(node), 1
@@ -228,9 +228,9 @@ func (r *modelRun) drawLatency(node *modelNode) time.Duration {
 	if !r.hasFault() {
 		return latency
 	}
-	// The node's own requests to a member and to a holder meet silent nodes too, and hedge.
+	// The node's own requests to a member and to a holder meet unresponsive nodes too, and hedge.
 	for range 2 {
-		for r.random.Float64() < min(r.silentShare+r.lossyShare, 0.12) {
+		for r.random.Float64() < min(r.unresponsiveShare+r.lossyShare, 0.12) {
 			latency += 15 * millisecond
 		}
 	}
@@ -245,7 +245,7 @@ func (r *modelRun) summarizeReads() measurement {
 	answeredCount, _ := slices.BinarySearch(r.latencies, readDeadline)
 	var healthyCount, total, busiest int
 	for _, node := range r.nodes {
-		if node.rank >= r.silentShare+r.refusingShare+r.lossyShare {
+		if node.rank >= r.unresponsiveShare+r.refusingShare+r.lossyShare {
 			healthyCount, total, busiest = healthyCount+1, total+node.attemptCount, max(busiest, node.attemptCount)
 		}
 	}

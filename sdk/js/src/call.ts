@@ -14,7 +14,7 @@ const MAX_DUPLICATE_SIZE = 32 << 10;
 const MAX_PROGRESS_AGE_MS = 100;
 /**
  * How long an attempt may outlive its call. An abort closes an HTTP/1.1 connection, so a slow node gets time to
- * reply. A silent node must not occupy the browser's six connections to it, or keep a Node.js process running.
+ * reply. An unresponsive node must not occupy the browser's six connections to it, or keep a Node.js process running.
  */
 const LOSING_ATTEMPT_TIMEOUT_MS = 1000;
 

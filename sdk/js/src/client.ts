@@ -19,7 +19,7 @@ import type {
 } from "./types.js";
 import { Writer } from "./write.js";
 
-/** Keeps to a few random nodes, and hedges around silent ones. Share one client: it learns which nodes answer. */
+/** Keeps to a few random nodes, and hedges around unresponsive ones. Share one client: it learns which nodes answer. */
 export class Client {
   private readonly transport: Transport;
   private readonly writer: Writer;

@@ -35,7 +35,7 @@ function startPageServer() {
 
 let cluster: Awaited<ReturnType<typeof startTLSCluster>>;
 
-describe("over https, with 2 of 20 nodes silent", () => {
+describe("over https, with 2 of 20 nodes unresponsive", () => {
   before(async () => {
     cluster = await startTLSCluster(20);
     cluster.processes.slice(0, 2).forEach((child) => child.kill("SIGSTOP"));
@@ -108,7 +108,7 @@ function defineBrowserTests(program: string, options: LaunchOptions): void {
       getConfig(),
     );
     assert.equal(latencies.length, 200);
-    assert.ok(hedgeCount > 0, "no read reached a silent node");
+    assert.ok(hedgeCount > 0, "no read reached an unresponsive node");
     const [median, maximum] = [latencies[100]!, latencies[199]!].map(Math.round);
     t.diagnostic(`200 reads: median ${median} ms, maximum ${maximum} ms, ${hedgeCount} hedges`);
   });

@@ -42,7 +42,7 @@ test("only a node's not-found proves absence, and only an ETag and a size make a
   assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 7, hedges: 2, retries: 4 });
 });
 
-test("a read asks 16 distinct silent nodes within 1.5 s, and aborts them after its timeout", async (t) => {
+test("a read asks 16 distinct unresponsive nodes within 1.5 s, and aborts them after its timeout", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, () => undefined);
   await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
   assert.equal(Date.now(), 2000);
@@ -91,12 +91,12 @@ test("the retry budget limits early hedges when every node is slow", async (t) =
   assert.equal(client.getCounters().hedges, 32);
 });
 
-test("a silent node receives only probes, and its share again once it replies", async (t) => {
-  let isSilent = true;
+test("an unresponsive node receives only probes, and its share again once it replies", async (t) => {
+  let isUnresponsive = true;
   const { client, requests, runUntilSettled } = createFakeNetwork(
     t,
     ({ url }) =>
-      isSilent && url.host === "node-0.test" ? undefined : sleepFor(5).then(() => createValueResponse("v")),
+      isUnresponsive && url.host === "node-0.test" ? undefined : sleepFor(5).then(() => createValueResponse("v")),
     { endpoints: listEndpoints(10) },
   );
   async function countRequestsToNode0(): Promise<number> {
@@ -106,9 +106,12 @@ test("a silent node receives only probes, and its share again once it replies", 
     }
     return requests.filter(({ url }) => url.host === "node-0.test").length;
   }
-  const silentCount = await countRequestsToNode0();
-  assert.ok(silentCount >= 1 && silentCount <= 7, `the silent node received ${silentCount} requests`);
-  isSilent = false;
+  const unresponsiveCount = await countRequestsToNode0();
+  assert.ok(
+    unresponsiveCount >= 1 && unresponsiveCount <= 7,
+    `the unresponsive node received ${unresponsiveCount} requests`,
+  );
+  isUnresponsive = false;
   const recoveredCount = await countRequestsToNode0();
   assert.ok(recoveredCount > 60, `the recovered node received ${recoveredCount} requests`);
 });

@@ -5,7 +5,7 @@ import { createFakeNetwork, createOutcomeResponse, createProblemResponse, sleepF
 
 type Responder = () => Response | undefined | Promise<Response>;
 
-const staySilent: Responder = () => undefined;
+const dropRequest: Responder = () => undefined;
 const resetConnection: Responder = () =>
   Promise.reject(new TypeError("fetch failed", { cause: { code: "ECONNRESET" } }));
 const refuseConnection: Responder = () =>
@@ -25,14 +25,14 @@ interface OutcomeCase {
 }
 
 const outcomeCases: OutcomeCase[] = [
-  { name: "a hedge is saved", writes: [staySilent, resetConnection, reportSaved], expected: { outcome: "saved" } },
+  { name: "a hedge is saved", writes: [dropRequest, resetConnection, reportSaved], expected: { outcome: "saved" } },
   {
     name: "a precondition does not hold",
     writes: [() => createProblemResponse(412, "precondition-failed", "failed")],
     expected: { outcome: "failed", code: "precondition-failed" },
   },
-  { name: "every node is silent", writes: [staySilent], expected: { outcome: "unknown", code: "timeout" } },
-  { name: "resolving finds it saved", writes: [staySilent], resolve: reportSaved, expected: { outcome: "saved" } },
+  { name: "every node is unresponsive", writes: [dropRequest], expected: { outcome: "unknown", code: "timeout" } },
+  { name: "resolving finds it saved", writes: [dropRequest], resolve: reportSaved, expected: { outcome: "saved" } },
   {
     name: "resolving cancels it",
     writes: [() => createProblemResponse(504, "outcome-unknown", "unknown")],
@@ -105,7 +105,7 @@ const outcomeCases: OutcomeCase[] = [
   },
 ];
 
-for (const { name, writes, resolve = staySilent, fetchSendsOnce, options, expected } of outcomeCases) {
+for (const { name, writes, resolve = dropRequest, fetchSendsOnce, options, expected } of outcomeCases) {
   test(`the outcome is ${expected.outcome} if ${name}`, async (t) => {
     const { client, requests, runUntilSettled } = createFakeNetwork(
       t,
@@ -150,7 +150,7 @@ test("shard-full delays the write by its Retry-After", async (t) => {
 });
 
 test("an aborted write is failed only if nothing was sent", async (t) => {
-  const { client, runUntilSettled } = createFakeNetwork(t, staySilent);
+  const { client, runUntilSettled } = createFakeNetwork(t, dropRequest);
   const controller = new AbortController();
   const write = client.delete("key", { signal: controller.signal });
   controller.abort();
@@ -159,7 +159,7 @@ test("an aborted write is failed only if nothing was sent", async (t) => {
 });
 
 test("an invalid write fails without a request", async (t) => {
-  const { client, requests } = createFakeNetwork(t, staySilent);
+  const { client, requests } = createFakeNetwork(t, dropRequest);
   await assert.rejects(client.put("key", new Uint8Array(MAX_VALUE_SIZE + 1)), {
     outcome: "failed",
     code: "body-too-large",

@@ -136,7 +136,7 @@ export async function runContractCheck(name: string, config: ClientConfig): Prom
   await contractChecks[name]!(client).finally(() => client.close());
 }
 
-/** Makes `writeCount` writes to ten keys, and reads each with two new clients, which do not know the silent nodes yet. */
+/** Makes `writeCount` writes to ten keys, and reads each with two new clients, which do not know the unresponsive nodes yet. */
 export async function runWriteReadWorkload(config: ClientConfig, writeCount: number) {
   const writer = new Client(config);
   const latencies: number[] = [];

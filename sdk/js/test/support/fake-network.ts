@@ -9,7 +9,7 @@ export interface SentRequest {
   init: RequestInit;
 }
 
-/** A handler that returns undefined is silent until the request is aborted. */
+/** A handler that returns undefined is unresponsive until the request is aborted. */
 type Handler = (request: SentRequest, requestIndex: number) => Response | undefined | Promise<Response | undefined>;
 
 /** Runs a client against `handleRequest` in virtual time. */
