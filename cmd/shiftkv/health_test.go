@@ -57,3 +57,13 @@ func TestNodeWithTLSAdvertisesHTTPSAndReportsItsCertificate(t *testing.T) {
 	writeCertificate(t, certificatePath, time.Now().Add(time.Hour))
 	waitUntil(t, "status shows the renewal", func() bool { return !strings.Contains(c.runCommand("status"), "expired") })
 }
+
+func TestNodeIsNotReadyWhileAnotherClusterServesItsPublicURL(t *testing.T) {
+	t.Parallel()
+	c, other := startCluster(t, 1), startCluster(t, 1)
+	requireContains(t, c.runCommand("node list --json"), `"is_ready":true`)
+
+	entry := strings.Replace(c.readFile(c.getNodePath(0, "roster-entry.yaml")), c.getURL(0), other.getURL(0), 1)
+	c.runCommand("node add", c.writeFile("entry.yaml", entry), "--output", c.getPath("cluster.yaml"))
+	requireContains(t, c.runCommand("node list --json"), other.getURL(0), `"is_ready":false`)
+}

@@ -90,7 +90,7 @@ type probedNode struct {
 	isRunning bool
 }
 
-// probeNodes requests /readyz at each node's public URL, without a token.
+// probeNodes requests /readyz at each node's public URL, without a token. A node of another cluster refuses the request.
 func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []probedNode {
 	client := &http.Client{Timeout: readinessTimeout, Transport: &http.Transport{TLSClientConfig: s.settings.GetTLSConfig(), DisableKeepAlives: true}}
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
@@ -104,6 +104,7 @@ func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []prob
 			if err != nil {
 				return err
 			}
+			request.Header.Set(publicapi.ClusterIDHeader, roster.ClusterID)
 			response, err := client.Do(request)
 			if err != nil {
 				return err

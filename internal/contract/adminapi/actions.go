@@ -167,7 +167,8 @@ type Explanation struct {
 
 // Roster is the body of GET /v1/nodes.
 type Roster struct {
-	Nodes []Node `json:"nodes"`
+	ClusterID string `json:"cluster_id"`
+	Nodes     []Node `json:"nodes"`
 }
 
 // ClusterFile is the body of GET /v1/cluster-file.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,8 +51,12 @@ func FindNode(nodes []wire.Node, id wire.NodeID) (node wire.Node, exists bool) {
 
 // ListNodes returns the current roster.
 func (s *Service) ListNodes(ctx context.Context, _ wire.Token) (adminapi.Roster, error) {
+	node, err := s.GetNodeStatus(ctx)
+	if err != nil {
+		return adminapi.Roster{}, err
+	}
 	catalog, err := s.GetCatalog(ctx, true)
-	return adminapi.Roster{Nodes: DescribeNodes(catalog.Nodes)}, err
+	return adminapi.Roster{ClusterID: hex.EncodeToString(node.ClusterID[:]), Nodes: DescribeNodes(catalog.Nodes)}, err
 }
 
 // ExportClusterFile returns a cluster file with this node's roster. The roster is current if the system shard
