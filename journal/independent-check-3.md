@@ -63,7 +63,7 @@ It needed 10,000 values that nobody reads. One guess was wrong: a node that was 
 
 ## Repeat on 16 machines
 
-The product's author ran the same workload and checker at 2490bef on 16 virtual machines, with 34 faults. All 2,816 keys passed: 509,114
+The same workload and checker then ran, not independently, at 2490bef on 16 virtual machines, with 34 faults. All 2,816 keys passed: 509,114
 requests, 46,894 saved writes, and 175 of 175 planted violations detected. One import, one offboarding and one token command exited with 1.
 The last missed read started at most 4.4 s after a fault ended.
 

@@ -68,7 +68,7 @@ Finding 1 is a trade-off. Without that rule the simulated misses disappear, but 
 
 ### State
 
-The product's author changed all six rules by `5e46677`, and repeated only the simulated cases. Findings 2 to 5 are fixed, each with a
+All six rules were changed by `5e46677`, and only the simulated cases were repeated, not independently. Findings 2 to 5 are fixed, each with a
 test; after an outage at a round trip of 300 ms, 335 of 20,000 reads still missed, against 136. Findings 1 and 6 remain in part. A rise to 500 ms and a
 constant 950 ms cost no miss. A rise to 800 ms costs 2,284 of 20,000, and 475 to 1,425 ms cost 0 to 1,658 of 10,000 in eight runs.
 

@@ -71,7 +71,7 @@ The four changes to the coordinator came without tests.
 
 ## Resolution
 
-The author of the changes added this section, and repeated only the virtual-time tests.
+This section is not independent of the changes. It repeats only the virtual-time tests.
 
 | Finding | Result |
 |---|---|

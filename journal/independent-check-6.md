@@ -100,7 +100,7 @@ next reply resets. It affects only routing, and came without a test.
 
 ## Resolution
 
-The author of the changes added this section, and repeated the virtual-time workloads and the six recorded histories on `2ed447f`. With new seeds, the histories
+This section is not independent of the changes. It repeats the virtual-time workloads and the six recorded histories on `2ed447f`. With new seeds, the histories
 had no violation, and 189 planted ones were detected. The batch on real nodes had no miss. With one of three nodes paused during a burst, 6 of 24,000 reads missed.
 
 | Finding | Result |

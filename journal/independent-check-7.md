@@ -58,7 +58,7 @@ mutations were detected. No client test fails without the condition of finding 1
 
 ## Resolution
 
-The author of the changes added this section, and repeated the histories, the proxies and the virtual-time workloads on `a9d375b`. With new seeds, the histories had no violation.
+This section is not independent of the changes. It repeats the histories, the proxies and the virtual-time workloads on `a9d375b`. With new seeds, the histories had no violation.
 
 | Finding | Result |
 |---|---|
