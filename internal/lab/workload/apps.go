@@ -69,11 +69,18 @@ func newReaderApps(config Config) *readerApps {
 			DialContext: dialer.DialContext, DisableKeepAlives: true,
 		}),
 	}
-	apps.pooled = createPooledApps(config, apps.pool)
-	if config.Scenario.Workload.NewConnectionShare > 0 {
-		apps.reconnecting = apps.unpooled.createApps(config)
-	}
+	apps.replaceApps(config)
 	return apps
+}
+
+// replaceApps keeps the pooled connections. No read may be in progress.
+func (a *readerApps) replaceApps(config Config) {
+	a.pooled.close()
+	a.reconnecting.close()
+	a.pooled = createPooledApps(config, a.pool)
+	if config.Scenario.Workload.NewConnectionShare > 0 {
+		a.reconnecting = a.unpooled.createApps(config)
+	}
 }
 
 func (a *readerApps) close() {

@@ -14,7 +14,7 @@ import (
 
 const (
 	trialDuration = 5 * time.Second
-	// trialRecoveryTime follows a trial with a miss, so that its backlog and suspicions do not fail the next one.
+	// trialRecoveryTime follows a trial with a miss, so that its backlog does not fail the next one.
 	trialRecoveryTime = 4 * time.Second
 	// The search ends once a rate with a miss is at most capacityPrecision times a rate without one.
 	capacityPrecision = 1.1
@@ -38,6 +38,8 @@ func (g *Generator) MeasureCapacity(ctx context.Context, observeTrial func(Trial
 		trial := g.runTrial(ctx, rate, trialIndex)
 		if observeTrial(trial); trial.HasMiss {
 			timing.SleepUntil(ctx, time.Now().Add(trialRecoveryTime))
+			// Their retry budgets are spent, which would fail the next trials and weaken the bursts.
+			g.readers.replaceApps(g.config)
 		}
 		return trial, ctx.Err()
 	})
