@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/signals"
+	"github.com/jorvik-press/shiftkv/internal/lab/dialing"
 	"github.com/jorvik-press/shiftkv/internal/lab/namespace"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
@@ -109,6 +110,9 @@ func recordRun(ctx context.Context, options runner.Options) error {
 	ctx, stop := signal.NotifyContext(ctx, signals.CommandSignals...)
 	defer stop()
 	defer debug.SetGCPercent(debug.SetGCPercent(loadGCPercent))
+	if err := dialing.GrowDescriptorTable(); err != nil {
+		return fmt.Errorf("grow the descriptor table: %w", err)
+	}
 	return runner.Run(ctx, options)
 }
 

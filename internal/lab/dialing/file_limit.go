@@ -7,7 +7,12 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+// maxTableSize descriptors take 8 MiB of kernel memory. A container's limit may be a thousand times greater.
+const maxTableSize = 1 << 20
 
 // reservedFileCount is the number of file descriptors that the clients leave to the rest of the harness.
 const reservedFileCount = 1024
@@ -16,6 +21,20 @@ const reservedFileCount = 1024
 const fileLimitProbeInterval = 2 * time.Millisecond
 
 var errTooManyConnections = fmt.Errorf("the load generator has reached its limit: %w", syscall.EMFILE)
+
+// GrowDescriptorTable makes the kernel allocate the descriptor table of this process now. Each time that it doubles
+// under load, every dial waits for an RCU grace period.
+func GrowDescriptorTable() error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxTableSize)-1))
+	if err != nil {
+		return err
+	}
+	return unix.Close(descriptor)
+}
 
 // dialWithinFileLimit fails before the process runs out of file descriptors, so that an overloaded cluster
 // shows as missed reads and the run is still recorded. The kernel assigns the lowest free descriptor.
