@@ -39,6 +39,13 @@ func (l *Latency) Observe(sample time.Duration) {
 	}
 }
 
+// LimitMean lowers the mean to limit if it is greater, and the deviation in proportion.
+func (l *Latency) LimitMean(limit time.Duration) {
+	if l.mean > limit {
+		l.mean, l.deviation = limit, time.Duration(float64(l.deviation)*float64(limit)/float64(l.mean))
+	}
+}
+
 // GetBase returns the part of the mean that is distance, as opposed to time in queues.
 func (l *Latency) GetBase() time.Duration { return l.base }
 

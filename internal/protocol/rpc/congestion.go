@@ -9,7 +9,7 @@ import (
 const (
 	// Peers are congested once the mean round trip exceeds the base by maxQueueDelay. Peers at different distances may
 	// add the base again, up to maxDistanceSpread.
-	maxQueueDelay     = 20 * time.Millisecond
+	maxQueueDelay     = 10 * time.Millisecond
 	maxDistanceSpread = 60 * time.Millisecond
 	// CheckCongestion sends at most one ping in minPingInterval, or in two round trips.
 	minPingInterval = 20 * time.Millisecond
@@ -30,6 +30,18 @@ func (e *Endpoint) CheckCongestion() bool {
 		}
 		e.StartRace(race)
 	}
+	return e.GetQueueDelay() > maxQueueDelay
+}
+
+// GetQueueDelay returns the part of the mean round trip that distance does not explain. It may be negative.
+func (e *Endpoint) GetQueueDelay() time.Duration {
 	base := e.RoundTrip.GetBase()
-	return e.RoundTrip.GetMean() > base+min(base, maxDistanceSpread)+maxQueueDelay
+	return e.RoundTrip.GetMean() - base - min(base, maxDistanceSpread)
+}
+
+// ObservePeriodicRoundTrip adds a sample that is taken about once a second. It may halve the queue delay, so a node
+// with few other samples forgets a congestion within seconds.
+func (e *Endpoint) ObservePeriodicRoundTrip(sample time.Duration) {
+	e.RoundTrip.LimitMean(max(sample, e.RoundTrip.GetMean()-e.GetQueueDelay()/2))
+	e.RoundTrip.Observe(sample)
 }

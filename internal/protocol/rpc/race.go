@@ -15,6 +15,8 @@ const (
 	repeatsPerCall   = 0.25
 	repeatsPerSecond = 20
 	maxRepeatBalance = 200
+	// A round lasts at least queueDelaysPerRound times the current queue delay, because a hedge would join the same queues.
+	queueDelaysPerRound = 8
 	// unbudgetedHedgeDelay separates the rounds of a race that the budget does not pay for.
 	unbudgetedHedgeDelay = 400 * time.Millisecond
 )
@@ -86,6 +88,8 @@ func (r *Race) startHedge() {
 		minDuration = r.Delay + r.GetTransferTime()
 	} else if !r.allowsRepeat() {
 		minDuration = unbudgetedHedgeDelay
+	} else if r.Latency != nil {
+		minDuration = min(queueDelaysPerRound*r.endpoint.GetQueueDelay(), unbudgetedHedgeDelay)
 	}
 	clock := r.endpoint.Clock
 	if wait := min(r.roundStartedAt+minDuration, r.Deadline) - clock.Now(); wait > 0 {
