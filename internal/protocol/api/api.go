@@ -15,6 +15,9 @@ import (
 type Operations interface {
 	// Read returns the current value of a key, or proves that it is absent, or fails with ErrUnavailable.
 	Read(request ReadRequest, done func(ReadResult, error))
+	// CountFreeReadSlots returns how many more reads the caller should start, which is math.MaxInt unless peers have
+	// lately been congested. It changes when a read starts or ends. Read does not enforce it.
+	CountFreeReadSlots() int
 	// Write stores or deletes a key. Its error is nil if and only if the outcome is OutcomeSaved.
 	Write(request WriteRequest, done func(WriteResult, error))
 	// Resolve settles a write ID as OutcomeSaved, OutcomeFailed or OutcomeExpired. Its error is not nil if

@@ -40,6 +40,7 @@ type Coordinator struct {
 	config     Config
 
 	reads, smallWrites, largeWrites *admission
+	readLimit                       *readLimit
 	budgets                         forwardingBudgets
 	refresher                       refresher
 	relay                           writeRelay
@@ -53,6 +54,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		reads:       newAdmission(endpoint, shards.GetShardCount(), readClass),
 		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
 		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),
+		readLimit:   newReadLimit(endpoint),
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
 	c.initializeRefresher()

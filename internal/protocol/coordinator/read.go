@@ -45,9 +45,11 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		r.done(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
+	c.readLimit.recordStart(acquired.admittedAt)
 	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
 	c.readServer.SendClientRead(r.operation, lookup, func(reply *wire.ReadReply) {
 		acquired.releaseSlot(reply != nil)
+		c.readLimit.recordEnd(acquired.admittedAt, c.endpoint.Clock.Now(), reply != nil)
 		if reply == nil {
 			r.done(api.ReadResult{}, api.ErrUnavailable)
 			return

@@ -16,17 +16,21 @@ import (
 // fastHTTPAdapter serves HTTP/1.1 connections. Reading a request, running the handler and writing the
 // response all happen on the connection's goroutine.
 type fastHTTPAdapter struct {
-	handler handler
-	server  *fasthttp.Server
+	handler     handler
+	server      *fasthttp.Server
+	readRefusal *readRefusal
 }
 
-func newFastHTTPAdapter(handler handler, logger *slog.Logger) *fastHTTPAdapter {
-	adapter := &fastHTTPAdapter{handler: handler}
+func newFastHTTPAdapter(handler handler, refusal *readRefusal, logger *slog.Logger) *fastHTTPAdapter {
+	adapter := &fastHTTPAdapter{handler: handler, readRefusal: refusal}
 	adapter.server = &fasthttp.Server{
 		Handler:       func(ctx *fasthttp.RequestCtx) { adapter.serveRequest(ctx, false) },
 		ExpectHandler: func(ctx *fasthttp.RequestCtx) int { return adapter.serveRequest(ctx, true) },
 		ErrorHandler:  serveParseError,
 		ConnState: func(stream net.Conn, state fasthttp.ConnState) {
+			if wrapper, isWrapper := stream.(*sheddingStream); isWrapper && state != fasthttp.StateNew {
+				wrapper.isBetweenRequests = state == fasthttp.StateIdle
+			}
 			if state == fasthttp.StateIdle || state == fasthttp.StateClosed {
 				finishFastHTTPRequest(getConnection(stream))
 			}
@@ -51,8 +55,9 @@ func newFastHTTPAdapter(handler handler, logger *slog.Logger) *fastHTTPAdapter {
 }
 
 func (adapter *fastHTTPAdapter) serveConnection(stream net.Conn) {
+	wrapper := &sheddingStream{Conn: stream, connection: getConnection(stream), refusal: adapter.readRefusal, isBetweenRequests: true}
 	// An error means that the client went away or has been sent an error response.
-	_ = adapter.server.ServeConn(stream)
+	_ = adapter.server.ServeConn(wrapper)
 }
 
 func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWithheld bool) (status int) {
@@ -171,9 +176,15 @@ func encodeFastHTTPResponse(response *response, encoded *fasthttp.Response) {
 
 // formatConnectionRefusal returns the response to a connection that exceeds the limit.
 func formatConnectionRefusal() []byte {
-	response := newProblemResponse(publicapi.ErrOverloaded.WithDetail("the node has too many connections"))
+	return formatRefusal(publicapi.ErrOverloaded.WithDetail("the node has too many connections"), header{"Connection", "close"})
+}
+
+// formatRefusal returns an HTTP/1.1 response with problem, whose status must be 503.
+func formatRefusal(problem *publicapi.Problem, extraHeaders ...header) []byte {
+	response := newProblemResponse(problem)
+	response.extraHeaders = append(response.extraHeaders, extraHeaders...)
 	var encoded bytes.Buffer
-	encoded.WriteString("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: " + response.formatContentLength() + "\r\n")
+	encoded.WriteString("HTTP/1.1 503 Service Unavailable\r\nContent-Length: " + response.formatContentLength() + "\r\n")
 	response.visitHeaders(func(name, value string) { encoded.WriteString(name + ": " + value + "\r\n") })
 	encoded.WriteString("\r\n")
 	encoded.Write(response.body)

@@ -26,7 +26,7 @@ func TestIncompleteRequestOverTLSReceivesTimeoutResponse(t *testing.T) {
 			defer func() { _ = clientSocket.Close() }()
 			connection := newConnectionTable(1).add(&fakeSocket{Conn: serverSocket, remote: "127.0.0.1"}, time.Now())
 			server := tls.Server(connection, &tls.Config{Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true})
-			adapter := newFastHTTPAdapter(nil, slog.New(slog.DiscardHandler))
+			adapter := newFastHTTPAdapter(nil, nil, slog.New(slog.DiscardHandler))
 			// The Date header starts a goroutine that never ends, which synctest forbids.
 			adapter.server.NoDefaultDate = true
 			go adapter.serveConnection(server)
@@ -50,7 +50,7 @@ func TestExpectContinueOnAConnectionThatWasIdle(t *testing.T) {
 		clientSocket, serverSocket := net.Pipe()
 		defer func() { _ = clientSocket.Close() }()
 		handler := newPublicHandler(&nodeAccess{lifetime: t.Context(), backend: fakebackend.New()}, Config{}, newRequestMetrics())
-		adapter := newFastHTTPAdapter(handler, slog.New(slog.DiscardHandler))
+		adapter := newFastHTTPAdapter(handler, nil, slog.New(slog.DiscardHandler))
 		adapter.server.NoDefaultDate = true
 		go adapter.serveConnection(newConnectionTable(1).add(&fakeSocket{Conn: serverSocket, remote: "127.0.0.1"}, time.Now()))
 		connection := rawConnection{TB: t, stream: clientSocket, reader: bufio.NewReader(clientSocket)}

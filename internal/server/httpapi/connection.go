@@ -59,6 +59,9 @@ type connection struct {
 
 // getConnection returns the connection under a stream that a listener passed to an adapter.
 func getConnection(stream net.Conn) *connection {
+	if wrapper, isWrapper := stream.(*sheddingStream); isWrapper {
+		return wrapper.connection
+	}
 	if tlsStream, isTLS := stream.(*tls.Conn); isTLS {
 		stream = tlsStream.NetConn()
 	}

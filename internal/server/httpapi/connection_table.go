@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 )
 
 const (
@@ -29,6 +31,7 @@ type connectionTable struct {
 	createdAt  time.Time
 	hashSeed   maphash.Seed
 	pacers     *pacers
+	shedder    admission.Shedder
 	isDraining atomic.Bool
 	drained    chan struct{}
 	// droppedCount counts evicted and refused connections.

@@ -97,7 +97,7 @@ func FuzzServeConnection(f *testing.F) {
 		table := newConnectionTable(1)
 		socket := &scriptedSocket{fakeSocket: fakeSocket{remote: "127.0.0.1"}, input: strings.NewReader(input)}
 		connection := table.add(socket, time.Now())
-		newFastHTTPAdapter(handler, slog.New(slog.DiscardHandler)).serveConnection(connection)
+		newFastHTTPAdapter(handler, newReadRefusal("", handler.metrics), slog.New(slog.DiscardHandler)).serveConnection(connection)
 		if output := socket.output.String(); output != "" && !strings.HasPrefix(output, "HTTP/1.1 ") {
 			t.Errorf("output is not HTTP: %q", output)
 		}

@@ -76,7 +76,9 @@ func (reader *keyReader) lookUpKeys(origin origin, reads []keyRead, onResult fun
 
 // startLookup runs on the event loop, and releases the slot of read.
 func (reader *keyReader) startLookup(operations api.Operations, origin origin, read *keyRead, onResult func(*keyRead), completions chan<- struct{}) {
+	shedder := &origin.connection.table.shedder
 	finish := func(result api.ReadResult, err error) {
+		shedder.SetFreeCount(operations.CountFreeReadSlots(), time.Now())
 		read.result, read.err = result, err
 		onResult(read)
 		reader.slots.Release(origin.connection.client, wire.GetShard(read.key, reader.shardCount), 1)
@@ -84,6 +86,7 @@ func (reader *keyReader) startLookup(operations api.Operations, origin origin, r
 	}
 	if request := read.newRequest(origin.getAPIOrigin()); request.Origin.Age < maxReadAge {
 		operations.Read(request, finish)
+		shedder.SetFreeCount(operations.CountFreeReadSlots(), time.Now())
 	} else {
 		finish(api.ReadResult{}, api.ErrOverloaded)
 	}

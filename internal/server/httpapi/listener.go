@@ -13,6 +13,7 @@ const acceptRetryDelay = 100 * time.Millisecond
 
 type listenerConfig struct {
 	address        string
+	readRefusal    *readRefusal
 	tlsFiles       TLSFiles
 	maxConnections int
 	memoryLimit    int64
@@ -57,7 +58,7 @@ func bindListener(ctx context.Context, config listenerConfig) (*listener, error)
 		tlsConfig:      tlsConfig,
 		connections:    connections,
 		yielder:        yielder,
-		fastHTTP:       newFastHTTPAdapter(config.handler, config.logger),
+		fastHTTP:       newFastHTTPAdapter(config.handler, config.readRefusal, config.logger),
 		netHTTP:        newNetHTTPAdapter(config.handler, socket.Addr(), newMemoryLimits(config.memoryLimit).streamCount, config.logger),
 	}, nil
 }
@@ -85,7 +86,10 @@ func (listener *listener) acceptConnections() {
 			continue
 		}
 		isFailing = false
-		if connection := listener.connections.add(wrapSocket(socket), time.Now()); connection != nil {
+		// A handshake costs more than a read, so it takes the slot of its first request.
+		if listener.tlsConfig != nil && !listener.connections.shedder.TryTakeSlot(time.Now()) {
+			listener.connections.refusedHandshakeCount.Add(1)
+		} else if connection := listener.connections.add(wrapSocket(socket), time.Now()); connection != nil {
 			go listener.serveConnection(connection)
 			continue
 		}

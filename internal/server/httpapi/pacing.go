@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"net/http"
 	"os"
 	"runtime"
 	"syscall"
@@ -56,11 +57,16 @@ func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	return nil, nil //nolint:nilnil // A nil configuration keeps the listener's own.
 }
 
+// hasHandshakeTurn reports that the next request was admitted with its handshake. Refusing it would waste that.
+func (connection *connection) hasHandshakeTurn() bool {
+	return connection.hasHandshake && !connection.hasHadRequest.Load()
+}
+
 // admitRequest moves arrivedAt back to when the request reached the machine, waits for a turn, and sets isRefused.
 func (request *request) admitRequest() {
 	connection, age := request.connection, getInputAge(request.connection.Conn)
-	isFirst := !connection.hasHadRequest.Swap(true)
-	if isFirst {
+	hasTurn := connection.hasHandshakeTurn()
+	if !connection.hasHadRequest.Swap(true) {
 		age += connection.handshakeDelay
 	} else {
 		// A pipelined request starts when the one before it ends.
@@ -72,9 +78,10 @@ func (request *request) admitRequest() {
 		pacer, maxAge = connection.table.pacers.tokenRequests, maxWriteAge
 	}
 	keyCount := min(1+bytes.Count(request.target, []byte("&key=")), publicapi.MaxBatchKeys)
-	// The first request had its turn with its handshake. Refusing it now would waste that.
-	hasTurn := isFirst && connection.hasHandshake
-	request.isRefused = age >= maxAge || (!hasTurn && !pacer.Admit(connection.client, keyCount))
+	isRead := (request.method == http.MethodGet || request.method == http.MethodHead) && isReadTarget(request.target)
+	// The slot precedes the wait. While it stays free, every other read is parsed and queued too.
+	isShed := !hasTurn && isRead && !connection.table.shedder.TryTakeSlot(time.Now())
+	request.isRefused = age >= maxAge || (!hasTurn && !pacer.Admit(connection.client, keyCount)) || isShed
 }
 
 // pollerYielder lets every goroutine run that is ready, or whose socket is. runtime.Gosched does not: the runtime

@@ -94,6 +94,7 @@ func (server *Server) bindListeners(lifetime context.Context, config Config) err
 	server.public, err = bindListener(lifetime, listenerConfig{
 		address: config.PublicListen, tlsFiles: config.PublicTLS, logger: config.Logger, useNetHTTP: config.UseNetHTTP,
 		maxConnections: cmp.Or(config.MaxConnections, GetDefaultMaxConnections(config.MemoryLimit)),
+		readRefusal:    newReadRefusal(node.clusterID, server.metrics),
 		memoryLimit:    config.MemoryLimit,
 		handler:        newPublicHandler(node, config, server.metrics),
 	})

@@ -3,6 +3,7 @@ package fakebackend
 
 import (
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"sync"
@@ -35,6 +36,8 @@ type Backend struct {
 	Status  api.NodeStatus
 	// OnUnknownToken, unless nil, replaces the lookup of a token that the backend does not know.
 	OnUnknownToken func(done func(wire.Token, error))
+	// FreeReadSlotCount is the result of CountFreeReadSlots.
+	FreeReadSlotCount int
 	// FetchCount counts the deferred values that were fetched.
 	FetchCount int
 	// Shards is indexed by shard. A nil element is an unavailable shard.
@@ -74,6 +77,8 @@ func New() *Backend {
 		Status: api.NodeStatus{ShardCount: 2, IsReady: true, Nodes: []wire.Node{
 			{ID: 0, PublicURL: "http://127.0.0.1:7000"}, {ID: 1, PublicURL: "http://127.0.0.1:7004"}, {ID: 2, PublicURL: "http://127.0.0.1:7008"},
 		}},
+		FreeReadSlotCount: math.MaxInt,
+
 		tokens:  make(map[wire.Digest]wire.Token),
 		items:   make(map[string]api.ReadResult),
 		results: make(map[resultKey]recordedResult),
@@ -101,6 +106,9 @@ func (backend *Backend) Submit(task func(api.Operations)) {
 	defer backend.mutex.Unlock()
 	task(backend)
 }
+
+// CountFreeReadSlots implements api.Operations.
+func (backend *Backend) CountFreeReadSlots() int { return backend.FreeReadSlotCount }
 
 // Read implements api.Operations.
 func (backend *Backend) Read(request api.ReadRequest, done func(api.ReadResult, error)) {

@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
+)
+
+// journal/shared-processors.md has the measurements.
+const (
+	// minSheddingNodeCount leaves a refused client enough other nodes. It does not repeat a read at one node for a second.
+	minSheddingNodeCount = 16
+	minReadLimit         = 3
+	// The target latency is targetLocalLatency plus targetRoundTripCount round trips without queueing. In a data center,
+	// it is below the 50 ms after which a client sends three duplicates.
+	targetLocalLatency   = 20 * time.Millisecond
+	targetRoundTripCount = 4
+	answerRateWindow     = 200 * time.Millisecond
+	// A read counts for at most maxAgeFactor times the target, so that reads of a failed shard do not fill the limit.
+	maxAgeFactor = 10
+	// limitDuration outlasts the congestion, because the limit itself hides it.
+	limitDuration = 2 * time.Second
+	// Pings confirm a congestion too late. So the limit also applies for provisionalDuration, at most once in each
+	// provisionalInterval, if overdue reads fill it and round trips have provisionalQueueDelay. Anyone can make reads
+	// overdue, so it ends before a refused client's next round of attempts.
+	provisionalDuration   = 400 * time.Millisecond
+	provisionalInterval   = 4 * time.Second
+	provisionalQueueDelay = time.Millisecond
+)
+
+// congestionMonitor is implemented by rpc.Endpoint.
+type congestionMonitor interface {
+	CheckCongestion() bool
+	GetQueueDelay() time.Duration
+}
+
+// readLimit is the number of reads, of all shards together, that this node should have in progress while its peers lack
+// processor time: minReadLimit, plus as many as it answers within the target latency. The listener enforces it.
+type readLimit struct {
+	peers congestionMonitor
+	// startTimes has the reads that count, oldest first.
+	startTimes                      []time.Duration
+	answers                         hedging.Rate
+	limitedUntil, nextProvisionalAt time.Duration
+}
+
+func newReadLimit(peers congestionMonitor) *readLimit {
+	return &readLimit{peers: peers, answers: hedging.Rate{Window: answerRateWindow}}
+}
+
+func (l *readLimit) recordStart(now time.Duration) { l.startTimes = append(l.startTimes, now) }
+
+func (l *readLimit) recordEnd(startedAt, now time.Duration, isAnswered bool) {
+	if index, isCounted := slices.BinarySearch(l.startTimes, startedAt); isCounted {
+		l.startTimes = slices.Delete(l.startTimes, index, index+1)
+	}
+	if isAnswered {
+		l.answers.Add(now, 1)
+	}
+}
+
+func (l *readLimit) countFreeSlots(now, baseRoundTrip time.Duration) int {
+	target := targetLocalLatency + targetRoundTripCount*baseRoundTrip
+	expiredCount, _ := slices.BinarySearch(l.startTimes, now-maxAgeFactor*target)
+	l.startTimes = l.startTimes[expiredCount:]
+	overdueCount, _ := slices.BinarySearch(l.startTimes, now-target)
+	limit := minReadLimit + int(l.answers.Add(now, 0)*target.Seconds())
+	switch {
+	// A check may cost a ping, so none follows a recent confirmation.
+	case len(l.startTimes) >= limit && now >= l.limitedUntil-limitDuration/2 && l.peers.CheckCongestion():
+		l.limitedUntil = now + limitDuration
+	case now < l.limitedUntil:
+	case overdueCount >= limit && now >= l.nextProvisionalAt && l.peers.GetQueueDelay() > provisionalQueueDelay:
+		l.limitedUntil, l.nextProvisionalAt = now+provisionalDuration, now+provisionalInterval
+	default:
+		return math.MaxInt
+	}
+	return limit - len(l.startTimes)
+}
+
+// CountFreeReadSlots implements api.Operations.
+func (c *Coordinator) CountFreeReadSlots() int {
+	if len(c.directory.Catalog.Roster.Order) < minSheddingNodeCount {
+		return math.MaxInt
+	}
+	return c.readLimit.countFreeSlots(c.endpoint.Clock.Now(), c.endpoint.RoundTrip.GetBase())
+}
