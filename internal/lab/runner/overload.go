@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"fmt"
-	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -17,13 +16,6 @@ import (
 
 // capacityKey is where the first load machine stores the capacity for the others.
 const capacityKey = "lab/capacity"
-
-// The generator collects no garbage during a burst above maxCollectedCapacityFactor times the capacity, unless its
-// memory reaches burstMemoryLimit. Scanning the stacks of 80,000 waiting goroutines would delay its reads by 150 ms.
-const (
-	maxCollectedCapacityFactor = 4
-	burstMemoryLimit           = 6 << 30
-)
 
 // calibrateLoad scales the load of this machine to the capacity, which the first load machine measures.
 func (r *runner) calibrateLoad(ctx context.Context) error {
@@ -82,16 +74,11 @@ func (r *runner) recordBurst(ctx context.Context, burst scenario.Burst, attackSt
 	if !start.Before(end) || !timing.SleepUntil(ctx, start) {
 		return
 	}
-	capacityFactor := burst.ReadFactor * r.Scenario.Workload.CapacityShare
-	if capacityFactor > maxCollectedCapacityFactor {
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(burstMemoryLimit))
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	}
 	initialMadeCount, initialPreventedCount := r.generator.GetReadAttemptCounts()
 	timing.SleepUntil(ctx, end)
 	madeCount, preventedCount := r.generator.GetReadAttemptCounts()
 	recorded := report.Burst{
-		Interval: newInterval(start, end), CapacityFactor: capacityFactor,
+		Interval: newInterval(start, end), CapacityFactor: burst.ReadFactor * r.Scenario.Workload.CapacityShare,
 		AttemptCount: madeCount - initialMadeCount, PreventedCount: preventedCount - initialPreventedCount, Offset: burst.Start,
 	}
 	r.record.AccessRecord(func(record *recording.Record) { record.Input.Bursts = append(record.Input.Bursts, recorded) })
