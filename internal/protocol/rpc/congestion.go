@@ -9,7 +9,7 @@ import (
 const (
 	// Peers are congested once the mean round trip exceeds the base by maxQueueDelay. Peers at different distances may
 	// add the base again, up to maxDistanceSpread.
-	maxQueueDelay     = 10 * time.Millisecond
+	maxQueueDelay     = 20 * time.Millisecond
 	maxDistanceSpread = 60 * time.Millisecond
 	// CheckCongestion sends at most one ping in minPingInterval, or in two round trips.
 	minPingInterval = 20 * time.Millisecond
