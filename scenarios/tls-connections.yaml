@@ -1,5 +1,6 @@
 # insider.yaml with a new TLS connection for every read. A reader app picks a random node, for which it rarely
 # has a session ticket, so every handshake is a full one.
+# On 32 cores, run it with --load-cores 11.
 nodes: 256
 duration: 120s
 
