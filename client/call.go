@@ -119,7 +119,8 @@ func (call *call) startDueAttempts() time.Duration {
 		} else if len(call.attempts) > 0 {
 			client.counters.Retries++
 		}
-		call.addAttempt(client.getEndpoint(url), call.request)
+		attempt := call.addAttempt(client.getEndpoint(url), call.request)
+		attempt.kind = call.policy.GetKind(attempt.index)
 	}
 	delay := call.policy.GetWakeTime(now) - now
 	client.mutex.Unlock()
@@ -182,6 +183,8 @@ func (call *call) recordFailure(failure *reply) {
 	}
 	call.updatePolicy(failure, func(now time.Duration) {
 		switch {
+		case failure.isDeclined():
+			call.policy.RecordDecline(failure.index, now)
 		case failure.isShardFull():
 			// This Retry-After applies to the write, and not to the node.
 			call.policy.RecordFailure(failure.index, now, 0)

@@ -73,7 +73,7 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 	httpRequest, httpResponse := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(httpRequest)
 	defer fasthttp.ReleaseResponse(httpResponse)
-	endpoint.encodeRequest(reply.request, httpRequest)
+	endpoint.encodeRequest(reply.request, reply.kind, httpRequest)
 	if err = connection.SetDeadline(deadline); err == nil {
 		err = exchangeMessages(call, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
 	}

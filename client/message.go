@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	maxRetryAfter = 10 * time.Second
 )
 
-func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.Request) {
+func (endpoint *endpoint) encodeRequest(request *request, kind hedging.AttemptKind, httpRequest *fasthttp.Request) {
 	header := &httpRequest.Header
 	header.SetMethod(request.method)
 	header.SetHost(endpoint.base.Host)
@@ -34,6 +35,9 @@ func (endpoint *endpoint) encodeRequest(request *request, httpRequest *fasthttp.
 	}
 	if request.needsToken && endpoint.client.config.Token != "" {
 		header.Set(fasthttp.HeaderAuthorization, "Bearer "+endpoint.client.config.Token)
+	}
+	if kind != hedging.FirstAttempt && !request.needsToken {
+		header.Set(publicapi.AttemptHeader, string(kind))
 	}
 	if request.acceptsGzip {
 		header.Set(fasthttp.HeaderAcceptEncoding, "gzip")

@@ -150,7 +150,7 @@ func TestReadReachesSixteenNodesInTime(t *testing.T) {
 		for _, request := range network.getRequests() {
 			nodes[request.node] = true
 		}
-		if counters := network.client.GetCounters(); len(latencies) != 1 || latencies[0] != 1480*millisecond || len(nodes) != 16 || counters != (Counters{Reads: 1, Attempts: 16, Hedges: 15}) {
+		if counters := network.client.GetCounters(); len(latencies) != 1 || latencies[0] != 1600*millisecond || len(nodes) != 16 || counters != (Counters{Reads: 1, Attempts: 16, Hedges: 15}) {
 			t.Errorf("latencies %v after %d distinct nodes, with %+v", latencies, len(nodes), counters)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
 
 // request is what every attempt of a call sends. It does not change once an attempt has started.
@@ -30,6 +31,7 @@ type reply struct {
 	endpoint *endpoint
 	// index counts the attempts of the request.
 	index int
+	kind  hedging.AttemptKind
 	// isAccepted belongs to the call's goroutine.
 	isAccepted bool
 
@@ -55,6 +57,10 @@ func (reply *reply) isRejection() bool {
 
 func (reply *reply) isShardFull() bool {
 	return reply.problem != nil && reply.problem.Type == publicapi.ErrShardFull.Type
+}
+
+func (reply *reply) isDeclined() bool {
+	return reply.problem != nil && reply.problem.Type == publicapi.ErrHedgeDeclined.Type
 }
 
 // getError describes a reply that is not a success.

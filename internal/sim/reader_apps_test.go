@@ -16,6 +16,8 @@ import (
 
 const appTimeout = 2 * time.Second
 
+var errHedgeDeclined = errors.New("the node has declined a hedge")
+
 // readerApp is an independent client with the production policy and an address of its own.
 type readerApp struct {
 	address      uint64
@@ -45,9 +47,6 @@ func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(t
 		call.Finish()
 		done(f.Now() - startedAt)
 	}
-	sendRead := func(operations api.Operations, done func(api.ReadResult, error)) {
-		operations.Read(api.ReadRequest{Key: sim.GetKeyName(key), Origin: api.Origin{Client: app.address}}, done)
-	}
 	var startAttempts, handleTimer func()
 	startAttempts = func() {
 		for name, isDue := call.StartAttempt(f.Now()); isDue; name, isDue = call.StartAttempt(f.Now()) {
@@ -55,12 +54,22 @@ func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(t
 			index := attemptCount
 			attemptCount++
 			app.attemptCount++
+			kind := call.GetKind(index)
+			sendRead := func(operations api.Operations, done func(api.ReadResult, error)) {
+				if kind == hedging.EarlyHedge && operations.ShouldDeclineHedge() {
+					done(api.ReadResult{}, errHedgeDeclined)
+					return
+				}
+				operations.Read(api.ReadRequest{Key: sim.GetKeyName(key), Origin: api.Origin{Client: app.address, IsRepeat: kind != hedging.FirstAttempt}}, done)
+			}
 			sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, func(_ api.ReadResult, err error) {
 				switch {
 				case isDone:
 				case err == nil:
 					call.RecordAnswer(index, f.Now())
 					finish()
+				case errors.Is(err, errHedgeDeclined):
+					call.RecordDecline(index, f.Now())
 				case errors.Is(err, api.ErrOverloaded):
 					call.RecordFailure(index, f.Now(), time.Second)
 					startAttempts()

@@ -64,6 +64,7 @@ var (
 	ErrHeaderTooLarge     = newProblem("header-too-large", http.StatusRequestHeaderFieldsTooLarge, "The request line and headers are too large")
 	ErrInternal           = newProblem("internal", http.StatusInternalServerError, "The node had an internal error")
 	ErrOverloaded         = newProblem("overloaded", http.StatusServiceUnavailable, "The node has too many requests in progress")
+	ErrHedgeDeclined      = newProblem("hedge-declined", http.StatusServiceUnavailable, "The cluster is too congested for a hedge")
 	ErrShardFull          = newProblem("shard-full", http.StatusServiceUnavailable, "The shard's write buffer is full")
 	ErrDiskFull           = newProblem("disk-full", http.StatusServiceUnavailable, "Too few nodes have free disk space")
 	ErrUnavailable        = newProblem("unavailable", http.StatusServiceUnavailable, "The cluster did not answer before the timeout")

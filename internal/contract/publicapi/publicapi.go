@@ -31,6 +31,8 @@ const (
 	ProblemHeader = "Shiftkv-Problem"
 	// RequestIDHeader is repeated in the response, so a client can detect one that belongs to another request.
 	RequestIDHeader = "Shiftkv-Request-Id"
+	// AttemptHeader marks a repeated read as a "hedge", which a node may decline, or as a "retry".
+	AttemptHeader = "Shiftkv-Attempt"
 	// ClusterIDHeader names the cluster that a request is for, or that a response is from.
 	ClusterIDHeader = "Shiftkv-Cluster-Id"
 	// SizeHeader is the length of a value. Unlike Content-Length, a proxy does not change it.

@@ -18,6 +18,8 @@ type Operations interface {
 	// CountFreeReadSlots returns how many more reads the caller should start, which is math.MaxInt unless peers have
 	// lately been congested. It changes when a read starts or ends. Read does not enforce it.
 	CountFreeReadSlots() int
+	// ShouldDeclineHedge reports whether requests to peers have lately waited in queues.
+	ShouldDeclineHedge() bool
 	// Write stores or deletes a key. Its error is nil if and only if the outcome is OutcomeSaved.
 	Write(request WriteRequest, done func(WriteResult, error))
 	// Resolve settles a write ID as OutcomeSaved, OutcomeFailed or OutcomeExpired. Its error is not nil if

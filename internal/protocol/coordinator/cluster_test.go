@@ -41,7 +41,9 @@ func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 // reportDemand makes the nodes from first on answer surveys with readRate.
 func (c *testCluster) reportDemand(first int, readRate uint64) {
 	for _, endpoint := range c.endpoints[first:] {
-		rpc.Handle(endpoint, func(caller rpc.Caller, _ *wire.DemandRequest) { caller.Reply(&wire.Demand{ReadRate: readRate}) })
+		rpc.Handle(endpoint, func(caller rpc.Caller, _ *wire.DemandRequest) {
+			caller.Reply(&wire.Demand{ReadRate: readRate, FirstReadRate: readRate})
+		})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -28,9 +29,10 @@ type forwardingBudget struct {
 	queue      waitQueue
 }
 
-func newForwardingBudget(endpoint *rpc.Endpoint, getNodeCount func() int, floor float64, selectRate func(*wire.Demand) float64) *forwardingBudget {
+func newForwardingBudget(endpoint *rpc.Endpoint, getNodeCount func() int, floor float64, selectRates rateSelector) *forwardingBudget {
 	b := &forwardingBudget{activities: newClientActivities(), forwardingRate: forwardingRate{
-		endpoint: endpoint, getNodeCount: getNodeCount, floor: floor, selectRate: selectRate, demand: hedging.Rate{Window: demandWindow},
+		endpoint: endpoint, getNodeCount: getNodeCount, floor: floor, selectRates: selectRates,
+		demand: hedging.Rate{Window: demandWindow}, firstDemand: hedging.Rate{Window: demandWindow},
 	}}
 	b.queue = waitQueue{clock: endpoint.Clock, tryCharge: b.tryChargeWaiter, refusalCount: &endpoint.Counters.BudgetRefusals}
 	return b
@@ -43,24 +45,30 @@ type forwardingBudgets struct {
 }
 
 func newForwardingBudgets(endpoint *rpc.Endpoint, getNodeCount func() int) forwardingBudgets {
-	reads := newForwardingBudget(endpoint, getNodeCount, minReadRate, selectReadRate)
-	fetches := newForwardingBudget(endpoint, getNodeCount, minFetchRate, selectFetchRate)
+	reads := newForwardingBudget(endpoint, getNodeCount, minReadRate, selectReadRates)
+	fetches := newForwardingBudget(endpoint, getNodeCount, minFetchRate, selectFetchRates)
 	rpc.Handle(endpoint, func(caller rpc.Caller, _ *wire.DemandRequest) {
 		now := endpoint.Clock.Now()
-		caller.Reply(&wire.Demand{ReadRate: uint64(reads.demand.Add(now, 0)), FetchRate: uint64(fetches.demand.Add(now, 0))})
+		caller.Reply(&wire.Demand{
+			ReadRate: uint64(reads.demand.Add(now, 0)), FirstReadRate: uint64(reads.firstDemand.Add(now, 0)),
+			FetchRate: uint64(fetches.demand.Add(now, 0)), FirstFetchRate: uint64(fetches.firstDemand.Add(now, 0)),
+		})
 	})
 	return forwardingBudgets{reads, fetches}
 }
 
 // chargeClient calls done once, possibly before it returns.
-func (b *forwardingBudget) chargeClient(client uint64, cost float64, deadline time.Duration, done func(isAdmitted bool)) {
+func (b *forwardingBudget) chargeClient(origin api.Origin, cost float64, deadline time.Duration, done func(isAdmitted bool)) {
 	now := b.endpoint.Clock.Now()
 	rate := b.refillBucket(now)
 	isHalfSpent := b.spent > rate/2
+	if !origin.IsRepeat {
+		b.firstDemand.Add(now, cost)
+	}
 	b.recordDemand(now, cost, isHalfSpent)
 	var activity, limit float64
 	if isHalfSpent {
-		activity = b.activities.recordRequest(client, now, cost)
+		activity = b.activities.recordRequest(origin.Client, now, cost)
 	}
 	if waiters := b.queue.waiters; now < b.widespreadUntil && activity <= exemptRequestRate*cost {
 		limit = math.Inf(1)

@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -12,7 +14,7 @@ func (c *testCluster) startClients(budget *forwardingBudget, rate int, cost floa
 	counts, firstAddress, requestCount := new(outcomeCounts), c.Random.Uint64(), uint64(0)
 	c.repeatTask(rate, func() {
 		requestCount++
-		budget.chargeClient(firstAddress+requestCount%addressCount, cost, budget.endpoint.Clock.Now()+ReadTimeout, counts.recordOutcome)
+		budget.chargeClient(api.Origin{Client: firstAddress + requestCount%addressCount}, cost, budget.endpoint.Clock.Now()+ReadTimeout, counts.recordOutcome)
 	})
 	return counts
 }
@@ -58,6 +60,14 @@ func TestBudgetFollowsTheOtherNodes(t *testing.T) {
 	}
 }
 
+func TestRepeatsAtOtherNodesDoNotRaiseTheBudget(t *testing.T) {
+	budget := newTestCluster(t, 100).budgets[0].reads
+	budget.applySurvey(slices.Repeat([]*wire.Demand{{ReadRate: 900, FirstReadRate: 300}}, 16))
+	if rate := budget.getRate(budget.endpoint.Clock.Now()); rate != 600 {
+		t.Errorf("the budget is %v reads a second, expected 600", rate)
+	}
+}
+
 func TestNodeBelowTheFloorSendsNoSurvey(t *testing.T) {
 	c := newTestCluster(t, 100)
 	counts := c.startClients(c.budgets[0].reads, minReadRate*9/10, 1, 1)
@@ -73,7 +83,7 @@ func TestBurstOfBatchesOnAnIdleSmallClusterIsNotRefused(t *testing.T) {
 	c.RunFor(time.Second)
 	c.GetMachine(0).Submit(func() {
 		for range keyCount {
-			c.budgets[0].reads.chargeClient(1, 1, c.endpoints[0].Clock.Now()+ReadTimeout, counts.recordOutcome)
+			c.budgets[0].reads.chargeClient(api.Origin{Client: 1}, 1, c.endpoints[0].Clock.Now()+ReadTimeout, counts.recordOutcome)
 		}
 	})
 	if c.RunFor(2 * pollInterval); counts.admitted != keyCount {

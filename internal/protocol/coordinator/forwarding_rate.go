@@ -51,9 +51,11 @@ type forwardingRate struct {
 	endpoint     *rpc.Endpoint
 	getNodeCount func() int
 	floor        float64
-	selectRate   func(*wire.Demand) float64
+	selectRates  rateSelector
 
-	demand hedging.Rate
+	// firstDemand omits hedges and retries, which a flood causes at every node, and so sets the typical demand. Whether a
+	// node is busy follows from demand, because a flood may claim to consist of retries.
+	demand, firstDemand hedging.Rate
 	// baseRate is one share. Where few nodes are busy, as behind one proxy, each takes shareCount shares.
 	baseRate, shareCount float64
 	validUntil           time.Duration
@@ -67,8 +69,15 @@ type forwardingRate struct {
 	surgeUntil time.Duration
 }
 
-func selectReadRate(demand *wire.Demand) float64  { return float64(demand.ReadRate) }
-func selectFetchRate(demand *wire.Demand) float64 { return float64(demand.FetchRate) }
+type rateSelector func(*wire.Demand) (rate, firstRate uint64)
+
+func selectReadRates(demand *wire.Demand) (rate, firstRate uint64) {
+	return demand.ReadRate, demand.FirstReadRate
+}
+
+func selectFetchRates(demand *wire.Demand) (rate, firstRate uint64) {
+	return demand.FetchRate, demand.FirstFetchRate
+}
 
 // getRate may return infinity.
 func (f *forwardingRate) getRate(now time.Duration) float64 {
@@ -123,7 +132,8 @@ func (f *forwardingRate) startSurvey() {
 func (f *forwardingRate) computeBaseRate(replies []*wire.Demand, surveySize int) float64 {
 	rates, idleCount := make([]float64, surveySize), 0
 	for index, reply := range replies {
-		if rates[index] = f.selectRate(reply); reply.ReadRate < idleReadRate {
+		_, firstRate := f.selectRates(reply)
+		if rates[index] = float64(firstRate); reply.ReadRate < idleReadRate {
 			idleCount++
 		}
 	}
@@ -139,7 +149,7 @@ func (f *forwardingRate) applySurvey(replies []*wire.Demand) {
 	baseRate, shareCount := f.computeBaseRate(replies, len(replies)), 1.0
 	now, replyCount, busyCount := f.endpoint.Clock.Now(), float64(len(replies)), 0.0
 	for _, reply := range replies {
-		if f.selectRate(reply) > busyShare*baseRate {
+		if rate, _ := f.selectRates(reply); float64(rate) > busyShare*baseRate {
 			busyCount++
 		}
 	}

@@ -32,7 +32,7 @@ func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, er
 		done(api.ReadResult{}, api.ErrUnavailable)
 		return
 	}
-	c.budgets.reads.chargeClient(request.Origin.Client, 1, r.operation.Deadline, r.lookUpKey)
+	c.budgets.reads.chargeClient(request.Origin, 1, r.operation.Deadline, r.lookUpKey)
 }
 
 func (r *read) lookUpKey(isAdmitted bool) {
@@ -93,7 +93,7 @@ func (r *read) fetchValue(reply *wire.ReadReply) {
 		})
 	}
 	if c.objects.NeedsFetch(reply.Reference) {
-		c.budgets.fetches.chargeClient(r.request.Origin.Client, float64(reply.Reference.Size), r.operation.Deadline, startFetch)
+		c.budgets.fetches.chargeClient(r.request.Origin, float64(reply.Reference.Size), r.operation.Deadline, startFetch)
 	} else {
 		startFetch(true)
 	}

@@ -13,13 +13,13 @@ const (
 	// minSheddingNodeCount leaves a refused client enough other nodes. It does not repeat a read at one node for a second.
 	minSheddingNodeCount = 16
 	minReadLimit         = 3
-	// The target latency is targetLocalLatency plus targetRoundTripCount round trips without queueing. In a data center,
-	// it is below the 50 ms after which a client sends three duplicates.
-	targetLocalLatency   = 20 * time.Millisecond
+	// The target latency is targetLocalLatency plus targetRoundTripCount round trips without queueing. A lower one refuses
+	// first attempts in a brief congestion, and their retries then sustain it. See journal/hedge-storms.md.
+	targetLocalLatency   = 200 * time.Millisecond
 	targetRoundTripCount = 4
 	answerRateWindow     = 200 * time.Millisecond
 	// A read counts for at most maxAgeFactor times the target, so that reads of a failed shard do not fill the limit.
-	maxAgeFactor = 10
+	maxAgeFactor = 3
 	// limitDuration outlasts the congestion, because the limit itself hides it.
 	limitDuration = 2 * time.Second
 	// Pings confirm a congestion too late. So the limit also applies for provisionalDuration, at most once in each

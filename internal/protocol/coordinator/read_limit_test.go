@@ -56,9 +56,9 @@ func TestReadLimitGrowsWithTheAnswerRateAndTheDistance(t *testing.T) {
 		limit.recordStart(0)
 		limit.recordEnd(0, 0, true)
 	}
-	expectFreeSlots(t, limit, 0, 10)
-	if count := limit.countFreeSlots(0, 100*time.Millisecond); count != 220 {
-		t.Errorf("%d free slots at a round trip of 100 ms, expected 220", count)
+	expectFreeSlots(t, limit, 0, 105)
+	if count := limit.countFreeSlots(0, 100*time.Millisecond); count != 315 {
+		t.Errorf("%d free slots at a round trip of 100 ms, expected 315", count)
 	}
 }
 

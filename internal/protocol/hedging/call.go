@@ -10,8 +10,13 @@ const (
 	maxImmediateRetries = 3
 	// retryCapacity lets a call that is refused everywhere make 12 attempts.
 	retryCapacity = 11
-	// freeRetryInterval separates the attempts of a call that has had a failure, if the limiter pays for none.
-	freeRetryInterval = 2 * time.Second
+	// errorReserve retries are withheld from a call that has had an error response, so a lost shard leaves them to the others.
+	errorReserve = 4
+	// lastEarlyRound ends at twice the maximum delay, however long the rounds before it were.
+	lastEarlyRound = 2
+	// backoffDuration, divided by the number of nodes in use, follows a declined hedge, or a refusal after a failure.
+	backoffDuration    = 5 * time.Second
+	freeIntervalGrowth = 2.5
 	// uploadDelayPerByte assumes a link of 16 Mbit/s.
 	uploadDelayPerByte = 500 * time.Nanosecond
 )
@@ -20,7 +25,7 @@ const (
 type Class struct {
 	latency  Latency
 	schedule Schedule
-	// hedges pays for the second round of a call that has had no failure. retries pays for every other repeat. It is
+	// hedges pays for the early rounds of a call that has had no failure. retries pays for every other repeat. It is
 	// small, because only an overload or an outage makes one client need it several times in a row.
 	hedges, retries Limiter
 	// attemptTotals[r] is the number of attempts up to round r. Each later round adds one.
@@ -29,23 +34,27 @@ type Class struct {
 	uploadSize int
 	// busyUntil is the end of each node's Retry-After.
 	busyUntil map[string]time.Duration
+	// No early hedge starts before backoffUntil.
+	backoffUntil time.Duration
+	// unansweredCount is the number of calls that have ended since the last answer, except those with an error response.
+	unansweredCount int
 }
 
-// NewReadClass returns a class that starts 16 attempts within 1.6 s. If 12% of the nodes fail, the first 4 attempts fail
-// for 1 read in 4,800, and all 16 for less than 1 in 10^14.
+// NewReadClass returns a class that starts 16 attempts within 1.6 s. If 12% of the nodes fail, the 3 early attempts fail
+// for 1 cold read in 580, and all 16 for less than 1 in 10^14.
 func NewReadClass() Class {
-	return newClass(50*time.Millisecond, 280*time.Millisecond, 400*time.Millisecond, []int{1, 4, 7, 11, 16})
+	return newClass(50*time.Millisecond, 280*time.Millisecond, 400*time.Millisecond, []int{1, 2, 3, 4, 8, 16})
 }
 
 // NewWriteClass returns a class that starts 7 attempts within 4 s.
 func NewWriteClass() Class {
-	return newClass(250*time.Millisecond, 500*time.Millisecond, time.Second, []int{1, 2, 3, 5, 7})
+	return newClass(250*time.Millisecond, 500*time.Millisecond, time.Second, []int{1, 2, 3, 3, 5, 7})
 }
 
 func newClass(minDelay, initialDelay, maxDelay time.Duration, attemptTotals []int) Class {
 	return Class{
 		latency:   Latency{Initial: initialDelay, Minimum: minDelay, Maximum: maxDelay, DeviationCount: 3},
-		schedule:  Schedule{EarlyRoundCount: 1, Growth: 16, MaxDelay: maxDelay},
+		schedule:  Schedule{EarlyRoundCount: 1, Growth: 3, MaxDelay: maxDelay},
 		hedges:    Limiter{PerCall: 0.25, PerSecond: 0.5, Capacity: 200, Balance: 32},
 		retries:   Limiter{PerCall: 0.25, PerSecond: 0.25, Balance: retryCapacity},
 		busyUntil: map[string]time.Duration{}, attemptTotals: attemptTotals,
@@ -61,20 +70,24 @@ type Call struct {
 	attempts     []attempt
 	failureCount int
 	round        int
+	// reserve is the part of a limiter's balance that this call may not spend.
+	reserve float64
 
 	firstDelay, roundStartedAt time.Duration
 	// hasFreeAttempt lets one attempt bypass the limiter, which thus slows a call down but never starves it.
 	hasFreeAttempt bool
+	isAnswered     bool
 }
 
 type attempt struct {
 	node      string
+	kind      AttemptKind
 	startedAt time.Duration
 	// repeatAt is the time from which the call may ask node again.
 	repeatAt time.Duration
 	isFailed bool
-	// isLost is set once the attempt has counted against node.
-	isLost bool
+	// isScored is set once the attempt can no longer count against node.
+	isScored bool
 }
 
 // NewCall counts a call that sends bodySize bytes with each attempt.
@@ -89,11 +102,13 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 	if len(c.attempts) > 0 && now >= c.getRoundEnd() {
 		c.startRound(now)
 	}
-	limiter := &c.class.retries
-	if c.failureCount == 0 && c.round <= 1 {
-		limiter = &c.class.hedges
+	limiter, kind := &c.class.retries, c.getNextKind()
+	if kind == EarlyHedge {
+		if limiter = &c.class.hedges; now < c.class.backoffUntil {
+			return "", false
+		}
 	}
-	if now < c.roundStartedAt || !c.hasFreeAttempt && (len(c.attempts) >= c.getDueCount() || !limiter.AllowsRepeat(now, 0)) {
+	if now < c.roundStartedAt || !c.hasFreeAttempt && (len(c.attempts) >= c.getDueCount() || !limiter.AllowsRepeat(now, c.reserve)) {
 		return "", false
 	}
 	if node, isDue = c.selectNode(now); !isDue {
@@ -103,21 +118,29 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 		limiter.RecordRepeat()
 	}
 	c.hasFreeAttempt = false
-	c.attempts = append(c.attempts, attempt{node: node, startedAt: now, repeatAt: now + c.class.schedule.MaxDelay})
+	c.attempts = append(c.attempts, attempt{node: node, kind: kind, startedAt: now, repeatAt: now + c.class.schedule.MaxDelay})
 	c.class.uploadSize += c.bodySize
 	return node, true
 }
+
+// GetKind returns the kind of an attempt.
+func (c *Call) GetKind(index int) AttemptKind { return c.attempts[index].kind }
 
 // GetWakeTime returns the time of the next StartAttempt. It may precede the end of the round, which other calls move.
 func (c *Call) GetWakeTime(now time.Duration) time.Duration {
 	if now < c.roundStartedAt {
 		return c.roundStartedAt
 	}
+	if c.failureCount == 0 && len(c.attempts) < c.getDueCount() {
+		// The answers of other calls may refill the limiter.
+		return min(c.getRoundEnd(), now+c.firstDelay)
+	}
 	return min(c.getRoundEnd(), now+c.class.schedule.MaxDelay)
 }
 
 // RecordAnswer counts the attempt that ends the call. Losing attempts give no sample, or an attack would delay the hedges.
 func (c *Call) RecordAnswer(index int, now time.Duration) {
+	c.isAnswered, c.class.unansweredCount = true, 0
 	c.class.hedges.RecordCall()
 	c.class.retries.RecordCall()
 	c.class.latency.Observe(now - c.attempts[index].startedAt)
@@ -129,22 +152,31 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	c.selector.recordAnswer(c.attempts[index].node, now)
 }
 
-// RecordFailure counts an attempt that has ended without an answer. The client leaves its node only once another
+// RecordDecline counts an early hedge that its node has declined. That is no failure, of the call or of the node.
+func (c *Call) RecordDecline(index int, now time.Duration) {
+	c.attempts[index].isScored = true
+	c.startBackoff(now)
+}
+
+// RecordFailure counts a response that is no answer. The client leaves its node only once another
 // node answers, because a lost shard, an overload or the client's own link makes every node fail.
 func (c *Call) RecordFailure(index int, now, retryAfter time.Duration) {
-	c.failureCount++
-	c.class.uploadSize -= c.bodySize
-	c.attempts[index].repeatAt, c.attempts[index].isFailed = now, true
+	c.markFailed(index, now)
 	if retryAfter > 0 {
 		c.class.busyUntil[c.attempts[index].node] = now + retryAfter
 		c.selector.recordRefusal(c.attempts[index].node, c.attempts[index].startedAt)
+		if c.failureCount > 1 {
+			c.startBackoff(now)
+		}
+	} else {
+		c.reserve = errorReserve
 	}
 }
 
 // RecordConnectionFailure is RecordFailure for an attempt that has had no response. The client leaves its node at once: it
 // has no connection to keep, and with an empty retry budget it would never ask another node.
 func (c *Call) RecordConnectionFailure(index int, now time.Duration) {
-	c.RecordFailure(index, now, 0)
+	c.markFailed(index, now)
 	c.selector.removePreferred(c.attempts[index].node)
 }
 
@@ -153,11 +185,37 @@ func (c *Call) RecordConnectionFailure(index int, now time.Duration) {
 func (c *Call) RestartRound(at time.Duration) { c.roundStartedAt = max(c.roundStartedAt, at) }
 
 // Finish ends the call. No method may be called afterwards.
-func (c *Call) Finish() { c.class.uploadSize -= c.bodySize * (len(c.attempts) - c.failureCount) }
+func (c *Call) Finish() {
+	c.class.uploadSize -= c.bodySize * (len(c.attempts) - c.failureCount)
+	if !c.isAnswered && c.reserve == 0 {
+		c.class.unansweredCount++
+	}
+}
+
+func (c *Call) markFailed(index int, now time.Duration) {
+	c.failureCount++
+	c.class.uploadSize -= c.bodySize
+	c.attempts[index].repeatAt, c.attempts[index].isFailed = now, true
+}
+
+func (c *Call) getNextKind() AttemptKind {
+	switch {
+	case len(c.attempts) == 0:
+		return FirstAttempt
+	case c.failureCount == 0 && c.round <= lastEarlyRound:
+		return EarlyHedge
+	default:
+		return Retry
+	}
+}
 
 func (c *Call) getRoundEnd() time.Duration {
-	uploadDelay := time.Duration(c.class.uploadSize) * uploadDelayPerByte
-	return c.roundStartedAt + c.class.schedule.GetDelay(c.round, c.firstDelay) + uploadDelay
+	schedule := c.class.schedule
+	delay := schedule.GetDelay(c.round, c.firstDelay)
+	if c.round == lastEarlyRound {
+		delay = 2*schedule.MaxDelay - c.firstDelay - schedule.GetDelay(1, c.firstDelay)
+	}
+	return c.roundStartedAt + delay + time.Duration(c.class.uploadSize)*uploadDelayPerByte
 }
 
 func (c *Call) getDueCount() int {
@@ -165,13 +223,25 @@ func (c *Call) getDueCount() int {
 	return max(totals[min(c.round, len(totals)-1)], 1+min(c.failureCount, maxImmediateRetries))
 }
 
+// getFreeInterval gives a read a free attempt in each late round, one within 2 s after one sign of an overload, and none after both.
+func (c *Call) getFreeInterval(now time.Duration) time.Duration {
+	interval := float64(c.class.schedule.MaxDelay)
+	if c.failureCount > 0 || now < c.class.backoffUntil {
+		interval *= freeIntervalGrowth
+	}
+	if c.class.unansweredCount > 1 {
+		interval *= freeIntervalGrowth
+	}
+	return time.Duration(interval)
+}
+
+func (c *Call) startBackoff(now time.Duration) {
+	c.class.backoffUntil = now + backoffDuration/time.Duration(c.selector.width)
+}
+
 func (c *Call) startRound(now time.Duration) {
 	c.round, c.roundStartedAt = c.round+1, now
-	freeInterval := c.class.schedule.MaxDelay
-	if c.failureCount > 0 {
-		freeInterval = freeRetryInterval
-	}
-	c.hasFreeAttempt = now-c.attempts[len(c.attempts)-1].startedAt >= freeInterval
+	c.hasFreeAttempt = now-c.attempts[len(c.attempts)-1].startedAt >= c.getFreeInterval(now)
 	for index := range c.attempts {
 		if !c.attempts[index].isFailed && now-c.attempts[index].startedAt >= c.firstDelay {
 			c.recordLoss(&c.attempts[index])
@@ -180,8 +250,8 @@ func (c *Call) startRound(now time.Duration) {
 }
 
 func (c *Call) recordLoss(lost *attempt) {
-	if !lost.isLost {
-		lost.isLost = true
+	if !lost.isScored {
+		lost.isScored = true
 		c.selector.RecordLoss(lost.node, lost.startedAt)
 	}
 }

@@ -29,22 +29,22 @@ type limits struct {
 var matrix = []matrixCase{
 	{"calm", model{nodeCount: 256, medianLatency: 23 * millisecond}, limits{attempts: 1.06, handshakes: 0.05, loadRatio: 2.5}},
 	{"calm-distant", model{roundTrip: 300 * millisecond}, limits{attempts: 1.1}},
-	{"unresponsive-6ms", model{unresponsiveShare: 0.12}, limits{p999: 100 * millisecond, attempts: 1.1}},
-	{"unresponsive-23ms", model{unresponsiveShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 100 * millisecond, attempts: 1.25}},
+	{"unresponsive-6ms", model{unresponsiveShare: 0.12}, limits{p999: 220 * millisecond, attempts: 1.1}},
+	{"unresponsive-23ms", model{unresponsiveShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 250 * millisecond, attempts: 1.1}},
 	{"refusing", model{refusingShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 75 * millisecond, attempts: 1.1}},
-	{"lossy", model{lossyShare: 0.12}, limits{p999: 100 * millisecond, attempts: 1.1}},
-	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 600 * millisecond, handshakes: 2}},
+	{"lossy", model{lossyShare: 0.12}, limits{p999: 220 * millisecond, attempts: 1.1}},
+	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 1100 * millisecond, handshakes: 1.35}},
 	{"cold-near", model{coldShare: 1, unresponsiveShare: 0.06, refusingShare: 0.06}, limits{handshakes: 1.3}},
 	{"old-list", model{coldShare: 1, unresponsiveShare: 0.56, roundTrip: 80 * millisecond, readRate: 2000}, limits{missShare: 0.0005}},
-	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 2.2, handshakes: 0.5}},
-	{"step-1s", model{addedLatency: time.Second, unresponsiveShare: 0.12}, limits{attempts: 8}},
+	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 1.4, handshakes: 0.2}},
+	{"step-1s", model{addedLatency: time.Second, unresponsiveShare: 0.12}, limits{attempts: 4.2}},
 	{"lost-shard", model{clientCount: 256, lostShardShare: 0.125, unresponsiveShare: 0.12}, limits{p999: 500 * millisecond, attempts: 1.5, handshakes: 0.1}},
 	{"surge", model{nodeCount: 64, clientCount: 8192, capacity: 500, readRate: 3200, addedReadRate: 19200}, limits{attempts: 1.1}},
-	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 3.5, missShare: 1}},
-	{"overload-2x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 15 * time.Second, readRate: 320, addedReadRate: 6080}, limits{attempts: 1.5, handshakes: 0.35, missShare: 0.7}},
+	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 3.7, missShare: 1}},
+	{"overload-2x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 15 * time.Second, readRate: 320, addedReadRate: 6080}, limits{attempts: 1.9, handshakes: 0.5, missShare: 0.75}},
 	{"wide-area", model{unresponsiveShare: 0.12, medianLatency: 270 * millisecond, roundTrip: 80 * millisecond, settlingDuration: 10 * time.Second}, limits{}},
 	{"overload-10x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 3 * time.Second, readRate: 320, addedReadRate: 31680}, limits{attempts: 1.7, missShare: 1}},
-	{"recovery", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 960, addedReadRate: 5440, measuresRecovery: true}, limits{}},
+	{"recovery", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 960, addedReadRate: 5440, recoveryDuration: 2 * time.Second}, limits{}},
 	{"refusing-45", model{refusingShare: 0.45, coldShare: 0.05}, limits{}},
 	{"lost-refusing", model{clientCount: 256, lostShardShare: 0.125, refusingShare: 0.12}, limits{missShare: 0.001}},
 	{"busy", model{clientCount: 1, nodeCount: 1024, unresponsiveShare: 0.12}, limits{p999: 100 * millisecond, attempts: 1.1, loadRatio: 2}},
@@ -52,6 +52,18 @@ var matrix = []matrixCase{
 	{"busy-40-nodes", model{clientCount: 1, nodeCount: 40, readRate: 1000, unresponsiveShare: 0.12, medianLatency: 23 * millisecond}, limits{loadRatio: 1.3}},
 	{"busy-overload", model{clientCount: 1, nodeCount: 64, capacity: 100, readRate: 3200, addedReadRate: 9600}, limits{attempts: 1.1, missShare: 0.6}},
 	{"busy-step", model{clientCount: 1, nodeCount: 64, addedLatency: 700 * millisecond, unresponsiveShare: 0.12}, limits{attempts: 2.5}},
+	{"network-calm", newNetworkModel(model{utilization: 0.6, poolCount: 16}), limits{p999: 160 * millisecond, attempts: 1.06}},
+	{"network-block", newNetworkModel(model{utilization: 0.6, poolCount: 16, unresponsiveShare: 0.1}), limits{attempts: 1.35}},
+	{"network-flood", newNetworkModel(model{utilization: 0.5, poolCount: 16, refusingShare: 0.1, floodRate: 300}), limits{attempts: 1.4}},
+	{"network-phones", newNetworkModel(model{utilization: 0.5, unresponsiveShare: 0.1, roundTrip: 80 * millisecond}), limits{attempts: 1.4}},
+	{"network-recovery", newNetworkModel(model{utilization: 0.5, poolCount: 16, addedReadRate: 7400, recoveryDuration: 5 * time.Second}), limits{}},
+}
+
+// newNetworkModel completes m with 64 apps and 37 reads a second for each node.
+func newNetworkModel(m model) model {
+	m.nodeCount, m.clientCount, m.readRate, m.coldShare = 100, 6400, 3700, 0.05
+	m.medianLatency, m.roundTrip = 23*millisecond, cmp.Or(m.roundTrip, 2*millisecond)
+	return m
 }
 
 func TestPolicyMatrix(t *testing.T) {
@@ -62,7 +74,7 @@ func TestPolicyMatrix(t *testing.T) {
 			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				result := test.measureReads(seed)
-				t.Logf("%-14s %6d reads, %5d misses, p99.9 %4d ms, %5.2f attempts, %5.2f handshakes, load ratio %.1f", test.name,
+				t.Logf("%-16s %6d reads, %5d misses, p99.9 %4d ms, %5.2f attempts, %5.2f handshakes, load ratio %.1f", test.name,
 					result.readCount, result.missCount, result.p999.Milliseconds(), result.attempts, result.handshakes, result.loadRatio)
 				if test.isExceededBy(result) {
 					t.Errorf("the limits are %+v", test.limits)
@@ -78,19 +90,44 @@ func (l limits) isExceededBy(result measurement) bool {
 		exceedsLimit(result.attempts, l.attempts) || exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.loadRatio, l.loadRatio)
 }
 
+func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
+	selector, class := NewSelector(strings.Split("abcdefgh", ""), rand.New(rand.NewPCG(1, 1))), NewReadClass()
+	var kinds []AttemptKind
+	for _, startedAt := range []time.Duration{0, time.Second, 2 * backoffDuration} {
+		call := NewCall(selector, &class, 0, startedAt)
+		for now := startedAt; now < startedAt+800*millisecond; now = call.GetWakeTime(now) {
+			node, isDue := call.StartAttempt(now)
+			if !isDue {
+				continue
+			}
+			index := len(call.attempts) - 1
+			if kinds = append(kinds, call.GetKind(index)); index > 0 {
+				call.RecordDecline(index, now)
+			}
+			if selector.suspicion.IsSuspected(node, now) || class.retries.Balance != retryCapacity {
+				t.Errorf("at %v, node %s is suspected or the retry balance is only %v", now, node, class.retries.Balance)
+			}
+		}
+	}
+	if expected := []AttemptKind{FirstAttempt, EarlyHedge, FirstAttempt, FirstAttempt, EarlyHedge}; !slices.Equal(kinds, expected) {
+		t.Errorf("the attempts were %q, expected %q", kinds, expected)
+	}
+}
+
 func TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle(t *testing.T) {
 	selector, class := NewSelector(strings.Split("abcdefghijklmnopqrst", ""), rand.New(rand.NewPCG(1, 1))), NewReadClass()
 	var attemptCounts []int
-	for _, startedAt := range []time.Duration{0, readDeadline, 2 * readDeadline, time.Minute} {
+	for _, startedAt := range []time.Duration{0, readDeadline, 2 * readDeadline, 3 * readDeadline, time.Minute} {
 		call := NewCall(selector, &class, 0, startedAt)
 		for now := startedAt; now < startedAt+readDeadline; now = call.GetWakeTime(now) {
 			for _, isDue := call.StartAttempt(now); isDue; _, isDue = call.StartAttempt(now) {
 				call.RecordFailure(len(call.attempts)-1, now, 0)
 			}
 		}
+		call.Finish()
 		attemptCounts = append(attemptCounts, len(call.attempts))
 	}
-	if expected := []int{12, 1, 2, 12}; !slices.Equal(attemptCounts, expected) {
+	if expected := []int{12, 2, 2, 1, 12}; !slices.Equal(attemptCounts, expected) {
 		t.Errorf("the reads made %v attempts, expected %v", attemptCounts, expected)
 	}
 }

@@ -28,17 +28,23 @@ type model struct {
 	medianLatency, roundTrip time.Duration
 	// capacity is the number of reads a second that a node completes. Zero is unlimited.
 	capacity float64
+	// utilization, unless zero, selects the network model. It is the share of the packet rate that readRate needs without repeats.
+	utilization float64
+	// poolCount, unless zero, is the number of connection pools that the warm clients share.
+	poolCount int
 
 	// The fault. A lossy node answers a fifth of its requests on time, and the others after retransmissions.
 	unresponsiveShare, refusingShare, lossyShare float64
 	addedLatency                                 time.Duration
 	addedReadRate                                float64
+	// floodRate is the attacker's reads a second at each refusing node of the network model.
+	floodRate float64
 	// lostShardShare of the reads are refused by every node, and are not measured.
 	lostShardShare float64
 	// The fault lasts for settlingDuration, and then while reads are measured.
 	settlingDuration time.Duration
-	// measuresRecovery moves the measurement to 2 s after the end of the fault.
-	measuresRecovery bool
+	// recoveryDuration, unless zero, moves the measurement to that long after the end of the fault.
+	recoveryDuration time.Duration
 }
 
 type measurement struct {
@@ -64,7 +70,17 @@ func (q *eventQueue) Pop() (item any) {
 	return item
 }
 
+type outcome int
+
+const (
+	outcomeAnswered outcome = iota
+	outcomeOverloaded
+	outcomeDeclined
+	outcomeUnsent
+)
+
 type modelNode struct {
+	networkNode
 	// rank is uniform in [0, 1), and selects the node's fault.
 	rank         float64
 	busyUntil    time.Duration
@@ -72,9 +88,10 @@ type modelNode struct {
 }
 
 type modelClient struct {
-	selector    *Selector
-	class       Class
-	isConnected map[string]bool
+	selector *Selector
+	class    Class
+	// idleCounts has the number of idle connections to each node.
+	idleCounts map[string]int
 }
 
 type modelRead struct {
@@ -82,6 +99,7 @@ type modelRead struct {
 	call                                  Call
 	startedAt                             time.Duration
 	isMeasured, isInLostShard, isFinished bool
+	latencyFactor                         float64
 }
 
 type modelRun struct {
@@ -93,22 +111,33 @@ type modelRun struct {
 	nodes     map[string]*modelNode
 	latencies []time.Duration
 
+	machineBusyUntil []time.Duration
+	demand           Rate
+
 	callCount, attemptCount, handshakeCount int
 }
 
 func (m model) measureReads(seed uint64) measurement {
 	run := &modelRun{model: m, random: rand.New(rand.NewPCG(seed, 0)), nodes: map[string]*modelNode{}}
+	run.machineBusyUntil, run.demand.Window = make([]time.Duration, max(m.nodeCount/nodesPerMachine, 1)), 250*millisecond
 	for index := range m.nodeCount {
 		run.names = append(run.names, fmt.Sprintf("%04d", index))
-		run.nodes[run.names[index]] = &modelNode{rank: (float64(index) + 0.5) / float64(m.nodeCount)}
+		run.nodes[run.names[index]] = &modelNode{rank: (float64(index) + 0.5) / float64(m.nodeCount), networkNode: networkNode{
+			machineIndex: index % len(run.machineBusyUntil), answers: Rate{Window: 200 * millisecond}, roundTrip: Latency{Maximum: time.Second},
+		}}
+	}
+	if m.floodRate > 0 {
+		run.scheduleEvent(faultStart, run.sendFlood)
 	}
 	clients := make([]*modelClient, m.clientCount)
 	for index := range clients {
-		clients[index] = run.newClient()
+		if clients[index] = run.newClient(); m.poolCount > 0 {
+			clients[index].idleCounts = clients[index%m.poolCount].idleCounts
+		}
 	}
 	measuredFrom := faultStart + m.settlingDuration
-	if m.measuresRecovery {
-		measuredFrom += measuredDuration + 2*time.Second
+	if m.recoveryDuration > 0 {
+		measuredFrom += measuredDuration + m.recoveryDuration
 	}
 	for arrival := time.Duration(0); arrival < measuredFrom+measuredDuration; {
 		run.advanceTime(arrival)
@@ -127,7 +156,7 @@ func (m model) measureReads(seed uint64) measurement {
 }
 
 func (r *modelRun) newClient() *modelClient {
-	return &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), isConnected: map[string]bool{}}
+	return &modelClient{selector: NewSelector(r.names, r.random), class: NewReadClass(), idleCounts: map[string]int{}}
 }
 
 func (r *modelRun) hasFault() bool {
@@ -175,7 +204,7 @@ func (r *modelRun) finishRead(read *modelRead) {
 
 func (r *modelRun) startAttempts(read *modelRead) {
 	for name, isDue := read.call.StartAttempt(r.now); isDue; name, isDue = read.call.StartAttempt(r.now) {
-		node, index, isConnected := r.nodes[name], len(read.call.attempts)-1, read.client.isConnected[name]
+		node, index, isConnected := r.nodes[name], len(read.call.attempts)-1, read.client.idleCounts[name] > 0
 		if read.isMeasured {
 			r.attemptCount++
 			if node.attemptCount++; !isConnected {
@@ -185,32 +214,48 @@ func (r *modelRun) startAttempts(read *modelRead) {
 		if r.hasFault() && node.rank < r.unresponsiveShare {
 			continue
 		}
-		latency, isAnswer := r.serveAttempt(node, read, isConnected)
-		r.scheduleEvent(r.now+latency, func() {
-			read.client.isConnected[name] = true
-			switch {
-			case read.isFinished && isAnswer:
-				read.client.selector.RecordLateAnswer(name, &read.client.class, r.now-latency, r.now)
-			case read.isFinished:
-			case isAnswer:
-				read.call.RecordAnswer(index, r.now)
-				r.finishRead(read)
-			case read.isInLostShard:
-				read.call.RecordFailure(index, r.now, 0)
-				r.startAttempts(read)
-			default:
-				read.call.RecordFailure(index, r.now, time.Second)
-				r.startAttempts(read)
+		// The connection is reusable only after a response within the attempt's timeout.
+		sentAt, serve := r.now, r.serveAttempt
+		if r.utilization > 0 {
+			serve, read.client.idleCounts[name] = r.serveNetworkAttempt, max(read.client.idleCounts[name]-1, 0)
+		}
+		serve(node, read, read.call.GetKind(index), isConnected, func(result outcome) {
+			if r.now-sentAt < readDeadline {
+				read.client.idleCounts[name]++
+				r.receiveResponse(read, index, result)
 			}
 		})
 	}
 }
 
-func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, isConnected bool) (latency time.Duration, isAnswer bool) {
+func (r *modelRun) receiveResponse(read *modelRead, index int, result outcome) {
+	switch sent := read.call.attempts[index]; {
+	case read.isFinished && result == outcomeAnswered:
+		read.client.selector.RecordLateAnswer(sent.node, &read.client.class, sent.startedAt, r.now)
+	case read.isFinished:
+	case result == outcomeAnswered:
+		read.call.RecordAnswer(index, r.now)
+		r.finishRead(read)
+	case result == outcomeDeclined:
+		read.call.RecordDecline(index, r.now)
+	case read.isInLostShard:
+		read.call.RecordFailure(index, r.now, 0)
+	default:
+		read.call.RecordFailure(index, r.now, time.Second)
+	}
+	if !read.isFinished {
+		r.startAttempts(read)
+	}
+}
+
+func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, kind AttemptKind, isConnected bool, respond func(outcome)) {
 	queueDelay := max(node.busyUntil-r.now, 0)
 	isRefused := read.isInLostShard || queueDelay > maxQueueDelay || r.hasFault() && node.rank < r.unresponsiveShare+r.refusingShare
-	latency, cost := r.roundTrip+millisecond, refusalCost
+	latency, cost, result := r.roundTrip+millisecond, refusalCost, outcomeOverloaded
 	if !isRefused {
+		result = r.admitAttempt(node, kind)
+	}
+	if result == outcomeAnswered {
 		latency, cost = r.roundTrip+queueDelay+r.drawLatency(node), 1
 	}
 	if !isConnected {
@@ -220,7 +265,7 @@ func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, isConnected bo
 	if r.capacity > 0 {
 		node.busyUntil = r.now + min(queueDelay+time.Duration(cost/r.capacity*float64(time.Second)), readDeadline)
 	}
-	return latency, !isRefused
+	r.scheduleEvent(r.now+latency, func() { respond(result) })
 }
 
 func (r *modelRun) drawLatency(node *modelNode) time.Duration {

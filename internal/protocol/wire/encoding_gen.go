@@ -1678,12 +1678,14 @@ func (z *Deletion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Demand) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.ReadRate)
 	o = msgp.AppendUint64(o, z.FetchRate)
+	o = msgp.AppendUint64(o, z.FirstReadRate)
+	o = msgp.AppendUint64(o, z.FirstFetchRate)
 	return
 }
 
@@ -1695,8 +1697,8 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.ReadRate, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1709,13 +1711,23 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FetchRate")
 		return
 	}
+	z.FirstReadRate, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstReadRate")
+		return
+	}
+	z.FirstFetchRate, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstFetchRate")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Demand) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z *Demand) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

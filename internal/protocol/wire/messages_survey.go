@@ -13,4 +13,7 @@ type Demand struct {
 	ReadRate uint64
 	// FetchRate counts the bytes of the values that are too large to arrive with their version.
 	FetchRate uint64
+	// FirstReadRate and FirstFetchRate omit hedges and retries.
+	FirstReadRate  uint64
+	FirstFetchRate uint64
 }

@@ -72,7 +72,7 @@ func (adapter *fastHTTPAdapter) serveRequest(ctx *fasthttp.RequestCtx, isBodyWit
 		return ctx.Response.StatusCode()
 	}
 	request := request{
-		origin:         origin{connection, time.Now()},
+		origin:         origin{connection: connection, arrivedAt: time.Now()},
 		method:         string(ctx.Method()),
 		target:         ctx.Request.Header.RequestURI(),
 		headers:        fastHTTPHeaders{&ctx.Request.Header},

@@ -116,7 +116,7 @@ func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest
 	}
 
 	request := request{
-		origin:           origin{connection, time.Now()},
+		origin:           origin{connection: connection, arrivedAt: time.Now()},
 		method:           httpRequest.Method,
 		target:           []byte(httpRequest.RequestURI),
 		headers:          netHTTPHeaders(httpRequest.Header),

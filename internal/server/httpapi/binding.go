@@ -12,13 +12,15 @@ import (
 
 // headerParameters matches the query parameters that replace headers, which would cost a browser a CORS preflight.
 // They lead the query, so that they are never an unencoded part of a key.
-var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?`)
+var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:attempt=(hedge|retry)(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?`)
 
 // routeBoundRequest refuses a request for another cluster, and names the cluster and the request in the response.
 func (handler *publicHandler) routeBoundRequest(request *request) (operation string, result response) {
 	moveParametersToHeaders(request)
 	if expected, isPresent := request.headers.getHeader(publicapi.ClusterIDHeader); isPresent && !bytes.EqualFold(expected, []byte(handler.node.clusterID)) {
 		operation, result = "other", newWrongClusterResponse(request, handler.node.clusterID)
+	} else if !handler.admitAttempt(request) {
+		operation, result = "other", newProblemResponse(publicapi.ErrHedgeDeclined)
 	} else {
 		operation, result = handler.routeRequest(request)
 	}
@@ -47,20 +49,22 @@ func moveParametersToHeaders(request *request) {
 	}
 	if match := headerParameters.FindSubmatch(query); len(match[0]) > 0 {
 		request.target = slices.Concat(path, []byte("?"), query[len(match[0]):])
-		request.headers = parameterHeaders{headerReader: request.headers, requestID: match[1], knownVersion: match[2]}
+		request.headers = parameterHeaders{headerReader: request.headers, requestID: match[1], attemptKind: match[2], knownVersion: match[3]}
 	}
 }
 
 // parameterHeaders overrides headers with the values of headerParameters.
 type parameterHeaders struct {
 	headerReader
-	requestID, knownVersion []byte
+	requestID, attemptKind, knownVersion []byte
 }
 
 func (headers parameterHeaders) getHeader(name string) ([]byte, bool) {
 	switch {
 	case name == publicapi.RequestIDHeader && headers.requestID != nil:
 		return headers.requestID, true
+	case name == publicapi.AttemptHeader && headers.attemptKind != nil:
+		return headers.attemptKind, true
 	case name == "If-None-Match" && headers.knownVersion != nil:
 		return slices.Concat([]byte(`"`), headers.knownVersion, []byte(`"`)), true
 	default:

@@ -191,7 +191,7 @@ func TestPlaintextTokenNeedsLoopbackOrPermission(t *testing.T) {
 	}{{"192.0.2.1", false, publicapi.ErrPlaintextToken}, {"192.0.2.1", true, nil}, {"::1", false, nil}} {
 		authorizer := newAuthorizer(&nodeAccess{lifetime: t.Context(), backend: f.backend, allowPlaintextTokens: test.isAllowed})
 		_, problem := authorizer.authorizeRequest(&request{
-			origin:  origin{newConnectionTable(1).add(&fakeSocket{remote: test.remote}, time.Now()), time.Now()},
+			origin:  origin{connection: newConnectionTable(1).add(&fakeSocket{remote: test.remote}, time.Now()), arrivedAt: time.Now()},
 			headers: netHTTPHeaders{"Authorization": {strings.TrimPrefix(adminAuthorization, "Authorization: ")}},
 		}, wire.RoleWrite)
 		if (problem == nil) != (test.expected == nil) || (problem != nil && !problem.Is(test.expected)) {

@@ -54,7 +54,7 @@ func (f *directFixture) newRequest(client int, method, key string, headers ...st
 		name, value, _ := strings.Cut(header, ": ")
 		fields.Add(name, value)
 	}
-	return &request{origin: origin{connection, time.Now()}, method: method, target: []byte("/v1/kv/" + key), headers: netHTTPHeaders(fields), body: http.NoBody}
+	return &request{origin: origin{connection: connection, arrivedAt: time.Now()}, method: method, target: []byte("/v1/kv/" + key), headers: netHTTPHeaders(fields), body: http.NoBody}
 }
 
 // serveRequest returns the status, once a client that takes receiveDuration has received the response.

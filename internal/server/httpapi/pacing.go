@@ -62,6 +62,10 @@ func (connection *connection) hasHandshakeTurn() bool {
 	return connection.hasHandshake && !connection.hasHadRequest.Load()
 }
 
+func (request *request) isKeyRead() bool {
+	return (request.method == http.MethodGet || request.method == http.MethodHead) && isReadTarget(request.target)
+}
+
 // admitRequest moves arrivedAt back to when the request reached the machine, waits for a turn, and sets isRefused.
 func (request *request) admitRequest() {
 	connection, age := request.connection, getInputAge(request.connection.Conn)
@@ -78,9 +82,8 @@ func (request *request) admitRequest() {
 		pacer, maxAge = connection.table.pacers.tokenRequests, maxWriteAge
 	}
 	keyCount := min(1+bytes.Count(request.target, []byte("&key=")), publicapi.MaxBatchKeys)
-	isRead := (request.method == http.MethodGet || request.method == http.MethodHead) && isReadTarget(request.target)
 	// The slot precedes the wait. While it stays free, every other read is parsed and queued too.
-	isShed := !hasTurn && isRead && !connection.table.shedder.TryTakeSlot(time.Now())
+	isShed := !hasTurn && request.isKeyRead() && !connection.table.shedder.TryTakeSlot(time.Now())
 	request.isRefused = age >= maxAge || (!hasTurn && !pacer.Admit(connection.client, keyCount)) || isShed
 }
 

@@ -28,7 +28,7 @@ func TestAgeOfARequestIncludesItsTimeInTheKernel(t *testing.T) {
 		runtime.Gosched()
 	}
 	now := time.Now()
-	request := &request{origin: origin{newConnectionTable(1).add(serverSocket, now), now}, headers: netHTTPHeaders{}}
+	request := &request{origin: origin{connection: newConnectionTable(1).add(serverSocket, now), arrivedAt: now}, headers: netHTTPHeaders{}}
 	if request.admitRequest(); now.Sub(request.arrivedAt) < expectedAge {
 		t.Errorf("expected an age of at least %v, got %v", expectedAge, now.Sub(request.arrivedAt))
 	}

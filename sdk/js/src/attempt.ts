@@ -20,7 +20,7 @@ export class Attempt {
 
   async sendRequest(transport: Transport, onProgress: (size: number) => void): Promise<CompletedAttempt> {
     this.scheduleAbort(MAX_ATTEMPT_DURATION_MS);
-    const reply = await transport.sendRequest(this.plan.node, this.request, this.controller, onProgress);
+    const reply = await transport.sendRequest(this.plan, this.request, this.controller, onProgress);
     clearTimeout(this.abortTimer);
     return Object.assign(this, { reply });
   }

@@ -107,12 +107,14 @@ export class Call {
     if (!this.policy?.attempts.includes(plan)) {
       return;
     }
-    if (isShardFull(reply)) {
+    if (reply.error?.code === "hedge-declined") {
+      this.policy.recordDecline(plan, now);
+    } else if (isShardFull(reply)) {
       // This Retry-After applies to the write, and not to the node.
       this.policy.recordFailure(plan, now, 0);
       this.policy.restartRound(now + reply.retryAfterMs);
-    } else if (reply.status === 0) {
-      this.policy.recordConnectionFailure(plan, now);
+    } else if (reply.status === 0 && reply.retryAfterMs === 0) {
+      this.policy.recordConnectionFailure(plan);
     } else {
       this.policy.recordFailure(plan, now, reply.retryAfterMs);
     }

@@ -1,6 +1,7 @@
 import { ClusterBinding, createRequestId } from "./binding.js";
 import { prependParameter } from "./encoding.js";
 import { parseRoster, type Roster } from "./endpoint-list.js";
+import type { PlannedAttempt } from "./hedging/call-policy.js";
 import { Selector } from "./hedging/selector.js";
 import { READ_SCHEDULE, TrafficClass, WRITE_SCHEDULE } from "./hedging/traffic-class.js";
 import { decodeNetworkError, decodeResponse, type Reply } from "./reply.js";
@@ -75,7 +76,7 @@ export class Transport {
 
   /** Calls `fetch` once. It never rejects. */
   async sendRequest(
-    url: string,
+    { node, kind }: Pick<PlannedAttempt, "node" | "kind">,
     request: Request,
     controller: AbortController,
     onProgress: (size: number) => void,
@@ -86,9 +87,9 @@ export class Transport {
     try {
       const requestId = createRequestId();
       // A header would cost a read a CORS preflight, and a new URL would cost a write its cached one.
-      const target =
-        request.kind === "read" ? prependParameter(request.target, `request_id=${requestId}`) : request.target;
-      const response = await fetch(url + target, {
+      const parameters = `request_id=${requestId}${kind === "first" ? "" : `&attempt=${kind}`}`;
+      const target = request.kind === "read" ? prependParameter(request.target, parameters) : request.target;
+      const response = await fetch(node + target, {
         method: request.method,
         headers:
           request.kind === "write"

@@ -37,22 +37,22 @@ test("only a node's not-found proves absence, and only an ETag and a size make a
   assert.equal(await runUntilSettled(client.get("key")), undefined);
   assert.deepEqual(
     requests.map((request) => request.time),
-    [0, 0, 0, 0, 680, 680, 680],
+    [0, 0, 0, 0, 1200, 1200, 1200],
   );
   assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 7, hedges: 2, retries: 4 });
 });
 
-test("a read asks 16 distinct unresponsive nodes within 1.5 s, and aborts them after its timeout", async (t) => {
+test("a read asks 16 distinct unresponsive nodes within 1.6 s, and aborts them after its timeout", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, () => undefined);
   await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
   assert.equal(Date.now(), 2000);
   const expectedCounts = [
     [0, 1],
-    [280, 3],
-    [680, 3],
-    [1080, 4],
-    [1480, 5],
-    [1880, 1],
+[280, 1],
+[680, 1],
+[800, 1],
+[1200, 4],
+[1600, 8],
   ];
   assert.deepEqual(
     requests.map((request) => request.time),
@@ -73,7 +73,17 @@ test("early hedges follow the measured latency", async (t) => {
   await runUntilSettled(client.get("key"));
   assert.deepEqual(
     requests.map((request) => request.time),
-    [0, 40, 110, 110, 110],
+    [0, 40, 110, 320],
+  );
+});
+
+test("repeats are marked, and a declined hedge suspends the early hedges", async (t) => {
+  const responses = [undefined, createProblemResponse(503, "hedge-declined"), createValueResponse("v")];
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, (_, index) => responses[index]);
+  await runUntilSettled(client.get("key"));
+  assert.deepEqual(
+    requests.map(({ time, url }) => `${time} ${url.searchParams.get("attempt")}`),
+    ["0 null", "280 hedge", "800 retry", "800 retry"],
   );
 });
 

@@ -38,6 +38,8 @@ type Backend struct {
 	OnUnknownToken func(done func(wire.Token, error))
 	// FreeReadSlotCount is the result of CountFreeReadSlots.
 	FreeReadSlotCount int
+	// IsCongested is the result of ShouldDeclineHedge.
+	IsCongested bool
 	// FetchCount counts the deferred values that were fetched.
 	FetchCount int
 	// Shards is indexed by shard. A nil element is an unavailable shard.
@@ -109,6 +111,9 @@ func (backend *Backend) Submit(task func(api.Operations)) {
 
 // CountFreeReadSlots implements api.Operations.
 func (backend *Backend) CountFreeReadSlots() int { return backend.FreeReadSlotCount }
+
+// ShouldDeclineHedge implements api.Operations.
+func (backend *Backend) ShouldDeclineHedge() bool { return backend.IsCongested }
 
 // Read implements api.Operations.
 func (backend *Backend) Read(request api.ReadRequest, done func(api.ReadResult, error)) {

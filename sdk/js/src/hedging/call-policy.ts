@@ -2,15 +2,19 @@ import type { Selector } from "./selector.js";
 import { RETRY_CAPACITY, type TrafficClass } from "./traffic-class.js";
 
 const MAX_IMMEDIATE_RETRIES = 3;
-const FREE_RETRY_INTERVAL_MS = 2000;
+const ERROR_RESERVE = 4;
+const LAST_EARLY_ROUND = 2;
+const BACKOFF_DURATION_MS = 5000;
+const FREE_INTERVAL_GROWTH = 2.5;
 const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
 
 export interface PlannedAttempt {
   readonly node: string;
+  readonly kind: "first" | "hedge" | "retry";
   readonly startedAt: number;
   isFailed?: boolean;
-  /** Set once the attempt has counted against `node`. */
-  isLost?: boolean;
+  /** Set once the attempt can no longer count against `node`. */
+  isScored?: boolean;
 }
 
 /** Decides when the attempts of one request start, and where they go. */
@@ -19,8 +23,11 @@ export class CallPolicy {
   private readonly firstDelay: number;
   private failureCount = 0;
   private round = 0;
+  /** The part of a limiter's balance that this call may not spend. */
+  private reserve = 0;
   /** Lets one attempt bypass the limiter. */
   private hasFreeAttempt = true;
+  private isAnswered = false;
 
   constructor(
     private readonly selector: Selector,
@@ -38,9 +45,14 @@ export class CallPolicy {
     if (this.attempts.length > 0 && now >= this.getRoundEnd()) {
       this.startRound(now);
     }
-    const isEarlyHedge = this.failureCount === 0 && this.round <= 1;
-    const limiter = isEarlyHedge ? this.trafficClass.hedges : this.trafficClass.retries;
-    const isDue = this.hasFreeAttempt || (this.attempts.length < this.getDueCount() && limiter.allowsRepeat(now));
+    const isEarly = this.failureCount === 0 && this.round <= LAST_EARLY_ROUND;
+    const kind = this.attempts.length === 0 ? "first" : isEarly ? "hedge" : "retry";
+    if (kind === "hedge" && now < this.trafficClass.backoffUntil) {
+      return undefined;
+    }
+    const limiter = kind === "hedge" ? this.trafficClass.hedges : this.trafficClass.retries;
+    const isDue =
+      this.hasFreeAttempt || (this.attempts.length < this.getDueCount() && limiter.allowsRepeat(now, this.reserve));
     const node =
       isDue && now >= this.roundStartedAt && this.selector.selectNode(now, (node) => this.isEligible(node, now));
     if (!node) {
@@ -51,17 +63,18 @@ export class CallPolicy {
     }
     this.hasFreeAttempt = false;
     this.trafficClass.uploadSize += this.bodySize;
-    this.attempts.push({ node, startedAt: now });
+    this.attempts.push({ node, kind, startedAt: now });
     return this.attempts.at(-1);
   }
 
   getWakeTime(now: number): number {
-    return now < this.roundStartedAt
-      ? this.roundStartedAt
-      : Math.min(this.getRoundEnd(), now + this.trafficClass.schedule.maxDelay);
+    const interval = this.attempts.length < this.getDueCount() ? this.firstDelay : this.trafficClass.schedule.maxDelay;
+    return now < this.roundStartedAt ? this.roundStartedAt : Math.min(this.getRoundEnd(), now + interval);
   }
 
   recordAnswer(answer: PlannedAttempt, now: number): void {
+    this.isAnswered = true;
+ this.trafficClass.unansweredCount = 0;
     this.trafficClass.hedges.recordAnswer();
     this.trafficClass.retries.recordAnswer();
     this.trafficClass.recordLatency(now - answer.startedAt);
@@ -69,18 +82,26 @@ export class CallPolicy {
     this.selector.recordAnswer(answer.node, now);
   }
 
-  recordConnectionFailure(failure: PlannedAttempt, now: number): void {
-    this.recordFailure(failure, now, 0);
+  recordDecline(hedge: PlannedAttempt, now: number): void {
+    hedge.isScored = true;
+    this.startBackoff(now);
+  }
+
+  recordConnectionFailure(failure: PlannedAttempt): void {
+    this.markFailed(failure);
     this.selector.removePreferred(failure.node);
   }
 
   recordFailure(failure: PlannedAttempt, now: number, retryAfter: number): void {
-    this.failureCount++;
-    this.trafficClass.uploadSize -= this.bodySize;
-    failure.isFailed = true;
+    this.markFailed(failure);
     if (retryAfter > 0) {
       this.trafficClass.busyUntil.set(failure.node, now + retryAfter);
       this.selector.recordRefusal(failure.node, failure.startedAt);
+ if (this.failureCount > 1) {
+this.startBackoff(now);
+}
+    } else {
+      this.reserve = ERROR_RESERVE;
     }
   }
 
@@ -90,11 +111,22 @@ export class CallPolicy {
 
   finish(): void {
     this.trafficClass.uploadSize -= this.bodySize * (this.attempts.length - this.failureCount);
+ if (!this.isAnswered && this.reserve === 0) {
+this.trafficClass.unansweredCount++;
+}
+  }
+
+  private markFailed(failure: PlannedAttempt): void {
+    this.failureCount++;
+    this.trafficClass.uploadSize -= this.bodySize;
+    failure.isFailed = true;
   }
 
   private getRoundEnd(): number {
     const { schedule, uploadSize } = this.trafficClass;
-    const delay = this.round === 0 ? this.firstDelay : schedule.maxDelay;
+    const secondDelay = Math.min(3 * this.firstDelay, schedule.maxDelay);
+    const earlyDelays = [this.firstDelay, secondDelay, 2 * schedule.maxDelay - this.firstDelay - secondDelay];
+    const delay = earlyDelays[this.round] ?? schedule.maxDelay;
     return this.roundStartedAt + delay + uploadSize * UPLOAD_DELAY_MS_PER_BYTE;
   }
 
@@ -103,17 +135,26 @@ export class CallPolicy {
     return Math.max(totals[this.round] ?? totals.at(-1)!, 1 + Math.min(this.failureCount, MAX_IMMEDIATE_RETRIES));
   }
 
+  private getFreeInterval(now: number): number {
+    const { backoffUntil, schedule, unansweredCount } = this.trafficClass;
+    const overloadSignCount = Number(this.failureCount > 0 || now < backoffUntil) + Number(unansweredCount > 1);
+    return schedule.maxDelay * FREE_INTERVAL_GROWTH ** overloadSignCount;
+  }
+
+  private startBackoff(now: number): void {
+    this.trafficClass.backoffUntil = now + BACKOFF_DURATION_MS / this.selector.width;
+  }
+
   private startRound(now: number): void {
     this.round++;
     this.roundStartedAt = now;
-    const freeInterval = this.failureCount > 0 ? FREE_RETRY_INTERVAL_MS : this.trafficClass.schedule.maxDelay;
-    this.hasFreeAttempt = now >= this.attempts.at(-1)!.startedAt + freeInterval;
+    this.hasFreeAttempt = now >= this.attempts.at(-1)!.startedAt + this.getFreeInterval(now);
     this.recordLosses((attempt) => !attempt.isFailed && now >= attempt.startedAt + this.firstDelay);
   }
 
   private recordLosses(isLoss: (attempt: PlannedAttempt) => boolean): void {
-    for (const attempt of this.attempts.filter((attempt) => !attempt.isLost && isLoss(attempt))) {
-      attempt.isLost = true;
+    for (const attempt of this.attempts.filter((attempt) => !attempt.isScored && isLoss(attempt))) {
+      attempt.isScored = true;
       this.selector.recordLoss(attempt.node, attempt.startedAt);
     }
   }

@@ -14,10 +14,10 @@ export class Limiter {
     this.balance = Math.min(this.balance + REPEATS_PER_ANSWER, this.capacity);
   }
 
-  allowsRepeat(now: number): boolean {
+  allowsRepeat(now: number, reserve: number): boolean {
     this.balance = Math.min(this.balance + (this.repeatsPerSecond * (now - this.updatedAt)) / 1000, this.capacity);
     this.updatedAt = now;
-    return this.balance >= 1;
+    return this.balance >= reserve + 1;
   }
 
   recordRepeat(): void {

@@ -16,13 +16,13 @@ export const READ_SCHEDULE: Schedule = {
   minDelay: 50,
   initialDelay: 280,
   maxDelay: 400,
-  attemptTotals: [1, 4, 7, 11, 16],
+  attemptTotals: [1, 2, 3, 4, 8, 16],
 };
 export const WRITE_SCHEDULE: Schedule = {
   minDelay: 250,
   initialDelay: 500,
   maxDelay: 1000,
-  attemptTotals: [1, 2, 3, 5, 7],
+  attemptTotals: [1, 2, 3, 3, 5, 7],
 };
 
 /** What a client knows about all of its reads, or all of its writes: the latency estimate and the limiters. */
@@ -31,6 +31,10 @@ export class TrafficClass {
   uploadSize = 0;
   /** The end of each node's Retry-After. */
   readonly busyUntil = new Map<string, number>();
+  /** No early hedge starts before this time. */
+  backoffUntil = 0;
+  /** The calls that have ended since the last answer, except those with an error response. */
+  unansweredCount = 0;
   readonly hedges = new Limiter(32, 200, 0.5);
   readonly retries = new Limiter(RETRY_CAPACITY, RETRY_CAPACITY, 0.25);
   private mean = 0;
