@@ -186,7 +186,7 @@ func TestLargeValueIsDownloadedOnceOverASlowLink(t *testing.T) {
 				}
 			})
 		})
-		if item, err := network.client.Get(t.Context(), "key"); err != nil || len(item.Value) != MaxValueSize || network.client.GetCounters().Attempts != 4 {
+		if item, err := network.client.Get(t.Context(), "key"); err != nil || len(item.Value) != MaxValueSize || network.client.GetCounters().Attempts != 2 {
 			t.Errorf("got %d bytes and error %v, with %+v", len(item.Value), err, network.client.GetCounters())
 		}
 	})

@@ -8,7 +8,7 @@ import (
 const (
 	// maxImmediateRetries failures of a call are replaced before the next round.
 	maxImmediateRetries = 3
-	// retryCapacity lets a call that is refused everywhere make 12 attempts.
+	// retryCapacity lets a call that is refused everywhere make at least 12 attempts.
 	retryCapacity = 11
 	// errorReserve retries are withheld from a call that has had an error response, so a lost shard leaves them to the others.
 	errorReserve = 4

@@ -115,19 +115,28 @@ func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
 }
 
 func TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle(t *testing.T) {
+	if counts, expected := countAttemptsOfFailingReads(time.Second), []int{13, 2, 2, 1, 12}; !slices.Equal(counts, expected) {
+		t.Errorf("the reads made %v attempts, expected %v", counts, expected)
+	}
+}
+
+func TestReadsOfALostShardLeaveTheErrorReserve(t *testing.T) {
+	if counts, expected := countAttemptsOfFailingReads(0), []int{9, 2, 3, 2, 9}; !slices.Equal(counts, expected) {
+		t.Errorf("the reads made %v attempts, expected %v", counts, expected)
+	}
+}
+
+func countAttemptsOfFailingReads(retryAfter time.Duration) (attemptCounts []int) {
 	selector, class := NewSelector(strings.Split("abcdefghijklmnopqrst", ""), rand.New(rand.NewPCG(1, 1))), NewReadClass()
-	var attemptCounts []int
 	for _, startedAt := range []time.Duration{0, readDeadline, 2 * readDeadline, 3 * readDeadline, time.Minute} {
 		call := NewCall(selector, &class, 0, startedAt)
 		for now := startedAt; now < startedAt+readDeadline; now = call.GetWakeTime(now) {
 			for _, isDue := call.StartAttempt(now); isDue; _, isDue = call.StartAttempt(now) {
-				call.RecordFailure(len(call.attempts)-1, now, 0)
+				call.RecordFailure(len(call.attempts)-1, now, retryAfter)
 			}
 		}
 		call.Finish()
 		attemptCounts = append(attemptCounts, len(call.attempts))
 	}
-	if expected := []int{12, 2, 2, 1, 12}; !slices.Equal(attemptCounts, expected) {
-		t.Errorf("the reads made %v attempts, expected %v", attemptCounts, expected)
-	}
+	return attemptCounts
 }

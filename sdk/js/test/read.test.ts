@@ -37,9 +37,9 @@ test("only a node's not-found proves absence, and only an ETag and a size make a
   assert.equal(await runUntilSettled(client.get("key")), undefined);
   assert.deepEqual(
     requests.map((request) => request.time),
-    [0, 0, 0, 0, 1200, 1200, 1200],
+    [0, 0, 0, 0, 1200, 1200, 1200, 1200],
   );
-  assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 7, hedges: 2, retries: 4 });
+  assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 8, hedges: 3, retries: 4 });
 });
 
 test("a read asks 16 distinct unresponsive nodes within 1.6 s, and aborts them after its timeout", async (t) => {
@@ -48,11 +48,11 @@ test("a read asks 16 distinct unresponsive nodes within 1.6 s, and aborts them a
   assert.equal(Date.now(), 2000);
   const expectedCounts = [
     [0, 1],
-[280, 1],
-[680, 1],
-[800, 1],
-[1200, 4],
-[1600, 8],
+    [280, 1],
+    [680, 1],
+    [800, 1],
+    [1200, 4],
+    [1600, 8],
   ];
   assert.deepEqual(
     requests.map((request) => request.time),
@@ -153,7 +153,7 @@ test("no retry goes to a node within its Retry-After", async (t) => {
   assert.equal((await runUntilSettled(client.get("key")))?.version, 7n);
   assert.deepEqual(
     requests.map(({ time }) => time >= 1000),
-    [false, false, false, true, true, true],
+    [false, false, false, true],
   );
 });
 
@@ -255,11 +255,13 @@ test("getMany retries only the keys without a result, and rejects if one never g
 });
 
 test("once every node has refused a read, later reads make few attempts", async (t) => {
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, () => createProblemResponse(503, "overloaded"));
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, () =>
+    createProblemResponse(503, "overloaded", undefined, { "Retry-After": "1" }),
+  );
   const attemptCounts = [];
   for (let readIndex = 0; readIndex < 3; readIndex++) {
     await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
     attemptCounts.push(requests.splice(0).length);
   }
-  assert.deepEqual(attemptCounts, [12, 1, 2]);
+  assert.deepEqual(attemptCounts, [13, 2, 2]);
 });

@@ -74,7 +74,7 @@ export class CallPolicy {
 
   recordAnswer(answer: PlannedAttempt, now: number): void {
     this.isAnswered = true;
- this.trafficClass.unansweredCount = 0;
+    this.trafficClass.unansweredCount = 0;
     this.trafficClass.hedges.recordAnswer();
     this.trafficClass.retries.recordAnswer();
     this.trafficClass.recordLatency(now - answer.startedAt);
@@ -97,9 +97,9 @@ export class CallPolicy {
     if (retryAfter > 0) {
       this.trafficClass.busyUntil.set(failure.node, now + retryAfter);
       this.selector.recordRefusal(failure.node, failure.startedAt);
- if (this.failureCount > 1) {
-this.startBackoff(now);
-}
+      if (this.failureCount > 1) {
+        this.startBackoff(now);
+      }
     } else {
       this.reserve = ERROR_RESERVE;
     }
@@ -111,9 +111,9 @@ this.startBackoff(now);
 
   finish(): void {
     this.trafficClass.uploadSize -= this.bodySize * (this.attempts.length - this.failureCount);
- if (!this.isAnswered && this.reserve === 0) {
-this.trafficClass.unansweredCount++;
-}
+    if (!this.isAnswered && this.reserve === 0) {
+      this.trafficClass.unansweredCount++;
+    }
   }
 
   private markFailed(failure: PlannedAttempt): void {
