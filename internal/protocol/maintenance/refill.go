@@ -42,6 +42,14 @@ type keyRange struct {
 	start, end string
 }
 
+// splitAt divides the range at end, unless it ends there or earlier. An empty end is no bound.
+func (keys keyRange) splitAt(end string) (batch, rest keyRange, isLast bool) {
+	if end == "" || keys.end != "" && end >= keys.end {
+		return keys, keyRange{}, true
+	}
+	return keyRange{keys.shard, keys.start, end}, keyRange{keys.shard, end, keys.end}, false
+}
+
 // IsRefillStalled reports that all that remains of the refill has been unreachable for several rounds.
 func (m *Maintainer) IsRefillStalled() bool { return m.refill.idleRoundCount >= stalledRoundCount }
 
@@ -99,10 +107,7 @@ func (m *Maintainer) refillRange(keys keyRange, onProgress, done func()) {
 			return
 		}
 		m.objects.VerifySequence(keys.shard, inventory.Sequence)
-		batch, isLast := keys, inventory.End == "" || keys.end != "" && inventory.End >= keys.end
-		if !isLast {
-			batch.end, keys.start = inventory.End, inventory.End
-		}
+		batch, rest, isLast := keys.splitAt(inventory.End)
 		if !m.objects.IsVerificationFinished(keys.shard) {
 			m.refill.earlyRanges = append(m.refill.earlyRanges, batch)
 		}
@@ -115,7 +120,7 @@ func (m *Maintainer) refillRange(keys keyRange, onProgress, done func()) {
 			if isLast {
 				done()
 			} else {
-				m.endpoint.Clock.RunAfter(refillBatchInterval, func() { m.refillRange(keys, onProgress, done) })
+				m.endpoint.Clock.RunAfter(refillBatchInterval, func() { m.refillRange(rest, onProgress, done) })
 			}
 		})
 	})

@@ -54,6 +54,8 @@ type Maintainer struct {
 	schedules    map[wire.ShardID]*schedule
 	runningCount int
 	refill       refill
+	// scrubCount is the number of key ranges whose copies remain to be checked.
+	scrubCount int
 }
 
 // New registers the handlers.

@@ -23,7 +23,7 @@ const (
 // StartVerification compares this node's disk with its receipt in every shard, now and again after
 // reverifyDelay, and refills the shards in which the disk is behind.
 func (m *Maintainer) StartVerification() {
-	m.verifyShards(m.listDataShards(), func(wire.ShardID) {}, func() {
+	m.verifyShards(m.listDataShards(), m.startScrub, func() {
 		jitter := m.endpoint.DrawDuration(time.Duration(len(m.directory.Catalog.Roster.Nodes)) * reverifyJitterPerNode)
 		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), m.finishVerification, func() {}) })
 	})
@@ -103,7 +103,7 @@ func (m *Maintainer) HasAllCopies() bool {
 			return false
 		}
 	}
-	return true
+	return m.scrubCount == 0
 }
 
 // getInventory passes done nil if the shard does not answer.

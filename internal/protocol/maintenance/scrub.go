@@ -1,0 +1,42 @@
+package maintenance
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxScrubbedCopyCount is the largest copy count at which a starting node checks the digest of each of its copies.
+// Receipts do not reveal damage, and with few copies the replacement of other disks could destroy the intact ones.
+const maxScrubbedCopyCount = 7
+
+// startScrub replaces this node's damaged copies of shard, unless a refill does that.
+func (m *Maintainer) startScrub(shard wire.ShardID) {
+	if m.directory.Catalog.Roster.CopyCount <= maxScrubbedCopyCount && !m.objects.NeedsRefill(shard) {
+		m.scheduleScrub(keyRange{shard: shard}, 0)
+	}
+}
+
+// scheduleScrub checks the first batch of keys after delay. It then schedules the rest, and a repeat if the batch failed.
+func (m *Maintainer) scheduleScrub(keys keyRange, delay time.Duration) {
+	const retryDelay = stalledRoundCount * refillRetryDelay
+	m.scrubCount++
+	m.endpoint.Clock.RunAfter(delay, func() {
+		m.getInventory(keys.shard, keys.start, refillBatchSize, func(inventory *wire.InventoryReply) {
+			if inventory == nil {
+				m.scrubCount--
+				m.scheduleScrub(keys, verifyRetryDelay)
+				return
+			}
+			batch, rest, isLast := keys.splitAt(inventory.End)
+			m.restoreInventory(keys.shard, inventory, func(isComplete bool) {
+				if m.scrubCount--; !isComplete {
+					m.scheduleScrub(batch, retryDelay)
+				}
+				if !isLast {
+					m.scheduleScrub(rest, refillBatchInterval)
+				}
+			})
+		})
+	})
+}
