@@ -133,6 +133,28 @@ func TestPowerLossBetweenTheWritesOfASnapshot(t *testing.T) {
 	f.require(f.getStatus().ResultCount > resultCount*9/10, "status = %+v", f.getStatus())
 }
 
+// The disk has a whole snapshot, and the first pieces of the one that was to replace it.
+func TestPowerLossBetweenTheWritesOfACompaction(t *testing.T) {
+	config := newLargeStateConfig(t, 5, 80_000, 0)
+	config.Tuning.CompactionBytes, config.Tuning.InlineValueSize, config.Tuning.RecentBudget = 1, 32<<10, 1<<20
+	f := startFixture(t, config)
+	node, epoch := f.getFollowers()[0], f.getEpoch()
+	fullCount := len(f.listPieceKeys(node, epoch))
+	f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: 50 * time.Millisecond}
+	var write *sim.Write
+	for writeCount := 0; len(f.listPieceKeys(node, epoch)) == fullCount; writeCount++ {
+		f.require(writeCount < 500, "node %d has not started a compaction", node)
+		write = f.save(f.NewPut(0, config.Tuning.InlineValueSize))
+	}
+	f.GetMachine(node).CrashKeepingWrites(0)
+	storedCount := len(f.listPieceKeys(node, epoch))
+	f.require(storedCount > fullCount, "the disk has %d pieces, expected more than the %d of the old snapshot", storedCount, fullCount)
+	err := f.Start(node)
+	f.require(err == nil, "start node %d: %v", node, err)
+	f.restartAll()
+	f.requireValues([]*sim.Write{write})
+}
+
 func TestNodeRefusesADiskThatLacksAPiece(t *testing.T) {
 	f := startFixture(t, newLargeStateConfig(t, 5, 5000, 0))
 	for pieceIndex, node := range f.getMembers()[:3] {
