@@ -2,6 +2,8 @@ package main
 
 import (
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -21,6 +23,13 @@ func TestAdministratorEndsTheWaitForALostNode(t *testing.T) {
 		return strings.Contains(c.runCommand("status"), "nodes [2]; start them")
 	})
 	c.startCommand(c.token, "node recover-without 2").requireExit(t, 1, "--accept-data-loss")
-	c.runCommand("node recover-without 2 --accept-data-loss")
+	refused := c.startCommand(c.token, "node recover-without 2 --accept-data-loss")
+	refused.requireExit(t, 1, "proof of access")
+	instructions := regexp.MustCompile(`empty file (\S+) .* --admin-url (\S+)\)`).FindStringSubmatch(refused.stderr.String())
+	if instructions == nil {
+		t.Fatal("the error names no file and no URL")
+	}
+	requireNoError(t, os.WriteFile(instructions[1], nil, 0o600))
+	startProcess(t, "node", "recover-without", "2", "--accept-data-loss", "--admin-url", instructions[2], "--token-file", c.writeFile("token", c.token)).requireExit(t, 0, "")
 	requireValue(t, c.getURL(1), "key", "value")
 }

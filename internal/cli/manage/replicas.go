@@ -21,7 +21,8 @@ func newRecoverWithoutCommand() *cobra.Command {
 
 If a running node has an old or empty disk, this loses the acknowledged writes that only these nodes
 have. Start them instead if you can. A group still needs a majority of its members running. The command
-ends only the present waits, and does not need the system shard.`,
+ends only the present waits, and does not need the system shard. If no shard can confirm your token,
+it names a file that you must first create on one node.`,
 		Example: "  shiftkv node recover-without 2 --accept-data-loss",
 		Args:    cobra.MinimumNArgs(1),
 	}

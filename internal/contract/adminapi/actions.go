@@ -38,6 +38,11 @@ var (
 // ErrRefused reports an action that the state of the cluster does not allow. It has changed nothing.
 var ErrRefused = &publicapi.Problem{Type: "urn:shiftkv:problem:refused", Title: "The action is refused", Status: http.StatusConflict}
 
+// ErrAccessProofRequired is the answer to RecoverWithoutNodes if no shard can confirm the token. Its detail names a file to create.
+var ErrAccessProofRequired = &publicapi.Problem{
+	Type: "urn:shiftkv:problem:access-proof-required", Title: "No shard can confirm the token, so the action needs proof of access to a node", Status: http.StatusConflict,
+}
+
 // ErrFencePending is the answer to FinishRestore while the lost group may still hold leases. The node has waited.
 var ErrFencePending = &publicapi.Problem{Type: "urn:shiftkv:problem:fence-pending", Title: "The leases of the removed nodes have not expired", Status: http.StatusConflict}
 

@@ -118,6 +118,8 @@ func (client *Client) getErrorHint(err error) string {
 	switch {
 	case isUnknownAuthority:
 		return " (for a private certificate authority, set --ca-file)"
+	case errors.Is(err, ErrAccessProofRequired):
+		return fmt.Sprintf(" (then repeat the command with --admin-url %s)", client.adminURL)
 	case errors.Is(err, publicapi.ErrUnknownPath):
 		return " (--admin-url needs the port of admin_listen, not that of public_listen)"
 	case strings.HasPrefix(client.adminURL, "http://") && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)):

@@ -35,6 +35,7 @@ type adminHandler struct {
 	layoutReaders *lru.Cache[wire.Digest, time.Time]
 	// pendingOutcomeCount counts the audit entries that wait for the system shard.
 	pendingOutcomeCount atomic.Int32
+	accessProof         accessProof
 }
 
 type adminRoute struct {
@@ -51,6 +52,7 @@ func newAdminHandler(node *nodeAccess, config Config, metrics *requestMetrics) *
 	handler := &adminHandler{
 		node: node, registry: config.Registry, metrics: metrics, authorizer: newAuthorizer(node), logger: config.Logger,
 		service: &admin.Service{Backend: config.Backend, Genesis: config.Genesis}, auditLog: config.AuditLog,
+		accessProof: accessProof{directory: config.DataDirectory},
 	}
 	handler.layoutReaders, _ = lru.New[wire.Digest, time.Time](maxLayoutReaders) // It fails only for a size that is not positive.
 	handler.routes = map[string]adminRoute{

@@ -38,7 +38,7 @@ func describeInput(input any) string {
 // logAuditEntry confirms token with source, completes entry, and makes it durable in this node's file. After an
 // error, the action must not run.
 func (handler *adminHandler) logAuditEntry(request *request, token wire.Token, source api.TokenSource, entry *adminapi.AuditEntry) error {
-	if err := handler.node.confirmToken(token, source); err != nil {
+	if err := handler.confirmActor(token, source); err != nil {
 		return err
 	}
 	status, err := handler.node.getCachedStatus()

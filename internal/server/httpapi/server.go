@@ -25,6 +25,8 @@ type Config struct {
 	Genesis wire.Genesis
 	// AuditLog records administrative actions. If it is nil, only Logger does.
 	AuditLog *audit.Log
+	// DataDirectory is where an administrator proves access to the node, if no shard can confirm their token.
+	DataDirectory string
 	// PublicListen and AdminListen are TCP addresses in the form HOST:PORT.
 	PublicListen, AdminListen string
 	PublicTLS, AdminTLS       TLSFiles

@@ -109,6 +109,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 	service := &admin.Service{Backend: n, Genesis: loaded.genesis}
 	n.server, err = httpapi.Start(httpapi.Config{
 		Genesis:              loaded.genesis,
+		DataDirectory:        configuration.DataDirectory,
 		AuditLog:             audit.NewLog(configuration.AuditFile),
 		Backend:              n,
 		PublicListen:         configuration.PublicListen,
