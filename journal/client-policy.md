@@ -5,6 +5,8 @@
 The Go client had 57 constants, a congestion window and seven overload predicates, and the JavaScript client a part of them. They protected a cluster
 from one busy client, but the readers are millions of small apps. Each read also went to a new random node, and so paid for a handshake.
 
+[Hedge storms](hedge-storms.md) later replaced the rounds of 1 and 4 attempts, with which all figures here were measured.
+
 ## Method
 
 `go test -v ./internal/protocol/hedging` runs the real policy against a model in virtual time: 4,096 nodes and apps, 8,000 reads a second, log-normal
@@ -84,7 +86,7 @@ The last rule raises the attempts of busy-3-nodes from 1.03 to 1.13. These rules
 - The upload delay keeps 12 writes of 1 MiB that take 5.5 s at 12 attempts.
 - Counting written bytes toward the number of nodes: 12 such writes from real browsers took 1.5 to 2.2 s, against 1.8 to 3.0 s through one node, in six alternate runs on a noisy machine.
 
-## What remains: hedges near saturation
+## Hedges near saturation
 
 Early hedges can tip a busy cluster into overload, because each app has its own limiter. With 500 reads a second for each node, a surge to 70% of the
 capacity has no miss, and one to 80% misses 28%. With rounds of 1, 2 and 4, or with free handshakes, that surge has none. With 100 a second for each node:
@@ -96,8 +98,7 @@ capacity has no miss, and one to 80% misses 28%. With rounds of 1, 2 and 4, or w
 | Nodes refuse marked early hedges while their mean latency is high | 0; 0; 2,219 |
 | Nodes refuse them while their queue exceeds 10 ms | 0; 0; 0 |
 
-A smaller budget for early hedges hardly helped, and raised p99.9 to 478 ms. The last row is the cure, and is not built: a real node's queue is in its peers, so it
-lacks such an immediate signal.
+A smaller budget for early hedges hardly helped, and raised p99.9 to 478 ms. The last row is the cure, which [hedge storms](hedge-storms.md) builds.
 
 Nodes that drop their excess silently look like an attack. At 1.25 times the capacity, no damping that I tried helps without a price, so none is built:
 

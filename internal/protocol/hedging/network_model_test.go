@@ -24,21 +24,24 @@ const (
 
 // These constants mirror those of the coordinator.
 const (
-	maxHedgeQueueDelay = 10 * millisecond
-	minReadLimit       = 3
-	targetLatency      = 208 * millisecond
-	maxLimitedAge      = 3 * targetLatency
-	limitDuration      = 2 * time.Second
+	maxHedgeQueueDelay   = 10 * millisecond
+	minReadLimit         = 3
+	targetLatency        = 208 * millisecond
+	maxLimitedAge        = 3 * targetLatency
+	limitDuration        = 2 * time.Second
+	provisionalRoundTrip = 3 * millisecond
+	provisionalDuration  = 400 * millisecond
+	provisionalInterval  = 4 * time.Second
 )
 
 // networkNode is the state of a node in a model with a utilization.
 type networkNode struct {
 	machineIndex int
 	// The remaining fields model the coordinator's read limit.
-	startTimes   []time.Duration
-	roundTrip    Latency
-	limitedUntil time.Duration
-	answers      Rate
+	startTimes                      []time.Duration
+	roundTrip                       Latency
+	limitedUntil, nextProvisionalAt time.Duration
+	answers                         Rate
 }
 
 // sendPackets calls done after the packets have passed the machine's queue passCount times, or never.
@@ -97,14 +100,8 @@ func (r *modelRun) admitAttempt(node *modelNode, kind AttemptKind) outcome {
 	if r.hasFault() && node.rank < r.unresponsiveShare+r.refusingShare {
 		return outcomeOverloaded
 	}
-	node.startTimes = slices.DeleteFunc(node.startTimes, func(at time.Duration) bool { return r.now-at > maxLimitedAge })
-	if len(node.startTimes) >= minReadLimit+int(node.answers.Add(r.now, 0)*targetLatency.Seconds()) {
-		if node.roundTrip.GetMean() > congestedRoundTrip {
-			node.limitedUntil = r.now + limitDuration
-		}
-		if r.now < node.limitedUntil {
-			return outcomeOverloaded
-		}
+	if node.isReadLimitFull(r.now) {
+		return outcomeOverloaded
 	}
 	if kind == EarlyHedge && node.roundTrip.GetMean() > maxHedgeQueueDelay {
 		return outcomeDeclined
@@ -113,6 +110,19 @@ func (r *modelRun) admitAttempt(node *modelNode, kind AttemptKind) outcome {
 		r.demand.Add(r.now, 1)
 	}
 	return outcomeAnswered
+}
+
+func (n *networkNode) isReadLimitFull(now time.Duration) bool {
+	n.startTimes = slices.DeleteFunc(n.startTimes, func(at time.Duration) bool { return now-at > maxLimitedAge })
+	switch limit := minReadLimit + int(n.answers.Add(now, 0)*targetLatency.Seconds()); {
+	case len(n.startTimes) < limit:
+		return false
+	case n.roundTrip.GetMean() > congestedRoundTrip:
+		n.limitedUntil = now + limitDuration
+	case now >= max(n.limitedUntil, n.nextProvisionalAt) && now-n.startTimes[limit-1] > targetLatency && n.roundTrip.GetMean() > provisionalRoundTrip:
+		n.limitedUntil, n.nextProvisionalAt = now+provisionalDuration, now+provisionalInterval
+	}
+	return now < n.limitedUntil
 }
 
 func (r *modelRun) exchangeWithPeers(node *modelNode, remainingCount int, done func()) {
