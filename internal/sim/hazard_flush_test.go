@@ -67,7 +67,11 @@ func TestRejectedRetryOfCommittedSwapDeletesNothing(t *testing.T) {
 	result := f.waitForMessage("the result of the swap", results).Body.(*wire.Result)
 	f.require(result.Status == wire.StatusApplied, "status of the swap = %d, expected StatusApplied", result.Status)
 	f.flush()
+	// With another nonce the leader appends the retry, as a new leader would.
+	retry := f.waitForMessage("a retry", f.holdProposals(worker))
+	retry.Body.(*wire.ProposeRequest).Command.Nonce++
 	f.removeRules(results)
+	f.deliver(retry)
 	f.requireRewriteResult(rewrite, false)
 	f.RunFor(deletionTimeout)
 	f.requireValues(writes)

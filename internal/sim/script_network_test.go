@@ -108,9 +108,11 @@ func (f *fixture) sendRequest(to wire.NodeID, body wire.Value) wire.Value {
 	return f.waitForReply(f.startRequest(to, body))
 }
 
-// propose sends command to the leader of the data shard's current group, and returns its status.
+// propose sends command to the leader of the data shard's current group, and returns its status. A new nonce makes
+// the leader append a duplicate, as a new leader would.
 func (f *fixture) propose(command wire.Command) wire.Status {
 	f.t.Helper()
+	command.Nonce += f.lastRequestID + 1
 	reply := f.sendRequest(f.getLeader(), &wire.ProposeRequest{Group: f.getDescriptor().Group, Command: command})
 	result, isResult := reply.(*wire.Result)
 	f.require(isResult, "reply to the proposal = %+v, expected a result", reply)

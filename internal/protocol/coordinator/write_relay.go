@@ -44,6 +44,11 @@ func (c *Coordinator) getRelayTimeout() time.Duration {
 	return baseRelayTimeout + 3*c.endpoint.RoundTrip.GetTimeout()
 }
 
+// getRelayDeadline ends the second round of a relayed write that starts now.
+func (c *Coordinator) getRelayDeadline() time.Duration {
+	return c.getDeadline(c.getRelayTimeout() + secondRelayTimeout + 2*c.endpoint.GetBackoff())
+}
+
 // selectWriteRelay returns the member that the secret group ID selects for key in this time slot.
 func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string) wire.NodeID {
 	input := binary.BigEndian.AppendUint64([]byte(key), uint64(c.directory.GetDescriptor(shard).Group.ID))
@@ -56,10 +61,10 @@ func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string) wire.Node
 // refusal or if neither answers.
 func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	receipts, onCommitted := c.objects.GetReceipts(shard)
-	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, Receipts: receipts}
+	command.Nonce = c.groups.DrawNonce()
+	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, Receipts: receipts, Nonce: command.Nonce}
 	proposeDirectly := func() { c.groups.Propose(shard, class, command, deadline, done) }
-	delay := c.getRelayTimeout()
-	race := &rpc.Race{Class: class, Delay: delay, Deadline: min(deadline, c.getDeadline(delay+secondRelayTimeout)), OnTimeout: proposeDirectly}
+	race := &rpc.Race{Class: class, Delay: c.getRelayTimeout(), Deadline: min(deadline, c.getRelayDeadline()), OnTimeout: proposeDirectly}
 	race.RunRound = func(round int) {
 		if round > 1 {
 			return
@@ -110,6 +115,9 @@ func getValuePriority(write *wire.Write) wire.Version {
 // mergeWrites returns a command with the value of writes[0] only.
 func mergeWrites(writes []relayedWrite) wire.Command {
 	command := wire.Command{Write: &writes[0].Write, Token: writes[0].Token, Receipts: slices.Clone(writes[0].Receipts)}
+	if len(writes) == 1 {
+		command.Nonce = writes[0].Nonce
+	}
 	for _, other := range writes[1:] {
 		merged := wire.MergedWrite{Write: other.Write, Token: other.Token}
 		merged.Write.Record.Key, merged.Write.Record.Inline = "", nil
@@ -123,7 +131,7 @@ func (c *Coordinator) proposeMergedWrites(writes []relayedWrite) {
 		return cmp.Compare(getValuePriority(&second.Write), getValuePriority(&first.Write))
 	})
 	key := writes[0].Write.Record.Key
-	c.groups.Propose(c.getShard(key), wire.ClassWrite, mergeWrites(writes), c.getDeadline(c.getRelayTimeout()+secondRelayTimeout), func(result wire.Result, err error) {
+	c.groups.Propose(c.getShard(key), wire.ClassWrite, mergeWrites(writes), c.getRelayDeadline(), func(result wire.Result, err error) {
 		results := append([]wire.MergedResult{{Status: result.Status, Version: result.Version}}, result.Merged...)
 		for index, write := range writes {
 			// The result of an entry after a seal has no merged results.

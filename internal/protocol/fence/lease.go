@@ -117,7 +117,7 @@ func (l *Lease) renewFromPeer(peer wire.NodeID) {
 		race.Call(peer, &wire.LeaseRequest{}, func(body wire.Value) {
 			race.Finish()
 			// A node that is in no group has no other samples.
-			l.endpoint.ObservePeriodicRoundTrip(l.endpoint.Clock.Now() - startedAt.monotonic)
+			l.endpoint.ObservePeriodicRoundTrip(peer, l.endpoint.Clock.Now()-startedAt.monotonic)
 			if reply, isReply := body.(*wire.LeaseReply); isReply && l.isCatalogCurrent(reply) {
 				l.extend(startedAt, min(max(0, reply.Remaining), LeaseDuration))
 			}

@@ -23,9 +23,10 @@ func (e *Endpoint) CheckCongestion() bool {
 		e.nextPingAt = now + max(minPingInterval, 2*e.RoundTrip.GetMean())
 		race := &Race{Class: wire.ClassBackground, Delay: pingTimeout, Deadline: now + pingTimeout}
 		race.RunRound = func(int) {
-			race.Poll(e.activePeers[e.Random.IntN(len(e.activePeers))], &wire.PingRequest{}, func(wire.Value) {
+			peer := e.activePeers[e.Random.IntN(len(e.activePeers))]
+			race.Poll(peer, &wire.PingRequest{}, func(wire.Value) {
 				race.Finish()
-				e.RoundTrip.Observe(e.Clock.Now() - now)
+				e.observeRoundTrip(peer, e.Clock.Now()-now)
 			})
 		}
 		e.StartRace(race)
@@ -35,13 +36,17 @@ func (e *Endpoint) CheckCongestion() bool {
 
 // GetQueueDelay returns the part of the mean round trip that distance does not explain. It may be negative.
 func (e *Endpoint) GetQueueDelay() time.Duration {
+	return e.RoundTrip.GetMean() - e.getUncongestedRoundTrip()
+}
+
+func (e *Endpoint) getUncongestedRoundTrip() time.Duration {
 	base := e.RoundTrip.GetBase()
-	return e.RoundTrip.GetMean() - base - min(base, maxDistanceSpread)
+	return base + min(base, maxDistanceSpread)
 }
 
 // ObservePeriodicRoundTrip adds a sample that is taken about once a second. It may halve the queue delay, so a node
 // with few other samples forgets a congestion within seconds.
-func (e *Endpoint) ObservePeriodicRoundTrip(sample time.Duration) {
+func (e *Endpoint) ObservePeriodicRoundTrip(peer wire.NodeID, sample time.Duration) {
 	e.RoundTrip.LimitMean(max(sample, e.RoundTrip.GetMean()-e.GetQueueDelay()/2))
-	e.RoundTrip.Observe(sample)
+	e.observeRoundTrip(peer, sample)
 }

@@ -22,7 +22,7 @@ type detector struct {
 }
 
 func (e *Endpoint) getLossTimeout() time.Duration {
-	return max(minLossTimeout, 3*e.RoundTrip.GetTimeout()) + maxRoundTripsPerReply*e.RoundTrip.GetBase()
+	return max(minLossTimeout, 3*e.RoundTrip.GetTimeout()) + maxRoundTripsPerReply*e.RoundTrip.GetBase() + e.GetBackoff()
 }
 
 func (e *Endpoint) watchCall(request *call) {

@@ -27,6 +27,7 @@ type Endpoint struct {
 	nextRequestID uint64
 	detector      detector
 	health        selfHealth
+	commonDelay   commonDelayEstimator
 	repeats       hedging.Limiter
 	nextPingAt    time.Duration
 	activePeers   []wire.NodeID
@@ -202,9 +203,12 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 	delete(e.calls, request.id)
 	request.isAnswered = true
 	e.detector.RecordReply(from)
-	isLocalRoundTrip := from == e.Self && request.latency == &e.RoundTrip
-	if _, isRefusal := envelope.Body.(*wire.Refusal); request.latency != nil && !isRefusal && !isLocalRoundTrip {
+	switch _, isRefusal := envelope.Body.(*wire.Refusal); {
+	case request.latency == nil || isRefusal:
+	case request.latency != &e.RoundTrip:
 		request.latency.Observe(e.Clock.Now() - request.sentAt)
+	case from != e.Self:
+		e.observeRoundTrip(from, e.Clock.Now()-request.sentAt)
 	}
 	if onReply := request.onReply; onReply != nil {
 		request.onReply = nil

@@ -35,7 +35,7 @@ func (e *Endpoint) recordOutcome(now time.Duration, peer wire.NodeID, isLost boo
 		if float64(h.lossCount) <= maxLossShare*float64(len(h.isSampled)) {
 			h.impairedUntil = 0
 		} else if now >= h.nextCheckAt {
-			h.nextCheckAt = now + minCheckInterval
+			h.nextCheckAt = now + minCheckInterval + e.GetBackoff()
 			e.checkHealth(now < h.impairedUntil)
 		}
 		clear(h.isSampled)

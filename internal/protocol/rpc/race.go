@@ -76,7 +76,7 @@ func (r *Race) startRound() {
 		}
 		return
 	}
-	r.timer = clock.RunAfter(min(schedule.GetDelay(r.roundCount-r.retryCount, r.Delay), remaining), r.startHedge)
+	r.timer = clock.RunAfter(min(schedule.GetDelay(r.roundCount-r.retryCount, r.Delay)+r.endpoint.GetBackoff(), remaining), r.startHedge)
 	r.roundCount++
 	r.roundStartedAt = clock.Now()
 	r.RunRound(r.roundCount - 1)

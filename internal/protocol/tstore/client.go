@@ -210,12 +210,18 @@ func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
 	return descriptor.Members[0].Node
 }
 
+// DrawNonce returns a new wire.Command.Nonce.
+func (c *Client) DrawNonce() uint64 { return c.endpoint.Random.Uint64() | 1 }
+
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
-// After ErrUnavailable the command may still commit, at any later time.
+// After ErrUnavailable the command may still commit, at any later time. Nodes that propose the same command may
+// set the same nonce, so that the leader appends it once.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	c.proposalLatency.Minimum = minProposalHedgeDelay + getMaxLinger(c.directory.Catalog.Roster.GroupSize)
 	receipts, onCommitted := c.GetReceipts(shard)
-	command.Nonce, command.Receipts = c.endpoint.Random.Uint64()|1, slices.Concat(command.Receipts, receipts)
+	if command.Nonce == 0 || len(receipts) > 0 {
+		command.Nonce, command.Receipts = c.DrawNonce(), slices.Concat(command.Receipts, receipts)
+	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
 	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, isLeaderUnresponsive bool) {

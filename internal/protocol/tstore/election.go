@@ -52,7 +52,7 @@ func (g *group) initializeElection() {
 
 func (g *group) getStallTimeout() time.Duration {
 	factor := min(maxStallFactor, 1+g.election.idleTermCount/2)
-	return minStallTimeout*time.Duration(factor) + 2*g.store.getSyncAllowance()
+	return minStallTimeout*time.Duration(factor) + 2*g.store.getSyncAllowance() + 2*g.endpoint.GetBackoff()
 }
 
 func (g *group) getLeaderExpiry() time.Duration {
@@ -161,7 +161,7 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 // wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.
 func (g *group) wakeGroup() {
 	now := g.endpoint.Clock.Now()
-	if now < g.election.nextWakeAt || now < g.election.committedAt+activeHeartbeatInterval {
+	if now < g.election.nextWakeAt || now < g.election.committedAt+activeHeartbeatInterval+g.endpoint.GetBackoff() {
 		return
 	}
 	g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
@@ -169,7 +169,7 @@ func (g *group) wakeGroup() {
 }
 
 func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
-	g.election.nextWakeAt = g.endpoint.Clock.Now() + minWakeInterval
+	g.election.nextWakeAt = g.endpoint.Clock.Now() + minWakeInterval + 2*g.endpoint.GetBackoff()
 	if g.isLeader() {
 		g.proposeProgress()
 		return

@@ -76,11 +76,16 @@ func (g *group) stopLeading() {
 	g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader})
 }
 
+// getActiveHeartbeatInterval grows under congestion, because each response to a heartbeat can make Raft repeat an append.
+func (g *group) getActiveHeartbeatInterval() time.Duration {
+	return min(activeHeartbeatInterval+g.endpoint.GetBackoff()/2, idleHeartbeatInterval)
+}
+
 func (g *group) runLeaderTick() {
 	now := g.endpoint.Clock.Now()
 	g.leader.lastHeartbeatAt, g.leader.heartbeatAt = now, now+idleHeartbeatInterval
 	if g.raft.commit < g.leader.lastIndex {
-		g.leader.heartbeatAt = now + activeHeartbeatInterval
+		g.leader.heartbeatAt = now + g.getActiveHeartbeatInterval()
 	}
 	g.runRaft(func(node *raft.RawNode) { node.Tick() })
 	if !g.isLeader() {

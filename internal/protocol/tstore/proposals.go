@@ -17,14 +17,23 @@ import (
 // maxPendingProposals bounds the proposals of one group that are queued or undecided.
 const maxPendingProposals = 4096
 
+// maxSentResultCount covers several seconds of a busy leader's proposals.
+const maxSentResultCount = 2048
+
+// proposalID identifies the attempts to commit one command in one group.
+type proposalID struct {
+	group wire.GroupAddress
+	nonce uint64
+}
+
 // proposalState batches proposals, and matches applied entries with their proposers. A member without a
 // leader queues them too, and answers once it knows the leader.
 type proposalState struct {
 	queue []*pb.Entry
 	// seal, unless nil, ends the next batch.
 	seal *wire.Descriptor
-	// callers holds the newest attempt for each nonce. Earlier attempts come from the same race.
-	callers map[uint64]rpc.Caller
+	// callers holds each node's newest attempt for each nonce.
+	callers map[uint64][]rpc.Caller
 	// nextAppendAt is the earliest time of the next batch. getAppendTime returns the actual one.
 	nextAppendAt   time.Duration
 	lingerUntil    time.Duration
@@ -35,7 +44,11 @@ type proposalState struct {
 
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 	g, refusal := s.findActiveGroup(request.Group)
+	sentResult, isAnswered := s.sentResults.Peek(proposalID{request.Group, request.Command.Nonce})
 	switch {
+	case isAnswered:
+		// This is equivalent to a delayed duplicate of the reply. A second entry would cost a copy for each member.
+		caller.Reply(sentResult)
 	case refusal != nil:
 		caller.Reply(refusal)
 	case request.Command.Seal != nil || request.Command.Nonce == 0:
@@ -53,10 +66,11 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
 	if caller != nil {
 		if g.proposals.callers == nil {
-			g.proposals.callers = map[uint64]rpc.Caller{}
+			g.proposals.callers = map[uint64][]rpc.Caller{}
 		}
-		_, isPending := g.proposals.callers[command.Nonce]
-		if g.proposals.callers[command.Nonce] = *caller; isPending {
+		callers, isPending := g.proposals.callers[command.Nonce]
+		callers = slices.DeleteFunc(callers, func(earlier rpc.Caller) bool { return earlier.Node == caller.Node })
+		if g.proposals.callers[command.Nonce] = append(callers, *caller); isPending {
 			return
 		}
 	}
@@ -93,27 +107,36 @@ func (g *group) flushProposals() {
 		}
 		g.proposals.queue, g.proposals.seal = nil, nil
 		g.leader.lastIndex += uint64(len(entries))
-		g.leader.heartbeatAt = min(now+activeHeartbeatInterval, g.leader.lastHeartbeatAt+idleHeartbeatInterval)
+		g.leader.heartbeatAt = min(now+g.getActiveHeartbeatInterval(), g.leader.lastHeartbeatAt+idleHeartbeatInterval)
 		g.pollPausedMembers()
 		g.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})
 	}
 }
 
 func (g *group) completeProposal(effect index.Effect) {
-	if caller, isPending := g.proposals.callers[effect.Nonce]; isPending {
-		delete(g.proposals.callers, effect.Nonce)
-		if refusal := g.checkLease(); refusal != nil {
-			caller.Reply(refusal)
-			return
-		}
-		caller.Reply(new(effect.Result))
+	if g.proposals.callers[effect.Nonce] == nil {
+		return
 	}
+	if refusal := g.checkLease(); refusal != nil {
+		g.answerProposal(effect.Nonce, refusal)
+		return
+	}
+	result := new(effect.Result)
+	g.store.sentResults.Add(proposalID{g.address, effect.Nonce}, result)
+	g.answerProposal(effect.Nonce, result)
+}
+
+func (g *group) answerProposal(nonce uint64, reply wire.Value) {
+	for _, caller := range g.proposals.callers[nonce] {
+		caller.Reply(reply)
+	}
+	delete(g.proposals.callers, nonce)
 }
 
 // refuseProposals tells every proposer to try elsewhere. An entry that is in the log may still commit.
 func (g *group) refuseProposals(refusal *wire.Refusal) {
 	for _, nonce := range slices.Sorted(maps.Keys(g.proposals.callers)) {
-		g.proposals.callers[nonce].Reply(refusal)
+		g.answerProposal(nonce, refusal)
 	}
 	g.proposals = proposalState{}
 }

@@ -62,7 +62,7 @@ func (g *group) pollPausedMembers() {
 	if now < g.leader.nextPollAt {
 		return
 	}
-	g.leader.nextPollAt = now + activeHeartbeatInterval*3/4
+	g.leader.nextPollAt = now + g.getActiveHeartbeatInterval()*3/4
 	g.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.MsgAppFlowPaused && id != getRaftID(g.selfIndex) && now-g.leader.members[id-1].heardAt < missingTimeout {
 			g.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(id), Term: new(g.raft.term), Commit: new(min(progress.Match, g.raft.commit))})
@@ -104,7 +104,7 @@ func (g *group) stepAppend(message *pb.Message) {
 	if len(buffer.appends) >= maxInflightCount {
 		g.flushAppends()
 	} else if len(buffer.appends) > 0 && buffer.timer == nil {
-		buffer.timer = g.endpoint.Clock.RunAfter(reorderTimeout+g.endpoint.RoundTrip.GetTimeout(), g.flushAppends)
+		buffer.timer = g.endpoint.Clock.RunAfter(reorderTimeout+g.endpoint.RoundTrip.GetTimeout()+g.endpoint.GetBackoff(), g.flushAppends)
 	}
 }
 

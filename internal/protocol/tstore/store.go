@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -67,6 +69,8 @@ type Store struct {
 	mirrors     map[wire.ShardID]*mirror
 	syncLatency hedging.Latency
 	requestRate requestRateEstimator
+	// sentResults holds the last results that this node has sent to proposers.
+	sentResults *simplelru.LRU[proposalID, *wire.Result]
 	// retiredLogs holds the checkpoints of the groups that have left groups, newest first.
 	retiredLogs []appliedLog
 	// divergedEpochs holds the divergences that client is committing in their shards.
@@ -83,6 +87,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 		syncLatency:    hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
 		divergedEpochs: map[wire.ShardID]wire.Epoch{},
 	}
+	// NewLRU fails only for a size that is not positive.
+	s.sentResults, _ = simplelru.NewLRU[proposalID, *wire.Result](maxSentResultCount, nil)
 	s.client = NewClient(s)
 	return s
 }

@@ -6486,8 +6486,8 @@ func (z RefusalReason) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RelayWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Write.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Write")
@@ -6501,6 +6501,7 @@ func (z *RelayWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint16(o, uint16(z.Receipts[za0001].Node))
 		o = msgp.AppendUint64(o, z.Receipts[za0001].Sequence)
 	}
+	o = msgp.AppendUint64(o, z.Nonce)
 	return
 }
 
@@ -6512,8 +6513,8 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Write.UnmarshalMsg(bts)
@@ -6578,13 +6579,18 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RelayWriteRequest) Msgsize() (s int) {
-	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size))
+	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

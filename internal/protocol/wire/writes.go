@@ -22,6 +22,8 @@ type RelayWriteRequest struct {
 	Write    Write
 	Token    TokenTag
 	Receipts []Receipt
+	// Nonce is the Command.Nonce of a command that has only this write.
+	Nonce uint64
 }
 
 // Settlement replaces fresh values in recent with references. It is applied at most once under ID.
