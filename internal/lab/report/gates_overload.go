@@ -5,11 +5,15 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
 const (
 	minIdealShare, goalIdealShare = 0.8, 0.95
 	goodputWindowSeconds          = 2
+	// goodputBinsPerSecond aligns the windows with a burst, which starts anywhere within a second of the report.
+	goodputBinsPerSecond = 50
 	// gatedCapacityFactor is the load at which A9 limits the goodput.
 	gatedCapacityFactor = 2
 	// minDeliveredShare of a burst's reads must become attempts, which allows for random arrivals.
@@ -53,11 +57,17 @@ func (e *evaluation) getRefusalRatio() float64 {
 	return divide(float64(e.input.RefusalCost)/float64(time.Microsecond), readCost)
 }
 
+func (s *schedule) getGoodputBin(instant history.Time) int {
+	return int(instant.Sub(s.span.Start) / (time.Second / goodputBinsPerSecond))
+}
+
 // findWorstGoodput returns the least reads per second of any 2 s of burst after the first 2 s.
 func (e *evaluation) findWorstGoodput(burst Burst) (rate float64, isMeasured bool) {
-	seconds := e.schedule.getContainedSeconds(Interval{burst.Start.Add(goodputWindowSeconds * time.Second), burst.End})
-	for first := seconds.first; first+goodputWindowSeconds <= seconds.end; first++ {
-		if current := sumSeconds(e.traffic.Goodput, secondRange{first, first + goodputWindowSeconds}) / goodputWindowSeconds; !isMeasured || current < rate {
+	const binCount = goodputWindowSeconds * goodputBinsPerSecond
+	bins := e.traffic.FineGoodput
+	endBin := min(e.schedule.getGoodputBin(burst.End), len(bins))
+	for first := max(e.schedule.getGoodputBin(burst.Start)+binCount, 0); first+binCount <= endBin; first += goodputBinsPerSecond {
+		if current := sumSeconds(bins, secondRange{first, first + binCount}) / goodputWindowSeconds; !isMeasured || current < rate {
 			rate, isMeasured = current, true
 		}
 	}

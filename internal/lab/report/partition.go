@@ -44,6 +44,7 @@ func (c *trafficCounts) mergeCounts(other *trafficCounts) {
 	}
 	addElements(c.FloodReads, other.FloodReads)
 	addElements(c.Goodput, other.Goodput)
+	addElements(c.FineGoodput, other.FineGoodput)
 	for outcome, count := range other.Outcomes {
 		c.Outcomes[outcome] += count
 	}

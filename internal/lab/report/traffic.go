@@ -40,6 +40,8 @@ type trafficCounts struct {
 	FloodReads []float64
 	// Goodput counts the legitimate reads and their retries that met their deadline, by the second of their answer.
 	Goodput []float64
+	// FineGoodput is Goodput with goodputBinsPerSecond elements for each second.
+	FineGoodput []float64
 	// Outcomes counts the operations of every phase, by outcome.
 	Outcomes map[string]int
 	// These count legitimate operations.
@@ -57,7 +59,8 @@ func (c *trafficCounts) listSeries() []**latencySeries {
 func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 	counts := &trafficCounts{
 		FloodReads: make([]float64, schedule.secondCount), Goodput: make([]float64, schedule.secondCount),
-		Outcomes: map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
+		FineGoodput: make([]float64, schedule.secondCount*goodputBinsPerSecond),
+		Outcomes:    map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
 	}
 	for _, series := range counts.listSeries() {
 		*series = newLatencySeries(schedule.secondCount)
@@ -69,6 +72,7 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 		outcomeCounts[operation.Outcome]++
 		if isGoodput(operation, schedule) {
 			counts.Goodput[schedule.getSecond(operation.Return)]++
+			counts.FineGoodput[schedule.getGoodputBin(operation.Return)]++
 		}
 		if operation.IsLegitimate() {
 			counts.addOperation(input, operation, measureOperation(operation, schedule), writesByKey[operation.Key])
