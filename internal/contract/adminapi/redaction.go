@@ -10,9 +10,9 @@ import (
 // ErrPlacementOmitted is the result of a check that needs the members of groups, for a status without them.
 var ErrPlacementOmitted = errors.New("the groups are unknown: the system shard is unavailable, or the token has a prefix")
 
-// OmitPlacement removes the members and the leader of every shard.
+// OmitPlacement removes the members and the leader of every shard, and the awaited nodes.
 func (status *ClusterStatus) OmitPlacement() {
-	status.IsPlacementOmitted = true
+	status.IsPlacementOmitted, status.AwaitedNodes = true, nil
 	for index := range status.Shards {
 		shard := &status.Shards[index]
 		shard.Members, shard.ActiveMembers, shard.Leader = []wire.NodeID{}, []wire.NodeID{}, 0

@@ -48,6 +48,7 @@ type ClusterStatus struct {
 	// HolderVersion is the catalog version at which the set of nodes whose copies count last changed.
 	HolderVersion wire.Version `json:"holder_version,string"`
 	// AwaitedNodes are the nodes whose original disks the restarted members of some unavailable shard wait for.
+	// With IsPlacementOmitted, a list that is not empty also has every unreachable node.
 	AwaitedNodes []wire.NodeID `json:"awaited_nodes,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`

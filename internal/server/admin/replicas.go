@@ -38,6 +38,20 @@ func (s *Service) diagnoseUnavailableShards(ctx context.Context, status *adminap
 	status.AwaitedNodes = mergeNodeLists(awaitedNodes)
 }
 
+// OmitPlacement prepares status for a token that has a prefix or is unconfirmed. The awaited nodes are members, but
+// an administrator needs them to end an outage of the system shard, so all unreachable nodes are listed with them.
+func (s *Service) OmitPlacement(ctx context.Context, actor wire.Token, status *adminapi.ClusterStatus) {
+	awaitedNodes := status.AwaitedNodes
+	status.OmitPlacement()
+	if len(awaitedNodes) == 0 || actor.Prefix != "" {
+		return
+	}
+	if health, err := s.GetClusterHealth(ctx, actor); err == nil {
+		unreachableNodes := adminapi.ClusterStatus{NodeHealth: health.Nodes}.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable })
+		status.AwaitedNodes = mergeNodeLists([][]wire.NodeID{awaitedNodes, unreachableNodes})
+	}
+}
+
 // RecoverWithoutNodes implements adminapi.RecoverWithoutNodes. It does not need the system shard.
 func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (waived adminapi.NodeSelection, _ error) {
 	if err := CheckClusterScope(actor); err != nil {

@@ -50,7 +50,9 @@ func (handler *adminHandler) serveClusterStatus(_ *request, token wire.Token) re
 		status.MarkSystemShardUnavailable()
 	}
 	if !isConfirmed || token.Prefix != "" {
-		status.OmitPlacement()
+		ctx, cancel := handler.newContext()
+		defer cancel()
+		handler.service.OmitPlacement(ctx, token, &status)
 	}
 	return newResultResponse(status, err)
 }

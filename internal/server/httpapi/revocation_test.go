@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -161,6 +162,28 @@ func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 // The keys of any prefix hash to every shard, so their placement is that of the whole cluster.
 func TestTokenWithPrefixSeesNoPlacement(t *testing.T) {
 	visitTokenRoutes(t, fakebackend.EditorSecret, nil, func(route tokenRoute, response testResponse) { route.expectPlacement(response, false) })
+}
+
+func TestAwaitedNodesDoNotRevealWhichUnreachableNodesAreMembers(t *testing.T) {
+	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}})
+	f.configureBackend(func() {
+		f.backend.Status.Nodes, f.backend.Shards[1] = []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}, nil
+		f.backend.AwaitedNodes, f.backend.UnreachableNodes = []wire.NodeID{2}, []wire.NodeID{1, 2}
+	})
+	expectAwaitedNodes := func(secret string, expected ...wire.NodeID) {
+		t.Helper()
+		client := adminapi.NewClient("http://"+f.server.GetAdminAddress(), secret)
+		defer client.Close()
+		if status, err := client.GetStatus(t.Context()); err != nil || !slices.Equal(status.AwaitedNodes, expected) {
+			t.Errorf("got the awaited nodes %v and error %v, expected %v", status.AwaitedNodes, err, expected)
+		}
+	}
+	expectAwaitedNodes(fakebackend.AdminSecret, 2)
+	expectAwaitedNodes(fakebackend.EditorSecret)
+	f.configureBackend(func() {
+		f.backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: api.ErrUnavailable}
+	})
+	expectAwaitedNodes(fakebackend.AdminSecret, 1, 2)
 }
 
 // readerFunc adapts a function to io.Reader.

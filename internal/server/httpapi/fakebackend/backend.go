@@ -46,6 +46,8 @@ type Backend struct {
 	Shards []*api.ShardStatus
 	// ConfirmationErrors has the error of ConfirmToken for each source.
 	ConfirmationErrors map[api.TokenSource]error
+	// Every shard waits for AwaitedNodes, and UnreachableNodes give no report.
+	AwaitedNodes, UnreachableNodes []wire.NodeID
 	// AuditEntries is the replicated audit log. UpdateError, unless nil, fails every update of the catalog.
 	AuditEntries [][]byte
 	UpdateError  error
@@ -241,7 +243,11 @@ func (backend *Backend) MeasureClusterTime(done func(wire.Timestamp, error)) {
 func (backend *Backend) CollectNodeReports(done func([]api.ReportedNode, error)) {
 	var nodes []api.ReportedNode
 	for _, node := range backend.Status.Nodes {
-		nodes = append(nodes, api.ReportedNode{Node: node, Report: &wire.NodeReport{IsReady: backend.Status.IsReady}})
+		reported := api.ReportedNode{Node: node}
+		if !slices.Contains(backend.UnreachableNodes, node.ID) {
+			reported.Report = &wire.NodeReport{IsReady: backend.Status.IsReady}
+		}
+		nodes = append(nodes, reported)
 	}
 	done(nodes, nil)
 }
