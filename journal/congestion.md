@@ -32,3 +32,25 @@ estimates would be simpler, but one slow reply of a flooded peer would then dela
 
 A node needs several seconds of samples. In the first 5 s it sends 300 to 370 datagrams a second at 400 ms or more
 (before: 510 to 690).
+
+## Datagrams without congestion
+
+64 simulated nodes, 2 shards of 780,000 keys with a full `recent`, 37 reads/s and 1.2 writes/s a node, over 30 s. Paged values
+are inline here, so a real read adds up to 2 datagrams for its value.
+
+| Purpose | Datagrams a second from each node |
+|---|---|
+| Barriers | 112 |
+| Reads and their replies | 72 |
+| Flushes | 36 |
+| Lookups in pages | 34 |
+| Appends | 25 |
+| Settlements | 12 |
+| Fetches of pages and values | 9 |
+| All | 313 |
+
+One popular key used to cause the fetch of its whole page. Caching the result of each lookup lowers the total to 305, and the bytes
+from 115 to 107 KB/s.
+
+On real machines the readers' p99 doubled while many shards rotated. A transfer at 6 MB/s is 4,800 datagrams a second, a third of the
+normal traffic of a machine with 20 nodes. The limit is now 3 MB/s. The effect on the p99 has not been measured.

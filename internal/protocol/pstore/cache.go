@@ -24,7 +24,7 @@ type cache struct {
 	capacity             int64
 }
 
-// cacheEntry holds an object, or for a page that is not cached the number of lookups in it.
+// cacheEntry holds an object, the result of a lookup, or for a page that is not cached the number of lookups in it.
 type cacheEntry struct {
 	data        []byte
 	lookupCount int

@@ -1,6 +1,7 @@
 package pstore
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -179,6 +180,13 @@ func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, don
 		done(applySubstitutes(record, page.Substitutes), err)
 		return
 	}
+	recordSeed := deriveRecordSeed(reference.Seed, key)
+	if data := s.cache.getObject(recordSeed); data != nil {
+		var record wire.Record
+		err := wire.DecodeValue(data, &record)
+		done(applySubstitutes(record, page.Substitutes), err)
+		return
+	}
 	// The page arrives in many fragments, so the lookup does not wait for it.
 	if s.cache.countLookup(reference.Seed)%pageFetchThreshold == 0 && s.fetches[reference.Seed] == nil {
 		s.Get(operation, reference, func([]byte, error) {})
@@ -187,10 +195,18 @@ func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, don
 	s.escalate(operation, reference, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
 		found, isFound := reply.(*wire.LookupReply)
 		if isFound {
+			s.cache.addEntry(recordSeed, &cacheEntry{data: wire.AppendValue(nil, &found.Record)})
 			done(applySubstitutes(found.Record, page.Substitutes), nil)
 		}
 		return isFound
 	}, func() { done(wire.Record{}, api.ErrUnavailable) })
+}
+
+// deriveRecordSeed returns the cache key of the result of a lookup. A page is immutable, so that result never changes.
+// Caching it keeps one popular key from causing the fetch of its whole page.
+func deriveRecordSeed(pageSeed wire.Seed, key string) wire.Seed {
+	digest := sha256.Sum256(append(pageSeed[:], key...))
+	return wire.Seed(digest[:])
 }
 
 // LoadView returns the live records of a view in key order, and the values in its pages that they replace.

@@ -14,8 +14,8 @@ import (
 // A state moves in pieces that the receiver requests, so a slow or unreachable receiver costs the source nothing.
 // See journal/state-transfer.md.
 const (
-	// pieceInterval limits a transfer to 6 MB/s, and to about a tenth of each event loop.
-	pieceInterval        = 8 * time.Millisecond
+	// pieceInterval limits a transfer to 3 MB/s. All members of a new group fetch at once, and may share a link.
+	pieceInterval        = 16 * time.Millisecond
 	maxPendingPieceCount = 4
 	// A piece that takes maxQueueDelay more than a round trip shows a queue, which would delay reads too.
 	maxQueueDelay = 60 * time.Millisecond
