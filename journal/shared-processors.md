@@ -17,6 +17,7 @@ with constant bytes before parsing it, keeps the connection, and closes a new TL
 
 Unless stated, all figures have a target latency of 20 ms and that client. `dbf4629` changed the client, and the target to 200 ms,
 because 20 ms refused too much at the onset of an attack in a model. One run of it, invalid at a load average of 835, measured a capacity of 3,363 and **1% for A9**.
+Four more invalid runs there, at 6,000 reads/s, gave 7% and 6% with 20 ms, and 40% and 1% with 200 ms. So the gate is not established at such a capacity.
 
 ## Each mechanism alone
 
