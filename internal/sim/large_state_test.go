@@ -163,3 +163,20 @@ func TestNodeRefusesADiskThatLacksAPiece(t *testing.T) {
 		f.require(f.Start(node) != nil, "node %d started without piece %d", node, pieceIndex)
 	}
 }
+
+// An interrupted first install leaves pieces that sort before those of the snapshot from the leader.
+func TestNodeIgnoresPiecesOfAnEarlierSnapshot(t *testing.T) {
+	f := startFixture(t, newLargeStateConfig(t, 5, 5000, 0))
+	node, request := f.getFollowers()[0], &wire.StateRequest{Group: f.getDescriptor().Group}
+	f.Restart(node)
+	expected := f.sendRequest(node, request).(*wire.StateReply).Checkpoint
+	f.Crash(node)
+	key := []byte(f.listPieceKeys(node, f.getEpoch())[0])
+	piece, _ := f.SaveDiskImage(node).Get(string(key))
+	// The key ends with the applied index and the piece index.
+	clear(key[len(key)-8-4:])
+	f.GetMachine(node).Disk.ApplyDurably([]env.Mutation{{Key: key, Value: piece}})
+	f.Restart(node)
+	loaded := f.sendRequest(node, request).(*wire.StateReply).Checkpoint
+	f.require(loaded == expected, "the node loaded the state %+v, expected %+v", loaded, expected)
+}
