@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
@@ -83,7 +84,7 @@ func (handler *adminHandler) serveMetrics(_ *request, token wire.Token) response
 	}
 	var body bytes.Buffer
 	for _, family := range families {
-		if (!isConfirmed || token.Prefix != "") && revealsLoad(family) {
+		if !isConfirmed && revealsLoad(family) || token.Prefix != "" && revealsLoadOverTime(family) {
 			continue
 		}
 		if _, err := expfmt.MetricFamilyToText(&body, family); err != nil {
@@ -96,4 +97,11 @@ func (handler *adminHandler) serveMetrics(_ *request, token wire.Token) response
 // revealsLoad reports whether family shows which requests reach this node, and thus what it holds.
 func revealsLoad(family *dto.MetricFamily) bool {
 	return family.GetType() != dto.MetricType_GAUGE || family.GetName() == "shiftkv_groups"
+}
+
+// revealsLoadOverTime adds the gauges of memory and disk use, which change faster on a member. A node that cannot
+// confirm a token exports them, because it reaches no group.
+func revealsLoadOverTime(family *dto.MetricFamily) bool {
+	name, isOwn := strings.CutPrefix(family.GetName(), "shiftkv_")
+	return revealsLoad(family) || !isOwn || strings.HasPrefix(name, "storage_")
 }

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -162,6 +164,20 @@ func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 // The keys of any prefix hash to every shard, so their placement is that of the whole cluster.
 func TestTokenWithPrefixSeesNoPlacement(t *testing.T) {
 	visitTokenRoutes(t, fakebackend.EditorSecret, nil, func(route tokenRoute, response testResponse) { route.expectPlacement(response, false) })
+}
+
+func TestTokenWithPrefixSeesNoResourceUse(t *testing.T) {
+	registry, route := prometheus.NewRegistry(), tokenRoute{placement: []string{"go_memstats_heap_alloc_bytes", "shiftkv_storage_disk_bytes"}}
+	for _, name := range route.placement {
+		registry.MustRegister(prometheus.NewGauge(prometheus.GaugeOpts{Name: name}))
+	}
+	f := startFixture(t, Config{Registry: registry})
+	f.baseURL = "http://" + f.server.GetAdminAddress()
+	for secret, isExpected := range map[string]bool{fakebackend.AdminSecret: true, fakebackend.EditorSecret: false} {
+		response := f.send("GET", "/metrics", "", "Authorization: Bearer "+secret)
+		response.expectStatus(http.StatusOK)
+		route.expectPlacement(response, isExpected)
+	}
 }
 
 func TestAwaitedNodesDoNotRevealWhichUnreachableNodesAreMembers(t *testing.T) {
