@@ -45,11 +45,11 @@ type networkNode struct {
 }
 
 // sendPackets calls done after the packets have passed the machine's queue passCount times, or never.
-func (r *modelRun) sendPackets(machineIndex int, packetCount float64, passCount time.Duration, done func()) {
+func (r *modelRun) sendPackets(machineIndex int, packetCount float64, passCount int, done func()) {
 	if delay := max(r.machineBusyUntil[machineIndex]-r.now, 0); delay <= maxPacketDelay {
 		packetRate := r.readRate * readPacketCount / r.utilization / float64(len(r.machineBusyUntil))
 		r.machineBusyUntil[machineIndex] = r.now + delay + time.Duration(packetCount/packetRate*float64(time.Second))
-		r.scheduleEvent(r.now+passCount*delay, done)
+		r.scheduleEvent(r.now+time.Duration(passCount)*delay, done)
 	}
 }
 
