@@ -43,6 +43,8 @@ type Input struct {
 
 	// Operations holds every operation of the run, from history.ReadFiles.
 	Operations []history.Operation `json:"-"`
+	// WriteTimeout, unless zero, is how long a writer waited. An unknown write that is resolved afterwards has a later Return.
+	WriteTimeout time.Duration `json:"write_timeout_ns,omitempty"`
 	// PreloadedKeyCount and ClockError are passed to history.Check.
 	PreloadedKeyCount int           `json:"preloaded_key_count,omitempty"`
 	ClockError        time.Duration `json:"clock_error_ns,omitempty"`

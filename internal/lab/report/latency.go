@@ -37,6 +37,10 @@ func measureOperation(operation *history.Operation, schedule *schedule) measured
 		isError:  !operation.IsSuccessful(),
 		isAttack: schedule.attack.Contains(scheduled),
 	}
+	if timeout := schedule.writeTimeout; timeout > 0 && operation.IsWrite() && operation.Return.Sub(operation.Call) > timeout {
+		// The writer had an error at its timeout, whatever a later resolution found.
+		measured.latency, measured.isError = min(operation.Call.Add(timeout).Sub(scheduled), maxLatency), true
+	}
 	measured.isMiss = measured.isError || measured.latency > deadline
 	if measured.isError {
 		measured.latency = max(measured.latency, deadline)

@@ -25,6 +25,8 @@ type schedule struct {
 	// attack is Input.Attack, or measured if that is empty.
 	attack      Interval
 	secondCount int
+	// writeTimeout is Input.WriteTimeout.
+	writeTimeout time.Duration
 }
 
 // GetLoadSpan returns the least interval in which every legitimate one of operations was scheduled.
@@ -49,7 +51,7 @@ func newBoundedSchedule(input *Input) (schedule, error) {
 }
 
 func newSchedule(input *Input) schedule {
-	result := schedule{measured: getHull(getHull(input.Baseline, input.Attack), input.Recovery), attack: input.Attack}
+	result := schedule{measured: getHull(getHull(input.Baseline, input.Attack), input.Recovery), attack: input.Attack, writeTimeout: input.WriteTimeout}
 	result.span = getHull(result.measured, getHull(input.LoadSpan, GetLoadSpan(input.Operations)))
 	if result.measured.IsEmpty() {
 		result.measured = result.span

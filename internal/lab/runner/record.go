@@ -100,6 +100,7 @@ func (r *runner) newRecord(runID string) recording.Record {
 			Gates: s.Gates.Promises, MinSuccessShare: s.Gates.MinSuccessShare, MaxResidentBytes: s.Gates.MaxResidentMiB << 20,
 			MinTimelyReadShare: s.Gates.MinTimelyReadShare, MinTimelyColdReadShare: s.Gates.MinTimelyColdReadShare,
 			PreloadedKeyCount: s.Keys.GetPregeneratedCount(), IgnoresUntargetedReads: s.Gates.IgnoresUntargetedReads,
+			WriteTimeout: s.Workload.WriteTimeout,
 			Parameters: map[string]string{
 				"peer_loss_percent": strconv.Itoa(s.Network.PeerLossPercent),
 				"client_round_trip": s.Network.ClientRoundTrip.String(),
