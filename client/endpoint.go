@@ -24,7 +24,10 @@ const (
 
 var errCallStopped = errors.New("the call has ended")
 
-var bufferPool = sync.Pool{New: func() any { return bufio.NewReadWriter(bufio.NewReader(nil), bufio.NewWriter(nil)) }}
+var (
+	readerPool = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+	writerPool = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
+)
 
 // endpoint exchanges HTTP/1.1 messages with one node. It never resends: that would hide an attempt that may have been delivered.
 type endpoint struct {
@@ -136,19 +139,25 @@ func (endpoint *endpoint) dialNode(timeout time.Duration) (net.Conn, error) {
 }
 
 func exchangeMessages(call *call, connection net.Conn, request *fasthttp.Request, response *fasthttp.Response, maxSize int) error {
-	buffers := bufferPool.Get().(*bufio.ReadWriter)
-	defer bufferPool.Put(buffers)
-	buffers.Writer.Reset(connection)
-	buffers.Reader.Reset(&downloadReader{source: connection, call: call})
-	if err := request.Write(buffers.Writer); err != nil {
+	if err := writeRequest(connection, request); err != nil {
 		return err
 	}
-	if err := buffers.Flush(); err != nil {
-		return err
-	}
+	reader := readerPool.Get().(*bufio.Reader)
+	defer readerPool.Put(reader)
+	reader.Reset(&downloadReader{source: connection, call: call})
 	response.SkipBody = request.Header.IsHead()
-	if err := response.ReadLimitBody(buffers.Reader, maxSize); err != nil {
+	if err := response.ReadLimitBody(reader, maxSize); err != nil {
 		return err
 	}
 	return checkRequestID(request, response)
+}
+
+func writeRequest(connection net.Conn, request *fasthttp.Request) error {
+	writer := writerPool.Get().(*bufio.Writer)
+	defer writerPool.Put(writer)
+	writer.Reset(connection)
+	if err := request.Write(writer); err != nil {
+		return err
+	}
+	return writer.Flush()
 }

@@ -40,9 +40,11 @@ func (pool *connectionPool) takeConnection() net.Conn {
 }
 
 func (pool *connectionPool) releaseConnection(connection net.Conn) {
+	// The timer of the last attempt's deadline would otherwise wake the process.
+	err := connection.SetDeadline(time.Time{})
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	if pool.isClosed {
+	if err != nil || pool.isClosed {
 		_ = connection.Close()
 		return
 	}

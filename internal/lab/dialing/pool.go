@@ -31,10 +31,13 @@ func NewPool(dialer *Dialer, nodeCount int) *Pool {
 	return &Pool{dialer: dialer, idleLimit: max(idleConnectionBudget/nodeCount, minIdleLimit)}
 }
 
-// DialContext returns a virtual connection for plain HTTP/1.1 GET requests, one at a time. It occupies a real
-// connection, which has the dialer's TLS, only from a request until its response.
+// DialContext returns a virtual connection for plain HTTP/1.1 requests, one at a time, each with a deadline. It occupies
+// a real connection, which has the dialer's TLS, only from a request until the caller clears that deadline.
 func (p *Pool) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
-	stored, _ := p.nodes.LoadOrStore(address, &nodePool{dialer: p.dialer, idleLimit: p.idleLimit, address: address})
+	stored, isFound := p.nodes.Load(address)
+	if !isFound {
+		stored, _ = p.nodes.LoadOrStore(address, &nodePool{dialer: p.dialer, idleLimit: p.idleLimit, address: address})
+	}
 	node := stored.(*nodePool)
 	// A client concludes from a completed dial that the node is reachable, so the dial needs a real connection.
 	connection, err := node.acquireConnection(ctx, time.Now().Add(maxDialDuration))

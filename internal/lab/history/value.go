@@ -4,16 +4,23 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 )
 
 // MinValueSize is the size of a value's header: the key index, the value's size and its ID.
 const MinValueSize = 16
 
+var expectedValuePool = sync.Pool{New: func() any { return new([]byte) }}
+
 // GenerateValue returns the value of key with the given ID. Its length is max(size, MinValueSize). The
 // bytes after the header are pseudorandom, so they do not compress.
 func GenerateValue(key KeyIndex, id ValueID, size int) []byte {
 	size = max(size, MinValueSize)
-	value := make([]byte, 0, size+7)
+	return fillValue(make([]byte, 0, size+7), key, id, size)
+}
+
+// fillValue appends to value, which must be empty.
+func fillValue(value []byte, key KeyIndex, id ValueID, size int) []byte {
 	keyAndSize := uint64(key)<<32 | uint64(uint32(size))
 	value = binary.BigEndian.AppendUint64(value, keyAndSize)
 	value = binary.BigEndian.AppendUint64(value, uint64(id))
@@ -30,7 +37,9 @@ func VerifyValue(key KeyIndex, value []byte) (ValueID, bool) {
 		return 0, false
 	}
 	id := ValueID(binary.BigEndian.Uint64(value[8:]))
-	if id == 0 || !bytes.Equal(value, GenerateValue(key, id, len(value))) {
+	expected := expectedValuePool.Get().(*[]byte)
+	defer expectedValuePool.Put(expected)
+	if *expected = fillValue((*expected)[:0], key, id, len(value)); id == 0 || !bytes.Equal(value, *expected) {
 		return 0, false
 	}
 	return id, true
