@@ -70,15 +70,19 @@ func (f *fixture) startFlood(targets []wire.NodeID, rate int, addressCount uint6
 type peerLoad struct{ requestCount, readRequestCount, maxRequestCount float64 }
 
 // measurePeerLoad counts each node's share of the client reads as requests too.
-func (f *fixture) measurePeerLoad(apps []readerApp, nodes []wire.NodeID) (total peerLoad, reads appLoad) {
+func (f *fixture) measurePeerLoad(apps []readerApp, nodes []wire.NodeID) (peerLoad, appLoad) {
+	return f.measurePeerLoadAtRate(apps, nodes, normalReadRate, f.drawZipfKey)
+}
+
+func (f *fixture) measurePeerLoadAtRate(apps []readerApp, nodes []wire.NodeID, ratePerNode int, drawKey func() (history.KeyIndex, bool)) (total peerLoad, reads appLoad) {
 	before := map[wire.NodeID]api.Counters{}
 	for _, node := range nodes {
 		before[node] = f.GetNode(node).GetNodeStatus().Counters
 	}
-	reads = f.runAppReads(apps, normalReadRate, *floodDuration, f.drawZipfKey)
+	reads = f.runAppReads(apps, ratePerNode, *floodDuration, drawKey)
 	for _, node := range nodes {
 		after := f.GetNode(node).GetNodeStatus().Counters
-		requestCount := float64(after.PeerRequests-before[node].PeerRequests) + normalReadRate*floodDuration.Seconds()
+		requestCount := float64(after.PeerRequests-before[node].PeerRequests) + float64(ratePerNode)*floodDuration.Seconds()
 		total.requestCount, total.maxRequestCount = total.requestCount+requestCount, max(total.maxRequestCount, requestCount)
 		total.readRequestCount += float64(after.PeerReadRequests - before[node].PeerReadRequests)
 	}

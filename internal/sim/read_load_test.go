@@ -59,7 +59,7 @@ type readRun struct {
 	errorCount int
 }
 
-func startReadRun(t *testing.T, profile readProfile, seed uint64) *readRun {
+func startProfileFixture(t *testing.T, profile readProfile, seed uint64) *fixture {
 	t.Helper()
 	f := &fixture{t: t, Cluster: sim.NewCluster(sim.Config{
 		Seed: seed, NodeCount: profile.nodeCount, ShardCount: cmp.Or(profile.shardCount, placement.GetShardCount(profile.nodeCount)),
@@ -82,6 +82,12 @@ func startReadRun(t *testing.T, profile readProfile, seed uint64) *readRun {
 		_, err := f.Import(0, batch, 1<<10)
 		f.require(err == nil, "Import: %v", err)
 	}
+	return f
+}
+
+func startReadRun(t *testing.T, profile readProfile, seed uint64) *readRun {
+	t.Helper()
+	f := startProfileFixture(t, profile, seed)
 	run := &readRun{fixture: f, profile: profile, zipf: keyspace.NewZipf(profile.keyCount, profile.zipfExponent), nodes: f.ListNodes()}
 	run.startOperation()
 	f.RunFor(3 * time.Second)

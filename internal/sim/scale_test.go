@@ -235,9 +235,7 @@ func TestScale(t *testing.T) {
 	})
 	f.MaxEventCount, f.Network.Conditions.LossRate = math.MaxInt, *scaleLossRate
 	nodes := f.ListNodes()
-	for _, node := range nodes {
-		f.GetMachine(node).Capacity = simenv.Capacity{CoreShare: 0.25, BytesPerSecond: 12_500_000}
-	}
+	f.limitCapacity()
 	t.Log("start-up:")
 	startup, idleDuration := &scalePhase{fixture: f}, *scaleEpochDuration*3/4
 	f.Network.Filter = startup.countMessage

@@ -12,8 +12,9 @@ import (
 
 const (
 	// relayInterval paces a relay's requests to the group.
-	relayInterval     = 15 * time.Millisecond
-	maxRunningBatches = 32
+	relayInterval = 15 * time.Millisecond
+	// maxRunningBatches bounds the concurrent syncs of a replica, whose replies all carry the same entries.
+	maxRunningBatches = 2
 	maxRelayedReads   = 8192
 	// A relay that forwards replicaKeyRate keys a second gains little by merging. It becomes a read replica
 	// for replicaDuration, which must span the time between two of its slots.

@@ -1,0 +1,40 @@
+package sim_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+)
+
+// TestBulkWrites keeps 1,024 puts of distinct keys in progress, and requires four times the design rate.
+func TestBulkWrites(t *testing.T) {
+	if *skewNodeCount == 0 {
+		t.Skip("-skew-nodes is not set")
+	}
+	f := startProfileFixture(t, readProfile{nodeCount: *skewNodeCount, roundTrip: 2 * time.Millisecond}, *profileSeedFlag)
+	f.MaxEventCount = math.MaxInt
+	f.limitCapacity()
+	nodes, phase, key := f.ListNodes(), &scalePhase{fixture: f}, history.KeyIndex(0)
+	f.Network.Filter = phase.countMessage
+	var startPut func()
+	startPut = func() {
+		key++
+		recordOutcome := newOutcomeRecorder[api.WriteResult](phase, &phase.writeLatencies, &phase.writeErrorCount)
+		f.StartAttempt(nodes[f.Random.IntN(len(nodes))], f.NewPut(key, 1<<10), func(result api.WriteResult, err error) {
+			recordOutcome(result, err)
+			f.Schedule(2*time.Millisecond, startPut)
+		})
+	}
+	for range 1024 {
+		startPut()
+	}
+	f.RunFor(*floodDuration)
+	phase.checkOutcomes("writes", phase.writeLatencies, phase.writeErrorCount, 0.01)
+	phase.logTraffic(*floodDuration)
+	writeRate := float64(len(phase.writeLatencies)-phase.writeErrorCount) / floodDuration.Seconds()
+	t.Logf("%.0f writes/s, totals %+v", writeRate, f.GetCounters())
+	f.require(writeRate >= 4*writesPerNode*float64(len(nodes)), "the write rate is below four times the design rate")
+}
