@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // TestBulkWrites keeps 1,024 puts of distinct keys in progress, and requires four times the design rate.
@@ -37,4 +38,37 @@ func TestBulkWrites(t *testing.T) {
 	writeRate := float64(len(phase.writeLatencies)-phase.writeErrorCount) / floodDuration.Seconds()
 	t.Logf("%.0f writes/s, totals %+v", writeRate, f.GetCounters())
 	f.require(writeRate >= 4*writesPerNode*float64(len(nodes)), "the write rate is below four times the design rate")
+}
+
+// The first relay's result is lost, so each write reaches the leader through several nodes.
+func TestWriteBurstBypassesTheLogAndIsAppendedOnce(t *testing.T) {
+	const writeCount, valueSize = 400, 4000
+	f := startLargeGroupFixture(t)
+	entrySizes := map[uint64]int{}
+	recordMessages(f, func(_ message, batch *wire.RaftMessage) bool {
+		for _, entry := range batch.Entries {
+			if scope, _ := wire.GetCommandScope(entry.Command); scope == wire.ScopeOneKey {
+				entrySizes[entry.Position.Index] = len(entry.Command)
+			}
+		}
+		return false
+	})
+	results := dropMessages[*wire.Result](f, nil)
+	f.Schedule(800*time.Millisecond, func() { f.removeRules(results) })
+	nodes, savedCount, inlineCount := f.ListNodes(), 0, 0
+	for index := range writeCount {
+		f.StartAttempt(nodes[index%len(nodes)], f.NewPut(history.KeyIndex(index), valueSize), func(_ api.WriteResult, err error) {
+			if err == nil {
+				savedCount++
+			}
+		})
+	}
+	f.waitUntil("the last write", func() bool { return savedCount == writeCount })
+	for _, size := range entrySizes {
+		if size > valueSize {
+			inlineCount++
+		}
+	}
+	f.require(len(entrySizes) == writeCount, "%d writes caused %d entries", writeCount, len(entrySizes))
+	f.require(inlineCount > 0 && inlineCount < writeCount/2, "%d values are in the log, expected some and under half", inlineCount)
 }

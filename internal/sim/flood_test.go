@@ -67,7 +67,10 @@ func (f *fixture) startFlood(targets []wire.NodeID, rate int, addressCount uint6
 }
 
 // peerLoad is what a set of nodes has received.
-type peerLoad struct{ requestCount, readRequestCount, maxRequestCount float64 }
+type peerLoad struct {
+	requestCount, readRequestCount, maxRequestCount float64
+	busiestNode                                     wire.NodeID
+}
 
 // measurePeerLoad counts each node's share of the client reads as requests too.
 func (f *fixture) measurePeerLoad(apps []readerApp, nodes []wire.NodeID) (peerLoad, appLoad) {
@@ -83,7 +86,9 @@ func (f *fixture) measurePeerLoadAtRate(apps []readerApp, nodes []wire.NodeID, r
 	for _, node := range nodes {
 		after := f.GetNode(node).GetNodeStatus().Counters
 		requestCount := float64(after.PeerRequests-before[node].PeerRequests) + float64(ratePerNode)*floodDuration.Seconds()
-		total.requestCount, total.maxRequestCount = total.requestCount+requestCount, max(total.maxRequestCount, requestCount)
+		if total.requestCount += requestCount; requestCount > total.maxRequestCount {
+			total.maxRequestCount, total.busiestNode = requestCount, node
+		}
 		total.readRequestCount += float64(after.PeerReadRequests - before[node].PeerReadRequests)
 	}
 	return total, reads

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -30,7 +31,9 @@ type write struct {
 	// because a duplicate of a rejected proposal may still commit.
 	hasProposed  bool
 	restartCount int
-	done         func(api.WriteResult, error)
+	// isInlineRefused is set once a relay has refused to put the value in the log.
+	isInlineRefused bool
+	done            func(api.WriteResult, error)
 }
 
 // Write implements api.Operations.
@@ -115,7 +118,7 @@ func (w *write) storeValue() {
 	c, record := w.coordinator, &w.command.Record
 	switch {
 	case w.request.IsDelete || record.Value != nil:
-	case len(w.request.Value) <= c.getMaxLoggedValueSize():
+	case !w.isInlineRefused && len(w.request.Value) <= c.getMaxLoggedValueSize():
 		record.Inline = w.request.Value
 	default:
 		c.objects.Put(w.operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, err error) {
@@ -168,6 +171,11 @@ func (w *write) propose() {
 		propose = c.proposeThroughRelay
 	}
 	propose(w.operation.Shard, wire.ClassWrite, proposal, w.operation.Deadline, func(result wire.Result, err error) {
+		if errors.Is(err, errInlineBudget) && !w.isInlineRefused {
+			w.isInlineRefused, w.command.Record.Inline = true, nil
+			w.storeValue()
+			return
+		}
 		if w.restartCount++; err != nil || w.restartCount > maxWriteRestarts {
 			w.abort(api.ErrUnavailable)
 			return

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -21,12 +22,20 @@ const (
 	// secondRelayTimeout outlasts a short stall of the leader, which unmerged proposals would prolong.
 	secondRelayTimeout = time.Second
 	maxRelayedWrites   = 4096
+	// maxLeaderValueRate bounds the bytes a second that a leader sends for fresh values: one copy for each member, and later
+	// one for each holder. Coordinators store the values above it. A relay may use its share of inlineBurstDuration at once.
+	maxLeaderValueRate  = 4 << 20
+	inlineBurstDuration = 2 * time.Second
 )
+
+var errInlineBudget = errors.New("the relay's budget for fresh values is exhausted")
 
 // writeRelay holds the writes that this node relays and has not answered.
 type writeRelay struct {
 	queues     map[string]*keyQueue
 	writeCount int
+	// inlineBudgets holds the time at which each shard's budget for fresh values is full again.
+	inlineBudgets map[wire.ShardID]time.Duration
 }
 
 type keyQueue struct {
@@ -58,12 +67,19 @@ func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string) wire.Node
 }
 
 // proposeThroughRelay is tstore.Client.Propose for a write. It hedges to a second relay, and proposes directly after a
-// refusal or if neither answers.
+// refusal or if neither answers. done receives errInlineBudget if the value must go to the p-store first.
 func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	receipts, onCommitted := c.objects.GetReceipts(shard)
-	command.Nonce = c.groups.DrawNonce()
+	command.Nonce, command.Receipts = c.groups.DrawNonce(), receipts
 	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, Receipts: receipts, Nonce: command.Nonce}
-	proposeDirectly := func() { c.groups.Propose(shard, class, command, deadline, done) }
+	proposeDirectly := func() {
+		c.groups.Propose(shard, class, command, deadline, func(result wire.Result, err error) {
+			if err == nil {
+				onCommitted()
+			}
+			done(result, err)
+		})
+	}
 	race := &rpc.Race{Class: class, Delay: c.getRelayTimeout(), Deadline: min(deadline, c.getRelayDeadline()), OnTimeout: proposeDirectly}
 	race.RunRound = func(round int) {
 		if round > 1 {
@@ -74,12 +90,29 @@ func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, 
 			if result, isResult := reply.(*wire.Result); isResult {
 				onCommitted()
 				done(*result, nil)
+			} else if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalInlineBudget {
+				done(wire.Result{}, errInlineBudget)
 			} else {
 				proposeDirectly()
 			}
 		})
 	}
 	c.endpoint.StartRace(race)
+}
+
+// chargeInlineBudget reports whether a value of size bytes may go in the log of shard. Each member relays an equal share of the writes.
+func (c *Coordinator) chargeInlineBudget(shard wire.ShardID, size int) bool {
+	if size <= c.config.InlineValueSize {
+		return true
+	}
+	now, roster := c.endpoint.Clock.Now(), c.directory.Catalog.Roster
+	fullAt := max(c.relay.inlineBudgets[shard], now)
+	if fullAt > now+inlineBurstDuration {
+		return false
+	}
+	sentByteCount := size * (roster.GroupSize + roster.CopyCount)
+	c.relay.inlineBudgets[shard] = fullAt + time.Duration(sentByteCount*roster.GroupSize)*time.Second/maxLeaderValueRate
+	return true
 }
 
 func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWriteRequest) {
@@ -90,6 +123,11 @@ func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWri
 	key := request.Write.Record.Key
 	queue := c.relay.queues[key]
 	if queue == nil {
+		// Further writes of key are merged, so only the first is charged.
+		if !c.chargeInlineBudget(c.getShard(key), len(request.Write.Record.Inline)) {
+			caller.Refuse(wire.RefusalInlineBudget)
+			return
+		}
 		queue = &keyQueue{batcher: rpc.Batcher[relayedWrite]{
 			Clock: c.endpoint.Clock, Interval: mergeInterval, MaxRunning: maxRelayedWrites, RunBatch: c.proposeMergedWrites,
 		}}

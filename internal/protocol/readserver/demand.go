@@ -10,6 +10,8 @@ import (
 const (
 	// A shard is hot when its client reads exceed hotRatePerMember a second for each member of its group.
 	hotRatePerMember = 110
+	// Above overloadFactor times that rate, a member redirects reads to relays instead of serving them.
+	overloadFactor = 1.25
 	// A key is hot above hotKeyRate client reads a second. Its excess does not count toward the shard.
 	hotKeyRate = 500
 	// maxConcentration is the ratio of a member's reads to a node's client reads up to which a relay would only add a hop.
@@ -67,11 +69,22 @@ func (s *Server) CountDemand(shard wire.ShardID, weight uint32) bool {
 	now, d := s.endpoint.Clock.Now(), s.getDemand(shard)
 	d.readCount += float64(weight)
 	// A slight excess moves only the coordinators of the excess reads, so a short burst costs few extra hops.
-	hotCount := float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * tstore.SlotDuration.Seconds()
+	hotCount := s.getHotCount()
 	if d.readCount > 3*hotCount {
 		d.hotUntil = now + routingHintDuration
 	}
 	return d.readCount > hotCount || now < d.hotUntil
+}
+
+// getHotCount returns the number of reads in one window above which a shard is hot.
+func (s *Server) getHotCount() float64 {
+	return float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * tstore.SlotDuration.Seconds()
+}
+
+// isOverloaded reports, after CountDemand, whether shard is more than slightly hot.
+func (s *Server) isOverloaded(shard wire.ShardID) bool {
+	d := &s.shards[shard].demand
+	return d.readCount > overloadFactor*s.getHotCount() || s.endpoint.Clock.Now() < d.hotUntil
 }
 
 // computeSlotWidth counts a request after CountDemand. It returns zero while the window is too short to tell.

@@ -27,6 +27,11 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 	hash := wire.HashKey(request.Key)
 	isHot, isKeyHot := s.countKeyDemand(shard, hash, request.Weight)
 	slotWidth := s.computeSlotWidth(request)
+	// A saturated member completes no barrier in time, so a hint in its reply would not arrive.
+	if request.MayRedirect && s.isOverloaded(shard) {
+		caller.Refuse(wire.RefusalHotShard)
+		return
+	}
 	fetch := &prefetch{key: request.Key, resolveKey: func(state *index.State, done func(*wire.ReadReply)) {
 		s.resolveKey(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout)}, state, request, done)
 	}}

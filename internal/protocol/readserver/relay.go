@@ -25,6 +25,8 @@ const (
 	maxFullyReplicatedShards = 8
 	// maxLocalRelayNodes bounds the batches that a member receives when every node is its own relay.
 	maxLocalRelayNodes = 64
+	// forwardedRequestRate is slotRequestRate for distinct keys, most of which cost a member a fetch.
+	forwardedRequestRate = slotRequestRate / 2
 	// replicaSyncTimeout leaves the time to forward the reads instead.
 	replicaSyncTimeout = 700 * time.Millisecond
 )
@@ -94,6 +96,9 @@ func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 	s.endpoint.Counters.RelayedReads += uint64(len(reads))
 	// answerReads answers from state, or forwards each key if state is nil.
 	answerReads := func(state *index.State, isHot bool) {
+		if state == nil {
+			s.widenSlot(shard, merged)
+		}
 		for _, read := range merged {
 			operation := pstore.Operation{Shard: shard, Class: wire.ClassRead, Deadline: read.deadline}
 			answer := func(reply *wire.ReadReply) {
@@ -127,14 +132,28 @@ func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 	}
 }
 
-// shouldReplicate counts the requests that a replica would save on a batch. Merging already saves those of hot keys.
-func (s *Server) shouldReplicate(r *relay, batch []*mergedRead) bool {
-	now, keyCount := s.endpoint.Clock.Now(), uint32(0)
+// widenSlot raises the slot width for a forwarded batch, on the assumption that a relay of each region forwards as many keys.
+// The members' own hint would arrive only after they have fallen behind.
+func (s *Server) widenSlot(shard wire.ShardID, batch []*mergedRead) {
+	roster := s.directory.Catalog.Roster
+	requestRate := float64(countColdKeys(batch)*len(roster.Order)/max(1, len(roster.RelayRegion))) / relayInterval.Seconds()
+	if width := uint8(min(1+requestRate/forwardedRequestRate, maxSlotWidth)); width > s.getSlotWidth(shard) {
+		s.shards[shard].routingHint.slotWidth, s.shards[shard].routingHint.widthUntil = width, s.getDeadline(relayInterval)
+	}
+}
+
+func countColdKeys(batch []*mergedRead) (count int) {
 	for _, read := range batch {
 		if !read.request.IsKeyHot {
-			keyCount += s.config.ReadWeight
+			count++
 		}
 	}
+	return count
+}
+
+// shouldReplicate counts the requests that a replica would save on a batch. Merging already saves those of hot keys.
+func (s *Server) shouldReplicate(r *relay, batch []*mergedRead) bool {
+	now, keyCount := s.endpoint.Clock.Now(), uint32(countColdKeys(batch))*s.config.ReadWeight
 	if r.keyRate.Add(now, float64(keyCount)) > replicaKeyRate && (now < r.replicaUntil || s.mayReplicateAllShards() || s.countReplicas() < maxReplicaCount) {
 		r.replicaUntil = now + replicaDuration
 	}

@@ -22,6 +22,8 @@ const (
 	// A key with the square of n times laneRate reads a second has n further relays in each slot. The load of
 	// a relay and that of the group thus both grow with the square root of the key's.
 	laneRate = 1000
+	// shareWindow is the time constant of getColdKeyShare. Members take a hot shard's whole load until that share has risen.
+	shareWindow = 500 * time.Millisecond
 )
 
 // routingHint is what the members of a shard have told this node as a coordinator.
@@ -44,7 +46,8 @@ func (s *Server) SendClientRead(operation pstore.Operation, lookup wire.ReadRequ
 	now, nodeCount := s.endpoint.Clock.Now(), len(s.directory.Catalog.Roster.Order)
 	lookup.Weight = s.config.ReadWeight
 	call, weight := tstore.MemberCall{Key: wire.HashKey(lookup.Key)}, float64(lookup.Weight)
-	shard, totalRate := &s.shards[operation.Shard], s.readRate.Add(now, weight)
+	shard := &s.shards[operation.Shard]
+	s.readRate.Add(now, weight)
 	// This node's own reads may fill a batch, so that one request replaces a round trip for each read.
 	fillsBatch := shard.readRate.Add(now, weight)*relayInterval.Seconds() > 1
 	isShardHot := s.isShardHot(operation.Shard)
@@ -54,10 +57,18 @@ func (s *Server) SendClientRead(operation pstore.Operation, lookup wire.ReadRequ
 		laneCount := 1 + int(math.Sqrt(key.readRate.Add(now, 0)*float64(nodeCount)/laneRate))
 		key.readRate.Add(now, weight)
 		call.Route, call.Lane, lookup.IsKeyHot = tstore.RouteKeyRelay, int(s.endpoint.Self)%laneCount, true
-	} else if share := shard.coldKeyReadRate.Add(now, weight) / totalRate; isShardHot && s.isConcentrated(share) {
+	} else if shard.coldKeyReadRate.Add(now, weight); isShardHot && s.isConcentrated(s.getColdKeyShare(operation.Shard)) {
 		call.Route = tstore.RouteRelay
+	} else {
+		call.OnRedirect = func() { s.applyRoutingHint(operation.Shard, lookup.Key, &wire.ReadReply{IsHot: true}) }
 	}
 	s.sendRead(operation, lookup, call, done)
+}
+
+// getColdKeyShare returns the share of this node's client reads that are of shard, and of no hot key.
+func (s *Server) getColdKeyShare(shard wire.ShardID) float64 {
+	now := s.endpoint.Clock.Now()
+	return s.shards[shard].coldKeyReadRate.Add(now, 0) / s.readRate.Add(now, 0)
 }
 
 // SendRead sends lookup to a member. done receives nil if none answered.
@@ -72,6 +83,7 @@ func (s *Server) sendRead(operation pstore.Operation, lookup wire.ReadRequest, c
 	call.BuildRequest = func(group wire.GroupAddress, isForRelay bool) wire.Value {
 		request := lookup
 		request.Group, request.IsForRelay = group, isForRelay
+		request.MayRedirect = !isForRelay && call.OnRedirect != nil && s.isConcentrated(s.getColdKeyShare(operation.Shard))
 		// A hedge is no further demand. Counting it would move a shard to relays whenever a member is unresponsive.
 		lookup.Weight = 0
 		return &request

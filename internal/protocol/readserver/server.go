@@ -55,6 +55,10 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
 		shards: make([]shardState, shards.GetShardCount()+1),
 	}
+	s.readRate.Window = shareWindow
+	for shard := range s.shards {
+		s.shards[shard].coldKeyReadRate.Window = shareWindow
+	}
 	// NewLRU fails only for a size that is not positive.
 	s.hotKeys, _ = simplelru.NewLRU[wire.KeyHash, *hotKey](maxHotKeyCount, nil)
 	rpc.Handle(endpoint, s.handleRead)

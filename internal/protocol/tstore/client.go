@@ -34,6 +34,7 @@ type Client struct {
 	// leaders holds the last leader that was heard of for each shard.
 	leaders         map[wire.ShardID]leaderHint
 	breakers        []shardBreakers
+	regionRelays    []regionRelays
 	readLatency     hedging.Latency
 	proposalLatency hedging.Latency
 }
@@ -54,6 +55,7 @@ func NewClient(store *Store) *Client {
 		GetReceipts: func(wire.ShardID) ([]wire.Receipt, func()) { return nil, func() {} },
 		store:       store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]shardBreakers, store.directory.GetShardCount()+1),
+		regionRelays:    make([]regionRelays, store.directory.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: minReadHedgeDelay, Maximum: 600 * time.Millisecond, DeviationCount: 4},
 		proposalLatency: hedging.Latency{Maximum: 500 * time.Millisecond, DeviationCount: 4},
 	}
@@ -85,6 +87,8 @@ type MemberCall struct {
 	SlotWidth uint8
 	// BuildRequest returns the request for one attempt, or nil to give up.
 	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
+	// OnRedirect, unless nil, runs when RefusalHotShard changes Route to RouteRelay.
+	OnRedirect func()
 	// Done receives the first reply that is not a refusal, or nil.
 	Done func(wire.Value)
 }
@@ -95,7 +99,8 @@ type memberCall struct {
 	race   rpc.Race
 	group  wire.GroupAddress
 	// tried holds the members of group that have received an attempt.
-	tried []wire.NodeID
+	tried             []wire.NodeID
+	relayAttemptCount int
 }
 
 // CallMember sends a request to the member of the current time slot, and hedges to the following ones.
@@ -127,7 +132,8 @@ func (c *Client) IsShardUnwritable(shard wire.ShardID) bool {
 func (call *memberCall) runRound(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
-	if relay, isRelayed := call.selectRelay(round, group.ID); isRelayed {
+	if relay, isRelayed := call.selectRelay(call.relayAttemptCount, group.ID); isRelayed {
+		call.relayAttemptCount++
 		call.sendAttempt(relay, group, true)
 		return
 	}
@@ -177,7 +183,13 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, i
 		if c.directory.Learn(refusal.Descriptor, node); refusal.Reason == wire.RefusalMissingCopy {
 			c.breakers[call.Shard].reads.RecordAnswer(c.endpoint.Clock.Now())
 		}
-		if c.directory.GetDescriptor(call.Shard).Group != group {
+		if refusal.Reason == wire.RefusalHotShard && call.OnRedirect != nil {
+			if call.Route == RouteMember {
+				call.Route = RouteRelay
+				call.OnRedirect()
+				call.race.FollowRedirect()
+			}
+		} else if c.directory.GetDescriptor(call.Shard).Group != group {
 			call.race.FollowRedirect()
 		} else if refusal.Reason != wire.RefusalOverloaded {
 			call.race.Retry()
@@ -215,11 +227,13 @@ func (c *Client) DrawNonce() uint64 { return c.endpoint.Random.Uint64() | 1 }
 
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
 // After ErrUnavailable the command may still commit, at any later time. Nodes that propose the same command may
-// set the same nonce, so that the leader appends it once.
+// set the same nonce, so that the leader appends it once. Such a command must already have its receipts.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	c.proposalLatency.Minimum = minProposalHedgeDelay + getMaxLinger(c.directory.Catalog.Roster.GroupSize)
-	receipts, onCommitted := c.GetReceipts(shard)
-	if command.Nonce == 0 || len(receipts) > 0 {
+	onCommitted := func() {}
+	if command.Nonce == 0 {
+		var receipts []wire.Receipt
+		receipts, onCommitted = c.GetReceipts(shard)
 		command.Nonce, command.Receipts = c.DrawNonce(), slices.Concat(command.Receipts, receipts)
 	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}

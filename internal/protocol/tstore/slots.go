@@ -16,10 +16,6 @@ const (
 	slotsPerMember = 3
 	// laneDistance separates the relays of one key by more nodes than a lane advances in 10 s.
 	laneDistance = 101
-	// One of nodesPerRelay nodes relays a hot shard. Each relay follows the shard's log, which includes the fresh values,
-	// so more relays would cost the members more bytes than the reads do (journal/hot-shard.md).
-	nodesPerRelay       = 8
-	minRegionRelayCount = 4
 )
 
 func (c *Client) getSlot() uint64 {
@@ -66,18 +62,5 @@ func (call *memberCall) selectRelay(round int, group wire.GroupID) (relay wire.N
 		}
 		return c.endpoint.OrderCandidates(relays[:], 0)[round], true
 	}
-	return c.endpoint.OrderCandidates(getRegionRelays(roster.RelayRegion, group, c.getSlot()), 0)[round], true
-}
-
-// getRegionRelays returns the nodes of region that relay for a group, starting with the relay of slot. The secret group ID
-// selects them. Their order changes with each cycle, so that all share the slots of an unresponsive one.
-func getRegionRelays(region []wire.NodeID, group wire.GroupID, slot uint64) []wire.NodeID {
-	relayCount := min(len(region), max(minRegionRelayCount, len(region)/nodesPerRelay))
-	offset := rand.New(rand.NewPCG(uint64(region[0]), uint64(group))).IntN(len(region))
-	order := rand.New(rand.NewPCG(slot/uint64(relayCount), uint64(group))).Perm(relayCount)
-	relays := make([]wire.NodeID, relayCount)
-	for index := range relays {
-		relays[index] = region[(offset+order[(slot+uint64(index))%uint64(relayCount)]*len(region)/relayCount)%len(region)]
-	}
-	return relays
+	return c.endpoint.OrderCandidates(c.getRegionRelays(call.Shard, group), 0)[round], true
 }

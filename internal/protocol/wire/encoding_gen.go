@@ -5783,8 +5783,8 @@ func (z *ReadReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -5797,6 +5797,7 @@ func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsKeyHot)
 	o = msgp.AppendUint32(o, z.Weight)
 	o = msgp.AppendUint8(o, z.SlotWidth)
+	o = msgp.AppendBool(o, z.MayRedirect)
 	return
 }
 
@@ -5808,8 +5809,8 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -5856,13 +5857,18 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SlotWidth")
 		return
 	}
+	z.MayRedirect, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MayRedirect")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -76,6 +76,8 @@ type ReadRequest struct {
 	Weight uint32
 	// SlotWidth is the number of members among which the sender chose.
 	SlotWidth uint8
+	// MayRedirect lets an overloaded member answer with RefusalHotShard.
+	MayRedirect bool
 }
 
 // ReadReply is the current state of a key.

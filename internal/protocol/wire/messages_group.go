@@ -21,6 +21,10 @@ const (
 	RefusalDiskFull
 	// RefusalInProgress means that a pre-copy is not complete, and is advancing.
 	RefusalInProgress
+	// RefusalHotShard redirects a read to a relay.
+	RefusalHotShard
+	// RefusalInlineBudget means that a write relay accepts the write only with its value in the p-store.
+	RefusalInlineBudget
 )
 
 // Refusal is a possible reply to any request.
