@@ -8,6 +8,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // TestBulkWrites keeps 1,024 puts of distinct keys in progress, and requires four times the design rate.
@@ -40,10 +41,13 @@ func TestBulkWrites(t *testing.T) {
 	f.require(writeRate >= 4*writesPerNode*float64(len(nodes)), "the write rate is below four times the design rate")
 }
 
-// The first relay's result is lost, so each write reaches the leader through several nodes.
+// The relays first observe a slow leader. Then results are lost, so each write reaches the leader through several nodes.
 func TestWriteBurstBypassesTheLogAndIsAppendedOnce(t *testing.T) {
 	const writeCount, valueSize = 400, 4000
 	f := startLargeGroupFixture(t)
+	slowResults := dropMessages[*wire.Result](f, nil)
+	f.Schedule(time.Second, func() { f.releaseMessages(slowResults) })
+	f.waitForWrites(f.scheduleWrites(1000, 200*time.Millisecond, func() *sim.Write { return f.NewPut(history.KeyIndex(writeCount+f.Random.IntN(10_000)), inlineSize) }))
 	entrySizes := map[uint64]int{}
 	recordMessages(f, func(_ message, batch *wire.RaftMessage) bool {
 		for _, entry := range batch.Entries {

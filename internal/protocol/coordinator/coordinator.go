@@ -58,7 +58,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
 	c.initializeRefresher()
-	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: map[wire.ShardID]time.Duration{}}
+	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: make([]inlineBudget, c.directory.GetShardCount()+1)}
 	rpc.Handle(endpoint, c.handleRelayWrite)
 	return c
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -22,20 +21,14 @@ const (
 	// secondRelayTimeout outlasts a short stall of the leader, which unmerged proposals would prolong.
 	secondRelayTimeout = time.Second
 	maxRelayedWrites   = 4096
-	// maxLeaderValueRate bounds the bytes a second that a leader sends for fresh values: one copy for each member, and later
-	// one for each holder. Coordinators store the values above it. A relay may use its share of inlineBurstDuration at once.
-	maxLeaderValueRate  = 4 << 20
-	inlineBurstDuration = 2 * time.Second
 )
-
-var errInlineBudget = errors.New("the relay's budget for fresh values is exhausted")
 
 // writeRelay holds the writes that this node relays and has not answered.
 type writeRelay struct {
 	queues     map[string]*keyQueue
 	writeCount int
-	// inlineBudgets holds the time at which each shard's budget for fresh values is full again.
-	inlineBudgets map[wire.ShardID]time.Duration
+	// inlineBudgets is indexed by shard.
+	inlineBudgets []inlineBudget
 }
 
 type keyQueue struct {
@@ -85,7 +78,9 @@ func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, 
 		if round > 1 {
 			return
 		}
-		race.Call(c.selectWriteRelay(shard, request.Write.Record.Key), request, func(reply wire.Value) {
+		attempt := *request
+		attempt.IsHedge = round > 0
+		race.Call(c.selectWriteRelay(shard, request.Write.Record.Key), &attempt, func(reply wire.Value) {
 			race.Finish()
 			if result, isResult := reply.(*wire.Result); isResult {
 				onCommitted()
@@ -100,21 +95,6 @@ func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, 
 	c.endpoint.StartRace(race)
 }
 
-// chargeInlineBudget reports whether a value of size bytes may go in the log of shard. Each member relays an equal share of the writes.
-func (c *Coordinator) chargeInlineBudget(shard wire.ShardID, size int) bool {
-	if size <= c.config.InlineValueSize {
-		return true
-	}
-	now, roster := c.endpoint.Clock.Now(), c.directory.Catalog.Roster
-	fullAt := max(c.relay.inlineBudgets[shard], now)
-	if fullAt > now+inlineBurstDuration {
-		return false
-	}
-	sentByteCount := size * (roster.GroupSize + roster.CopyCount)
-	c.relay.inlineBudgets[shard] = fullAt + time.Duration(sentByteCount*roster.GroupSize)*time.Second/maxLeaderValueRate
-	return true
-}
-
 func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWriteRequest) {
 	if c.relay.writeCount >= maxRelayedWrites {
 		caller.Refuse(wire.RefusalOverloaded)
@@ -124,7 +104,7 @@ func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWri
 	queue := c.relay.queues[key]
 	if queue == nil {
 		// Further writes of key are merged, so only the first is charged.
-		if !c.chargeInlineBudget(c.getShard(key), len(request.Write.Record.Inline)) {
+		if !request.IsHedge && !c.chargeInlineBudget(c.getShard(key), len(request.Write.Record.Inline)) {
 			caller.Refuse(wire.RefusalInlineBudget)
 			return
 		}
@@ -168,8 +148,11 @@ func (c *Coordinator) proposeMergedWrites(writes []relayedWrite) {
 	slices.SortStableFunc(writes, func(first, second relayedWrite) int {
 		return cmp.Compare(getValuePriority(&second.Write), getValuePriority(&first.Write))
 	})
-	key := writes[0].Write.Record.Key
+	key, slowAt := writes[0].Write.Record.Key, c.getDeadline(c.getRelayTimeout())
 	c.groups.Propose(c.getShard(key), wire.ClassWrite, mergeWrites(writes), c.getRelayDeadline(), func(result wire.Result, err error) {
+		if c.endpoint.Clock.Now() > slowAt {
+			c.relay.inlineBudgets[c.getShard(key)].enforcedUntil = c.getDeadline(inlineEnforcementDuration)
+		}
 		results := append([]wire.MergedResult{{Status: result.Status, Version: result.Version}}, result.Merged...)
 		for index, write := range writes {
 			// The result of an entry after a seal has no merged results.

@@ -6492,8 +6492,8 @@ func (z RefusalReason) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RelayWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Write.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Write")
@@ -6508,6 +6508,7 @@ func (z *RelayWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Receipts[za0001].Sequence)
 	}
 	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendBool(o, z.IsHedge)
 	return
 }
 
@@ -6519,8 +6520,8 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Write.UnmarshalMsg(bts)
@@ -6590,13 +6591,18 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Nonce")
 		return
 	}
+	z.IsHedge, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsHedge")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RelayWriteRequest) Msgsize() (s int) {
-	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -24,6 +24,8 @@ type RelayWriteRequest struct {
 	Receipts []Receipt
 	// Nonce is the Command.Nonce of a command that has only this write.
 	Nonce uint64
+	// IsHedge rules out RefusalInlineBudget, because the first relay has probably proposed the value already.
+	IsHedge bool
 }
 
 // Settlement replaces fresh values in recent with references. It is applied at most once under ID.
