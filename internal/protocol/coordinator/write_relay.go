@@ -148,11 +148,12 @@ func (c *Coordinator) proposeMergedWrites(writes []relayedWrite) {
 	slices.SortStableFunc(writes, func(first, second relayedWrite) int {
 		return cmp.Compare(getValuePriority(&second.Write), getValuePriority(&first.Write))
 	})
-	key, slowAt := writes[0].Write.Record.Key, c.getDeadline(c.getRelayTimeout())
+	key := writes[0].Write.Record.Key
+	slowTimer := c.endpoint.Clock.RunAfter(c.getRelayTimeout(), func() {
+		c.relay.inlineBudgets[c.getShard(key)].enforcedUntil = c.getDeadline(inlineEnforcementDuration)
+	})
 	c.groups.Propose(c.getShard(key), wire.ClassWrite, mergeWrites(writes), c.getRelayDeadline(), func(result wire.Result, err error) {
-		if c.endpoint.Clock.Now() > slowAt {
-			c.relay.inlineBudgets[c.getShard(key)].enforcedUntil = c.getDeadline(inlineEnforcementDuration)
-		}
+		slowTimer.Stop()
 		results := append([]wire.MergedResult{{Status: result.Status, Version: result.Version}}, result.Merged...)
 		for index, write := range writes {
 			// The result of an entry after a seal has no merged results.

@@ -17,8 +17,6 @@ const (
 	maxAppendBytes   = 60 << 10
 	maxInflightBytes = 4 * maxAppendBytes
 	maxInflightCount = 64
-	// maxGroupInflightBytes keeps the appends to all members from overflowing the leader's send queue, after which it would repeat them all.
-	maxGroupInflightBytes = 2 << 20
 )
 
 // raftState drives an etcd RawNode with asynchronous storage writes. Only a leader is ticked, because a
@@ -41,11 +39,6 @@ type raftState struct {
 	hasFailed bool
 }
 
-// getInflightLimit returns the bytes of appends that one member may leave unacknowledged.
-func (g *group) getInflightLimit() uint64 {
-	return uint64(min(maxInflightBytes, maxGroupInflightBytes/len(g.nodes)))
-}
-
 func getRaftID(member int) uint64 { return uint64(member + 1) }
 
 func decodeEntry(entry *pb.Entry) wire.Entry {
@@ -64,8 +57,7 @@ func (g *group) openRaft() {
 		ID: getRaftID(g.selfIndex), Storage: g.log.storage, Logger: quietLogger{},
 		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
 		ElectionTick: checkQuorumTicks, HeartbeatTick: 1,
-		MaxSizePerMsg: min(maxAppendBytes, g.getInflightLimit()/2), MaxInflightMsgs: maxInflightCount, MaxInflightBytes: g.getInflightLimit(),
-		MaxCommittedSizePerReady: 64 << 20,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes, MaxCommittedSizePerReady: 64 << 20,
 	})
 	requireSuccess(err)
 	g.raft.node, g.raft.term, g.raft.commit = node, hardState.Term, g.raft.appliedIndex
