@@ -28,6 +28,9 @@ A3 is over 3 s here, which is stricter than the gate's 10 s. Each cell has seeds
 
 A hedge delay of 80 ms for relayed reads, slots of 2,500 requests/s, and six relays a region each left the onset of seed 2 above 6.
 
+One relay could still inherit its whole region from blocked ones, so each now has a standby. From 5 to 10 s of the attack, on five seeds,
+A3 fell from 2.5 to 4.5, to 2.2 to 2.9. The first 5 s of `flood-one-shard` reached 4.2 on seed 2, and the next 5 s 2.7.
+
 **Not measured:** a hot shard with a state of 9 MB. Each rotation selects new relays, which forward reads for the 3 s of their transfer.
 
 ## Writes

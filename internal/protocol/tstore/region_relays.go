@@ -16,29 +16,34 @@ const (
 	minRegionRelayCount = 4
 )
 
-// regionRelays caches the result of getRegionRelays.
+// relayPair is a relay, and the standby that replaces it while it is unresponsive.
+type relayPair [2]wire.NodeID
+
+// regionRelays caches the result of selectRegionRelays, in the order of slot.
 type regionRelays struct {
 	roster *directory.Roster
 	group  wire.GroupID
 	slot   uint64
-	nodes  []wire.NodeID
+	pairs  []relayPair
 }
 
-// getRegionRelays returns the relays of shard in this node's region, starting with that of the current slot. Their order
-// changes with each cycle, so that all share the slots of an unresponsive one.
+// getRegionRelays returns the relays of shard in this node's region, starting with that of the current slot.
 func (c *Client) getRegionRelays(shard wire.ShardID, group wire.GroupID) []wire.NodeID {
 	cached, roster, slot := &c.regionRelays[shard], c.directory.Catalog.Roster, c.getSlot()
 	if cached.roster != roster || cached.group != group || cached.slot != slot {
 		relays := c.selectRegionRelays(shard, group)
-		cycle, first := slot/uint64(len(relays)), slot%uint64(len(relays))
-		relays = shuffleNodes(relays, cycle, group)
+		first := slot % uint64(len(relays))
 		*cached = regionRelays{roster, group, slot, slices.Concat(relays[first:], relays[:first])}
 	}
-	return cached.nodes
+	nodes := make([]wire.NodeID, len(cached.pairs))
+	for index, pair := range cached.pairs {
+		nodes[index] = c.endpoint.OrderSharedCandidates(pair[:], 0)[0]
+	}
+	return nodes
 }
 
 // selectRegionRelays prefers non-members of shard, and then the nodes in the fewest groups. The secret group ID breaks ties.
-func (c *Client) selectRegionRelays(shard wire.ShardID, group wire.GroupID) []wire.NodeID {
+func (c *Client) selectRegionRelays(shard wire.ShardID, group wire.GroupID) []relayPair {
 	region, shardCount := c.directory.Catalog.Roster.RelayRegion, c.directory.GetShardCount()
 	loads := map[wire.NodeID]int{}
 	for _, member := range c.directory.GetMembers(shard) {
@@ -51,16 +56,14 @@ func (c *Client) selectRegionRelays(shard wire.ShardID, group wire.GroupID) []wi
 			}
 		}
 	}
-	candidates := shuffleNodes(region, uint64(region[0]), group)
-	slices.SortStableFunc(candidates, func(first, second wire.NodeID) int { return cmp.Compare(loads[first], loads[second]) })
-	return candidates[:min(len(region), max(minRegionRelayCount, len(region)/nodesPerRelay))]
-}
-
-// shuffleNodes returns a permutation of nodes that depends only on seed and group.
-func shuffleNodes(nodes []wire.NodeID, seed uint64, group wire.GroupID) []wire.NodeID {
-	shuffled := slices.Clone(nodes)
-	rand.New(rand.NewPCG(seed, uint64(group))).Shuffle(len(shuffled), func(first, second int) {
-		shuffled[first], shuffled[second] = shuffled[second], shuffled[first]
+	candidates := slices.Clone(region)
+	rand.New(rand.NewPCG(uint64(region[0]), uint64(group))).Shuffle(len(candidates), func(first, second int) {
+		candidates[first], candidates[second] = candidates[second], candidates[first]
 	})
-	return shuffled
+	slices.SortStableFunc(candidates, func(first, second wire.NodeID) int { return cmp.Compare(loads[first], loads[second]) })
+	pairs := make([]relayPair, min(len(region), max(minRegionRelayCount, len(region)/nodesPerRelay)))
+	for index := range pairs {
+		pairs[index] = relayPair{candidates[index], candidates[(index+len(pairs))%len(candidates)]}
+	}
+	return pairs
 }
