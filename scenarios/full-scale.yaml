@@ -23,7 +23,7 @@ workload:
 
 attacks:
   - {mode: block, target: hottest, share: 0.1, duration: 5m}
-  - {mode: flood, target: hottest, share: 0.1, start: 5m, lossless_share: 0.5, flood_requests: distinct, flood_connections: 256}
+  - {mode: flood, target: hottest, share: 0.1, start: 5m, lossless_share: 0.5, flood_requests: distinct, flood_connections: 512}
 
 faults:
   - {kind: rolling_crash, share: 0.02, downtime: 10s}
