@@ -42,6 +42,7 @@ A new checker resolved every unknown write, ordered each key's writes by version
 | 5 | c82c6c2 | 196,577 | 0 |
 | 9 | 1a843b8 | 111,808 | 0 |
 | 17 | 1a843b8 | 82,292 | 0 |
+| 16 | a136937 | 131,248 | 0 |
 
 In the second run, other work stalled the machine's disk, and `status` said that all 20 disks were stalled. The later runs used tmpfs, the third with the same
 order of faults. A kill keeps the page cache, so only the simulator lost unsynced writes. These runs had no clock steps, TLS or HTTP/2.
