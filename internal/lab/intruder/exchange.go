@@ -81,7 +81,7 @@ func (e *exchange) countReply(body wire.Value) {
 		e.result.StatusCount++
 	case *wire.View:
 		e.result.ViewCount++
-	case *wire.Acknowledgement:
+	case *wire.PutReply:
 		e.result.PutCount++
 	case *wire.Result:
 		if reply.Status == wire.StatusApplied {
