@@ -14,7 +14,7 @@ const (
 	errorReserve = 4
 	// lastEarlyRound ends at twice the maximum delay, however long the rounds before it were.
 	lastEarlyRound = 2
-	// backoffDuration, divided by the number of nodes in use, follows a declined hedge, or a refusal after a failure.
+	// backoffDuration, divided by the number of nodes in use, follows a call's second declined hedge, or a refusal after a failure.
 	backoffDuration    = 5 * time.Second
 	freeIntervalGrowth = 2.5
 	// uploadDelayPerByte assumes a link of 16 Mbit/s.
@@ -40,10 +40,10 @@ type Class struct {
 	unansweredCount int
 }
 
-// NewReadClass returns a class that starts 16 attempts within 1.6 s. If 12% of the nodes fail, the 3 early attempts fail
-// for 1 cold read in 580, and all 16 for less than 1 in 10^14.
+// NewReadClass returns a class that starts 16 attempts within 1.6 s. If 12% of the nodes fail, the 4 early attempts fail
+// for 1 cold read in 4,800, and all 16 for less than 1 in 10^14.
 func NewReadClass() Class {
-	return newClass(50*time.Millisecond, 280*time.Millisecond, 400*time.Millisecond, []int{1, 2, 3, 4, 8, 16})
+	return newClass(50*time.Millisecond, 280*time.Millisecond, 400*time.Millisecond, []int{1, 2, 4, 5, 8, 16})
 }
 
 // NewWriteClass returns a class that starts 7 attempts within 4 s.
@@ -69,6 +69,7 @@ type Call struct {
 	bodySize     int
 	attempts     []attempt
 	failureCount int
+	declineCount int
 	round        int
 	// reserve is the part of a limiter's balance that this call may not spend.
 	reserve float64
@@ -155,7 +156,10 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 // RecordDecline counts an early hedge that its node has declined. That is no failure, of the call or of the node.
 func (c *Call) RecordDecline(index int, now time.Duration) {
 	c.attempts[index].isScored = true
-	c.startBackoff(now)
+	// A single decline may come from a flooded node.
+	if c.declineCount++; c.declineCount > 1 {
+		c.startBackoff(now)
+	}
 }
 
 // RecordFailure counts a response that is no answer. The client leaves its node only once another

@@ -33,11 +33,11 @@ var matrix = []matrixCase{
 	{"unresponsive-23ms", model{unresponsiveShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 250 * millisecond, attempts: 1.1}},
 	{"refusing", model{refusingShare: 0.12, medianLatency: 23 * millisecond}, limits{p999: 75 * millisecond, attempts: 1.1}},
 	{"lossy", model{lossyShare: 0.12}, limits{p999: 220 * millisecond, attempts: 1.1}},
-	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 1100 * millisecond, handshakes: 1.35}},
+	{"cold", model{coldShare: 1, unresponsiveShare: 0.12, medianLatency: 23 * millisecond, roundTrip: 80 * millisecond}, limits{p999: 1000 * millisecond, handshakes: 1.35}},
 	{"cold-near", model{coldShare: 1, unresponsiveShare: 0.06, refusingShare: 0.06}, limits{handshakes: 1.3}},
 	{"old-list", model{coldShare: 1, unresponsiveShare: 0.56, roundTrip: 80 * millisecond, readRate: 2000}, limits{missShare: 0.0005}},
 	{"step-100ms", model{addedLatency: 100 * millisecond}, limits{attempts: 1.4, handshakes: 0.2}},
-	{"step-1s", model{addedLatency: time.Second, unresponsiveShare: 0.12}, limits{attempts: 4.2}},
+	{"step-1s", model{addedLatency: time.Second, unresponsiveShare: 0.12}, limits{attempts: 5.2}},
 	{"lost-shard", model{clientCount: 256, lostShardShare: 0.125, unresponsiveShare: 0.12}, limits{p999: 500 * millisecond, attempts: 1.5, handshakes: 0.1}},
 	{"surge", model{nodeCount: 64, clientCount: 8192, capacity: 500, readRate: 3200, addedReadRate: 19200}, limits{attempts: 1.1}},
 	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 3.7, missShare: 1}},
@@ -90,7 +90,7 @@ func (l limits) isExceededBy(result measurement) bool {
 		exceedsLimit(result.attempts, l.attempts) || exceedsLimit(result.handshakes, l.handshakes) || exceedsLimit(result.loadRatio, l.loadRatio)
 }
 
-func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
+func TestTwoDeclinedHedgesSuspendEarlyHedgesAndCostNoRetry(t *testing.T) {
 	selector, class := NewSelector(strings.Split("abcdefgh", ""), rand.New(rand.NewPCG(1, 1))), NewReadClass()
 	var kinds []AttemptKind
 	for _, startedAt := range []time.Duration{0, time.Second, 2 * backoffDuration} {
@@ -109,19 +109,19 @@ func TestDeclinedHedgeSuspendsEarlyHedgesAndCostsNoRetry(t *testing.T) {
 			}
 		}
 	}
-	if expected := []AttemptKind{FirstAttempt, EarlyHedge, FirstAttempt, FirstAttempt, EarlyHedge}; !slices.Equal(kinds, expected) {
+	if expected := []AttemptKind{FirstAttempt, EarlyHedge, EarlyHedge, FirstAttempt, FirstAttempt, EarlyHedge, EarlyHedge}; !slices.Equal(kinds, expected) {
 		t.Errorf("the attempts were %q, expected %q", kinds, expected)
 	}
 }
 
 func TestRefusedReadsMakeFewAttemptsUntilTheClientHasBeenIdle(t *testing.T) {
-	if counts, expected := countAttemptsOfFailingReads(time.Second), []int{13, 2, 2, 1, 12}; !slices.Equal(counts, expected) {
+	if counts, expected := countAttemptsOfFailingReads(time.Second), []int{12, 2, 2, 1, 12}; !slices.Equal(counts, expected) {
 		t.Errorf("the reads made %v attempts, expected %v", counts, expected)
 	}
 }
 
 func TestReadsOfALostShardLeaveTheErrorReserve(t *testing.T) {
-	if counts, expected := countAttemptsOfFailingReads(0), []int{9, 2, 3, 2, 9}; !slices.Equal(counts, expected) {
+	if counts, expected := countAttemptsOfFailingReads(0), []int{8, 2, 3, 2, 8}; !slices.Equal(counts, expected) {
 		t.Errorf("the reads made %v attempts, expected %v", counts, expected)
 	}
 }

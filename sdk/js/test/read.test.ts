@@ -37,9 +37,9 @@ test("only a node's not-found proves absence, and only an ETag and a size make a
   assert.equal(await runUntilSettled(client.get("key")), undefined);
   assert.deepEqual(
     requests.map((request) => request.time),
-    [0, 0, 0, 0, 1200, 1200, 1200, 1200],
+    [0, 0, 0, 0, 800, 1200, 1200, 1200],
   );
-  assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 8, hedges: 3, retries: 4 });
+  assert.deepEqual(client.getCounters(), { reads: 1, writes: 0, attempts: 8, hedges: 2, retries: 5 });
 });
 
 test("a read asks 16 distinct unresponsive nodes within 1.6 s, and aborts them after its timeout", async (t) => {
@@ -49,9 +49,9 @@ test("a read asks 16 distinct unresponsive nodes within 1.6 s, and aborts them a
   const expectedCounts = [
     [0, 1],
     [280, 1],
-    [680, 1],
+    [680, 2],
     [800, 1],
-    [1200, 4],
+    [1200, 3],
     [1600, 8],
   ];
   assert.deepEqual(
@@ -73,17 +73,24 @@ test("early hedges follow the measured latency", async (t) => {
   await runUntilSettled(client.get("key"));
   assert.deepEqual(
     requests.map((request) => request.time),
-    [0, 40, 110, 320],
+    [0, 40, 110, 320, 320],
   );
 });
 
-test("repeats are marked, and a declined hedge suspends the early hedges", async (t) => {
-  const responses = [undefined, createProblemResponse(503, "hedge-declined"), createValueResponse("v")];
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, (_, index) => responses[index]);
+test("repeats are marked, and two declined hedges suspend the hedges of later reads", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url }) => {
+    const kind = url.searchParams.get("attempt");
+    return kind === "hedge"
+      ? createProblemResponse(503, "hedge-declined")
+      : kind
+        ? createValueResponse("v")
+        : undefined;
+  });
+  await runUntilSettled(client.get("key"));
   await runUntilSettled(client.get("key"));
   assert.deepEqual(
     requests.map(({ time, url }) => `${time} ${url.searchParams.get("attempt")}`),
-    ["0 null", "280 hedge", "800 retry", "800 retry"],
+    ["0 null", "280 hedge", "680 hedge", "680 hedge", "800 retry", "800 null", ...Array(4).fill("1600 retry")],
   );
 });
 
@@ -153,7 +160,7 @@ test("no retry goes to a node within its Retry-After", async (t) => {
   assert.equal((await runUntilSettled(client.get("key")))?.version, 7n);
   assert.deepEqual(
     requests.map(({ time }) => time >= 1000),
-    [false, false, false, true],
+    [false, false, false, true, true],
   );
 });
 
@@ -263,5 +270,5 @@ test("once every node has refused a read, later reads make few attempts", async 
     await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
     attemptCounts.push(requests.splice(0).length);
   }
-  assert.deepEqual(attemptCounts, [13, 2, 2]);
+  assert.deepEqual(attemptCounts, [12, 2, 2]);
 });

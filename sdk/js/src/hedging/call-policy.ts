@@ -22,6 +22,7 @@ export class CallPolicy {
   readonly attempts: PlannedAttempt[] = [];
   private readonly firstDelay: number;
   private failureCount = 0;
+  private declineCount = 0;
   private round = 0;
   /** The part of a limiter's balance that this call may not spend. */
   private reserve = 0;
@@ -84,7 +85,9 @@ export class CallPolicy {
 
   recordDecline(hedge: PlannedAttempt, now: number): void {
     hedge.isScored = true;
-    this.startBackoff(now);
+    if (++this.declineCount > 1) {
+      this.startBackoff(now);
+    }
   }
 
   recordConnectionFailure(failure: PlannedAttempt): void {

@@ -16,7 +16,7 @@ export const READ_SCHEDULE: Schedule = {
   minDelay: 50,
   initialDelay: 280,
   maxDelay: 400,
-  attemptTotals: [1, 2, 3, 4, 8, 16],
+  attemptTotals: [1, 2, 4, 5, 8, 16],
 };
 export const WRITE_SCHEDULE: Schedule = {
   minDelay: 250,
