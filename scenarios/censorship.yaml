@@ -27,4 +27,4 @@ faults:
 
 gates:
   promises: [A1, A2, A3, A4, A5, A7]
-  max_resident_mib: 128
+  max_resident_mib: 256

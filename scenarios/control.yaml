@@ -20,3 +20,6 @@ attacks:
   - mode: block
     target: hottest
     share: 0.1
+
+gates:
+  promises: [A10]

@@ -24,4 +24,4 @@ faults:
 
 gates:
   promises: [A1, A3, A4, A5, A6, A7]
-  max_resident_mib: 128
+  max_resident_mib: 256

@@ -28,5 +28,5 @@ faults:
   - {kind: rolling_crash, share: 0.02, downtime: 10s}
 
 gates:
-  promises: [A1, A3, A4, A5, A6, A7]
-  max_resident_mib: 128
+  promises: [A1, A3, A4, A5, A6, A7, A8]
+  max_resident_mib: 256

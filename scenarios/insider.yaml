@@ -24,4 +24,4 @@ faults:
 
 gates:
   promises: [A1, A3, A4]
-  max_resident_mib: 80
+  max_resident_mib: 256

@@ -1,32 +1,36 @@
-# The reads rise to 8 times the normal rate for 10 s during the attack. Memory stays bounded, and the cluster
-# recovers unaided.
-nodes: 256
-duration: 40s
+# The nodes share 2 cores, and the harness measures their capacity. From a tenth of it, the reads rise to 0.8, 2 and
+# 10 times the capacity. During the last burst, 10% of the nodes are blocked and 2% crash.
+nodes: 64
+duration: 65s
 
 cluster:
-  # Shortened, so that every key has moved since the cutoff when the attack starts, which exercises A2.
+  cores: 2
   epoch: 30s
-  relocation_period: 60s
 
 schedule:
-  wait_for_exposure: true
-  rotation: 3m
+  startup: 30s
+  preload: 90s
+  snapshot: 10s
+  rotation: 40s
 
 keys:
-  count: 20000
+  count: 5000
 
 workload:
-  reads_per_node: 36.72
-  writes_per_node: 1.211
+  capacity_share: 0.1
+  reads_per_node: 16 # The first rate of the search for the capacity
+  writes_per_node: 0.2
   bursts:
-    - {start: 30s, duration: 10s, read_factor: 8}
+    - {start: 0s, duration: 10s, read_factor: 8}
+    - {start: 20s, duration: 20s, read_factor: 20}
+    - {start: 55s, duration: 10s, read_factor: 100}
 
 attacks:
-  - {mode: block, target: hottest, share: 0.1}
+  - {mode: block, target: hottest, share: 0.1, start: 50s}
 
 faults:
-  - {kind: rolling_crash, share: 0.02, downtime: 10s}
+  - {kind: rolling_crash, share: 0.02, start: 50s, downtime: 10s}
 
 gates:
-  promises: [A7]
-  max_resident_mib: 128
+  promises: [A7, A9]
+  max_resident_mib: 256

@@ -48,7 +48,7 @@ func checkRun(directories []recording.Directory, partitionResults []string, outp
 	if err := report.Write(outputDirectory, result); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "%s\nreport: %s\n", report.FormatSummary(result), filepath.Join(outputDirectory, "report.html"))
+	fmt.Fprintf(output, "report: %s\n%s", filepath.Join(outputDirectory, "report.html"), report.FormatSummary(result))
 	if !result.IsPassed() {
 		return exitCodeError(exitNotPassed)
 	}

@@ -98,11 +98,14 @@ func TestRunPassesAndCheckFailsWithoutTheSamples(t *testing.T) {
 func TestMistakesAreNamedBeforeAnythingStarts(t *testing.T) {
 	path, output := writeScenario(t, smallScenario), t.TempDir()
 	for expected, arguments := range map[string][]string{
-		"line 11":      {"run", writeScenario(t, smallScenario+"atacks: []\n")},
-		"start-time":   {"run", path, "--machines", "127.0.0.1", "--machine-index", "0"},
-		"ended at":     {"run", path, "--machines", "127.0.0.1", "--machine-index", "0", "--start-time", "1"},
-		"GB free":      {"run", writeScenario(t, "nodes: 1\nduration: 1s\nkeys: {count: 1000000000, mean_value_size: 1000000}")},
-		"no such file": {"check", output},
+		"line 11":                    {"run", writeScenario(t, smallScenario+"atacks: []\n")},
+		"start-time":                 {"run", path, "--machines", "127.0.0.1", "--machine-index", "0"},
+		"ended at":                   {"run", path, "--machines", "127.0.0.1", "--machine-index", "0", "--start-time", "1"},
+		"GB free":                    {"run", writeScenario(t, "nodes: 1\nduration: 1s\nkeys: {count: 1000000000, mean_value_size: 1000000}")},
+		"--load-cores is 1024":       {"run", path, "--load-cores", "1024"},
+		"cluster.cores is 1024":      {"run", writeScenario(t, strings.Replace(smallScenario, "epoch: 2s", "cores: 1024", 1))},
+		"has 2 machines, expected 1": {"run", path, "--machines", "127.0.0.1", "--target-machines", "127.0.0.2,127.0.0.3", "--machine-index", "0", "--start-time", "1"},
+		"no such file":               {"check", output},
 	} {
 		if message := runProgram(t, exitError, append(arguments, "--output-dir", output)...); !strings.Contains(message, expected) {
 			t.Errorf("%v printed %q, expected %q", arguments, message, expected)

@@ -18,7 +18,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/runner"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
-	"github.com/jorvik-press/shiftkv/internal/lab/scheduling"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
 )
 
@@ -30,7 +29,7 @@ var stopSignals = []os.Signal{syscall.SIGINT, syscall.SIGTERM}
 type runFlags struct {
 	overrides                      scenario.Overrides
 	outputDirectory, dataDirectory string
-	nodeMachines, loadMachines     []string
+	hosts                          machineHosts
 	machineIndex, loadCoreCount    int
 	startTime                      string
 }
@@ -38,6 +37,7 @@ type runFlags struct {
 func newRunCommand() *cobra.Command {
 	var flags runFlags
 	var seed uint64
+	var peerLossPercent int
 	command := &cobra.Command{
 		Use:   "run SCENARIO_FILE",
 		Short: "Run a scenario, and exit with 0 only if every gate held",
@@ -49,6 +49,9 @@ func newRunCommand() *cobra.Command {
 			if command.Flags().Changed("seed") {
 				flags.overrides.Seed = &seed
 			}
+			if command.Flags().Changed("peer-loss-percent") {
+				flags.overrides.PeerLossPercent = &peerLossPercent
+			}
 			return runScenario(command, arguments[0], flags)
 		},
 	}
@@ -56,12 +59,17 @@ func newRunCommand() *cobra.Command {
 	set.IntVar(&flags.overrides.NodeCount, "nodes", 0, "node count, which also scales the rates (default: the scenario's)")
 	set.Uint64Var(&seed, "seed", 0, "seed of the load and the faults (default: the scenario's)")
 	set.DurationVar(&flags.overrides.Duration, "duration", 0, "length of the attack phase (default: the scenario's)")
+	set.Float64Var(&flags.overrides.RateFactor, "rate-factor", 1, "multiplier of the scenario's read and write rates")
+	set.Float64Var(&flags.overrides.FloodReadsPerNode, "flood-rate", 0, "requests per second at each flooded node (default: the scenario's)")
+	set.IntVar(&peerLossPercent, "peer-loss-percent", 0, "loss of the packets between nodes, from the baseline on (default: the scenario's)")
 	set.StringVar(&flags.outputDirectory, "output-dir", "", "directory for the history, logs and report (default: lab-output/NAME)")
 	set.StringVar(&flags.dataDirectory, "data-dir", "", "parent directory of the nodes' data (default: the output directory)")
 	set.IntVar(&flags.loadCoreCount, "load-cores", 0, "cores for the load generator alone; the nodes get the others (default: all are shared)")
-	set.StringSliceVar(&flags.nodeMachines, "machines", nil, "host names or IPv4 addresses of the machines that run nodes")
-	set.StringSliceVar(&flags.loadMachines, "load-machines", nil, "further machines that send all of the load and run no nodes")
-	set.IntVar(&flags.machineIndex, "machine-index", 0, "index of this machine in --machines followed by --load-machines")
+	set.StringSliceVar(&flags.hosts.nodes, "machines", nil, "host names or IPv4 addresses of the machines that run nodes")
+	set.StringSliceVar(&flags.hosts.targets, "target-machines", nil, "further machines that each run one of the attacked nodes")
+	set.StringSliceVar(&flags.hosts.load, "load-machines", nil, "further machines that send all of the load and run no nodes")
+	set.StringSliceVar(&flags.hosts.flood, "flood-machines", nil, "further machines that send all floods and nothing else")
+	set.IntVar(&flags.machineIndex, "machine-index", 0, "index of this machine in --machines, --target-machines, --load-machines and --flood-machines, in this order")
 	set.StringVar(&flags.startTime, "start-time", "", "start of the schedule on all machines, in Unix seconds or RFC 3339")
 	command.MarkFlagsRequiredTogether("machines", "machine-index", "start-time")
 	return command
@@ -80,10 +88,8 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 			return err
 		}
 	}
-	if flags.loadCoreCount != 0 {
-		if err := reserveLoadCores(flags.loadCoreCount, &options); err != nil {
-			return fmt.Errorf("--load-cores: %w", err)
-		}
+	if err := assignCores(flags.loadCoreCount, &options); err != nil {
+		return err
 	}
 	options.Progress = command.ErrOrStderr()
 	ctx, stop := signal.NotifyContext(command.Context(), stopSignals...)
@@ -99,19 +105,6 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 		return nil
 	}
 	return checkRun([]recording.Directory{options.Output}, nil, string(options.Output), command.OutOrStdout())
-}
-
-// reserveLoadCores separates the generator from the nodes. On a saturated machine that raises the goodput by a
-// fifth or more (journal/tls-connections.md). It is off because the right count depends on the scenario.
-func reserveLoadCores(count int, options *runner.Options) error {
-	loadCores, nodeCores, err := scheduling.SplitCores(count)
-	if err != nil {
-		return err
-	}
-	for _, core := range nodeCores {
-		options.NodeCommand = append(options.NodeCommand, "--core", strconv.Itoa(core))
-	}
-	return scheduling.SetCores(loadCores)
 }
 
 func runInNamespace() error {
@@ -138,27 +131,15 @@ func buildOptions(ctx context.Context, scenarioPath string, flags runFlags) (opt
 	}
 	// This path stays valid, and names the same program, if the file is rebuilt during the run.
 	options.NodeCommand = []string{"/proc/self/exe", "node"}
-	if len(flags.nodeMachines) == 0 && len(flags.loadMachines) == 0 {
+	if flags.hosts.isEmpty() {
 		options.Topology, options.StartTime = topology.NewSingleMachine(options.Scenario.NodeCount), time.Now()
 		return options, nil
 	}
-	if options.Topology, err = buildTopology(ctx, options.Scenario.NodeCount, flags); err != nil {
+	if err := assignMachines(ctx, flags.hosts, flags.machineIndex, &options); err != nil {
 		return options, err
 	}
 	options.StartTime, err = parseStartTime(flags.startTime)
 	return options, err
-}
-
-func buildTopology(ctx context.Context, nodeCount int, flags runFlags) (topology.Topology, error) {
-	nodeMachines, err := topology.ResolveHosts(ctx, flags.nodeMachines)
-	if err != nil {
-		return topology.Topology{}, err
-	}
-	loadMachines, err := topology.ResolveHosts(ctx, flags.loadMachines)
-	if err != nil {
-		return topology.Topology{}, err
-	}
-	return topology.NewMultiMachine(nodeCount, nodeMachines, loadMachines, flags.machineIndex)
 }
 
 func parseStartTime(text string) (time.Time, error) {

@@ -24,8 +24,8 @@ type Event struct {
 	Nodes      []wire.NodeID
 	Start, End time.Duration
 	// DropPercents has one element for each of Nodes, if Mode is set.
-	DropPercents      []int
-	FloodReadsPerNode float64
+	DropPercents []int
+	Flood        scenario.Flood
 	// BackupAt is when the data directory is copied for a FaultOldDisk.
 	BackupAt time.Duration
 	// WriteShare is the share of the writes that a FaultLoseWriteReplies affects.
@@ -38,16 +38,18 @@ func (e Event) IsDiskFault() bool {
 }
 
 type planner struct {
-	scenario scenario.Scenario
-	snapshot attacker.Snapshot
-	random   *rand.Rand
-	events   []Event
+	scenario     scenario.Scenario
+	snapshot     attacker.Snapshot
+	machineNodes []wire.NodeID
+	random       *rand.Rand
+	events       []Event
 }
 
-// Build returns the events of s, sorted by Start. Apart from FaultKillAll, events that overlap in time
-// have no node in common, so crashes add to the attacked nodes.
-func Build(s scenario.Scenario, snapshot attacker.Snapshot) []Event {
-	p := planner{scenario: s, snapshot: snapshot, random: rand.New(rand.NewPCG(s.Seed, randomStream))}
+// Build returns the events of s, sorted by Start. Apart from FaultKillAll and FaultKillMachine, events that overlap
+// in time have no node in common, so crashes add to the attacked nodes. FaultKillMachine kills machineNodes, or acts
+// like FaultKill if there are none.
+func Build(s scenario.Scenario, snapshot attacker.Snapshot, machineNodes []wire.NodeID) []Event {
+	p := planner{scenario: s, snapshot: snapshot, machineNodes: machineNodes, random: rand.New(rand.NewPCG(s.Seed, randomStream))}
 	for _, attack := range s.Attacks {
 		p.addAttack(attack)
 	}
@@ -82,11 +84,13 @@ func (p *planner) addAttack(attack scenario.Attack) {
 		}
 		event := Event{
 			Mode: attack.Mode, Nodes: nodes, Start: start, End: min(start+onTime, end),
-			FloodReadsPerNode: attack.FloodReadsPerNode,
+			Flood: attack.Flood,
 		}
-		for range nodes {
+		for index := range nodes {
 			dropPercent := 100
-			if attack.Mode.IsFlood() {
+			if attack.IsLossless(index) {
+				dropPercent = 0
+			} else if attack.Mode.IsFlood() {
 				dropPercent = 40 + 10*p.random.IntN(6)
 			}
 			event.DropPercents = append(event.DropPercents, dropPercent)
@@ -116,8 +120,13 @@ func (p *planner) addPeriodicFault(fault scenario.Fault) {
 			Kind: fault.Kind, Start: start, End: min(start+fault.Downtime, p.scenario.Duration),
 			BackupAt: start - fault.BackupAge,
 		}
-		if fault.Kind == scenario.FaultKillAll {
+		switch fault.Kind {
+		case scenario.FaultKillAll:
 			event.Nodes = p.getAllNodes()
+		case scenario.FaultKillMachine:
+			event.Nodes = p.machineNodes
+		}
+		if len(event.Nodes) > 0 {
 			p.events = append(p.events, event)
 		} else {
 			p.addProcessEvents(event, fault.GetNodeCount(p.scenario.NodeCount))

@@ -12,6 +12,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+var machineNodes = []wire.NodeID{63, 127, 191, 255}
+
 func buildPlan(t *testing.T, faults string) []Event {
 	t.Helper()
 	parsed, err := scenario.Parse([]byte("nodes: 256\nduration: 120s\nkeys: {count: 1}\n"+faults), scenario.Overrides{})
@@ -19,8 +21,8 @@ func buildPlan(t *testing.T, faults string) []Event {
 		t.Fatal(err)
 	}
 	snapshot := attacker.Snapshot{Groups: []attacker.Group{{}, {Members: []wire.NodeID{1, 2, 3}, ReadShare: 1}}}
-	events := Build(parsed, snapshot)
-	if !reflect.DeepEqual(events, Build(parsed, snapshot)) {
+	events := Build(parsed, snapshot, machineNodes)
+	if !reflect.DeepEqual(events, Build(parsed, snapshot, machineNodes)) {
 		t.Fatal("two plans of one scenario differ")
 	}
 	return events
@@ -67,6 +69,17 @@ func TestMovingAttackPulsesAndChangesAllNodes(t *testing.T) {
 		if slices.Min(event.DropPercents) < 40 || slices.Max(event.DropPercents) > 90 {
 			t.Errorf("drop percents are %v, expected 40 to 90", event.DropPercents)
 		}
+	}
+}
+
+func TestHalfOfAFloodIsLosslessAndAWholeMachineIsKilled(t *testing.T) {
+	events := buildPlan(t, "attacks: [{share: 0.1, mode: flood, lossless_share: 0.5}]\nfaults: [{kind: kill_machine, start: 5s, downtime: 10s}]")
+	lossyPercents := slices.DeleteFunc(events[0].DropPercents, func(percent int) bool { return percent == 0 })
+	if len(events[0].Nodes) != 25 || len(lossyPercents) != 13 || slices.Min(lossyPercents) < 40 {
+		t.Errorf("the drop percents other than 0 are %v, expected 13 of at least 40", lossyPercents)
+	}
+	if kill := events[1]; !slices.Equal(kill.Nodes, machineNodes) || kill.End != 15*time.Second {
+		t.Errorf("the fault is %+v, expected nodes %v until 15 s", kill, machineNodes)
 	}
 }
 

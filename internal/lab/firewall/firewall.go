@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/topology"
@@ -37,6 +39,7 @@ type Firewall struct {
 	table      *nftables.Table
 	input      *nftables.Chain
 	output     *nftables.Chain
+	peerLoss   *nftables.Chain
 	sets       map[ruleKey]*nftables.Set
 }
 
@@ -60,8 +63,9 @@ func Open() (*Firewall, error) {
 	}
 	firewall := &Firewall{
 		connection: connection, table: table, sets: map[ruleKey]*nftables.Set{},
-		input:  addChain("input", nftables.ChainHookInput),
-		output: addChain("output", nftables.ChainHookOutput),
+		input:    addChain("input", nftables.ChainHookInput),
+		output:   addChain("output", nftables.ChainHookOutput),
+		peerLoss: addChain("peer_loss", nftables.ChainHookInput),
 	}
 	if err := connection.Flush(); err != nil {
 		_ = connection.CloseLasting()
@@ -87,6 +91,23 @@ func (f *Firewall) SetBlocks(blocks []Block) error {
 	}
 	if err := f.connection.Flush(); err != nil {
 		return fmt.Errorf("apply nftables rules for %d blocks: %w", len(blocks), err)
+	}
+	return nil
+}
+
+// StartPeerLoss drops dropPercent of all packets between nodes, independently of the blocks, until Close.
+func (f *Firewall) StartPeerLoss(dropPercent int) error {
+	// A datagram has a peer port at both ends, and a TCP segment at one.
+	for _, match := range [][]expr.Any{
+		matchPeerPort(unix.IPPROTO_UDP, destinationPortOffset),
+		matchPeerPort(unix.IPPROTO_TCP, destinationPortOffset),
+		matchPeerPort(unix.IPPROTO_TCP, sourcePortOffset),
+	} {
+		expressions := append(slices.Concat(match, matchRandomly(dropPercent)), &expr.Verdict{Kind: expr.VerdictDrop})
+		f.connection.AddRule(&nftables.Rule{Table: f.table, Chain: f.peerLoss, Exprs: expressions})
+	}
+	if err := f.connection.Flush(); err != nil {
+		return fmt.Errorf("apply nftables rules for a peer loss of %d%%: %w", dropPercent, err)
 	}
 	return nil
 }

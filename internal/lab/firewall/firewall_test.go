@@ -143,9 +143,23 @@ func TestFloodDropsItsShareButNotTheAttackersPackets(t *testing.T) {
 	}
 }
 
+func TestPeerLossDropsItsShareOfPeerPacketsOnly(t *testing.T) {
+	firewall, layout := openFirewall(t), topology.NewSingleMachine(2)
+	sender, receiver := layout.Nodes[0], layout.Nodes[1]
+	requireNoError(t, firewall.StartPeerLoss(50))
+	requireNoError(t, firewall.SetBlocks([]Block{{receiver, scenario.ModeFlood, 0}}))
+	// The standard deviation is 10.
+	if count := countDeliveries(t, sender.Peer, receiver.Peer, 200) + countDeliveries(t, receiver.Peer, sender.Peer, 200); count < 145 || count > 255 {
+		t.Errorf("%d of 400 peer packets were delivered, expected about 200", count)
+	}
+	if count := countDeliveries(t, sender.Public, receiver.Public, 50); count != 50 {
+		t.Errorf("%d of 50 other packets were delivered", count)
+	}
+}
+
 func TestNodesThatShareAnAddressAreBlockedSeparately(t *testing.T) {
 	firewall, address := openFirewall(t), netip.MustParseAddr("127.0.0.9")
-	layout, err := topology.NewMultiMachine(2000, []netip.Addr{address}, nil, 0)
+	layout, err := topology.NewMultiMachine(2000, topology.MachineRoles{Nodes: []netip.Addr{address}}, 0)
 	requireNoError(t, err)
 	var blocks []Block
 	for _, node := range layout.Nodes[2:] {

@@ -43,6 +43,9 @@ type ruleKey struct {
 func groupElements(blocks []Block) map[ruleKey][]nftables.SetElement {
 	elements := map[ruleKey][]nftables.SetElement{}
 	for _, block := range blocks {
+		if block.DropPercent == 0 {
+			continue
+		}
 		addElement := func(selector selector, element []byte) {
 			key := ruleKey{selector, block.DropPercent}
 			elements[key] = append(elements[key], nftables.SetElement{Key: element})
@@ -94,9 +97,9 @@ func (k ruleKey) buildExpressions(set *nftables.Set) []expr.Any {
 	case selectSource:
 		expressions = []expr.Any{loadAddress(sourceAddressOffset), loadPort(sourcePortOffset, unix.NFT_REG32_01)}
 	case selectStreamsByAddress:
-		expressions = append(matchPeerStream(), loadAddress(sourceAddressOffset))
+		expressions = append(matchPeerPort(unix.IPPROTO_TCP, destinationPortOffset), loadAddress(sourceAddressOffset))
 	case selectStreamsByGroup:
-		expressions = append(matchPeerStream(), &expr.Meta{Key: expr.MetaKeySKGID, Register: register})
+		expressions = append(matchPeerPort(unix.IPPROTO_TCP, destinationPortOffset), &expr.Meta{Key: expr.MetaKeySKGID, Register: register})
 	}
 	expressions = append(expressions, &expr.Lookup{SourceRegister: register, SetName: set.Name, SetID: set.ID})
 	if k.dropPercent < 100 {
@@ -105,19 +108,24 @@ func (k ruleKey) buildExpressions(set *nftables.Set) []expr.Any {
 			expressions = append(expressions, loadAddress(offset),
 				&expr.Cmp{Register: register, Op: expr.CmpOpNeq, Data: topology.GetAttackerPrefix()})
 		}
-		// Numgen writes native byte order and Cmp compares bytes. That is correct for values below 256.
-		expressions = append(expressions,
-			&expr.Numgen{Register: register, Type: unix.NFT_NG_RANDOM, Modulus: 100},
-			&expr.Cmp{Register: register, Op: expr.CmpOpLt, Data: binary.NativeEndian.AppendUint32(nil, uint32(k.dropPercent))})
+		expressions = append(expressions, matchRandomly(k.dropPercent)...)
 	}
 	return append(expressions, &expr.Verdict{Kind: expr.VerdictDrop})
 }
 
-func matchPeerStream() []expr.Any {
+// matchRandomly requires a percent below 256, because Numgen writes native byte order and Cmp compares bytes.
+func matchRandomly(percent int) []expr.Any {
+	return []expr.Any{
+		&expr.Numgen{Register: unix.NFT_REG_1, Type: unix.NFT_NG_RANDOM, Modulus: 100},
+		&expr.Cmp{Register: unix.NFT_REG_1, Op: expr.CmpOpLt, Data: binary.NativeEndian.AppendUint32(nil, uint32(percent))},
+	}
+}
+
+func matchPeerPort(protocol byte, portOffset uint32) []expr.Any {
 	return []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: unix.NFT_REG_1},
-		&expr.Cmp{Register: unix.NFT_REG_1, Op: expr.CmpOpEq, Data: []byte{unix.IPPROTO_TCP}},
-		loadPort(destinationPortOffset, unix.NFT_REG_1),
+		&expr.Cmp{Register: unix.NFT_REG_1, Op: expr.CmpOpEq, Data: []byte{protocol}},
+		loadPort(portOffset, unix.NFT_REG_1),
 		&expr.Cmp{Register: unix.NFT_REG_1, Op: expr.CmpOpGte, Data: binary.BigEndian.AppendUint16(nil, topology.FirstPeerPort)},
 		&expr.Cmp{Register: unix.NFT_REG_1, Op: expr.CmpOpLte, Data: binary.BigEndian.AppendUint16(nil, topology.LastPeerPort)},
 	}

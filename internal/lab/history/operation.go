@@ -93,6 +93,12 @@ const (
 	PhaseFinalRead
 	// PhaseFlood is the attacker's own traffic. It counts only toward safety.
 	PhaseFlood
+	// PhaseColdLoad is the first read of a new app. It counts like PhaseLoad.
+	PhaseColdLoad
+	// PhaseRetry is an app's repetition of a failed read. It counts toward safety and goodput.
+	PhaseRetry
+	// PhaseCalibration measures the capacity. It counts only toward safety.
+	PhaseCalibration
 )
 
 // Operation is one client operation, across all of its attempts and hedges. It occupies 56 bytes.
@@ -120,6 +126,11 @@ type Operation struct {
 // IsWrite reports whether the operation is a put or a delete.
 func (o *Operation) IsWrite() bool { return o.Kind != KindGet }
 
+// IsLegitimate reports whether the operation counts toward the promises A1 to A10.
+func (o *Operation) IsLegitimate() bool {
+	return o.Phase == PhaseLoad || o.Phase == PhaseColdLoad || o.Phase == PhaseSweep
+}
+
 // IsSuccessful reports whether the store gave a definite answer: a value, an absence, an acknowledgement
 // or a conflict.
 func (o *Operation) IsSuccessful() bool {
@@ -143,7 +154,7 @@ var (
 	kindNames      = []string{"get", "put", "delete"}
 	conditionNames = []string{"none", "if_version", "if_absent"}
 	outcomeNames   = []string{"unknown", "ok", "not_found", "saved", "conflict", "failed", "error", "corrupt"}
-	phaseNames     = []string{"load", "preload", "sweep", "final_read", "flood"}
+	phaseNames     = []string{"load", "preload", "sweep", "final_read", "flood", "cold_load", "retry", "calibration"}
 )
 
 func (k Kind) String() string      { return getName(kindNames, uint8(k)) }

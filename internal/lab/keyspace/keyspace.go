@@ -9,10 +9,17 @@ import (
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // keysPerNewsroom is the number of consecutive key indexes that share a prefix.
 const keysPerNewsroom = 100
+
+// AbsentKeyCount bounds the offset of GetAbsentKey.
+const AbsentKeyCount = 1 << 30
+
+// maxShardKeyCount limits the result of FindKeysOfHottestShard.
+const maxShardKeyCount = 20_000
 
 // Keyspace maps key indexes to names. The preloaded keys come first, in the order of their popularity, then
 // the hot key, then keys that are never written. Names sort in the order of their indexes.
@@ -41,6 +48,17 @@ func (k Keyspace) GetHotKey() history.KeyIndex { return history.KeyIndex(k.Prelo
 // GetAbsentKey returns a key that is never written, and a distinct one for each offset.
 func (k Keyspace) GetAbsentKey(offset int) history.KeyIndex {
 	return history.KeyIndex(k.PreloadedCount + 1 + offset)
+}
+
+// FindKeysOfHottestShard returns those of the count keys from first that share a shard with key 0.
+func (k Keyspace) FindKeysOfHottestShard(first history.KeyIndex, count, shardCount int) (keys []history.KeyIndex) {
+	shard := wire.GetShard(k.GetName(0), shardCount)
+	for key := first; int(key-first) < count && len(keys) < maxShardKeyCount; key++ {
+		if wire.GetShard(k.GetName(key), shardCount) == shard {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // Zipf draws ranks from 0 to count-1 with a probability proportional to (rank+1)^-exponent.

@@ -142,7 +142,7 @@ func (c Cluster) checkFreeSpace() error {
 	s := c.Scenario
 	loadDuration := s.Schedule.Rotation + s.Schedule.Baseline + s.Duration + s.Schedule.Recovery
 	valueCount := float64(s.Keys.Count) + s.Workload.WritesPerNode*float64(s.NodeCount)*loadDuration.Seconds()
-	clusterBytes := valueCount * float64(s.Keys.MeanValueSize+recordOverhead) * copyCount * storageAmplification
+	clusterBytes := (valueCount*float64(s.Keys.MeanValueSize+recordOverhead) + float64(s.Keys.LargeCount)*wire.MaxValueSize) * copyCount * storageAmplification
 	requiredBytes := (clusterBytes/float64(s.NodeCount) + nodeOverhead) * float64(len(c.Topology.GetLocalNodes()))
 	var fileSystem unix.Statfs_t
 	if err := unix.Statfs(c.Directory, &fileSystem); err != nil {

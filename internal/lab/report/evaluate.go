@@ -22,6 +22,7 @@ func Evaluate(input Input) Report {
 	report := Report{
 		Scenario: input.Scenario, Seed: input.Seed, NodeCount: input.NodeCount, Parameters: input.Parameters,
 		IsControl: input.IsControl, Measurements: slices.Clone(input.Measurements), Status: StatusPassed,
+		Validity: decideValidity(&input),
 	}
 	if input.Checked == nil {
 		input.Checked, input.OperationCount = new(CheckPartition(input)), len(input.Operations)
@@ -36,13 +37,14 @@ func Evaluate(input Input) Report {
 	report.Traffic = e.traffic.summarize()
 	report.Load = e.load.summarize(&input, &schedule, e.traffic)
 	report.Timeline = e.buildTimeline()
-	report.Gates = slices.Concat(e.evaluateSafetyGates(), e.evaluateAttackGates())
+	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates()))
 	for _, gate := range report.Gates {
 		if gate.Status == StatusNotExercised {
 			report.NotExercised = append(report.NotExercised, gate.ID)
 		}
 	}
-	report.Gates = slices.Concat(report.Gates, e.evaluateControlGates(), e.evaluateScenarioGates(), input.ExtraGates)
+	timingGates := slices.Concat(e.evaluateControlGates(), e.evaluateBurstGates(), e.evaluateDeadlineGates())
+	report.Gates = slices.Concat(report.Gates, report.Validity.applyToGates(timingGates), e.evaluateScenarioGates(), input.ExtraGates)
 	report.replaceNonFiniteValues()
 	e.decideStatus()
 	return report
@@ -63,7 +65,7 @@ func (r *Report) replaceNonFiniteValues() {
 	}
 }
 
-// lowerStatus records a reason why the run did not pass. A failure outranks an inconclusive result.
+// lowerStatus records a reason why the run did not pass. A failure outranks the other statuses.
 func (r *Report) lowerStatus(status Status, reason string) {
 	if r.Status != StatusFailed {
 		r.Status = status
@@ -75,7 +77,7 @@ func (e *evaluation) decideStatus() {
 	report := e.report
 	for _, gate := range report.Gates {
 		switch gate.Status {
-		case StatusPassed, StatusNotExercised:
+		case StatusPassed, StatusNotExercised, StatusInvalid:
 		case StatusFailed:
 			report.lowerStatus(StatusFailed, fmt.Sprintf("%s failed: %s (limit: %s)", gate.ID, gate.Measured, gate.Limit))
 		default:
@@ -92,6 +94,9 @@ func (e *evaluation) decideStatus() {
 	}
 	if e.traffic.SavedCount == 0 {
 		report.lowerStatus(StatusInconclusive, "no write of the load was saved")
+	}
+	if slices.ContainsFunc(report.Gates, func(gate Gate) bool { return gate.Status == StatusInvalid }) {
+		report.lowerStatus(StatusInvalid, "the run is invalid for the gates that depend on timing: "+report.Validity.String())
 	}
 }
 

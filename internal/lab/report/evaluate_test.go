@@ -43,18 +43,40 @@ func overloadNode(node, start, end int, peerRequests uint64) changeRates {
 	}
 }
 
-func failReadsInBurst(start, end float64) func(*Input) {
+// addBurst adds a burst from 12 s to 20 s, and fails the reads from start to end. The capacity is the synthetic read
+// rate, and r is 0.1, so the ideal goodput at an attemptFactor of 2 is 711 reads/s.
+func addBurst(capacityFactor, attemptFactor, start, end float64) func(*Input) {
+	const capacity = testNodeCount * readsPerNode
 	return func(input *Input) {
 		editSomeReads(0, keyCount, start, end, setError)(input)
-		input.Gates, input.Bursts = nil, []Interval{getInterval(14, 18)}
+		input.Capacity, input.RefusalCost = Capacity{capacity, getInterval(0, 5)}, 50*time.Microsecond
+		input.Bursts = []Burst{{Interval: getInterval(12, 20), CapacityFactor: capacityFactor, AttemptCount: int64(8 * capacity * attemptFactor)}}
+		if input.Gates = nil; capacityFactor == gatedCapacityFactor {
+			input.Gates = []string{"A9"}
+		}
 	}
 }
 
-func editControl(edit func(*Input)) func(*Input) {
+func combineEdits(edits ...func(*Input)) func(*Input) {
 	return func(input *Input) {
-		convertToControl(input)
-		edit(input)
+		for _, edit := range edits {
+			edit(input)
+		}
 	}
+}
+
+func requireGates(ids ...string) func(*Input) { return func(input *Input) { input.Gates = ids } }
+
+func convertToFlood(input *Input) { input.Faults[0].Kind, input.Gates = FaultFlood, []string{"A8"} }
+
+// requireTimelyReads makes the reads of key 30 cold.
+func requireTimelyReads(input *Input) {
+	editSomeReads(30, 31, 0, runEnd, func(read *history.Operation) { read.Phase = history.PhaseColdLoad })(input)
+	input.Gates, input.MinTimelyReadShare, input.MinTimelyColdReadShare = nil, 0.999, 1
+}
+
+func editControl(edits ...func(*Input)) func(*Input) {
+	return combineEdits(convertToControl, combineEdits(edits...))
 }
 
 func TestEachGateCanFail(t *testing.T) {
@@ -121,11 +143,25 @@ func TestEachGateCanFail(t *testing.T) {
 
 		{name: "success share", edit: func(input *Input) { editSomeReads(0, keyCount, 10, 21, setError)(input); input.Gates = nil }, failed: []string{"success"}},
 		{name: "memory", rates: func(_, second int, rates *Sample) { rates.ResidentBytes += uint64(second) * mebibyte }, failed: []string{"memory"}},
-		{name: "goodput of 85% in one second", edit: failReadsInBurst(15, 15.15)},
-		{name: "goodput of 75% in one second", edit: failReadsInBurst(15, 15.25), failed: []string{"goodput"}},
-		{name: "no goodput in the whole burst", edit: failReadsInBurst(14, 18), failed: []string{"goodput"}},
-		{name: "no goodput after the burst", edit: failReadsInBurst(18, 19)},
-		{name: "short burst", edit: func(input *Input) { input.Bursts = []Interval{getInterval(14.5, 16)} }, inconclusive: []string{"goodput"}},
+		{name: "flood stays at its targets", rates: overloadNode(0, attackStart, attackEnd, 100_000), edit: convertToFlood},
+		{name: "flood raises the others by 45%", rates: overloadNode(-1, 13, 23, 250), edit: convertToFlood},
+		{name: "flood raises the others by 55%", rates: overloadNode(-1, 13, 23, 270), edit: convertToFlood, failed: []string{"A8"}},
+		{name: "no flood, burst or control", edit: requireGates("A8", "A9", "A10"), inconclusive: []string{"A8", "A9", "A10"}},
+		{name: "goodput of 82% of the ideal", edit: addBurst(2, 2, 15, 15.54)},
+		{name: "goodput of 78% of the ideal", edit: addBurst(2, 2, 15, 15.62), failed: []string{"A9"}},
+		{name: "retries lower the ideal", edit: addBurst(2, 3, 15, 15.62)},
+		{name: "no goodput in the first 2 s", edit: addBurst(2, 2, 12, 14)},
+		{name: "no goodput in the last second", edit: addBurst(2, 2, 19, 20), failed: []string{"A9"}},
+		{name: "no goodput after the burst", edit: addBurst(2, 2, 20, 22)},
+		{name: "no positive ideal", edit: addBurst(2, 11, 12, 20), inconclusive: []string{"A9"}},
+		{name: "twice the capacity not delivered", edit: addBurst(2, 1.5, 0, 0), inconclusive: []string{"A9"}},
+		{name: "ten times the capacity", edit: addBurst(10, 10, 12, 20)},
+		{name: "ten times the capacity not delivered", edit: addBurst(10, 9, 0, 0), inconclusive: []string{"overload-sent"}},
+		{name: "surge", edit: addBurst(0.8, 1, 0, 0)},
+		{name: "surge with a miss", edit: addBurst(0.8, 1, 12, 12.002), failed: []string{"surge"}},
+		{name: "one warm miss", edit: combineEdits(requireTimelyReads, editSomeReads(31, 32, 15, 15.1, setError))},
+		{name: "one cold miss", edit: combineEdits(requireTimelyReads, editSomeReads(30, 31, 15, 15.1, setError)), failed: []string{"cold-reads"}},
+		{name: "misses of 0.15% in the attack", edit: combineEdits(requireTimelyReads, editSomeReads(31, 32, 15, 17, setError)), failed: []string{"reads"}},
 		{name: "extra gate", edit: func(input *Input) { input.ExtraGates = []Gate{{ID: "extra", Status: StatusFailed}} }, failed: []string{"extra"}},
 		{name: "no rotation", rates: func(_, _ int, rates *Sample) { rates.Counters.Rotations = 0 }, inconclusive: []string{"run"}},
 		{name: "no write", edit: func(input *Input) {
@@ -141,6 +177,9 @@ func TestEachGateCanFail(t *testing.T) {
 			input.IsControl, input.Gates, input.TargetedShards, input.TargetedKeys = true, nil, nil, []history.KeyIndex{40}
 		}, failed: []string{"control-targets"}},
 		{name: "control stops other shards", edit: editControl(editSomeReads(0, keyCount, 15, 16, setError)), failed: []string{"control-others"}},
+		{name: "isolation", edit: editControl(requireGates("A10"))},
+		{name: "0.5% of the other reads miss", edit: editControl(requireGates("A10"), editSomeReads(0, keyCount, 15, 15.1, setError)), failed: []string{"A10"}},
+		{name: "other writes are late", edit: editControl(requireGates("A10"), editWrites(15, 16, setLatency(writeDeadline+1))), failed: []string{"A10"}},
 		{name: "control with a wrong answer", edit: editControl(appendRead(1<<50, 1, history.PhaseLoad)), failed: []string{"S1", "S2"}},
 		{name: "control without shards", edit: editControl(func(input *Input) { input.KeyShards = nil }), inconclusive: []string{"control-targets", "control-others"}},
 	} {
@@ -170,6 +209,31 @@ func TestEachGateCanFail(t *testing.T) {
 	}
 }
 
+func TestValidityOverridesOnlyTheTimingGates(t *testing.T) {
+	setLag := func(lag time.Duration) func(*Input) { return func(input *Input) { input.GeneratorLag = lag } }
+	setSteal := func(median float64) func(*Input) {
+		return func(input *Input) { input.Machines = []MachineUsage{{StolenShare: 0.9}, {}, {StolenShare: median}} }
+	}
+	for name, test := range map[string]struct {
+		edit     func(*Input)
+		expected Status
+	}{
+		"lag at the limit":     {setLag(maxGeneratorLag), StatusPassed},
+		"lag over the limit":   {setLag(maxGeneratorLag + 1), StatusInvalid},
+		"steal at the limit":   {setSteal(0.1), StatusPassed},
+		"steal over the limit": {setSteal(0.11), StatusInvalid},
+		"lag and a miss":       {combineEdits(setLag(time.Second), editSomeReads(0, 1, 15, 15.1, setError)), StatusInvalid},
+		"lag and a stale read": {combineEdits(setLag(time.Second), appendRead(history.PreloadedValueID, 1, history.PhaseRetry)), StatusFailed},
+		"lag and safety gates": {combineEdits(setLag(time.Second), requireGates("S3")), StatusPassed},
+	} {
+		input := buildInput(testNodeCount, nil)
+		test.edit(&input)
+		if report := Evaluate(input); report.Status != test.expected {
+			t.Errorf("%s: expected status %s, got:\n%s", name, test.expected, FormatSummary(report))
+		}
+	}
+}
+
 func TestLoadFigures(t *testing.T) {
 	// Two of the 20 nodes are blocked. One of the other 18 has 1,100 requests a second instead of 200.
 	report := Evaluate(buildInput(testNodeCount, overloadNode(healthyNode, 13, 23, 1060)))
@@ -178,15 +242,15 @@ func TestLoadFigures(t *testing.T) {
 	expected := Load{
 		ReadRatePerNode: readsPerNode, RotationCount: testNodeCount * runEnd,
 		RequestRatio: busy, OneSecondRatio: busy, ClientRequestRatio: even, ByteRatio: even, CPURatio: even,
-		BaselineCost:        ReadCost{PeerReadRequests: 3, PeerRequests: 4, Packets: 10, CPUMicroseconds: 500},
-		AttackCost:          ReadCost{PeerReadRequests: 3, PeerRequests: 4 + 9000.0/16000, Packets: 10, CPUMicroseconds: 500},
+		BaselineCost:        ReadCost{PeerReadRequests: 3, PeerRequests: 4, Packets: 10, PeerBytes: 1250, CPUMicroseconds: 500},
+		AttackCost:          ReadCost{PeerReadRequests: 3, PeerRequests: 4 + 9000.0/16000, Packets: 10, PeerBytes: 1250, CPUMicroseconds: 500},
 		MeanMaintenanceRate: 50_000, MaxMaintenanceRate: 50_000, PeakResidentBytes: 50 * mebibyte,
 	}
 	if difference := cmp.Diff(expected, report.Load, cmpopts.EquateApprox(1e-6, 0)); difference != "" {
 		t.Errorf("Load (-expected +actual):\n%s", difference)
 	}
-	if len(report.NotExercised) != 0 {
-		t.Errorf("NotExercised is %v, expected none", report.NotExercised)
+	if expected := []string{"A8", "A9", "A10"}; !slices.Equal(report.NotExercised, expected) {
+		t.Errorf("NotExercised is %v, expected %v", report.NotExercised, expected)
 	}
 }
 

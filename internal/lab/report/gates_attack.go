@@ -7,7 +7,7 @@ import (
 
 // The gates and goals of A1 to A6.
 const (
-	goalWorstWindowP999 = 250 // milliseconds
+	goalWorstWindowP999 = 100 // milliseconds
 
 	maxLoadRatio, goalLoadRatio = 4, 2
 	// minGatedReadRate is the rate of 150,000 reads/s on 4,096 nodes, less 5% for random arrivals.
@@ -18,11 +18,12 @@ const (
 	maxMaintenanceRate, goalMaintenanceRate = 300_000, 100_000 // bytes a second
 )
 
-// evaluateAttackGates measures A1 to A7, and then takes the verdict from those that the input does not list.
+// evaluateAttackGates measures A1 to A10, and then takes the verdict from those that the input does not list.
 func (e *evaluation) evaluateAttackGates() []Gate {
 	gates := []Gate{
 		e.evaluatePostCutoffReads(), e.evaluateOlderReads(), e.evaluateLoadRatio(), e.evaluateWrites(),
 		e.evaluateFanOut(), e.evaluateMaintenance(), e.evaluateRecovery(),
+		e.evaluateFloodSpread(), e.evaluateGoodput(), e.evaluateIsolation(),
 	}
 	for index := range gates {
 		if !slices.Contains(e.input.Gates, gates[index].ID) {
@@ -57,17 +58,17 @@ func (e *evaluation) describeMissingSamples() string {
 }
 
 func (e *evaluation) evaluatePostCutoffReads() Gate {
-	reads := e.report.Traffic.PostCutoff
+	reads, warmP999 := e.report.Traffic.PostCutoff, e.report.Traffic.WarmReads.WorstWindowP999
 	gate := Gate{
 		ID: "A1", Description: "Reads of keys written after the cutoff are right within 2 s",
-		Limit: "every read", Goal: "p99.9 under 250 ms in the worst 5 s",
-		IsGoalMet: new(reads.MissCount == 0 && reads.WorstWindowP999 < goalWorstWindowP999),
+		Limit: "every read", Goal: "warm p99.9 under 100 ms in the worst 5 s",
+		IsGoalMet: new(reads.MissCount == 0 && warmP999 < goalWorstWindowP999),
 	}
 	if reads.AttackCount == 0 && reads.MissCount == 0 {
 		return gate.setInconclusive("no post-cutoff read during the attack")
 	}
 	return gate.setVerdict(reads.MissCount == 0, float64(reads.MissCount),
-		"%d misses in %d reads; p99.9 %.1f ms in the worst 5 s", reads.MissCount, reads.Count, reads.WorstWindowP999)
+		"%d misses in %d reads; warm p99.9 %.1f ms in the worst 5 s", reads.MissCount, reads.Count, warmP999)
 }
 
 func (e *evaluation) evaluateOlderReads() Gate {
@@ -106,19 +107,25 @@ func (e *evaluation) evaluateLoadRatio() Gate {
 	return gate
 }
 
+// getTimelyShare returns the share without a miss during the attack or in the whole run, whichever is lower. Neither
+// a quiet baseline nor a quiet attack may dilute the other's misses.
+func (c ClassSummary) getTimelyShare(className string) (share float64, description string) {
+	count, missCount, scope := c.AttackCount, c.AttackMissCount, "during the attack"
+	if c.MissCount*count > missCount*c.Count {
+		count, missCount, scope = c.Count, c.MissCount, "in the whole run"
+	}
+	share = divide(float64(count-missCount), float64(count))
+	return share, fmt.Sprintf("%.3f%% (%d misses in %d %s %s)", 100*share, missCount, count, className, scope)
+}
+
 func (e *evaluation) evaluateWrites() Gate {
 	writes := e.report.Traffic.Writes
-	// Neither a quiet baseline nor a quiet attack may dilute the other's misses.
-	count, missCount, scope := writes.AttackCount, writes.AttackMissCount, "during the attack"
-	if writes.MissCount*count > missCount*writes.Count {
-		count, missCount, scope = writes.Count, writes.MissCount, "in the whole run"
-	}
-	share := divide(float64(count-missCount), float64(count))
+	share, measured := writes.getTimelyShare("writes")
 	gate := Gate{ID: "A4", Description: "Writes acknowledged within 5 s", Limit: "99%", Goal: "99.99%", IsGoalMet: new(share >= goalWriteShare)}
-	if count == 0 {
+	if writes.AttackCount == 0 {
 		return gate.setInconclusive("no write during the attack")
 	}
-	return gate.setVerdict(share >= minWriteShare, share, "%.3f%% (%d misses in %d writes %s)", 100*share, missCount, count, scope)
+	return gate.setVerdict(share >= minWriteShare, share, "%s", measured)
 }
 
 func (e *evaluation) evaluateFanOut() Gate {

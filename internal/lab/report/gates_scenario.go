@@ -1,94 +1,10 @@
 package report
 
-import (
-	"slices"
+import "fmt"
 
-	"github.com/jorvik-press/shiftkv/internal/lab/history"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-)
+const mebibyte = 1 << 20
 
-const (
-	// minTargetErrorShare is the share of one target's reads that must fail in a control. A few errors
-	// could have any cause.
-	minTargetErrorShare = 0.5
-	// minUntargetedShare is the share of the other reads that must be answered in time.
-	minUntargetedShare = 0.99
-	// minGoodputShare is the least goodput in one second of a burst, over that of the run's best second.
-	minGoodputShare = 0.8
-	mebibyte        = 1 << 20
-)
-
-type readCounts struct{ count, failureCount int }
-
-func (c *readCounts) add(isFailure bool) {
-	c.count++
-	if isFailure {
-		c.failureCount++
-	}
-}
-
-func (c *readCounts) getFailureShare() float64 {
-	return divide(float64(c.failureCount), float64(c.count))
-}
-
-// countTargetedReads counts the reads during the attack: the explicit errors of each targeted shard and,
-// last, of all targeted keys together; and the misses of the others.
-func (e *evaluation) countTargetedReads() (targets []readCounts, others readCounts) {
-	input := e.input
-	targets = make([]readCounts, len(input.TargetedShards)+1)
-	isTargetedKey := map[history.KeyIndex]bool{}
-	for _, key := range input.TargetedKeys {
-		isTargetedKey[key] = true
-	}
-	for index := range input.Operations {
-		read := &input.Operations[index]
-		if !isLegitimate(read) || read.IsWrite() || !e.schedule.attack.Contains(getScheduledTime(read)) {
-			continue
-		}
-		shard := wire.SystemShard
-		if int(read.Key) < len(input.KeyShards) {
-			shard = input.KeyShards[read.Key]
-		}
-		switch targetIndex := slices.Index(input.TargetedShards, shard); {
-		case shard != wire.SystemShard && targetIndex >= 0:
-			targets[targetIndex].add(read.Outcome == history.OutcomeError)
-		case isTargetedKey[read.Key]:
-			targets[len(targets)-1].add(read.Outcome == history.OutcomeError)
-		case shard != wire.SystemShard || len(input.TargetedShards) == 0:
-			// A key without an entry in KeyShards could belong to a targeted shard, and counts for neither side.
-			others.add(measureOperation(read, e.schedule).isMiss)
-		}
-	}
-	return targets, others
-}
-
-// evaluateControlGates leaves the third condition of a control, that no answer is wrong, to S1 to S5.
-func (e *evaluation) evaluateControlGates() []Gate {
-	if !e.input.IsControl {
-		return nil
-	}
-	targets, others := e.countTargetedReads()
-	var total readCounts
-	worstShare := 0.0
-	for _, target := range targets {
-		total.count, total.failureCount = total.count+target.count, total.failureCount+target.failureCount
-		worstShare = max(worstShare, target.getFailureShare())
-	}
-	targeted := Gate{ID: "control-targets", Description: "Targeted reads fail with explicit errors", Limit: "at least 50% of one target's reads"}.
-		setVerdict(worstShare >= minTargetErrorShare, worstShare, "%.1f%% of the worst target's; %d errors in %d targeted reads", 100*worstShare, total.failureCount, total.count)
-	if total.count == 0 {
-		targeted = targeted.setInconclusive("no targeted read during the attack")
-	}
-	share := divide(float64(others.count-others.failureCount), float64(others.count))
-	untargeted := Gate{ID: "control-others", Description: "The other shards keep answering within 2 s", Limit: "99%"}.
-		setVerdict(share >= minUntargetedShare, share, "%.3f%% (%d misses in %d reads)", 100*share, others.failureCount, others.count)
-	if others.count == 0 {
-		untargeted = untargeted.setInconclusive("no untargeted read during the attack")
-	}
-	return []Gate{targeted, untargeted}
-}
-
-// evaluateScenarioGates covers Input.MinSuccessShare, Input.MaxResidentBytes and Input.Bursts.
+// evaluateScenarioGates covers Input.MinSuccessShare and Input.MaxResidentBytes.
 func (e *evaluation) evaluateScenarioGates() []Gate {
 	var gates []Gate
 	if limit := e.input.MinSuccessShare; limit > 0 {
@@ -105,20 +21,24 @@ func (e *evaluation) evaluateScenarioGates() []Gate {
 		}
 		gates = append(gates, gate)
 	}
-	for _, burst := range e.input.Bursts {
-		gates = append(gates, e.evaluateGoodput(burst))
-	}
 	return gates
 }
 
-func (e *evaluation) evaluateGoodput(burst Interval) Gate {
-	gate := Gate{ID: "goodput", Description: "Reads answered in time in the worst second of a burst", Limit: "80% of the run's best second"}
-	seconds := e.schedule.getContainedSeconds(burst)
-	if seconds.countSeconds() < 2 {
-		return gate.setInconclusive("the burst contains fewer than 2 whole seconds")
+// evaluateDeadlineGates covers Input.MinTimelyReadShare and Input.MinTimelyColdReadShare.
+func (e *evaluation) evaluateDeadlineGates() (gates []Gate) {
+	addGate := func(id, description string, reads ClassSummary, limit float64) {
+		if limit == 0 {
+			return
+		}
+		share, measured := reads.getTimelyShare("reads")
+		gate := Gate{ID: id, Description: description, Limit: fmt.Sprintf("at least %.6g%%", 100*limit)}.
+			setVerdict(share >= limit, share, "%s; p99.9 %.1f ms", measured, reads.P999)
+		if reads.AttackCount == 0 {
+			gate = gate.setInconclusive("no such read during the attack phase")
+		}
+		gates = append(gates, gate)
 	}
-	counts := e.traffic.Goodput[seconds.first:seconds.end]
-	worst, best := slices.Min(counts), slices.Max(e.traffic.Goodput)
-	share := divide(worst, best)
-	return gate.setVerdict(share >= minGoodputShare, share, "%.0f%% (%.0f of %.0f reads/s)", 100*share, worst, best)
+	addGate("reads", "Reads that are right within 2 s", e.report.Traffic.AllReads, e.input.MinTimelyReadShare)
+	addGate("cold-reads", "First reads of new apps that are right within 2 s", e.report.Traffic.ColdReads, e.input.MinTimelyColdReadShare)
+	return gates
 }

@@ -16,7 +16,7 @@ type Input struct {
 	NodeCount  int               `json:"node_count"`
 	Parameters map[string]string `json:"parameters,omitempty"`
 
-	// Gates lists the promises from "A1" to "A7" that decide the verdict. The others are measured where
+	// Gates lists the promises from "A1" to "A10" that decide the verdict. The others are measured where
 	// possible, and reported as not exercised. S1 to S5 always decide it; listing one makes the run
 	// inconclusive unless it was exercised.
 	Gates []string `json:"gates,omitempty"`
@@ -26,8 +26,18 @@ type Input struct {
 	MinSuccessShare float64 `json:"min_success_share,omitempty"`
 	// MaxResidentBytes, unless zero, limits the resident memory of every node.
 	MaxResidentBytes uint64 `json:"max_resident_bytes,omitempty"`
-	// Bursts holds the windows of raised load, in which the goodput must stay near its peak.
-	Bursts []Interval `json:"bursts,omitempty"`
+	// These, unless zero, are the least shares of all reads, and of the cold reads, that must meet their deadline.
+	MinTimelyReadShare     float64 `json:"min_timely_read_share,omitempty"`
+	MinTimelyColdReadShare float64 `json:"min_timely_cold_read_share,omitempty"`
+
+	// GeneratorLag is the greatest p99.9 of any generator's delay behind its schedule.
+	GeneratorLag time.Duration  `json:"generator_lag_ns,omitempty"`
+	Machines     []MachineUsage `json:"machines,omitempty"`
+
+	// Only a run that measures its capacity has these. RefusalCost is the CPU time of a bare server's refusal.
+	Capacity    Capacity      `json:"capacity,omitzero"`
+	RefusalCost time.Duration `json:"refusal_cost_ns,omitempty"`
+	Bursts      []Burst       `json:"bursts,omitempty"`
 
 	// Operations holds every operation of the run, from history.ReadFiles.
 	Operations []history.Operation `json:"-"`

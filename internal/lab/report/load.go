@@ -96,6 +96,16 @@ func (s *nodeSeries) sumUnblocked(metric metric, seconds secondRange) float64 {
 	return sum
 }
 
+// getUnblockedCoverage returns for how many of seconds the node was sampled and not blocked.
+func (s *nodeSeries) getUnblockedCoverage(seconds secondRange) (coverage float64) {
+	for second := seconds.first; second < seconds.end; second++ {
+		if !s.seconds[second].isBlocked {
+			coverage += s.seconds[second].coverage
+		}
+	}
+	return coverage
+}
+
 // getReadCost counts the attacker's answered reads as reads, because their peer requests cannot be told
 // from those of legitimate reads.
 func (l *clusterLoad) getReadCost(traffic *trafficCounts, seconds secondRange) ReadCost {
@@ -113,6 +123,7 @@ func (l *clusterLoad) getReadCost(traffic *trafficCounts, seconds secondRange) R
 		PeerReadRequests: divide(total[metricPeerReadRequests], readCount),
 		PeerRequests:     divide(total[metricPeerRequests], readCount),
 		Packets:          divide(total[metricPackets], readCount),
+		PeerBytes:        divide(total[metricBytes]/2, readCount), // The sender and the receiver both count a byte.
 		CPUMicroseconds:  divide(total[metricCPUMicroseconds], readCount),
 	}
 }
@@ -147,12 +158,7 @@ func (l *clusterLoad) summarize(input *Input, schedule *schedule, traffic *traff
 func (l *clusterLoad) summarizeNodes(summary *Load, seconds secondRange) {
 	totalBytes, totalCoverage := 0.0, 0.0
 	for _, node := range l.nodes {
-		coverage := 0.0
-		for second := seconds.first; second < seconds.end; second++ {
-			if !node.seconds[second].isBlocked {
-				coverage += node.seconds[second].coverage
-			}
-		}
+		coverage := node.getUnblockedCoverage(seconds)
 		maintenanceBytes := node.sumUnblocked(metricMaintenanceBytes, seconds)
 		totalBytes, totalCoverage = totalBytes+maintenanceBytes, totalCoverage+coverage
 		// A few seconds of a node that was mostly blocked or down are a burst, not a rate.

@@ -43,6 +43,8 @@ func (i *Input) mergeSettings(other Input) {
 	maps.Copy(i.Parameters, other.Parameters)
 	i.Gates = mergeDistinct(i.Gates, other.Gates)
 	i.MinSuccessShare = max(i.MinSuccessShare, other.MinSuccessShare)
+	i.MinTimelyReadShare = max(i.MinTimelyReadShare, other.MinTimelyReadShare)
+	i.MinTimelyColdReadShare = max(i.MinTimelyColdReadShare, other.MinTimelyColdReadShare)
 	i.MaxResidentBytes = cmp.Or(i.MaxResidentBytes, other.MaxResidentBytes)
 	i.PreloadedKeyCount = max(i.PreloadedKeyCount, other.PreloadedKeyCount)
 	i.Epoch = max(i.Epoch, other.Epoch)
@@ -60,12 +62,27 @@ func (i *Input) mergeObservations(other Input) {
 	i.Faults = appendDistinct(i.Faults, other.Faults, func(a, b Fault) bool {
 		return a.Kind == b.Kind && a.Interval == b.Interval && slices.Equal(a.Nodes, b.Nodes)
 	})
-	i.Bursts = appendDistinct(i.Bursts, other.Bursts, func(a, b Interval) bool { return a == b })
+	i.GeneratorLag, i.Machines = max(i.GeneratorLag, other.GeneratorLag), append(i.Machines, other.Machines...)
+	i.Capacity, i.RefusalCost = cmp.Or(i.Capacity, other.Capacity), cmp.Or(i.RefusalCost, other.RefusalCost)
+	for _, burst := range other.Bursts {
+		i.mergeBurst(burst)
+	}
 	i.Measurements = appendDistinct(i.Measurements, other.Measurements, func(a, b Measurement) bool { return a == b })
 	i.ExtraGates = appendDistinct(i.ExtraGates, other.ExtraGates, func(a, b Gate) bool {
 		return a.ID == b.ID && a.Measured == b.Measured && a.Status == b.Status
 	})
 	i.OperationCount, i.LoadSpan = i.OperationCount+other.OperationCount, getHull(i.LoadSpan, other.LoadSpan)
+}
+
+func (i *Input) mergeBurst(burst Burst) {
+	index := slices.IndexFunc(i.Bursts, func(known Burst) bool {
+		return known.Offset == burst.Offset && known.CapacityFactor == burst.CapacityFactor
+	})
+	if index < 0 {
+		i.Bursts = append(i.Bursts, burst)
+	} else {
+		i.Bursts[index].AttemptCount += burst.AttemptCount
+	}
 }
 
 func mergeDistinct[Element cmp.Ordered](a, b []Element) []Element {

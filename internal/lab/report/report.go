@@ -10,6 +10,7 @@ const (
 	StatusPassed       Status = "passed"
 	StatusFailed       Status = "failed"
 	StatusInconclusive Status = "inconclusive"
+	StatusInvalid      Status = "invalid"
 	StatusNotExercised Status = "not_exercised"
 )
 
@@ -37,7 +38,8 @@ type Report struct {
 	Parameters map[string]string `json:"parameters,omitempty"`
 	IsControl  bool              `json:"is_control"`
 
-	Status Status `json:"status"`
+	Validity Validity `json:"validity"`
+	Status   Status   `json:"status"`
 	// Reasons says why Status is not StatusPassed.
 	Reasons      []string `json:"reasons,omitempty"`
 	Gates        []Gate   `json:"gates"`
@@ -62,6 +64,9 @@ type Traffic struct {
 	PostCutoff ClassSummary `json:"post_cutoff_reads"`
 	PreCutoff  ClassSummary `json:"pre_cutoff_reads"`
 	Absent     ClassSummary `json:"absent_reads"`
+	// ColdReads are the first reads of new apps. WarmReads are all others, from the start of the baseline.
+	WarmReads ClassSummary `json:"warm_reads"`
+	ColdReads ClassSummary `json:"cold_reads"`
 	// AfterExposure holds the pre-cutoff and absent reads from Input.ExposurePassedAt on.
 	AfterExposure ClassSummary `json:"after_exposure_reads"`
 	// Writes leaves out the conflicts that were reported in time.
@@ -126,6 +131,7 @@ type ReadCost struct {
 	PeerReadRequests float64 `json:"peer_read_requests"`
 	PeerRequests     float64 `json:"peer_requests"`
 	Packets          float64 `json:"packets"`
+	PeerBytes        float64 `json:"peer_bytes"`
 	CPUMicroseconds  float64 `json:"cpu_us"`
 }
 

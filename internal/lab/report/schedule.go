@@ -30,7 +30,7 @@ type schedule struct {
 // GetLoadSpan returns the least interval in which every legitimate one of operations was scheduled.
 func GetLoadSpan(operations []history.Operation) (span Interval) {
 	for index := range operations {
-		if operation := &operations[index]; isLegitimate(operation) {
+		if operation := &operations[index]; operation.IsLegitimate() {
 			span = getHull(span, Interval{getScheduledTime(operation), getScheduledTime(operation) + 1})
 		}
 	}
@@ -71,11 +71,6 @@ func getHull(a, b Interval) Interval {
 	default:
 		return Interval{min(a.Start, b.Start), max(a.End, b.End)}
 	}
-}
-
-// isLegitimate reports whether operation counts toward the promises A1 to A7.
-func isLegitimate(operation *history.Operation) bool {
-	return operation.Phase == history.PhaseLoad || operation.Phase == history.PhaseSweep
 }
 
 // getScheduledTime falls back on the call, for a closed-loop client.

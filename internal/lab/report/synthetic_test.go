@@ -120,7 +120,7 @@ func buildSamples(nodeCount int, change changeRates) []Sample {
 // editReads applies edit to the legitimate reads of keys in [firstKey, endKey) that were scheduled in interval.
 func editReads(input *Input, firstKey, endKey history.KeyIndex, interval Interval, edit func(*history.Operation)) {
 	for index := range input.Operations {
-		if read := &input.Operations[index]; !read.IsWrite() && isLegitimate(read) && firstKey <= read.Key && read.Key < endKey && interval.Contains(read.Scheduled) {
+		if read := &input.Operations[index]; !read.IsWrite() && read.IsLegitimate() && firstKey <= read.Key && read.Key < endKey && interval.Contains(read.Scheduled) {
 			edit(read)
 		}
 	}

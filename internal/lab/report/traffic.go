@@ -35,10 +35,10 @@ func collectKeyWrites(input *Input) map[history.KeyIndex]keyWrites {
 
 // trafficCounts holds the operations of a run by class and by second.
 type trafficCounts struct {
-	AllReads, PostCutoff, PreCutoff, Absent, AfterExposure, Writes *latencySeries
+	AllReads, WarmReads, ColdReads, PostCutoff, PreCutoff, Absent, AfterExposure, Writes *latencySeries
 	// FloodReads counts the attacker's reads that were answered, by second.
 	FloodReads []float64
-	// Goodput counts the legitimate reads that met their deadline, by the second of their answer.
+	// Goodput counts the legitimate reads and their retries that met their deadline, by the second of their answer.
 	Goodput []float64
 	// Outcomes counts the operations of every phase, by outcome.
 	Outcomes map[string]int
@@ -51,7 +51,7 @@ type trafficCounts struct {
 }
 
 func (c *trafficCounts) listSeries() []**latencySeries {
-	return []**latencySeries{&c.AllReads, &c.PostCutoff, &c.PreCutoff, &c.Absent, &c.AfterExposure, &c.Writes}
+	return []**latencySeries{&c.AllReads, &c.WarmReads, &c.ColdReads, &c.PostCutoff, &c.PreCutoff, &c.Absent, &c.AfterExposure, &c.Writes}
 }
 
 func countTraffic(input *Input, schedule *schedule) *trafficCounts {
@@ -67,12 +67,11 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 	for index := range input.Operations {
 		operation := &input.Operations[index]
 		outcomeCounts[operation.Outcome]++
-		if isLegitimate(operation) {
-			measured := measureOperation(operation, schedule)
-			counts.addOperation(input, operation, measured, writesByKey[operation.Key])
-			if !operation.IsWrite() && !measured.isMiss && schedule.span.Contains(operation.Return) {
-				counts.Goodput[schedule.getSecond(operation.Return)]++
-			}
+		if isGoodput(operation, schedule) {
+			counts.Goodput[schedule.getSecond(operation.Return)]++
+		}
+		if operation.IsLegitimate() {
+			counts.addOperation(input, operation, measureOperation(operation, schedule), writesByKey[operation.Key])
 		} else if scheduled := getScheduledTime(operation); operation.Phase == history.PhaseFlood &&
 			!operation.IsWrite() && operation.IsSuccessful() && schedule.span.Contains(scheduled) {
 			counts.FloodReads[schedule.getSecond(scheduled)]++
@@ -83,6 +82,11 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 	}
 	counts.FrequentKeyMissCount = counts.countFrequentKeyMisses(input, schedule)
 	return counts
+}
+
+func isGoodput(operation *history.Operation, schedule *schedule) bool {
+	return (operation.IsLegitimate() || operation.Phase == history.PhaseRetry) && !operation.IsWrite() &&
+		schedule.span.Contains(operation.Return) && !measureOperation(operation, schedule).isMiss
 }
 
 func (c *trafficCounts) addOperation(input *Input, operation *history.Operation, measured measuredOperation, writes keyWrites) {
@@ -101,6 +105,11 @@ func (c *trafficCounts) addOperation(input *Input, operation *history.Operation,
 	}
 	c.AllReads.add(measured)
 	scheduled := getScheduledTime(operation)
+	if operation.Phase == history.PhaseColdLoad {
+		c.ColdReads.add(measured)
+	} else if scheduled >= input.Baseline.Start {
+		c.WarmReads.add(measured)
+	}
 	switch {
 	case writes.hasPostCutoffAck && writes.postCutoffAck < scheduled:
 		c.PostCutoff.add(measured)
@@ -125,7 +134,7 @@ func (c *trafficCounts) countFrequentKeyMisses(input *Input, schedule *schedule)
 	readCounts := make(map[history.KeyIndex]int, len(c.oldKeyMisses))
 	missCount := 0
 	for index := range input.Operations {
-		if read := &input.Operations[index]; isLegitimate(read) && !read.IsWrite() && c.oldKeyMisses[read.Key] > 0 {
+		if read := &input.Operations[index]; read.IsLegitimate() && !read.IsWrite() && c.oldKeyMisses[read.Key] > 0 {
 			if readCounts[read.Key]++; readCounts[read.Key] == schedule.secondCount {
 				missCount += c.oldKeyMisses[read.Key]
 			}
@@ -138,6 +147,6 @@ func (c *trafficCounts) summarize() Traffic {
 	return Traffic{
 		AllReads: c.AllReads.summarize(), PostCutoff: c.PostCutoff.summarize(), PreCutoff: c.PreCutoff.summarize(),
 		Absent: c.Absent.summarize(), AfterExposure: c.AfterExposure.summarize(), Writes: c.Writes.summarize(),
-		Outcomes: c.Outcomes,
+		WarmReads: c.WarmReads.summarize(), ColdReads: c.ColdReads.summarize(), Outcomes: c.Outcomes,
 	}
 }

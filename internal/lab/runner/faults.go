@@ -21,11 +21,12 @@ import (
 )
 
 var processFaultKinds = map[scenario.FaultKind]report.FaultKind{
-	scenario.FaultKill:    report.FaultCrash,
-	scenario.FaultKillAll: report.FaultCrash,
-	scenario.FaultPause:   report.FaultPause,
-	scenario.FaultWipe:    report.FaultWipe,
-	scenario.FaultOldDisk: report.FaultOldDisk,
+	scenario.FaultKill:        report.FaultCrash,
+	scenario.FaultKillAll:     report.FaultCrash,
+	scenario.FaultKillMachine: report.FaultCrash,
+	scenario.FaultPause:       report.FaultPause,
+	scenario.FaultWipe:        report.FaultWipe,
+	scenario.FaultOldDisk:     report.FaultOldDisk,
 }
 
 // runAttackPhase executes this machine's part of events, and returns when the phase has ended.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/faultplan"
 	"github.com/jorvik-press/shiftkv/internal/lab/firewall"
+	"github.com/jorvik-press/shiftkv/internal/lab/flood"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
@@ -19,6 +20,19 @@ var attackFaultKinds = map[scenario.AttackMode]report.FaultKind{
 	scenario.ModeBlockPeers:   report.FaultBlockPeers,
 	scenario.ModeFlood:        report.FaultFlood,
 	scenario.ModeFloodInbound: report.FaultFlood,
+}
+
+func (r *runner) createFloodSender(shardCount int) {
+	r.floodSender = flood.NewSender(flood.Config{
+		Scenario: r.Scenario, ShardCount: shardCount, TLSConfig: r.clientTLS, SourceAddresses: r.Topology.GetAttackerAddresses(),
+		Index: r.Topology.FloodIndex, Count: r.Topology.FloodMachineCount, Recorder: r.recorder,
+	})
+}
+
+func (r *runner) recordFloodCounts() {
+	r.record.AddCount("flood requests answered", int(r.floodSender.AnsweredCount.Load()))
+	r.record.AddCount("flood requests refused", int(r.floodSender.RefusedCount.Load()))
+	r.record.AddCount("flood requests without a response", int(r.floodSender.FailedCount.Load()))
 }
 
 // runNetworkEvents applies attacks and lost replies. At each start or end of an event it installs the whole
@@ -66,9 +80,9 @@ func (r *runner) startNetworkEvent(ctx context.Context, event faultplan.Event, f
 		recordEnd = r.recordFault(attackFaultKinds[event.Mode], nodes)
 	}
 	floodContext, stopFlood := context.WithCancel(ctx)
-	if r.generator != nil && event.Mode.IsFlood() {
+	if r.floodSender != nil && event.Mode.IsFlood() {
 		for _, id := range event.Nodes {
-			floods.Go(func() { r.generator.FloodNode(floodContext, id, event.FloodReadsPerNode) })
+			floods.Go(func() { r.floodSender.FloodNode(floodContext, r.Topology.Nodes[id], event.Flood) })
 		}
 	}
 	return func() {

@@ -15,7 +15,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/lab/workload"
 )
 
 const (
@@ -33,6 +32,9 @@ func (r *runner) getScheduleEnd() time.Time {
 		r.Scenario.Duration + schedule.Recovery + schedule.FinalRead
 	if r.Scenario.Cluster.IsLayoutFrozen {
 		length += freezeDuration
+	}
+	if r.Scenario.Workload.CapacityShare > 0 {
+		length += schedule.Calibration
 	}
 	return r.StartTime.Add(length)
 }
@@ -91,6 +93,11 @@ func (r *runner) runPhases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.Scenario.Workload.CapacityShare > 0 {
+		if err := r.runPhase(ctx, "calibration", schedule.Calibration, r.calibrateLoad); err != nil {
+			return err
+		}
+	}
 	if err := r.runLoadPhases(ctx, snapshot); err != nil {
 		return err
 	}
@@ -118,15 +125,11 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	defer load.Wait()
 	ctx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	s, events := r.Scenario, faultplan.Build(r.Scenario, snapshot)
+	s, events := r.Scenario, faultplan.Build(r.Scenario, snapshot, r.Topology.GetNodesOfOneMachine())
 	r.startExposureMonitor(ctx, snapshot.Cutoff)
-	var heapReserve *workload.HeapReserve
-	if r.generator != nil && len(s.Workload.Bursts) > 0 {
-		var err error
-		if heapReserve, err = r.generator.ReserveHeap(); err != nil {
-			return err
-		}
-		defer heapReserve.Release()
+	if r.Topology.FloodIndex >= 0 {
+		r.createFloodSender(snapshot.GetShardCount())
+		defer r.recordFloodCounts()
 	}
 	if r.generator != nil {
 		load.Go(func() { r.generator.RunLoad(ctx) })
@@ -143,6 +146,9 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 	if err != nil {
 		return err
 	}
+	if s.Network.PeerLossPercent > 0 {
+		r.reportProblem(r.firewall.StartPeerLoss(s.Network.PeerLossPercent))
+	}
 	attackStart := r.phaseEnd.Add(s.Schedule.Baseline)
 	attackEnd := attackStart.Add(s.Duration)
 	recoveryEnd := attackEnd.Add(s.Schedule.Recovery)
@@ -151,17 +157,15 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		record.Input.Baseline = newInterval(r.phaseEnd, attackStart)
 		record.Input.Attack = newInterval(attackStart, attackEnd)
 		record.Input.Recovery = newInterval(attackEnd, recoveryEnd)
-		record.Input.Bursts = make([]report.Interval, len(s.Workload.Bursts))
-		for index, burst := range s.Workload.Bursts {
-			record.Input.Bursts[index] = newInterval(attackStart.Add(burst.Start), attackStart.Add(burst.GetEnd(s.Duration)))
-		}
 	})
 	r.phaseEnd = recoveryEnd
 	if r.generator != nil {
 		r.generator.SetAttackStart(attackStart)
 		load.Go(func() { r.runSweep(ctx, attackStart) })
 		for _, burst := range s.Workload.Bursts {
-			load.Go(func() { heapReserve.RefillBefore(ctx, attackStart.Add(burst.Start)) })
+			if s.Workload.CapacityShare > 0 {
+				load.Go(func() { r.recordBurst(ctx, burst, attackStart) })
+			}
 		}
 	}
 	if timing.SleepUntil(ctx, attackStart) {
@@ -193,9 +197,9 @@ func (r *runner) readFinalState(ctx context.Context) error {
 	if r.generator == nil {
 		return nil
 	}
-	counters := r.generator.GetClientCounters()
-	r.record.AddCount("client hedges", int(counters.Hedges))
-	r.record.AddCount("client retries", int(counters.Retries))
+	for name, count := range r.generator.GetCounts() {
+		r.record.AddCount(name, count)
+	}
 	// An unresolvable write must leave time for the reads.
 	resolveContext, cancel := context.WithTimeout(ctx, time.Until(r.phaseEnd)/2)
 	defer cancel()

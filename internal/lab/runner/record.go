@@ -89,12 +89,19 @@ func (r *runner) lockDirectory(path string) error {
 
 func (r *runner) newRecord(runID string) recording.Record {
 	s, machineCount := r.Scenario, max(len(r.Topology.Machines), 1)
+	readRate := fmt.Sprintf("%.0f", s.Workload.ReadsPerNode*float64(s.NodeCount))
+	if s.Workload.CapacityShare > 0 {
+		readRate = fmt.Sprintf("%v of the capacity", s.Workload.CapacityShare)
+	}
 	return recording.Record{
 		RunID: runID, MachineIndex: r.Topology.MachineIndex, MachineCount: machineCount,
 		Input: report.Input{
 			Scenario: s.Name, Seed: s.Seed, NodeCount: s.NodeCount, IsControl: s.Cluster.IsLayoutFrozen, Epoch: s.Cluster.Epoch,
 			Gates: s.Gates.Promises, MinSuccessShare: s.Gates.MinSuccessShare, MaxResidentBytes: s.Gates.MaxResidentMiB << 20,
+			MinTimelyReadShare: s.Gates.MinTimelyReadShare, MinTimelyColdReadShare: s.Gates.MinTimelyColdReadShare,
 			Parameters: map[string]string{
+				"peer_loss_percent": strconv.Itoa(s.Network.PeerLossPercent),
+				"client_round_trip": s.Network.ClientRoundTrip.String(),
 				"machines":          strconv.Itoa(machineCount),
 				"duration":          s.Duration.String(),
 				"epoch":             s.Cluster.Epoch.String(),
@@ -103,7 +110,7 @@ func (r *runner) newRecord(runID string) recording.Record {
 				"keys":              strconv.Itoa(s.Keys.Count),
 				"mean_value_size":   strconv.Itoa(s.Keys.MeanValueSize),
 				"zipf_exponent":     fmt.Sprint(s.Workload.ZipfExponent),
-				"reads_per_second":  fmt.Sprintf("%.0f", s.Workload.ReadsPerNode*float64(s.NodeCount)),
+				"reads_per_second":  readRate,
 				"writes_per_second": fmt.Sprintf("%.0f", s.Workload.WritesPerNode*float64(s.NodeCount)),
 			},
 		},

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/firewall"
+	"github.com/jorvik-press/shiftkv/internal/lab/flood"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/provision"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
@@ -44,7 +45,7 @@ type runner struct {
 	logger  *log.Logger
 	cluster provision.Cluster
 	record  *recording.Writer
-	// clientTLS trusts the certificates of the public listeners.
+	// clientTLS trusts the certificates of the public listeners. It is nil if they serve plain HTTP.
 	clientTLS *tls.Config
 	// restartCount is not zero if this process rejoins a run after a power loss.
 	restartCount int
@@ -54,6 +55,9 @@ type runner struct {
 	admin        *adminPool
 	// generator is nil on a machine that sends no load.
 	generator *workload.Generator
+	// floodSender is nil on a machine that sends no flood, and recorder on one that sends nothing.
+	floodSender *flood.Sender
+	recorder    *history.Recorder
 	// phaseEnd is the end of the latest phase.
 	phaseEnd time.Time
 	// background has the goroutines that end with the context of the phases.
@@ -119,7 +123,13 @@ func (r *runner) reportProblem(problem error) {
 	}
 }
 
-func (r *runner) saveRecord() error { return r.record.Save(timing.GetHistoryTime()) }
+func (r *runner) saveRecord() error {
+	if r.generator != nil {
+		lag := r.generator.GetLag()
+		r.record.AccessRecord(func(record *recording.Record) { record.Input.GeneratorLag = lag })
+	}
+	return r.record.Save(timing.GetHistoryTime())
+}
 
 func (r *runner) createCluster(context.Context) error {
 	r.addCleanup(func() error {
@@ -142,6 +152,9 @@ func (r *runner) createCluster(context.Context) error {
 }
 
 func (r *runner) configureClientTLS(context.Context) (err error) {
+	if !r.Scenario.Cluster.UsesTLS {
+		return nil
+	}
 	if r.clientTLS, err = r.cluster.GetClientTLSConfig(); err == nil {
 		r.clientTLS.SessionTicketsDisabled = !r.Scenario.Workload.ResumesTLSSessions
 	}
@@ -149,7 +162,7 @@ func (r *runner) configureClientTLS(context.Context) (err error) {
 }
 
 func (r *runner) openFirewall(context.Context) (err error) {
-	if len(r.Scenario.Attacks) == 0 && r.Scenario.Probing == nil {
+	if len(r.Scenario.Attacks) == 0 && r.Scenario.Probing == nil && r.Scenario.Network.PeerLossPercent == 0 {
 		return nil
 	}
 	if r.firewall, err = firewall.Open(); err == nil {
@@ -159,7 +172,7 @@ func (r *runner) openFirewall(context.Context) (err error) {
 }
 
 func (r *runner) createGenerator(context.Context) error {
-	if r.Topology.LoadIndex < 0 {
+	if r.Topology.LoadIndex < 0 && r.Topology.FloodIndex < 0 {
 		return nil
 	}
 	earlierOperations, err := history.ReadFiles(r.Output.ListHistoryPaths()...)
@@ -172,11 +185,14 @@ func (r *runner) createGenerator(context.Context) error {
 			writtenKeys = append(writtenKeys, operation.Key)
 		}
 	}
-	recorder, err := history.CreateRecorder(r.Output.GetHistoryPath(r.restartCount))
+	r.recorder, err = history.CreateRecorder(r.Output.GetHistoryPath(r.restartCount))
 	if err != nil {
 		return err
 	}
-	r.addCleanup(recorder.Close)
+	r.addCleanup(r.recorder.Close)
+	if r.Topology.LoadIndex < 0 {
+		return nil
+	}
 	var localEndpoints []string
 	for _, node := range r.localNodes {
 		localEndpoints = append(localEndpoints, node.GetPublicURL())
@@ -185,7 +201,7 @@ func (r *runner) createGenerator(context.Context) error {
 		Scenario: r.Scenario, Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), TLSConfig: r.clientTLS,
 		ClientAddresses: r.Topology.GetClientAddresses(), AttackerAddresses: r.Topology.GetAttackerAddresses(),
 		Index: r.Topology.LoadIndex, Count: r.Topology.LoadMachineCount, RestartCount: r.restartCount,
-		Recorder: recorder, WrittenKeys: writtenKeys, LocalEndpoints: localEndpoints,
+		Recorder: r.recorder, WrittenKeys: writtenKeys, LocalEndpoints: localEndpoints,
 	})
 	if err == nil {
 		r.addCleanup(func() error { r.generator.Close(); return nil })

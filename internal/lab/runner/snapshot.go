@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/lab/attacker"
 	"github.com/jorvik-press/shiftkv/internal/lab/faultplan"
@@ -30,40 +29,23 @@ const (
 // obtainSnapshot writes the snapshot to the output directory. Machine 0 takes it, and the others read that
 // machine's copy through the store.
 func (r *runner) obtainSnapshot(ctx context.Context) error {
+	if r.Topology.MachineIndex != 0 {
+		encoded, err := r.fetchSharedValue(ctx, snapshotKey)
+		if err != nil {
+			return err
+		}
+		return recording.WriteFileAtomically(r.Output.GetSnapshotPath(), encoded)
+	}
 	encoded, err := os.ReadFile(r.Output.GetSnapshotPath())
-	if errors.Is(err, os.ErrNotExist) && r.Topology.MachineIndex == 0 {
+	if errors.Is(err, os.ErrNotExist) {
 		if encoded, err = r.takeSnapshot(ctx); err == nil {
 			err = recording.WriteFileAtomically(r.Output.GetSnapshotPath(), encoded)
 		}
 	}
-	if !r.Topology.IsMultiMachine() || (err != nil && r.Topology.MachineIndex == 0) {
-		return err
-	}
-	store, err := r.createStoreClient()
 	if err != nil {
 		return err
 	}
-	defer store.Close()
-	return timing.RetryUntilSuccess(ctx, 2*pollInterval, func() error {
-		attemptContext, cancel := context.WithTimeout(ctx, adminRequestTimeout)
-		defer cancel()
-		if r.Topology.MachineIndex == 0 {
-			_, err := store.Put(attemptContext, snapshotKey, encoded)
-			return err
-		}
-		item, err := store.Get(attemptContext, snapshotKey)
-		if err != nil {
-			return fmt.Errorf("read the snapshot of machine 0: %w", err)
-		}
-		return recording.WriteFileAtomically(r.Output.GetSnapshotPath(), item.Value)
-	})
-}
-
-// createStoreClient returns a client for the harness's own keys, which are not in the history.
-func (r *runner) createStoreClient() (*client.Client, error) {
-	return client.New(client.Config{
-		Endpoints: r.Topology.GetPublicURLs(), Token: r.cluster.GetToken(), AllowPlaintextTokens: true, TLSConfig: r.clientTLS,
-	})
+	return r.shareValue(ctx, snapshotKey, encoded)
 }
 
 // loadSnapshot reads the snapshot from the output directory. A machine that missed the snapshot phase
@@ -143,7 +125,7 @@ func (r *runner) recordTargets(snapshot attacker.Snapshot, encoded []byte) error
 	r.record.AccessRecord(func(record *recording.Record) {
 		input := &record.Input
 		var previousNodes []wire.NodeID
-		for _, event := range faultplan.Build(r.Scenario, shared) {
+		for _, event := range faultplan.Build(r.Scenario, shared, r.Topology.GetNodesOfOneMachine()) {
 			if event.Mode != "" && !slices.Equal(event.Nodes, previousNodes) {
 				shards, keys := snapshot.FindDamage(event.Nodes)
 				input.TargetedShards, input.TargetedKeys = append(input.TargetedShards, shards...), append(input.TargetedKeys, keys...)

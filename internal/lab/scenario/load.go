@@ -19,6 +19,11 @@ type Overrides struct {
 	NodeCount int
 	Seed      *uint64
 	Duration  time.Duration
+	// RateFactor multiplies the rates of reads and writes.
+	RateFactor float64
+	// FloodReadsPerNode replaces the rate of every flood, also an unlimited one.
+	FloodReadsPerNode float64
+	PeerLossPercent   *int
 }
 
 // Load reads the scenario at path. Its errors name the line of each mistake.
@@ -49,13 +54,23 @@ func Parse(content []byte, overrides Overrides) (Scenario, error) {
 	if err := yaml.Unmarshal(content, &document); err != nil {
 		return Scenario{}, err
 	}
-	scenario.NodeCount = cmp.Or(overrides.NodeCount, scenario.NodeCount)
-	scenario.Duration = cmp.Or(overrides.Duration, scenario.Duration)
-	if overrides.Seed != nil {
-		scenario.Seed = *overrides.Seed
-	}
+	scenario.applyOverrides(overrides)
 	scenario.applyDependentDefaults()
 	return scenario, validate(&scenario, document.Content[0])
+}
+
+func (s *Scenario) applyOverrides(overrides Overrides) {
+	s.NodeCount = cmp.Or(overrides.NodeCount, s.NodeCount)
+	s.Duration = cmp.Or(overrides.Duration, s.Duration)
+	s.Seed = *cmp.Or(overrides.Seed, &s.Seed)
+	s.Network.PeerLossPercent = *cmp.Or(overrides.PeerLossPercent, &s.Network.PeerLossPercent)
+	s.Workload.ReadsPerNode *= cmp.Or(overrides.RateFactor, 1)
+	s.Workload.WritesPerNode *= cmp.Or(overrides.RateFactor, 1)
+	for index := range s.Attacks {
+		if attack := &s.Attacks[index]; attack.Mode.IsFlood() && overrides.FloodReadsPerNode != 0 {
+			attack.ReadsPerNode, attack.IsUnlimited = overrides.FloodReadsPerNode, false
+		}
+	}
 }
 
 func getDefaults() Scenario {
@@ -63,13 +78,13 @@ func getDefaults() Scenario {
 		Seed:    1,
 		Cluster: Cluster{Epoch: time.Minute, RelocationPeriod: 24 * time.Hour, GOMAXPROCS: 1},
 		Schedule: Schedule{
-			Startup: 3 * time.Minute, Preload: 10 * time.Minute, Snapshot: time.Minute,
+			Startup: 3 * time.Minute, Preload: 10 * time.Minute, Snapshot: time.Minute, Calibration: 2 * time.Minute,
 			Baseline: 10 * time.Second, Recovery: 20 * time.Second, FinalRead: 2 * time.Minute,
 		},
 		Keys: Keys{MeanValueSize: 1024, SnapshotCount: 100_000, SweepCount: 1_000_000},
 		Workload: Workload{
 			ZipfExponent: 0.99, AbsentReadShare: 0.02, DeleteShare: 0.05, ConditionalShare: 0.1,
-			WriteTimeout: 10 * time.Second, ResumesTLSSessions: true,
+			ColdClientShare: 0.05, WriteTimeout: 10 * time.Second, ResumesTLSSessions: true,
 		},
 	}
 }
@@ -81,7 +96,11 @@ func (s *Scenario) applyDependentDefaults() {
 		attack.Mode = cmp.Or(attack.Mode, ModeBlock)
 		attack.Target = cmp.Or(attack.Target, TargetHottest)
 		if attack.Mode.IsFlood() {
-			attack.FloodReadsPerNode = cmp.Or(attack.FloodReadsPerNode, 25*s.Workload.ReadsPerNode)
+			attack.Requests = cmp.Or(attack.Requests, RequestsPopular)
+			attack.ConnectionCount = cmp.Or(attack.ConnectionCount, 128)
+			if !attack.IsUnlimited {
+				attack.ReadsPerNode = cmp.Or(attack.ReadsPerNode, 25*s.Workload.ReadsPerNode)
+			}
 		}
 	}
 }

@@ -17,13 +17,16 @@ func TestParseNamesTheLineOfEachMistake(t *testing.T) {
 		minimalScenario + "  cuont: 5\n": "line 5",
 		minimalScenario + "seed: many\n": "line 5",
 		minimalScenario + "attacks: [\n": "yaml",
-		minimalScenario + "cluster:\n  epoch: 60\n":                                 "line 6",
-		minimalScenario + "workload:\n  delete_share: .nan\n":                       "line 6: workload.delete_share is NaN",
-		minimalScenario + "attacks:\n  - share: 0.1\n  - share: 0.1\n    mode: x\n": `line 8: attacks.1.mode is "x"`,
-		minimalScenario + "attacks:\n  - share: 0.01\n":                             "line 6: attacks.0.share is 0.01",
-		minimalScenario + "probing:\n  share: 1\n":                                  "line 6: probing.share is 1",
-		minimalScenario + "faults:\n\n  - kind: pause\n":                            "line 7: faults.0.downtime is 0s",
-		minimalScenario + "gates:\n  promises:\n    - A1\n    - A8\n":               "line 8: gates.promises.1 is A8",
+		minimalScenario + "cluster:\n  epoch: 60\n":                                               "line 6",
+		minimalScenario + "workload:\n  delete_share: .nan\n":                                     "line 6: workload.delete_share is NaN",
+		minimalScenario + "attacks:\n  - share: 0.1\n  - share: 0.1\n    mode: x\n":               `line 8: attacks.1.mode is "x"`,
+		minimalScenario + "attacks:\n  - share: 0.01\n":                                           "line 6: attacks.0.share is 0.01",
+		minimalScenario + "probing:\n  share: 1\n":                                                "line 6: probing.share is 1",
+		minimalScenario + "faults:\n\n  - kind: pause\n":                                          "line 7: faults.0.downtime is 0s",
+		minimalScenario + "gates:\n  promises:\n    - A1\n    - A11\n":                            "line 8: gates.promises.1 is A11",
+		minimalScenario + "attacks:\n  - {share: 0.1, lossless_share: 1}\n":                       "line 6: attacks.0.mode is block",
+		minimalScenario + "attacks:\n  - {share: 0.1, mode: flood, flood_requests: large}\n":      "without keys.large_count",
+		minimalScenario + "attacks:\n  - {share: 0.1, mode: flood, flood_requests: handshakes}\n": "without cluster.tls",
 	} {
 		if _, err := Parse([]byte(content), Overrides{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%q) returned %v, expected an error with %q", content, err, expected)

@@ -15,6 +15,7 @@ type Scenario struct {
 	// Duration is the length of the attack phase.
 	Duration time.Duration `yaml:"duration"`
 	Cluster  Cluster       `yaml:"cluster"`
+	Network  Network       `yaml:"network"`
 	Schedule Schedule      `yaml:"schedule"`
 	Keys     Keys          `yaml:"keys"`
 	Workload Workload      `yaml:"workload"`
@@ -39,14 +40,26 @@ type Cluster struct {
 	ProfiledNodeCount int `yaml:"profiled_nodes"`
 	// UsesTLS serves the public listeners over TLS.
 	UsesTLS bool `yaml:"tls"`
+	// CoreCount, unless zero, is the number of cores that the nodes of one machine share. The generator gets the others.
+	CoreCount int `yaml:"cores"`
 }
 
-// Schedule gives the length of the phases. On one machine Startup, Preload, Snapshot and Rotation are
+// Network describes conditions that are no attack.
+type Network struct {
+	// PeerLossPercent of all packets between nodes is dropped, from the start of the baseline.
+	PeerLossPercent int `yaml:"peer_loss_percent"`
+	// ClientRoundTrip is added between the clients and the nodes.
+	ClientRoundTrip time.Duration `yaml:"client_round_trip"`
+}
+
+// Schedule gives the length of the phases. On one machine Startup, Preload, Snapshot, Calibration and Rotation are
 // timeouts. On several machines they are exact lengths, so that no machine has to tell another to proceed.
 type Schedule struct {
 	Startup  time.Duration `yaml:"startup"`
 	Preload  time.Duration `yaml:"preload"`
 	Snapshot time.Duration `yaml:"snapshot"`
+	// Calibration is the time for measuring the capacity. The phase exists only with Workload.CapacityShare.
+	Calibration time.Duration `yaml:"calibration"`
 	// Rotation is the time from the start of the load until every shard is on a post-cutoff group.
 	Rotation time.Duration `yaml:"rotation"`
 	Baseline time.Duration `yaml:"baseline"`
@@ -65,7 +78,12 @@ type Keys struct {
 	SnapshotCount int `yaml:"snapshot_count"`
 	// SweepCount is the greatest number of keys that the sweep reads.
 	SweepCount int `yaml:"sweep_count"`
+	// LargeCount is the number of least-read keys whose values have the maximum size.
+	LargeCount int `yaml:"large_count"`
 }
+
+// IsLarge reports whether the values of the key with the given index have the maximum size.
+func (k Keys) IsLarge(index int) bool { return k.Count-k.LargeCount <= index && index < k.Count }
 
 // Window is a part of the attack phase. A zero Duration extends to the end of the phase.
 type Window struct {
@@ -90,6 +108,11 @@ func (w Window) Contains(offset, phaseDuration time.Duration) bool {
 type Workload struct {
 	ReadsPerNode  float64 `yaml:"reads_per_node"`
 	WritesPerNode float64 `yaml:"writes_per_node"`
+	// CapacityShare, unless zero, sets the read rate to this share of the measured capacity. The search for the
+	// capacity starts at ReadsPerNode.
+	CapacityShare float64 `yaml:"capacity_share"`
+	// HottestKeyWrites is a further rate of writes to the most-read key, for the whole cluster.
+	HottestKeyWrites float64 `yaml:"hottest_key_writes"`
 	// ZipfExponent is zero for a uniform distribution.
 	ZipfExponent float64 `yaml:"zipf_exponent"`
 	// RankingShiftPeriod, unless zero, is how often other keys become the most popular ones.
@@ -97,8 +120,8 @@ type Workload struct {
 	AbsentReadShare    float64       `yaml:"absent_read_share"`
 	DeleteShare        float64       `yaml:"delete_share"`
 	ConditionalShare   float64       `yaml:"conditional_share"`
-	// ColdClientShare of the reads use a new client with no connection and no knowledge of failures.
-	// NewConnectionShare of the reads use a long-lived client that opens a connection for each attempt.
+	// ColdClientShare of the reads use a new app with no connection and no knowledge of failures.
+	// NewConnectionShare of the other reads use a long-lived app that opens a connection for each attempt.
 	ColdClientShare    float64 `yaml:"cold_client_share"`
 	NewConnectionShare float64 `yaml:"new_connection_share"`
 	// ResumesTLSSessions is false if every connection makes a full handshake.
@@ -154,7 +177,7 @@ const (
 	ModeFloodInbound AttackMode = "flood_inbound"
 )
 
-// IsFlood reports whether the mode drops packets at random and sends reads.
+// IsFlood reports whether the mode sends requests to the attacked nodes.
 func (m AttackMode) IsFlood() bool { return m == ModeFlood || m == ModeFloodInbound }
 
 // AttackTarget says how the attacker chooses nodes.
@@ -184,8 +207,38 @@ type Attack struct {
 	OffTime time.Duration `yaml:"off_time"`
 	// IsMoving makes each pulse attack other nodes than the pulses before it.
 	IsMoving bool `yaml:"moving"`
-	// FloodReadsPerNode is the attacker's read rate at each flooded node.
-	FloodReadsPerNode float64 `yaml:"flood_reads_per_node"`
+	Flood    `yaml:",inline"`
+}
+
+// FloodRequests says what a flood sends.
+type FloodRequests string
+
+// The kinds of flood requests.
+const (
+	// RequestsPopular follows the key distribution of the legitimate reads.
+	RequestsPopular    FloodRequests = "popular"
+	RequestsDistinct   FloodRequests = "distinct"
+	RequestsAbsent     FloodRequests = "absent"
+	RequestsOneShard   FloodRequests = "one_shard"
+	RequestsLarge      FloodRequests = "large"
+	RequestsHandshakes FloodRequests = "handshakes"
+)
+
+// Flood describes what the attacker sends to each flooded node. It is zero unless the attack's mode is a flood.
+type Flood struct {
+	Requests     FloodRequests `yaml:"flood_requests"`
+	ReadsPerNode float64       `yaml:"flood_reads_per_node"`
+	// IsUnlimited replaces ReadsPerNode with all that the node accepts.
+	IsUnlimited bool `yaml:"flood_unlimited"`
+	// Each of the ConnectionCount connections has one request in progress at most.
+	ConnectionCount int `yaml:"flood_connections"`
+	// LosslessShare of the flooded nodes lose no packets.
+	LosslessShare float64 `yaml:"lossless_share"`
+}
+
+// IsLossless reports whether the flooded node with the given index loses no packets. Such nodes are evenly spaced.
+func (f Flood) IsLossless(index int) bool {
+	return scaleShare(f.LosslessShare, index+1) > scaleShare(f.LosslessShare, index)
 }
 
 // GetNodeCount returns the number of attacked nodes in a cluster of clusterSize nodes.
@@ -218,6 +271,7 @@ const (
 	FaultWipe             FaultKind = "wipe"
 	FaultOldDisk          FaultKind = "old_disk"
 	FaultKillAll          FaultKind = "kill_all"
+	FaultKillMachine      FaultKind = "kill_machine"
 	FaultLoseWriteReplies FaultKind = "lose_write_replies"
 )
 
@@ -242,6 +296,9 @@ type Gates struct {
 	Promises        []string `yaml:"promises"`
 	MinSuccessShare float64  `yaml:"min_success_share"`
 	MaxResidentMiB  uint64   `yaml:"max_resident_mib"`
+	// These are the least shares of all reads, and of the cold reads, that must meet their deadline.
+	MinTimelyReadShare     float64 `yaml:"min_timely_read_share"`
+	MinTimelyColdReadShare float64 `yaml:"min_timely_cold_read_share"`
 }
 
 // scaleShare rounds share * total down. The tolerance makes 0.29 * 100 equal 29.

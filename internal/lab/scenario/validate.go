@@ -24,7 +24,7 @@ const (
 	minRepeatPeriod = 50 * time.Millisecond
 )
 
-var promisePattern = regexp.MustCompile(`^(S[1-5]|A[1-7])$`)
+var promisePattern = regexp.MustCompile(`^(S[1-5]|A[1-9]|A10)$`)
 
 // validator collects the mistakes in the YAML mapping at path, such as "attacks.0.".
 type validator struct {
@@ -38,11 +38,14 @@ func validate(s *Scenario, root *yaml.Node) error {
 	requireRange(v, "nodes", s.NodeCount, 1, maxNodeCount)
 	v.requireDuration("duration", s.Duration, time.Second)
 	v.enter("cluster").validateCluster(s.Cluster)
+	requireRange(v, "network.peer_loss_percent", s.Network.PeerLossPercent, 0, 99)
+	v.requireDuration("network.client_round_trip", s.Network.ClientRoundTrip, 0)
 	v.enter("schedule").validateSchedule(s.Schedule)
 	v.enter("keys").validateKeys(s.Keys)
 	v.enter("workload").validateWorkload(s.Workload)
 	for index, attack := range s.Attacks {
 		v.enterItem("attacks", index).validateAttack(attack, s.NodeCount)
+		v.enterItem("attacks", index).validateFlood(attack, s)
 	}
 	for index, fault := range s.Faults {
 		v.enterItem("faults", index).validateFault(fault)
@@ -54,9 +57,11 @@ func validate(s *Scenario, root *yaml.Node) error {
 	v.require(!s.HasStolenSecrets || s.NodeCount >= 3, "stolen_secrets", true,
 		"false with fewer than 3 nodes, because the positive control kills one")
 	for index, promise := range s.Gates.Promises {
-		v.require(promisePattern.MatchString(promise), "gates.promises."+strconv.Itoa(index), promise, "S1 to S5 or A1 to A7")
+		v.require(promisePattern.MatchString(promise), "gates.promises."+strconv.Itoa(index), promise, "S1 to S5 or A1 to A10")
 	}
 	v.requireShare("gates.min_success_share", s.Gates.MinSuccessShare)
+	v.requireShare("gates.min_timely_read_share", s.Gates.MinTimelyReadShare)
+	v.requireShare("gates.min_timely_cold_read_share", s.Gates.MinTimelyColdReadShare)
 	v.require(!s.Cluster.IsLayoutFrozen || len(s.Faults) == 0, "cluster.frozen_layout", true,
 		"false in a scenario with faults, because a restarted node would not be frozen")
 	v.require(!s.Cluster.IsLayoutFrozen || !s.Schedule.WaitForExposure, "schedule.wait_for_exposure", true,
@@ -69,6 +74,7 @@ func (v validator) validateCluster(cluster Cluster) {
 	v.requireDuration("relocation_period", cluster.RelocationPeriod, time.Second)
 	requireRange(v, "shards", cluster.ShardCount, 0, 16384)
 	requireRange(v, "gomaxprocs", cluster.GOMAXPROCS, 1, 1024)
+	requireRange(v, "cores", cluster.CoreCount, 0, 1024)
 	requireRange(v, "profiled_nodes", cluster.ProfiledNodeCount, 0, maxNodeCount)
 }
 
@@ -76,6 +82,7 @@ func (v validator) validateSchedule(schedule Schedule) {
 	v.requireDuration("startup", schedule.Startup, time.Second)
 	v.requireDuration("preload", schedule.Preload, time.Second)
 	v.requireDuration("snapshot", schedule.Snapshot, time.Second)
+	v.requireDuration("calibration", schedule.Calibration, time.Second)
 	v.requireDuration("rotation", schedule.Rotation, time.Second)
 	v.requireDuration("baseline", schedule.Baseline, 0)
 	v.requireDuration("recovery", schedule.Recovery, 0)
@@ -86,19 +93,22 @@ func (v validator) validateKeys(keys Keys) {
 	requireRange(v, "count", keys.Count, 1, maxKeyCount)
 	requireRange(v, "mean_value_size", keys.MeanValueSize, history.MinValueSize, wire.MaxValueSize)
 	requireRange(v, "snapshot_count", keys.SnapshotCount, 0, maxKeyCount)
+	requireRange(v, "large_count", keys.LargeCount, 0, max(0, keys.Count-1))
 	requireRange(v, "sweep_count", keys.SweepCount, 0, maxKeyCount)
 }
 
 func (v validator) validateWorkload(workload Workload) {
 	v.requireRate("reads_per_node", workload.ReadsPerNode)
 	v.requireRate("writes_per_node", workload.WritesPerNode)
+	v.requireShare("capacity_share", workload.CapacityShare)
+	v.requireRate("hottest_key_writes", workload.HottestKeyWrites)
 	requireRange(v, "zipf_exponent", workload.ZipfExponent, 0, 10)
 	v.requireDuration("ranking_shift_period", workload.RankingShiftPeriod, 0)
 	v.requireShare("absent_read_share", workload.AbsentReadShare)
 	v.requireShare("delete_share", workload.DeleteShare)
 	v.requireShare("conditional_share", workload.ConditionalShare)
 	v.requireShare("cold_client_share", workload.ColdClientShare)
-	requireRange(v, "new_connection_share", workload.NewConnectionShare, 0, max(0, 1-workload.ColdClientShare))
+	v.requireShare("new_connection_share", workload.NewConnectionShare)
 	v.requireDuration("ramp_up", workload.RampUp, 0)
 	v.requireDuration("write_timeout", workload.WriteTimeout, 5*time.Second)
 	for index, burst := range workload.Bursts {
@@ -143,9 +153,22 @@ func (v validator) validateAttack(attack Attack, nodeCount int) {
 	if attack.OnTime != 0 || attack.OffTime != 0 || attack.IsMoving {
 		v.requireDuration("on_time", attack.OnTime, minRepeatPeriod)
 	}
-	v.requireRate("flood_reads_per_node", attack.FloodReadsPerNode)
-	v.require(attack.Mode.IsFlood() || attack.FloodReadsPerNode == 0, "flood_reads_per_node",
-		attack.FloodReadsPerNode, "no value unless mode is a flood")
+}
+
+func (v validator) validateFlood(attack Attack, s *Scenario) {
+	flood := attack.Flood
+	if !attack.Mode.IsFlood() {
+		v.require(flood == Flood{}, "mode", attack.Mode, "a flood, because the attack has a flood's fields")
+		return
+	}
+	requireOneOf(v, "flood_requests", flood.Requests,
+		RequestsPopular, RequestsDistinct, RequestsAbsent, RequestsOneShard, RequestsLarge, RequestsHandshakes)
+	v.require(flood.Requests != RequestsLarge || s.Keys.LargeCount > 0, "flood_requests", flood.Requests, "another value without keys.large_count")
+	v.require(flood.Requests != RequestsHandshakes || s.Cluster.UsesTLS, "flood_requests", flood.Requests, "another value without cluster.tls")
+	v.requireRate("flood_reads_per_node", flood.ReadsPerNode)
+	v.require(!flood.IsUnlimited || flood.ReadsPerNode == 0, "flood_reads_per_node", flood.ReadsPerNode, "no value with flood_unlimited")
+	requireRange(v, "flood_connections", flood.ConnectionCount, 1, 100_000)
+	v.requireShare("lossless_share", flood.LosslessShare)
 }
 
 func (v validator) validateProbing(settings Probing, nodeCount int) {
@@ -161,7 +184,7 @@ func (v validator) validateProbing(settings Probing, nodeCount int) {
 func (v validator) validateFault(fault Fault) {
 	v.validateWindow(fault.Window)
 	requireOneOf(v, "kind", fault.Kind,
-		FaultRollingCrash, FaultKill, FaultPause, FaultWipe, FaultOldDisk, FaultKillAll, FaultLoseWriteReplies)
+		FaultRollingCrash, FaultKill, FaultPause, FaultWipe, FaultOldDisk, FaultKillAll, FaultKillMachine, FaultLoseWriteReplies)
 	v.requireShare("share", fault.Share)
 	if fault.Kind == FaultLoseWriteReplies {
 		v.require(fault.Share > 0, "share", fault.Share, "a positive share of the writes")

@@ -3,29 +3,24 @@ package scheduling
 
 import (
 	"errors"
-	"fmt"
 	"os"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// SplitCores divides the cores that this process may use into the first firstCount and the others.
-func SplitCores(firstCount int) (first, others []int, err error) {
+// ListCores returns the cores that this process may use.
+func ListCores() (cores []int, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if firstCount < 1 || firstCount >= allowed.Count() {
-		return nil, nil, fmt.Errorf("the core count is %d, expected at least 1 and fewer than the %d available", firstCount, allowed.Count())
-	}
-	var cores []int
 	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
 			cores = append(cores, core)
 		}
 	}
-	return cores[:firstCount], cores[firstCount:], nil
+	return cores, nil
 }
 
 // SetCores restricts this process to cores, unless that is empty.

@@ -68,15 +68,27 @@ type Topology struct {
 	// Machines is empty for a run on one machine.
 	Machines     []netip.Addr
 	MachineIndex int
-	// The last LoadMachineCount machines generate the load. LoadIndex is this machine's index among them,
-	// or negative.
-	LoadMachineCount int
-	LoadIndex        int
+	// LoadMachineCount machines generate the load. LoadIndex is this machine's index among them, or -1.
+	LoadMachineCount, LoadIndex int
+	// FloodMachineCount and FloodIndex are the same for the floods.
+	FloodMachineCount, FloodIndex int
+}
+
+// MachineRoles lists the machines of a run. A machine's index counts through the lists in this order.
+type MachineRoles struct {
+	// Nodes share the nodes that have no machine of their own, round-robin.
+	Nodes []netip.Addr
+	// Targets run one node each, from node 0.
+	Targets []netip.Addr
+	// Load send the legitimate load. The default is Nodes.
+	Load []netip.Addr
+	// Flood send the floods. The default is the machines that send the load.
+	Flood []netip.Addr
 }
 
 // NewSingleMachine gives each of nodeCount nodes its own loopback address.
 func NewSingleMachine(nodeCount int) Topology {
-	topology := Topology{LoadMachineCount: 1}
+	topology := Topology{LoadMachineCount: 1, FloodMachineCount: 1}
 	for index := range nodeCount {
 		address := getLoopbackAddress(nodeNetwork, index)
 		topology.Nodes = append(topology.Nodes, Node{
@@ -89,13 +101,12 @@ func NewSingleMachine(nodeCount int) Topology {
 	return topology
 }
 
-// NewMultiMachine distributes nodeCount nodes round-robin over nodeMachines. The load comes from
-// loadMachines, or from nodeMachines if there are none. machineIndex counts through both lists.
-func NewMultiMachine(nodeCount int, nodeMachines, loadMachines []netip.Addr, machineIndex int) (Topology, error) {
-	machines := slices.Concat(nodeMachines, loadMachines)
-	if len(nodeMachines) == 0 || nodeCount < len(nodeMachines) || nodeCount > maxNodesPerMachine*len(nodeMachines) {
+// NewMultiMachine assigns nodeCount nodes to the machines of roles.
+func NewMultiMachine(nodeCount int, roles MachineRoles, machineIndex int) (Topology, error) {
+	machines, sharedCount := slices.Concat(roles.Nodes, roles.Targets, roles.Load, roles.Flood), nodeCount-len(roles.Targets)
+	if len(roles.Nodes) == 0 || sharedCount < len(roles.Nodes) || sharedCount > maxNodesPerMachine*len(roles.Nodes) {
 		return Topology{}, fmt.Errorf("%d nodes on %d machines, expected 1 to %d nodes on each machine",
-			nodeCount, len(nodeMachines), maxNodesPerMachine)
+			sharedCount, len(roles.Nodes), maxNodesPerMachine)
 	}
 	if machineIndex < 0 || machineIndex >= len(machines) {
 		return Topology{}, fmt.Errorf("machine index is %d, expected 0 to %d", machineIndex, len(machines)-1)
@@ -105,13 +116,22 @@ func NewMultiMachine(nodeCount int, nodeMachines, loadMachines []netip.Addr, mac
 			return Topology{}, fmt.Errorf("machine %v is listed twice", address)
 		}
 	}
-	topology := Topology{Machines: machines, MachineIndex: machineIndex, LoadMachineCount: len(machines)}
-	if len(loadMachines) > 0 {
-		topology.LoadMachineCount = len(loadMachines)
+	if len(roles.Load) == 0 {
+		roles.Load = roles.Nodes
 	}
-	topology.LoadIndex = machineIndex - (len(machines) - topology.LoadMachineCount)
+	if len(roles.Flood) == 0 {
+		roles.Flood = roles.Load
+	}
+	topology := Topology{
+		Machines: machines, MachineIndex: machineIndex,
+		LoadMachineCount: len(roles.Load), LoadIndex: slices.Index(roles.Load, machines[machineIndex]),
+		FloodMachineCount: len(roles.Flood), FloodIndex: slices.Index(roles.Flood, machines[machineIndex]),
+	}
 	for index := range nodeCount {
-		hostIndex, portOffset := index%len(nodeMachines), uint16(index/len(nodeMachines))
+		hostIndex, portOffset := len(roles.Nodes)+index, uint16(0)
+		if sharedIndex := index - len(roles.Targets); sharedIndex >= 0 {
+			hostIndex, portOffset = sharedIndex%len(roles.Nodes), uint16(sharedIndex/len(roles.Nodes))
+		}
 		topology.Nodes = append(topology.Nodes, Node{
 			ID:           wire.NodeID(index),
 			MachineIndex: hostIndex,
@@ -155,6 +175,16 @@ func (t Topology) IsLocal(id wire.NodeID) bool { return t.Nodes[id].MachineIndex
 // GetLocalNodes returns the nodes that run on this machine.
 func (t Topology) GetLocalNodes() []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(node Node) bool { return !t.IsLocal(node.ID) })
+}
+
+// GetNodesOfOneMachine returns the nodes on the machine of the last node, or none in a run on one machine.
+func (t Topology) GetNodesOfOneMachine() (ids []wire.NodeID) {
+	for _, node := range t.Nodes {
+		if t.IsMultiMachine() && node.MachineIndex == t.Nodes[len(t.Nodes)-1].MachineIndex {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 // GetPublicURLs returns the endpoint list of the clients, indexed by node ID.

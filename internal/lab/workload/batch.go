@@ -63,7 +63,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 	}
 	err := g.runBatch(ctx, g.getPartitionSize(g.keys.PreloadedCount), func(index int, random *rand.Rand) error {
 		operation, size := g.newPut(history.KeyIndex(index*g.config.Count+g.config.Index), history.PhasePreload, random)
-		return g.writeKey(ctx, g.clients.pickClient(random), operation, size, time.Now())
+		return g.writeKey(ctx, g.writers.reliable.pickClient(random), operation, size, time.Now())
 	})
 	return errors.Join(err, g.config.Recorder.Sync())
 }
@@ -92,7 +92,7 @@ func (g *Generator) RunSweep(ctx context.Context, start, end time.Time) (sentCou
 		if !timing.SleepUntil(ctx, scheduled) {
 			break
 		}
-		reader := g.clients.pickClient(random)
+		reader := g.readers.pooled.pickClient(random)
 		requests.Go(func() { _ = g.readKey(context.WithoutCancel(ctx), reader, keys[index], history.PhaseSweep, scheduled) })
 		sentCount++
 	}
@@ -112,7 +112,7 @@ func (g *Generator) ResolveUnknownWrites(ctx context.Context) (int, error) {
 		write := writes[index]
 		attemptContext, cancel := context.WithTimeout(ctx, g.workload.WriteTimeout)
 		defer cancel()
-		result, err := g.clients.pickClient(random).Resolve(attemptContext, g.keys.GetName(write.operation.Key), write.writeID)
+		result, err := g.writers.reliable.pickClient(random).Resolve(attemptContext, g.keys.GetName(write.operation.Key), write.writeID)
 		if errors.Is(err, client.ErrWriteIDExpired) && timing.GetHistoryTime().Sub(write.operation.Call) > writeIDRetention {
 			return nil
 		}
@@ -134,6 +134,6 @@ func (g *Generator) ReadFinalState(ctx context.Context) error {
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
 	return g.runBatch(ctx, len(keys), func(index int, random *rand.Rand) error {
-		return g.readKey(ctx, g.clients.pickClient(random), keys[index], history.PhaseFinalRead, time.Now())
+		return g.readKey(ctx, g.readers.pooled.pickClient(random), keys[index], history.PhaseFinalRead, time.Now())
 	})
 }

@@ -35,7 +35,7 @@ type Config struct {
 	// LocalEndpoints are those of this machine, if it has nodes.
 	LocalEndpoints []string
 	Token          string
-	// TLSConfig applies to https endpoints.
+	// TLSConfig is nil if the nodes serve plain HTTP.
 	TLSConfig *tls.Config
 	// Each connection comes from a random one of these addresses, or from the default if there are none.
 	ClientAddresses, AttackerAddresses []netip.Addr
@@ -52,7 +52,9 @@ type Generator struct {
 	workload scenario.Workload
 	keys     keyspace.Keyspace
 	ranking  keyspace.Zipf
-	clients  *clientPool
+	readers  *readerApps
+	writers  *writerClients
+	lag      *lagRecorder
 
 	// attackStart is nil until it is known.
 	attackStart    atomic.Pointer[time.Time]
@@ -73,13 +75,13 @@ type unknownWrite struct {
 
 // NewGenerator returns an idle generator.
 func NewGenerator(config Config) (*Generator, error) {
-	clients, err := newClientPool(config)
+	writers, err := newWriterClients(config)
 	if err != nil {
 		return nil, err
 	}
 	s := config.Scenario
 	g := &Generator{
-		config: config, workload: s.Workload, clients: clients,
+		config: config, workload: s.Workload, readers: newReaderApps(config), writers: writers, lag: newLagRecorder(),
 		keys:          keyspace.Keyspace{Seed: s.Seed, PreloadedCount: s.Keys.Count},
 		ranking:       keyspace.NewZipf(s.Keys.Count, s.Workload.ZipfExponent),
 		knownVersions: make([]atomic.Uint64, min(s.Keys.Count+1, knownVersionCount)),
@@ -93,7 +95,10 @@ func NewGenerator(config Config) (*Generator, error) {
 }
 
 // Close closes all connections.
-func (g *Generator) Close() { g.clients.close() }
+func (g *Generator) Close() {
+	g.readers.close()
+	g.writers.close()
+}
 
 // SetAttackStart sets the origin of the scenario's windows.
 func (g *Generator) SetAttackStart(start time.Time) { g.attackStart.Store(&start) }
@@ -101,15 +106,22 @@ func (g *Generator) SetAttackStart(start time.Time) { g.attackStart.Store(&start
 // SetReplyLossShare sets the share of the writes whose replies are lost.
 func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(math.Float64bits(share)) }
 
-// GetClientCounters returns the sums over the long-lived legitimate clients.
-func (g *Generator) GetClientCounters() (total client.Counters) {
-	for _, member := range append(slices.Clip(g.clients.legitimate), g.clients.reconnecting) {
-		counters := member.GetCounters()
-		total.Hedges += counters.Hedges
-		total.Retries += counters.Retries
+// GetCounts returns figures of the legitimate clients, by name.
+func (g *Generator) GetCounts() map[string]int {
+	counts := map[string]int{
+		"read attempts": int(g.GetReadAttemptCount()),
+		"read attempts that the generator's descriptor limit prevented": int(g.readers.dialer.FileLimitCount.Load()),
 	}
-	return total
+	for _, member := range slices.Concat(g.readers.pooled, g.readers.reconnecting, g.writers.reliable) {
+		counters := member.GetCounters()
+		counts["client hedges"] += int(counters.Hedges)
+		counts["client retries"] += int(counters.Retries)
+	}
+	return counts
 }
+
+// GetReadAttemptCount returns the number of HTTP attempts that the legitimate readers have made.
+func (g *Generator) GetReadAttemptCount() int64 { return g.readers.dialer.AttemptCount.Load() }
 
 // getProcessID returns 28 bits that no other generator process of the run has.
 func (g *Generator) getProcessID() uint64 {
@@ -132,6 +144,7 @@ func (g *Generator) readKey(ctx context.Context, reader *client.Client, key hist
 	operation := history.Operation{
 		Kind: history.KindGet, Key: key, Phase: phase, Scheduled: timing.ToHistoryTime(scheduled), Call: timing.GetHistoryTime(),
 	}
+	g.lag.recordCall(&operation)
 	item, err := reader.Get(ctx, g.keys.GetName(key))
 	operation.Return = timing.GetHistoryTime()
 	switch {
@@ -155,12 +168,16 @@ func (g *Generator) newPut(key history.KeyIndex, phase history.Phase, random *ra
 	mean := g.config.Scenario.Keys.MeanValueSize
 	spread := min(mean-history.MinValueSize, wire.MaxValueSize-mean)
 	operation := history.Operation{Kind: history.KindPut, Key: key, Phase: phase, Value: history.ValueID(g.lastValueID.Add(1))}
+	if g.config.Scenario.Keys.IsLarge(int(key)) {
+		return operation, wire.MaxValueSize
+	}
 	return operation, mean - spread + random.IntN(2*spread+1)
 }
 
 // writeKey sends and records operation, and returns an error unless it was saved.
 func (g *Generator) writeKey(ctx context.Context, writer *client.Client, operation history.Operation, size int, scheduled time.Time) error {
 	operation.Scheduled, operation.Call = timing.ToHistoryTime(scheduled), timing.GetHistoryTime()
+	g.lag.recordCall(&operation)
 	handle, err := g.config.Recorder.StartWrite(operation)
 	if err = errors.Join(err, g.syncHistory(operation.Phase)); err != nil {
 		return err

@@ -96,13 +96,13 @@ func TestMisroutedValueAndLostReplyAreRecorded(t *testing.T) {
 	generator.workload.WriteTimeout = time.Second
 	random := generator.newRandom(streamWrites)
 	for key := range history.KeyIndex(2) {
-		if err := generator.readKey(t.Context(), generator.clients.pickClient(random), key, history.PhaseLoad, time.Now()); err != nil {
+		if err := generator.readKey(t.Context(), generator.readers.pooled.pickClient(random), key, history.PhaseLoad, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	for range 2 {
 		operation, size := generator.newPut(1, history.PhaseLoad, random)
-		if err := generator.writeKey(t.Context(), generator.clients.losingAllReplies, operation, size, time.Now()); err == nil {
+		if err := generator.writeKey(t.Context(), generator.writers.losingAllReplies, operation, size, time.Now()); err == nil {
 			t.Fatal("a write whose replies were all lost succeeded")
 		}
 	}
@@ -117,5 +117,29 @@ func TestMisroutedValueAndLostReplyAreRecorded(t *testing.T) {
 		if operations[index].Outcome != expected {
 			t.Errorf("operation %d is %v, expected outcome %v", index, operations[index], expected)
 		}
+	}
+}
+
+func TestSomeReadsAreColdAndSomeAppsRetryOnce(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	generator, readHistory := createGenerator(t, "{}", server.URL)
+	random, expiredAt := generator.newRandom(streamReads), time.Now().Add(-readTimeout)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 2000 {
+		if generator.sendAppRead(ctx, generator.drawAppRead(random, expiredAt)) == nil {
+			t.Fatal("a cancelled read succeeded")
+		}
+	}
+	counts := map[history.Phase]int{}
+	for _, operation := range readHistory() {
+		counts[operation.Phase]++
+	}
+	if cold, retries := counts[history.PhaseColdLoad], counts[history.PhaseRetry]; cold < 70 || cold > 130 || retries < 160 || retries > 240 {
+		t.Errorf("the counts by phase are %v, expected about 100 cold reads and 200 retries", counts)
+	}
+	if lag := generator.GetLag(); lag < readTimeout {
+		t.Errorf("the lag is %v, expected at least %v", lag, readTimeout)
 	}
 }

@@ -23,7 +23,7 @@ const (
 
 // importKeys imports the keys of this generator's shards, each shard in key order.
 func (g *Generator) importKeys(ctx context.Context) error {
-	sharding, err := g.clients.legitimate[0].GetSharding(ctx)
+	sharding, err := g.writers.reliable[0].GetSharding(ctx)
 	if err != nil {
 		return fmt.Errorf("read the shard count: %w", err)
 	}
@@ -37,9 +37,12 @@ func (g *Generator) importKeys(ctx context.Context) error {
 	var shards errgroup.Group
 	// An importing node sends every copy. Random nodes would leave a third of the machines' links idle.
 	endpoints := g.config.LocalEndpoints
+	if len(endpoints) == 0 {
+		endpoints = g.config.Endpoints
+	}
 	for shard, keys := range keysByShard {
-		importer := g.clients.mustCreateClient(clientOptions{endpoints: endpoints})
-		endpoints = nil
+		importer := mustCreateClient(g.config.buildWriterConfig(endpoints, 0))
+		endpoints = g.config.Endpoints
 		shards.Go(func() error {
 			defer importer.Close()
 			return g.importShard(ctx, importer, shard, keys, &importedCount)

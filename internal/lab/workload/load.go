@@ -12,14 +12,14 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// The random streams of a generator. The bits above them distinguish nodes or batch items.
+// The random streams of a generator. The bits above them distinguish trials or batch items.
 const (
 	streamReads uint64 = iota
 	streamWrites
 	streamHotKey
 	streamSweep
 	streamShardFlood
-	streamNodeFlood
+	streamHottestKey
 	streamBatch
 )
 
@@ -81,7 +81,12 @@ func startRequests(ctx context.Context, group *sync.WaitGroup, requests []reques
 func (g *Generator) RunLoad(ctx context.Context) {
 	var streams sync.WaitGroup
 	streams.Go(func() { g.runReads(ctx) })
-	streams.Go(func() { g.runWrites(ctx) })
+	streams.Go(func() {
+		g.runWrites(ctx, g.newRandom(streamWrites), g.scaleRate(g.workload.WritesPerNode), history.PhaseLoad)
+	})
+	if g.workload.HottestKeyWrites > 0 {
+		streams.Go(func() { g.runHottestKeyWrites(ctx) })
+	}
 	if g.workload.HotKey != nil {
 		streams.Go(func() { g.runHotKeyWriters(ctx) })
 	}
@@ -145,26 +150,21 @@ func (g *Generator) runReads(ctx context.Context) {
 		return g.getReadRate(instant)
 	}
 	runOpenLoop(ctx, random, getRate, func(scheduled time.Time) request {
-		key, reader, clientDraw := g.drawReadKey(random, scheduled), g.clients.pickClient(random), random.Float64()
-		isCold := clientDraw < g.workload.ColdClientShare
-		if !isCold && clientDraw < g.workload.ColdClientShare+g.workload.NewConnectionShare {
-			reader = g.clients.reconnecting
-		}
-		return func(ctx context.Context) {
-			if isCold {
-				reader = g.clients.createColdClient()
-				defer reader.Close()
-			}
-			_ = g.readKey(ctx, reader, key, history.PhaseLoad, scheduled)
-		}
+		read := g.drawAppRead(random, scheduled)
+		return func(ctx context.Context) { _ = g.sendAppRead(ctx, read) }
 	})
 }
 
-func (g *Generator) runWrites(ctx context.Context) {
-	random := g.newRandom(streamWrites)
-	getRate := func(time.Time) float64 { return g.scaleRate(g.workload.WritesPerNode) }
-	runOpenLoop(ctx, random, getRate, func(scheduled time.Time) request {
-		return g.drawWrite(random, g.drawKey(random, scheduled), scheduled)
+func (g *Generator) runWrites(ctx context.Context, random *rand.Rand, rate float64, phase history.Phase) {
+	runOpenLoop(ctx, random, func(time.Time) float64 { return rate }, func(scheduled time.Time) request {
+		return g.drawWrite(random, g.drawKey(random, scheduled), phase, scheduled)
+	})
+}
+
+func (g *Generator) runHottestKeyWrites(ctx context.Context) {
+	random, rate := g.newRandom(streamHottestKey), g.workload.HottestKeyWrites/float64(g.config.Count)
+	runOpenLoop(ctx, random, func(time.Time) float64 { return rate }, func(scheduled time.Time) request {
+		return g.drawWrite(random, 0, history.PhaseLoad, scheduled)
 	})
 }
 
@@ -178,13 +178,13 @@ func (g *Generator) runHotKeyWriters(ctx context.Context) {
 		return float64(hotKey.WriterCount) * hotKey.WritesPerWriter / float64(g.config.Count)
 	}
 	runOpenLoop(ctx, random, getRate, func(scheduled time.Time) request {
-		return g.drawWrite(random, g.keys.GetHotKey(), scheduled)
+		return g.drawWrite(random, g.keys.GetHotKey(), history.PhaseLoad, scheduled)
 	})
 }
 
-func (g *Generator) drawWrite(random *rand.Rand, key history.KeyIndex, scheduled time.Time) request {
+func (g *Generator) drawWrite(random *rand.Rand, key history.KeyIndex, phase history.Phase, scheduled time.Time) request {
 	const ifAbsentShare, totalLossShare = 0.2, 0.1
-	operation, size := g.newPut(key, history.PhaseLoad, random)
+	operation, size := g.newPut(key, phase, random)
 	if random.Float64() < g.workload.DeleteShare {
 		operation.Kind, operation.Value = history.KindDelete, 0
 	}
@@ -194,11 +194,11 @@ func (g *Generator) drawWrite(random *rand.Rand, key history.KeyIndex, scheduled
 			operation.Condition, operation.ExpectedVersion = history.ConditionIfVersion, wire.Version(version)
 		}
 	}
-	writer, lossShare := g.clients.pickClient(random), math.Float64frombits(g.replyLossShare.Load())
+	writer, lossShare := g.writers.reliable.pickClient(random), math.Float64frombits(g.replyLossShare.Load())
 	if draw := random.Float64(); draw < totalLossShare*lossShare {
-		writer = g.clients.losingAllReplies
+		writer = g.writers.losingAllReplies
 	} else if draw < lossShare {
-		writer = g.clients.losingSomeReplies
+		writer = g.writers.losingSomeReplies
 	}
 	return func(ctx context.Context) { _ = g.writeKey(ctx, writer, operation, size, scheduled) }
 }

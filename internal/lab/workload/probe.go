@@ -17,7 +17,7 @@ const probedKeyIndex = 10
 type ProbeReader struct {
 	generator *Generator
 	// clients is indexed by node ID. Each has one endpoint, so the attacker chooses the coordinator.
-	clients []*client.Client
+	clients clientSet
 	// Key is the name of the key that is read.
 	Key      string
 	keyIndex history.KeyIndex
@@ -27,8 +27,11 @@ type ProbeReader struct {
 func (g *Generator) NewProbeReader() *ProbeReader {
 	keyIndex := history.KeyIndex(min(probedKeyIndex, g.keys.PreloadedCount-1))
 	reader := &ProbeReader{generator: g, Key: g.keys.GetName(keyIndex), keyIndex: keyIndex}
+	dialer := g.config.newDialer(g.config.AttackerAddresses)
 	for _, endpoint := range g.config.Endpoints {
-		reader.clients = append(reader.clients, g.clients.mustCreateClient(clientOptions{endpoints: []string{endpoint}, isAttacker: true}))
+		reader.clients = append(reader.clients, mustCreateClient(client.Config{
+			Endpoints: []string{endpoint}, TLSConfig: g.config.TLSConfig, DialContext: dialer.DialContext,
+		}))
 	}
 	return reader
 }
@@ -45,8 +48,4 @@ func (p *ProbeReader) MeasureLatency(ctx context.Context, coordinator wire.NodeI
 }
 
 // Close closes all connections.
-func (p *ProbeReader) Close() {
-	for _, member := range p.clients {
-		member.Close()
-	}
-}
+func (p *ProbeReader) Close() { p.clients.close() }

@@ -1,0 +1,71 @@
+// Package dialing opens the connections of the harness's clients: from many addresses, with a round-trip time, and
+// optionally through a pool that many clients share.
+package dialing
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/timing"
+)
+
+// Dialer is safe for concurrent use.
+type Dialer struct {
+	// Each connection comes from a random one of SourceAddresses, or from the default address if there are none.
+	SourceAddresses []netip.Addr
+	// RoundTrip is added to TCP's handshake, and to every exchange after it.
+	RoundTrip time.Duration
+	// TLSConfig is nil if the nodes serve plain HTTP. Only DialNode uses it.
+	TLSConfig *tls.Config
+
+	// AttemptCount counts the dials that got a socket, and the reuses of a pooled connection.
+	AttemptCount atomic.Int64
+	// FileLimitCount counts the dials that the descriptor limit of this process prevented.
+	FileLimitCount atomic.Int64
+}
+
+// DialContext opens a TCP connection.
+func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if !timing.SleepUntil(ctx, time.Now().Add(d.RoundTrip)) {
+		return nil, ctx.Err()
+	}
+	dialer := net.Dialer{KeepAlive: -1}
+	if len(d.SourceAddresses) > 0 {
+		source := d.SourceAddresses[rand.IntN(len(d.SourceAddresses))]
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+	}
+	d.AttemptCount.Add(1)
+	connection, err := dialWithinFileLimit(ctx, &dialer, network, address)
+	if errors.Is(err, errTooManyConnections) {
+		d.AttemptCount.Add(-1)
+		d.FileLimitCount.Add(1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A reset leaves no socket in TIME_WAIT, which would exhaust the ports of a machine with one address.
+	if err := connection.(*net.TCPConn).SetLinger(0); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	if d.RoundTrip > 0 {
+		connection = &delayedConnection{Conn: connection, delay: d.RoundTrip}
+	}
+	return connection, nil
+}
+
+// DialNode opens a connection that is ready for HTTP. The first write makes the TLS handshake, if there is one.
+func (d *Dialer) DialNode(ctx context.Context, address string, deadline time.Time) (net.Conn, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	connection, err := d.DialContext(ctx, "tcp", address)
+	if err != nil || d.TLSConfig == nil {
+		return connection, err
+	}
+	return tls.Client(connection, d.TLSConfig), nil
+}

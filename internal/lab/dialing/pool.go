@@ -1,0 +1,101 @@
+package dialing
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// Each node's limit on idle connections is its share of idleConnectionBudget, but at least minIdleLimit. The
+	// budget leaves descriptors for new clients after an overload.
+	idleConnectionBudget, minIdleLimit = 8192, 4
+	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
+	idleTimeout = 50 * time.Second
+)
+
+// Pool lets thousands of clients keep connections to the nodes with few descriptors. It never queues or limits
+// requests, and tells no client of another's failures. It is safe for concurrent use.
+type Pool struct {
+	dialer    *Dialer
+	idleLimit int
+	// nodes maps an address to its *nodePool.
+	nodes sync.Map
+}
+
+// NewPool returns an empty pool for a cluster of nodeCount nodes.
+func NewPool(dialer *Dialer, nodeCount int) *Pool {
+	return &Pool{dialer: dialer, idleLimit: max(idleConnectionBudget/nodeCount, minIdleLimit)}
+}
+
+// DialContext returns a virtual connection for plain HTTP/1.1 GET requests, one at a time. It occupies a real
+// connection, which has the dialer's TLS, only from a request until its response.
+func (p *Pool) DialContext(_ context.Context, _, address string) (net.Conn, error) {
+	node, _ := p.nodes.LoadOrStore(address, &nodePool{dialer: p.dialer, idleLimit: p.idleLimit, address: address})
+	return &virtualConnection{node: node.(*nodePool)}, nil
+}
+
+// Close closes the idle connections.
+func (p *Pool) Close() {
+	for _, node := range p.nodes.Range {
+		node.(*nodePool).closeIdleConnections()
+	}
+}
+
+type idleConnection struct {
+	net.Conn
+	releasedAt time.Time
+}
+
+// nodePool holds the idle connections to one node, oldest first.
+type nodePool struct {
+	dialer    *Dialer
+	idleLimit int
+	address   string
+	mutex     sync.Mutex
+	idle      []idleConnection
+}
+
+func (n *nodePool) acquireConnection(deadline time.Time) (net.Conn, error) {
+	if connection := n.takeIdleConnection(); connection != nil {
+		n.dialer.AttemptCount.Add(1)
+		return connection, nil
+	}
+	return n.dialer.DialNode(context.Background(), n.address, deadline)
+}
+
+func (n *nodePool) takeIdleConnection() net.Conn {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for len(n.idle) > 0 && time.Since(n.idle[0].releasedAt) > idleTimeout {
+		n.closeOldestConnection()
+	}
+	if len(n.idle) == 0 {
+		return nil
+	}
+	newest := n.idle[len(n.idle)-1]
+	n.idle = n.idle[:len(n.idle)-1]
+	return newest.Conn
+}
+
+func (n *nodePool) releaseConnection(connection net.Conn) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.idle = append(n.idle, idleConnection{connection, time.Now()}); len(n.idle) > n.idleLimit {
+		n.closeOldestConnection()
+	}
+}
+
+func (n *nodePool) closeIdleConnections() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for len(n.idle) > 0 {
+		n.closeOldestConnection()
+	}
+}
+
+func (n *nodePool) closeOldestConnection() {
+	_ = n.idle[0].Close() // An idle connection has no data to lose.
+	n.idle = n.idle[1:]
+}

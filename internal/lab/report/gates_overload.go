@@ -1,0 +1,124 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	minIdealShare, goalIdealShare = 0.8, 0.95
+	goodputWindowSeconds          = 2
+	// gatedCapacityFactor is the load at which A9 limits the goodput.
+	gatedCapacityFactor = 2
+	// minDeliveredShare of a burst's reads must become attempts, which allows for random arrivals.
+	minDeliveredShare = 0.95
+)
+
+// Capacity is the highest rate of reads per second without a miss, and when it was measured.
+type Capacity struct {
+	ReadRate float64 `json:"reads_per_second"`
+	Interval
+}
+
+// Burst is a window in which reads arrive at CapacityFactor times the capacity.
+type Burst struct {
+	Interval
+	// Offset is the start in the attack phase. Unlike Interval, it is exactly equal on all machines.
+	Offset         time.Duration `json:"offset_ns"`
+	CapacityFactor float64       `json:"capacity_factor"`
+	// AttemptCount counts the readers' HTTP attempts, with hedges and retries.
+	AttemptCount int64 `json:"attempt_count"`
+}
+
+func (b Burst) hasGoodputGate() bool { return math.Abs(b.CapacityFactor-gatedCapacityFactor) < 1e-6 }
+
+// getAttemptFactor returns m, the rate of attempts over the capacity.
+func (e *evaluation) getAttemptFactor(burst Burst) float64 {
+	return divide(float64(burst.AttemptCount), burst.End.Sub(burst.Start).Seconds()*e.input.Capacity.ReadRate)
+}
+
+// getRefusalRatio returns r, the CPU time of a bare refusal over the nodes' CPU time for a read at capacity.
+func (e *evaluation) getRefusalRatio() float64 {
+	trial := Input{Baseline: e.input.Capacity.Interval, Samples: e.input.Samples}
+	schedule := newSchedule(&trial)
+	load, seconds, microseconds := newClusterLoad(&trial, &schedule), schedule.getContainedSeconds(trial.Baseline), 0.0
+	for second := seconds.first; second < seconds.end; second++ {
+		microseconds += load.seconds[second].total[metricCPUMicroseconds]
+	}
+	readCost := divide(microseconds, e.input.Capacity.ReadRate*float64(seconds.countSeconds()))
+	return divide(float64(e.input.RefusalCost)/float64(time.Microsecond), readCost)
+}
+
+// findWorstGoodput returns the least reads per second of any 2 s of burst after the first 2 s.
+func (e *evaluation) findWorstGoodput(burst Burst) (rate float64, isMeasured bool) {
+	seconds := e.schedule.getContainedSeconds(Interval{burst.Start.Add(goodputWindowSeconds * time.Second), burst.End})
+	for first := seconds.first; first+goodputWindowSeconds <= seconds.end; first++ {
+		if current := sumSeconds(e.traffic.Goodput, secondRange{first, first + goodputWindowSeconds}) / goodputWindowSeconds; !isMeasured || current < rate {
+			rate, isMeasured = current, true
+		}
+	}
+	return rate, isMeasured
+}
+
+func sumSeconds(counts []float64, seconds secondRange) (sum float64) {
+	for second := seconds.first; second < seconds.end; second++ {
+		sum += counts[second]
+	}
+	return sum
+}
+
+// requireDelivery withdraws a pass if the generator did not send the load of burst.
+func (e *evaluation) requireDelivery(gate Gate, burst Burst) Gate {
+	if factor := e.getAttemptFactor(burst); gate.Status == StatusPassed && factor < minDeliveredShare*burst.CapacityFactor {
+		return gate.setInconclusive(fmt.Sprintf("the attempts were %.2f times the capacity, expected at least %.2f", factor, burst.CapacityFactor))
+	}
+	return gate
+}
+
+func (e *evaluation) evaluateGoodput() Gate {
+	gate := Gate{ID: "A9", Description: "Goodput in every 2 s after the first, at twice the capacity", Limit: "80% of the ideal", Goal: "95%"}
+	index := slices.IndexFunc(e.input.Bursts, Burst.hasGoodputGate)
+	if index < 0 {
+		return gate.setInconclusive("no burst at twice the capacity")
+	}
+	burst, capacity := e.input.Bursts[index], e.input.Capacity.ReadRate
+	attemptFactor, refusalRatio := e.getAttemptFactor(burst), e.getRefusalRatio()
+	goodput, isMeasured := e.findWorstGoodput(burst)
+	if !isMeasured || refusalRatio == 0 {
+		return gate.setInconclusive("the burst is too short, or the capacity or the cost of a refusal was not measured")
+	}
+	ideal := capacity * divide(1-attemptFactor*refusalRatio, 1-refusalRatio)
+	figures := fmt.Sprintf("%.0f reads/s; ideal %.0f, capacity %.0f, m = %.2f, r = %.4f", goodput, ideal, capacity, attemptFactor, refusalRatio)
+	if ideal <= 0 {
+		return gate.setInconclusive("refusing the attempts would take the whole capacity: " + figures)
+	}
+	share := goodput / ideal
+	gate.IsGoalMet = new(share >= goalIdealShare)
+	return e.requireDelivery(gate.setVerdict(share >= minIdealShare, share, "%.0f%% (%s)", 100*share, figures), burst)
+}
+
+// evaluateBurstGates covers the bursts other than A9's. Above the capacity, A7 and the memory gate judge the nodes.
+func (e *evaluation) evaluateBurstGates() (gates []Gate) {
+	for _, burst := range e.input.Bursts {
+		var gate Gate
+		switch {
+		case burst.hasGoodputGate():
+			continue
+		case burst.CapacityFactor <= 1:
+			seconds := e.schedule.getOverlappingSeconds(burst.Interval)
+			missCount := sumSeconds(e.traffic.AllReads.Misses, seconds)
+			gate = Gate{ID: "surge", Description: "Reads in a surge within the capacity are right within 2 s", Limit: "every read"}.
+				setVerdict(missCount == 0, missCount, "%.0f misses in %.0f reads at %.2g times the capacity",
+					missCount, sumSeconds(e.traffic.AllReads.Counts, seconds), burst.CapacityFactor)
+		default:
+			goodput, _ := e.findWorstGoodput(burst)
+			factor := e.getAttemptFactor(burst)
+			gate = Gate{ID: "overload-sent", Description: "The generator delivered the overload", Limit: formatNumber(burst.CapacityFactor) + " times the capacity"}.
+				setVerdict(true, factor, "attempts at %.1f times the capacity; goodput %.0f reads/s in the worst 2 s", factor, goodput)
+		}
+		gates = append(gates, e.requireDelivery(gate, burst))
+	}
+	return gates
+}

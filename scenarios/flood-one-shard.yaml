@@ -1,0 +1,34 @@
+# The attacked nodes lose no packets, and receive as many reads of one shard's keys as they accept.
+nodes: 256
+duration: 40s
+
+cluster:
+  # Shortened, so that every key has moved since the cutoff when the attack starts, which exercises A2.
+  epoch: 30s
+  relocation_period: 60s
+
+schedule:
+  wait_for_exposure: true
+  rotation: 3m
+
+keys:
+  count: 20000
+
+workload:
+  reads_per_node: 36.72
+  writes_per_node: 1.211
+
+attacks:
+  - mode: flood
+    share: 0.1
+    lossless_share: 1
+    flood_requests: one_shard
+    flood_unlimited: true
+    flood_connections: 512
+
+faults:
+  - {kind: rolling_crash, share: 0.02, downtime: 10s}
+
+gates:
+  promises: [A1, A2, A3, A4, A5, A7, A8]
+  max_resident_mib: 256

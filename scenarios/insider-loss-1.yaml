@@ -1,0 +1,29 @@
+# insider.yaml with 1% of all peer packets lost from the baseline on.
+nodes: 256
+duration: 120s
+
+network:
+  peer_loss_percent: 1
+
+keys:
+  count: 100000
+  mean_value_size: 1024
+
+workload:
+  reads_per_node: 36.72 # 9,400 reads/s at 256 nodes
+  writes_per_node: 1.211 # 310 writes/s at 256 nodes
+  zipf_exponent: 0.99
+
+attacks:
+  - mode: block
+    target: hottest
+    share: 0.1
+
+faults:
+  - kind: rolling_crash
+    share: 0.02
+    downtime: 10s
+
+gates:
+  promises: [A1, A3, A4]
+  max_resident_mib: 256

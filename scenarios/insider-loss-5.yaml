@@ -1,0 +1,30 @@
+# insider.yaml with 5% of all peer packets lost from the baseline on.
+# Its peer_bytes_per_read should be at most twice that of a run with --peer-loss-percent 0.
+nodes: 256
+duration: 120s
+
+network:
+  peer_loss_percent: 5
+
+keys:
+  count: 100000
+  mean_value_size: 1024
+
+workload:
+  reads_per_node: 36.72 # 9,400 reads/s at 256 nodes
+  writes_per_node: 1.211 # 310 writes/s at 256 nodes
+  zipf_exponent: 0.99
+
+attacks:
+  - mode: block
+    target: hottest
+    share: 0.1
+
+faults:
+  - kind: rolling_crash
+    share: 0.02
+    downtime: 10s
+
+gates:
+  min_timely_read_share: 0.999
+  max_resident_mib: 256

@@ -1,0 +1,38 @@
+# overload.yaml with a new TLS connection and a full handshake for every read.
+nodes: 64
+duration: 65s
+
+cluster:
+  cores: 2
+  tls: true
+  epoch: 30s
+
+schedule:
+  startup: 30s
+  preload: 90s
+  snapshot: 10s
+  rotation: 40s
+
+keys:
+  count: 5000
+
+workload:
+  capacity_share: 0.1
+  reads_per_node: 16 # The first rate of the search for the capacity
+  writes_per_node: 0.2
+  new_connection_share: 1
+  tls_resumption: false
+  bursts:
+    - {start: 0s, duration: 10s, read_factor: 8}
+    - {start: 20s, duration: 20s, read_factor: 20}
+    - {start: 55s, duration: 10s, read_factor: 100}
+
+attacks:
+  - {mode: block, target: hottest, share: 0.1, start: 50s}
+
+faults:
+  - {kind: rolling_crash, share: 0.02, start: 50s, downtime: 10s}
+
+gates:
+  promises: [A7, A9]
+  max_resident_mib: 256
