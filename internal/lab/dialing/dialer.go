@@ -28,6 +28,8 @@ type Dialer struct {
 	AttemptCount atomic.Int64
 	// FileLimitCount counts the dials that the descriptor limit of this process prevented.
 	FileLimitCount atomic.Int64
+	// fileLimitReachedAt is nil until that happens.
+	fileLimitReachedAt atomic.Pointer[time.Time]
 }
 
 // DialContext opens a TCP connection.
@@ -35,13 +37,8 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if !timing.SleepUntil(ctx, time.Now().Add(d.RoundTrip)) {
 		return nil, ctx.Err()
 	}
-	dialer := net.Dialer{KeepAlive: -1}
-	if len(d.SourceAddresses) > 0 {
-		source := d.SourceAddresses[rand.IntN(len(d.SourceAddresses))]
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
-	}
 	d.AttemptCount.Add(1)
-	connection, err := dialWithinFileLimit(ctx, &dialer, network, address)
+	connection, err := d.dialWithinFileLimit(ctx, network, address)
 	if errors.Is(err, errTooManyConnections) {
 		d.AttemptCount.Add(-1)
 		d.FileLimitCount.Add(1)
@@ -57,6 +54,13 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		connection = &delayedConnection{Conn: connection, delay: d.RoundTrip}
 	}
 	return connection, nil
+}
+
+func (d *Dialer) drawSourceAddress() net.Addr {
+	if len(d.SourceAddresses) == 0 {
+		return nil
+	}
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(d.SourceAddresses[rand.IntN(len(d.SourceAddresses))], 0))
 }
 
 // DialNode opens a connection that is ready for HTTP. The first write makes the TLS handshake, if there is one.

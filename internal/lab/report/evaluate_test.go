@@ -155,6 +155,7 @@ func TestEachGateCanFail(t *testing.T) {
 		{name: "no goodput after the burst", edit: addBurst(2, 2, 20, 22)},
 		{name: "no positive ideal", edit: addBurst(2, 11, 12, 20), inconclusive: []string{"A9"}},
 		{name: "twice the capacity not delivered", edit: addBurst(2, 1.5, 0, 0), inconclusive: []string{"A9"}},
+		{name: "descriptor limit", edit: combineEdits(addBurst(2, 2, 0, 0), func(input *Input) { input.Bursts[0].PreventedCount = 1 }), inconclusive: []string{"A9"}},
 		{name: "ten times the capacity", edit: addBurst(10, 10, 12, 20)},
 		{name: "ten times the capacity not delivered", edit: addBurst(10, 9, 0, 0), inconclusive: []string{"overload-sent"}},
 		{name: "surge", edit: addBurst(0.8, 1, 0, 0)},

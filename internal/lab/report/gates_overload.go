@@ -30,6 +30,8 @@ type Burst struct {
 	CapacityFactor float64       `json:"capacity_factor"`
 	// AttemptCount counts the readers' HTTP attempts, with hedges and retries.
 	AttemptCount int64 `json:"attempt_count"`
+	// PreventedCount counts further attempts, for which the generator had no free descriptor.
+	PreventedCount int64 `json:"prevented_count"`
 }
 
 func (b Burst) hasGoodputGate() bool { return math.Abs(b.CapacityFactor-gatedCapacityFactor) < 1e-6 }
@@ -95,6 +97,10 @@ func (e *evaluation) evaluateGoodput() Gate {
 		return gate.setInconclusive("refusing the attempts would take the whole capacity: " + figures)
 	}
 	share := goodput / ideal
+	if share >= minIdealShare && burst.PreventedCount > 0 {
+		// The limit acts as a window that all apps share.
+		return gate.setInconclusive(fmt.Sprintf("the generator's descriptor limit prevented %d attempts: %s", burst.PreventedCount, figures))
+	}
 	gate.IsGoalMet = new(share >= goalIdealShare)
 	return e.requireDelivery(gate.setVerdict(share >= minIdealShare, share, "%.0f%% (%s)", 100*share, figures), burst)
 }
@@ -116,7 +122,8 @@ func (e *evaluation) evaluateBurstGates() (gates []Gate) {
 			goodput, _ := e.findWorstGoodput(burst)
 			factor := e.getAttemptFactor(burst)
 			gate = Gate{ID: "overload-sent", Description: "The generator delivered the overload", Limit: formatNumber(burst.CapacityFactor) + " times the capacity"}.
-				setVerdict(true, factor, "attempts at %.1f times the capacity; goodput %.0f reads/s in the worst 2 s", factor, goodput)
+				setVerdict(true, factor, "attempts at %.1f times the capacity, and %d without a descriptor; goodput %.0f reads/s in the worst 2 s",
+					factor, burst.PreventedCount, goodput)
 		}
 		gates = append(gates, e.requireDelivery(gate, burst))
 	}

@@ -82,6 +82,7 @@ func (i *Input) mergeBurst(burst Burst) {
 		i.Bursts = append(i.Bursts, burst)
 	} else {
 		i.Bursts[index].AttemptCount += burst.AttemptCount
+		i.Bursts[index].PreventedCount += burst.PreventedCount
 	}
 }
 

@@ -48,7 +48,7 @@ func decideValidity(input *Input) Validity {
 
 // String gives the figures with their limits.
 func (v Validity) String() string {
-	return fmt.Sprintf("generator lag %.1f ms at p99.9 (limit %d), host steal %.1f%% (limit %.0f%%); busiest machine %.0f%% busy, busiest generator %.0f%% of its machine",
+	return fmt.Sprintf("generator lag %.0f ms at p99.9 (limit %d), host steal %.1f%% (limit %.0f%%); busiest machine %.0f%% busy, busiest generator %.0f%% of its machine",
 		v.GeneratorLag, maxGeneratorLag.Milliseconds(), 100*v.MedianStolenShare, 100*maxStolenShare, 100*v.MaxBusyShare, 100*v.MaxGeneratorShare)
 }
 

@@ -74,11 +74,12 @@ func (r *runner) recordBurst(ctx context.Context, burst scenario.Burst, attackSt
 	if !start.Before(end) || !timing.SleepUntil(ctx, start) {
 		return
 	}
-	initialCount := r.generator.GetReadAttemptCount()
+	initialMadeCount, initialPreventedCount := r.generator.GetReadAttemptCounts()
 	timing.SleepUntil(ctx, end)
+	madeCount, preventedCount := r.generator.GetReadAttemptCounts()
 	recorded := report.Burst{
 		Interval: newInterval(start, end), CapacityFactor: burst.ReadFactor * r.Scenario.Workload.CapacityShare,
-		AttemptCount: r.generator.GetReadAttemptCount() - initialCount, Offset: burst.Start,
+		AttemptCount: madeCount - initialMadeCount, PreventedCount: preventedCount - initialPreventedCount, Offset: burst.Start,
 	}
 	r.record.AccessRecord(func(record *recording.Record) { record.Input.Bursts = append(record.Input.Bursts, recorded) })
 }

@@ -54,7 +54,7 @@ type Generator struct {
 	ranking  keyspace.Zipf
 	readers  *readerApps
 	writers  *writerClients
-	lag      *lagRecorder
+	lag      lagHistogram
 
 	// attackStart is nil until it is known.
 	attackStart    atomic.Pointer[time.Time]
@@ -81,7 +81,7 @@ func NewGenerator(config Config) (*Generator, error) {
 	}
 	s := config.Scenario
 	g := &Generator{
-		config: config, workload: s.Workload, readers: newReaderApps(config), writers: writers, lag: newLagRecorder(),
+		config: config, workload: s.Workload, readers: newReaderApps(config), writers: writers,
 		keys:          keyspace.Keyspace{Seed: s.Seed, PreloadedCount: s.Keys.Count},
 		ranking:       keyspace.NewZipf(s.Keys.Count, s.Workload.ZipfExponent),
 		knownVersions: make([]atomic.Uint64, min(s.Keys.Count+1, knownVersionCount)),
@@ -108,9 +108,10 @@ func (g *Generator) SetReplyLossShare(share float64) { g.replyLossShare.Store(ma
 
 // GetCounts returns figures of the legitimate clients, by name.
 func (g *Generator) GetCounts() map[string]int {
+	madeCount, preventedCount := g.GetReadAttemptCounts()
 	counts := map[string]int{
-		"read attempts": int(g.GetReadAttemptCount()),
-		"read attempts that the generator's descriptor limit prevented": int(g.readers.dialer.FileLimitCount.Load()),
+		"read attempts": int(madeCount),
+		"read attempts that the generator's descriptor limit prevented": int(preventedCount),
 	}
 	for _, member := range slices.Concat(g.readers.pooled, g.readers.reconnecting, g.writers.reliable) {
 		counters := member.GetCounters()
@@ -120,8 +121,11 @@ func (g *Generator) GetCounts() map[string]int {
 	return counts
 }
 
-// GetReadAttemptCount returns the number of HTTP attempts that the legitimate readers have made.
-func (g *Generator) GetReadAttemptCount() int64 { return g.readers.dialer.AttemptCount.Load() }
+// GetReadAttemptCounts counts the HTTP attempts that the legitimate readers have made, and those that the descriptor
+// limit of this process prevented.
+func (g *Generator) GetReadAttemptCounts() (madeCount, preventedCount int64) {
+	return g.readers.dialer.AttemptCount.Load(), g.readers.dialer.FileLimitCount.Load()
+}
 
 // getProcessID returns 28 bits that no other generator process of the run has.
 func (g *Generator) getProcessID() uint64 {

@@ -1,38 +1,35 @@
 package workload
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 )
 
-const maxRecordedLag = time.Minute
+const lagResolution, maxRecordedLag = time.Millisecond, 10 * time.Second
 
-// lagRecorder measures how far the legitimate operations start behind their schedule.
-type lagRecorder struct {
-	mutex        sync.Mutex
-	microseconds *hdrhistogram.Histogram
-}
+// lagHistogram counts the legitimate operations by how far they start behind their schedule, rounded up. It has no
+// mutex, on which the operations of a burst would queue.
+type lagHistogram [maxRecordedLag/lagResolution + 1]atomic.Int64
 
-func newLagRecorder() *lagRecorder {
-	return &lagRecorder{microseconds: hdrhistogram.New(1, maxRecordedLag.Microseconds(), 3)}
-}
-
-func (r *lagRecorder) recordCall(operation *history.Operation) {
-	if !operation.IsLegitimate() {
-		return
+func (h *lagHistogram) recordCall(operation *history.Operation) {
+	if operation.IsLegitimate() {
+		lag := min(max(operation.Call.Sub(operation.Scheduled), 0), maxRecordedLag)
+		h[(lag+lagResolution-1)/lagResolution].Add(1)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	_ = r.microseconds.RecordValue(min(max(operation.Call.Sub(operation.Scheduled), 0), maxRecordedLag).Microseconds()) // It is in range.
 }
 
 // GetLag returns the p99.9 of the time from a legitimate operation's scheduled start to its call.
 func (g *Generator) GetLag() time.Duration {
-	g.lag.mutex.Lock()
-	defer g.lag.mutex.Unlock()
-	return time.Duration(g.lag.microseconds.ValueAtPercentile(99.9)) * time.Microsecond
+	var totalCount, tailCount int64
+	for index := range g.lag {
+		totalCount += g.lag[index].Load()
+	}
+	for index := len(g.lag) - 1; index > 0; index-- {
+		if tailCount += g.lag[index].Load(); tailCount > totalCount/1000 {
+			return time.Duration(index) * lagResolution
+		}
+	}
+	return 0
 }
