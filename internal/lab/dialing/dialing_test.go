@@ -76,3 +76,11 @@ func TestConsecutiveWritesArriveInOrderAfterOneDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestVirtualDialFailsIfTheNodeIsUnreachable(t *testing.T) {
+	server := httptest.NewServer(nil)
+	server.Close()
+	if _, err := NewPool(&Dialer{}, 1).DialContext(t.Context(), "tcp", server.Listener.Addr().String()); err == nil {
+		t.Error("the dial to a closed listener succeeded")
+	}
+}

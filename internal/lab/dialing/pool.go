@@ -13,6 +13,8 @@ const (
 	idleConnectionBudget, minIdleLimit = 8192, 4
 	// idleTimeout is shorter than a node's, so that a request rarely meets a closing connection.
 	idleTimeout = 50 * time.Second
+	// maxDialDuration is longer than any client waits.
+	maxDialDuration = time.Minute
 )
 
 // Pool lets thousands of clients keep connections to the nodes with few descriptors. It never queues or limits
@@ -31,9 +33,17 @@ func NewPool(dialer *Dialer, nodeCount int) *Pool {
 
 // DialContext returns a virtual connection for plain HTTP/1.1 GET requests, one at a time. It occupies a real
 // connection, which has the dialer's TLS, only from a request until its response.
-func (p *Pool) DialContext(_ context.Context, _, address string) (net.Conn, error) {
-	node, _ := p.nodes.LoadOrStore(address, &nodePool{dialer: p.dialer, idleLimit: p.idleLimit, address: address})
-	return &virtualConnection{node: node.(*nodePool)}, nil
+func (p *Pool) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	stored, _ := p.nodes.LoadOrStore(address, &nodePool{dialer: p.dialer, idleLimit: p.idleLimit, address: address})
+	node := stored.(*nodePool)
+	// A client concludes from a completed dial that the node is reachable, so the dial needs a real connection.
+	connection, err := node.acquireConnection(ctx, time.Now().Add(maxDialDuration))
+	if err != nil {
+		return nil, err
+	}
+	node.releaseConnection(connection)
+	p.dialer.AttemptCount.Add(-1) // The first request counts the attempt.
+	return &virtualConnection{node: node}, nil
 }
 
 // Close closes the idle connections.
@@ -57,12 +67,12 @@ type nodePool struct {
 	idle      []idleConnection
 }
 
-func (n *nodePool) acquireConnection(deadline time.Time) (net.Conn, error) {
+func (n *nodePool) acquireConnection(ctx context.Context, deadline time.Time) (net.Conn, error) {
 	if connection := n.takeIdleConnection(); connection != nil {
 		n.dialer.AttemptCount.Add(1)
 		return connection, nil
 	}
-	return n.dialer.DialNode(context.Background(), n.address, deadline)
+	return n.dialer.DialNode(ctx, n.address, deadline)
 }
 
 func (n *nodePool) takeIdleConnection() net.Conn {

@@ -2,6 +2,7 @@ package dialing
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"sync"
@@ -49,7 +50,7 @@ func (c *virtualConnection) exchangeRequest() error {
 	c.mutex.Lock()
 	deadline := c.deadline
 	c.mutex.Unlock()
-	connection, err := c.node.acquireConnection(deadline)
+	connection, err := c.node.acquireConnection(context.Background(), deadline)
 	if err != nil {
 		return err
 	}
