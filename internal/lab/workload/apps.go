@@ -13,11 +13,11 @@ import (
 
 const (
 	// appCount is the number of long-lived reader apps of one generator.
-	appCount = 4096
+	appCount = 2048
 	// One in retryingAppPeriod apps repeats a failed read at once.
 	retryingAppPeriod = 10
-	// appEndpointCount is more than a read can try, so an app's cost does not grow with the cluster.
-	appEndpointCount = 16
+	// appEndpointCount is small, because a client has a goroutine for each endpoint that it uses.
+	appEndpointCount = 8
 )
 
 // appFactory creates reader apps, which share no window, budget or suspicion.
