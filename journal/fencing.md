@@ -22,6 +22,19 @@ giver's last removal or reset. Without that condition, a stale node of the roste
 settings do not count, so they never delay a renewal. A poll needs exactly half, so that one of two equal zones may be lost
 with the system shard. A reset therefore needs more than half.
 
+## Old disks
+
+A node that confirmed a reset forgets it with an old disk. With 7 of 16 nodes separated, one such node completed half of the old roster,
+and the old group reported an acknowledged key as absent (`TestOldDiskOfAConfirmingNodeGivesTheOldGroupNoLease`).
+
+| Option | Verdict |
+|---|---|
+| A poll needs half + k | Losing one of two zones with the system shard would stop every shard. |
+| A restarted process counts in a poll only after a newer proof | The same after one restart, and it changes every node's renewals. |
+| A reset needs majority + k | Chosen. It affects only resets. |
+
+By calculation, a cluster that has lost 9 members of a group of 17 could reset the shard from 19 nodes on. It now needs 23.
+
 ## Cost
 
 `go test ./internal/protocol/fence -run Every -v -nodes 4096`, 3 virtual minutes, with a lease of 30 s:
@@ -41,4 +54,5 @@ of 10 s instead of 36, and 1 without the condition on the catalog.
 - If half of the nodes are removed or unreachable, they cannot tell a reset from a lost zone, so no design can both keep them serving
   and fence them. The reset is refused before it discards anything.
 - A machine whose monotonic and wall clocks both stand still, such as a frozen virtual machine, breaks the bound on clock rates.
-- Disks that are rolled back together beyond k can revive an old group of the system shard, which then gives leases.
+- Disks that are rolled back together beyond k can revive an old group of the system shard, which then gives leases. For the poll, k counts
+  old disks in the whole roster, and exceeding it matters only while half of the roster reaches no node that knows the reset.

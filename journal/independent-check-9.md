@@ -67,9 +67,18 @@ All 42 [planted bugs](planted-bugs.md) still apply, and all are caught: 14 by a 
 The tests of invalid states, urgent relocation, roster growth and the hung disk are as strict as before. The test of slow disks keeps its bound on copies, but
 requires a saved write only with syncs of 1.9 s, instead of 2 s. A value over 64 KiB now takes two syncs in sequence, so it fails if most disks need 2 s for each.
 
+## Second reading
+
+Another reader checked these fixes, and for safety the relay standbys, the shared nonce of a write's attempts and the cache of lookup results, and found no fault in them.
+That reader also forced a stale read that this check had only predicted, after a shard's reset and an old disk. It is [fixed](fencing.md#old-disks).
+
 ## What remains
 
-- A node that confirmed a shard's reset and then gets an old disk can complete half of the roster for a lease. That needs the removed nodes to run, and that half
-  to reach no node that knows the reset. This was found by reading, and not forced.
-- The log lines about a failed pre-copy, an invalid state and a divergence show that their node is, or is about to be, in some group.
-- An awaited node that answers, because its disk is empty, is still listed for an unconfirmed token.
+- The log lines about a failed pre-copy, an invalid state and a divergence show that their node is, or is about to be, in some group. The attacker of
+  the threat model reads no log after the cutoff. A random peer could log them instead, but they would then be lost in the partitions that they
+  report, and would not identify the node to inspect.
+- An awaited node that answers, because its disk is empty, is listed for an unconfirmed token. That takes more than k empty disks in one group. Without the system
+  shard, no node can distinguish a revoked token from that of the administrator, who needs to know which disks to bring back. Listing every new disk
+  too would hide members only if non-members had also lost theirs.
+- `is_refilling` stays set on a node with a new disk until its groups have rotated, so it can show that the node is in some group. `node ok-to-stop`
+  relies on that to keep a group within k.

@@ -28,6 +28,14 @@ func (s resetScript) waitForFence() {
 	s.RunFor(remaining)
 }
 
+func (s resetScript) openShardAndWrite(generation wire.Generation, key string) {
+	s.t.Helper()
+	s.waitForFence()
+	s.finishRestore(generation)
+	_, err := s.write(s.newWrite(key))
+	s.require(err == nil, "a write after the restore returned %v", err)
+}
+
 func (f *fixture) separateNodes(nodes []wire.NodeID) {
 	others := excludeNodes(f.ListNodes(), nodes...)
 	f.Block(nodes, others)
@@ -53,8 +61,8 @@ func TestOldGroupIsFencedBeforeTheShardOpens(t *testing.T) {
 		// separatedCount nodes suffer the fault, the 5 members first. The first removedCount leave the roster.
 		separatedCount, removedCount int
 	}{
-		{"pause", 3, 3}, {"pause", 5, 5}, {"partition", 3, 3}, {"partition", 5, 5}, {"partition", 7, 3},
-		{"rotation in a partition", 7, 3}, {"old disks", 3, 3}, {"old disks", 5, 5}, {"stale catalog", 5, 3},
+		{"pause", 3, 3}, {"pause", 5, 5}, {"partition", 3, 3}, {"partition", 5, 5}, {"partition", 6, 3},
+		{"rotation in a partition", 6, 3}, {"old disks", 3, 3}, {"old disks", 5, 5}, {"stale catalog", 5, 3},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			s, others := startDisjointGroups(t, uint64(index))
@@ -65,10 +73,7 @@ func TestOldGroupIsFencedBeforeTheShardOpens(t *testing.T) {
 			s.updateCatalog(api.CatalogUpdate{DeleteNodes: separated[:test.removedCount]})
 			generation, err := s.reset(dataShard)
 			s.require(err == nil, "ResetShard: %v", err)
-			s.waitForFence()
-			s.finishRestore(generation)
-			_, err = s.write(s.newWrite("new"))
-			s.require(err == nil, "a write after the restore returned %v", err)
+			s.openShardAndWrite(generation, "new")
 			endFault()
 			for _, node := range slices.Repeat(separated, 2) {
 				result, err := s.read(node, "new")
@@ -119,6 +124,31 @@ func TestResetIsRefusedIfHalfOfAnOldRosterMayBeRunning(t *testing.T) {
 	s.updateCatalog(api.CatalogUpdate{DeleteNodes: members})
 	_, err := s.reset(dataShard)
 	s.require(errors.Is(err, api.ErrNoFenceQuorum), "ResetShard returned %v, expected ErrNoFenceQuorum", err)
+}
+
+// With 7 separated nodes, one node that loses its record of the reset completes half of the old roster of 16.
+func TestOldDiskOfAConfirmingNodeGivesTheOldGroupNoLease(t *testing.T) {
+	for separatedCount, expectedError := range map[int]error{6: nil, 7: api.ErrNoFenceQuorum} {
+		t.Run(fmt.Sprint(separatedCount, " separated nodes"), func(t *testing.T) {
+			s, others := startDisjointGroups(t, 1)
+			separated, confirmingNode := slices.Concat(s.getMembers(), others)[:separatedCount], others[len(others)-1]
+			image := s.SaveDiskImage(confirmingNode)
+			s.separateNodes(separated)
+			s.updateCatalog(api.CatalogUpdate{DeleteNodes: separated[:3]})
+			generation, resetError := s.reset(dataShard)
+			if resetError == nil {
+				s.openShardAndWrite(generation, "new")
+				s.RestoreDiskImage(confirmingNode, image)
+				s.Heal()
+				s.separateNodes(append(separated, confirmingNode))
+				s.Restart(confirmingNode)
+				s.RunFor(time.Minute)
+				result, err := s.read(separated[0], "new")
+				s.require(err != nil || result.Version != 0, "node %d reports an acknowledged key as absent", separated[0])
+			}
+			s.require(errors.Is(resetError, expectedError), "ResetShard returned %v, expected %v", resetError, expectedError)
+		})
+	}
 }
 
 func TestReadsOutlastTheLeaseWithHalfOfTheRosterOrTheSystemShard(t *testing.T) {

@@ -77,7 +77,7 @@ var (
 	ErrDiskFull           = errors.New("too few nodes have free disk space")
 	ErrUnknownShard       = errors.New("the cluster has no such shard")
 	ErrMembersRemain      = errors.New("a majority of the shard's group is still in the roster")
-	ErrNoFenceQuorum      = errors.New("half or more of the nodes are removed or do not answer, so they could still be serving the shard")
+	ErrNoFenceQuorum      = errors.New("fewer than majority + k of the nodes answer, counting removed nodes in the total, so the others could still be serving the shard")
 	ErrUnauthenticated    = errors.New("the token is unknown, revoked or expired")
 	ErrForbidden          = errors.New("the token's roles or key prefix do not allow this request")
 	ErrPreconditionFailed = errors.New("the current version does not satisfy the precondition")

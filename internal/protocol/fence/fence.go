@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -14,12 +15,14 @@ const Delay = LeaseDuration * 6 / 5
 // is that of rosterVersion or later. Such leases have all expired a Delay after done receives nil.
 //
 // Of the nodes that are in all those rosters, more must confirm than there are other nodes, removed ones
-// included, that do not. The latter are then less than half of each roster.
+// included, that do not. The latter are then less than half of each roster. That must still hold after k confirming
+// nodes have restarted with an old or empty disk, where k is the rollback limit of the current roster's groups.
 func (l *Lease) StopRenewals(rosterVersion wire.Version, done func(error)) {
 	fenceVersion := l.catalog.FenceVersion
 	retained, totalCount := l.catalog.CompareRoster(rosterVersion)
+	requiredWeight := totalCount + 1 + 2*placement.GetRollbackLimit(l.catalog.Roster.GroupSize)
 	pollNodes(l.endpoint, poll{
-		nodes: l.catalog.Roster.Nodes, request: wire.LeaseRequest{NeedsSync: true}, requiredWeight: totalCount + 1,
+		nodes: l.catalog.Roster.Nodes, request: wire.LeaseRequest{NeedsSync: true}, requiredWeight: requiredWeight,
 		getWeight: func(node wire.NodeID, reply *wire.LeaseReply) int {
 			switch _, isRetained := slices.BinarySearch(retained, node); {
 			case reply.CatalogVersion < fenceVersion:

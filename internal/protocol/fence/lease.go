@@ -139,7 +139,7 @@ func (l *Lease) renewFromSystemShard() {
 	})
 }
 
-// renewFromRoster needs only half of the roster, which intersects the majority that StopRenewals needs.
+// renewFromRoster needs only half of the roster, which shares more than k nodes with the quorum of StopRenewals.
 func (l *Lease) renewFromRoster() {
 	if l.isPolling {
 		return
