@@ -57,6 +57,14 @@ func addBurst(capacityFactor, attemptFactor, start, end float64) func(*Input) {
 	}
 }
 
+// delayBurst moves the burst of addBurst by delay, so that it starts within a second of the report.
+func delayBurst(delay time.Duration) func(*Input) {
+	return func(input *Input) {
+		burst := &input.Bursts[0]
+		burst.Interval = Interval{burst.Start.Add(delay), burst.End.Add(delay)}
+	}
+}
+
 func combineEdits(edits ...func(*Input)) func(*Input) {
 	return func(input *Input) {
 		for _, edit := range edits {
@@ -152,6 +160,9 @@ func TestEachGateCanFail(t *testing.T) {
 		{name: "retries lower the ideal", edit: addBurst(2, 3, 15, 15.62)},
 		{name: "no goodput in the first 2 s", edit: addBurst(2, 2, 12, 14)},
 		{name: "no goodput in the last second", edit: addBurst(2, 2, 19, 20), failed: []string{"A9"}},
+		{name: "unaligned burst without goodput in its first 2 s", edit: combineEdits(addBurst(2, 2, 12.1, 14.1), delayBurst(100*time.Millisecond))},
+		{name: "unaligned burst without goodput in its first 2.9 s", edit: combineEdits(addBurst(2, 2, 12.1, 15), delayBurst(100*time.Millisecond)), failed: []string{"A9"}},
+		{name: "unaligned burst without goodput in its last 0.9 s", edit: combineEdits(addBurst(2, 2, 20, 20.9), delayBurst(900*time.Millisecond)), failed: []string{"A9"}},
 		{name: "no goodput after the burst", edit: addBurst(2, 2, 20, 22)},
 		{name: "no positive ideal", edit: addBurst(2, 11, 12, 20), inconclusive: []string{"A9"}},
 		{name: "twice the capacity not delivered", edit: addBurst(2, 1.5, 0, 0), inconclusive: []string{"A9"}},
