@@ -27,15 +27,24 @@ type testCluster struct {
 	nodes [maxTestNodeCount]*process
 }
 
-func startCluster(t *testing.T, nodeCount int) *testCluster {
-	c := &testCluster{t: t, directory: t.TempDir(), basePort: findFreePorts(t, 3*maxTestNodeCount)}
+// createCluster initializes the directories of nodeCount nodes, and passes flags to "cluster init".
+func createCluster(t *testing.T, nodeCount int, flags ...string) *testCluster {
+	c := &testCluster{t: t, directory: t.TempDir(), basePort: findFreePorts(t, 3*max(nodeCount, maxTestNodeCount))}
 	roster := ""
 	for slot := range nodeCount {
 		roster += c.initializeNode(slot)
 	}
-	c.token = strings.TrimSpace(startProcess(t, "cluster", "init", "--roster", c.writeFile("roster.yaml", roster), "--output", c.getPath("cluster.yaml")).requireExit(t, 0, ""))
+	arguments := append([]string{"cluster", "init", "--roster", c.writeFile("roster.yaml", roster), "--output", c.getPath("cluster.yaml")}, flags...)
+	c.token = strings.TrimSpace(startProcess(t, arguments...).requireExit(t, 0, ""))
 	for slot := range nodeCount {
 		c.copyClusterFile(slot)
+	}
+	return c
+}
+
+func startCluster(t *testing.T, nodeCount int) *testCluster {
+	c := createCluster(t, nodeCount)
+	for slot := range nodeCount {
 		c.startNode(slot)
 	}
 	for slot := range nodeCount {

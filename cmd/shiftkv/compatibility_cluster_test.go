@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,36 +13,66 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
-func TestClusterOfFormat1OpensAfterAPowerLossDuringARotation(t *testing.T) {
-	const nodeCount = 9
-	directory, manifest := extractArchive(t, filepath.Join("testdata", "cluster-format-1.zip"))
-	basePort, settings := findFreePorts(t, 3*nodeCount), "peer_addresses:\n"
-	for id := range nodeCount {
-		settings += fmt.Sprintf("  - {id: %d, address: %q}\n", id, getLoopbackAddress(basePort+3*id+1))
+const fixtureNodeCount = 9
+
+// Every later version must open each format. Never edit or replace the fixture of a released format. After raising
+// storage.FormatVersion, add the fixture of the new format with:
+//
+//	go test ./cmd/shiftkv -run TestClusterOfEachFormat -write-fixture
+func TestClusterOfEachFormatOpensAfterAllNodesWereKilled(t *testing.T) {
+	if *shouldWriteFixture {
+		writeFixture(t, getClusterFixturePath(storage.FormatVersion))
 	}
-	var nodes []singleNode
-	for id := range nodeCount {
-		node := configureFixtureNode(t, filepath.Join(directory, fmt.Sprint("node-", id)), basePort+3*id, settings)
-		startProcess(t, "serve", "--config", node.getPath("config.yaml"))
-		nodes = append(nodes, node)
+	t.Parallel()
+	for formatVersion := 1; formatVersion <= storage.FormatVersion; formatVersion++ {
+		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) { checkClusterFixture(t, getClusterFixturePath(formatVersion)) })
+	}
+}
+
+// configureFixtureCluster moves the nodes in directory to the ports from basePort on.
+func configureFixtureCluster(t *testing.T, directory string, basePort int, settings string) (nodes []singleNode) {
+	for id := range fixtureNodeCount {
+		nodes = append(nodes, configureFixtureNode(t, filepath.Join(directory, fmt.Sprint("node-", id)), basePort+3*id, settings))
+	}
+	return nodes
+}
+
+func startFixtureNodes(t *testing.T, nodes []singleNode) (servers []*process) {
+	for _, node := range nodes {
+		servers = append(servers, node.startServe(t))
 	}
 	for _, node := range nodes {
 		waitUntil(t, node.url+" is ready", func() bool {
 			status, _ := sendRequest(http.MethodGet, node.url+"/readyz", "", "")
 			return status == http.StatusOK
 		})
+	}
+	return servers
+}
+
+func checkClusterFixture(t *testing.T, path string) {
+	directory, manifest := extractArchive(t, path)
+	basePort, settings := findFreePorts(t, 3*fixtureNodeCount), "peer_addresses:\n"
+	for id := range fixtureNodeCount {
+		settings += fmt.Sprintf("  - {id: %d, address: %q}\n", id, getLoopbackAddress(basePort+3*id+1))
+	}
+	nodes := configureFixtureCluster(t, directory, basePort, settings)
+	startFixtureNodes(t, nodes)
+	for _, node := range nodes {
 		requireFixtureContent(t, node, manifest)
 	}
 	// A node refuses a write ID from the future. An old one stays valid, because the floor follows monotonic time.
 	if time.Now().After(manifest.WrittenAt) {
 		for index, record := range manifest.Records {
 			if record.WriteID != "" {
-				requireRecordedResult(t, nodes[index%nodeCount], manifest.AdminToken, record)
+				requireRecordedResult(t, nodes[index%fixtureNodeCount], manifest.AdminToken, record)
 			}
 		}
 	}
+	addRecord(t, nodes[1], &manifest)
 
 	// The check fails for replicas whose digests differ, and until every node has verified its copies.
 	tokenPath := filepath.Join(directory, "token")
@@ -62,7 +93,7 @@ func requireRecordedResult(t *testing.T, node singleNode, token string, record f
 	if record.IsDeleted {
 		method = http.MethodDelete
 	}
-	request, err := http.NewRequestWithContext(t.Context(), method, node.url+"/v1/kv/"+string(record.Key), strings.NewReader(string(record.Value)))
+	request, err := http.NewRequestWithContext(t.Context(), method, node.url+"/v1/kv?key="+url.QueryEscape(string(record.Key)), strings.NewReader(string(record.Value)))
 	requireNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(publicapi.WriteIDHeader, record.WriteID)

@@ -17,11 +17,14 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
-// A fixture is the zipped directory of a one-node cluster, with these additional files.
+// A fixture is the zipped directory of a cluster, with these additional files. Format 1 had no endpoint list.
 const (
-	fixtureManifestName = "manifest.json"
-	fixtureBackupName   = "backup"
+	fixtureManifestName     = "manifest.json"
+	fixtureBackupName       = "backup"
+	fixtureEndpointListName = "endpoints.json"
 )
+
+const singleNodeFixturePath = "testdata/format-1.zip"
 
 // fixtureManifest lists what the fixture's cluster acknowledged.
 type fixtureManifest struct {
@@ -41,26 +44,20 @@ type fixtureRecord struct {
 	WriteID   string `json:"write_id,omitempty"`
 }
 
-func getFixturePath(formatVersion int) string {
-	return filepath.Join("testdata", fmt.Sprintf("format-%d.zip", formatVersion))
+func getClusterFixturePath(formatVersion int) string {
+	return fmt.Sprintf("testdata/cluster-format-%d.zip", formatVersion)
 }
 
-// Every later version must read the data directory and the backup of each earlier format. Never edit or
-// replace a fixture. After raising storage.FormatVersion, add the fixture of the new format with:
-//
-//	go test ./cmd/shiftkv -run TestFixturesRemainReadable -write-fixture
-func TestFixturesRemainReadable(t *testing.T) {
-	if *shouldWriteFixture {
-		writeFixture(t, getFixturePath(storage.FormatVersion))
+func TestFixtureBackupsRemainRestorable(t *testing.T) {
+	t.Parallel()
+	paths := []string{singleNodeFixturePath}
+	for formatVersion := 2; formatVersion <= storage.FormatVersion; formatVersion++ {
+		paths = append(paths, getClusterFixturePath(formatVersion))
 	}
-	for formatVersion := 1; formatVersion <= storage.FormatVersion; formatVersion++ {
-		t.Run(fmt.Sprintf("data directory of format %d", formatVersion), func(t *testing.T) {
-			node, manifest := extractFixture(t, formatVersion)
-			checkFixtureDataDirectory(t, node, manifest)
-		})
-		t.Run(fmt.Sprintf("backup of format %d", formatVersion), func(t *testing.T) {
-			source, manifest := extractFixture(t, formatVersion)
-			backupPath, target := source.getPath(fixtureBackupName), startBulkCluster(t, 1)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			directory, manifest := extractArchive(t, path)
+			backupPath, target := filepath.Join(directory, fixtureBackupName), startBulkCluster(t, 1)
 			requireContains(t, startProcess(t, "backup", "verify", backupPath).requireExit(t, 0, ""), "intact")
 			target.requireRun(0, "Restored", "backup", "restore", backupPath)
 			expected := map[string]string{}
@@ -74,13 +71,16 @@ func TestFixturesRemainReadable(t *testing.T) {
 	}
 }
 
-// extractFixture moves all listeners to free ports. The roster keeps its addresses, which one node never uses.
-func extractFixture(t *testing.T, formatVersion int) (singleNode, fixtureManifest) {
-	t.Helper()
-	directory, manifest := extractArchive(t, getFixturePath(formatVersion))
-	node := configureFixtureNode(t, directory, findFreePorts(t, 3), "")
-	node.token = manifest.AdminToken
-	return node, manifest
+func TestFixtureEndpointListsRemainReadable(t *testing.T) {
+	t.Parallel()
+	for formatVersion := 2; formatVersion <= storage.FormatVersion; formatVersion++ {
+		directory, _ := extractArchive(t, getClusterFixturePath(formatVersion))
+		content, err := os.ReadFile(filepath.Join(directory, fixtureEndpointListName))
+		requireNoError(t, err)
+		if list, err := client.ParseEndpointList(content); err != nil || len(list.GetURLs()) != fixtureNodeCount {
+			t.Errorf("format %d: got the list %+v and error %v, expected %d URLs", formatVersion, list, err, fixtureNodeCount)
+		}
+	}
 }
 
 func extractArchive(t *testing.T, path string) (directory string, manifest fixtureManifest) {
@@ -117,28 +117,38 @@ func requireFixtureContent(t *testing.T, node singleNode, manifest fixtureManife
 	requireStatus(t, http.StatusUnauthorized, http.MethodPut, node.url+"/v1/kv/other", manifest.RevokedToken)
 }
 
-func checkFixtureDataDirectory(t *testing.T, node singleNode, manifest fixtureManifest) {
+// The roster keeps its addresses, which one node never uses.
+func TestSingleNodeOfFormat1Opens(t *testing.T) {
+	t.Parallel()
+	directory, manifest := extractArchive(t, singleNodeFixturePath)
+	node := configureFixtureNode(t, directory, findFreePorts(t, 3), "")
 	server := node.startServeAndWait(t)
 	requireFixtureContent(t, node, manifest)
-
-	// With a clock before WrittenAt, a new write ID may be below the shard's write ID floor.
-	if time.Now().After(manifest.WrittenAt) {
-		added := fixtureRecord{Key: []byte("scoped/added"), Value: bytes.Repeat([]byte("added"), 200)}
-		result, err := newNodeClient(t, node, manifest.ScopedToken).Put(t.Context(), string(added.Key), added.Value)
-		requireNoError(t, err)
-		added.Version = result.Version
-		for _, record := range manifest.Records {
-			if added.Version <= record.Version {
-				t.Fatalf("a new write got version %d, expected more than version %d of key %.50q", added.Version, record.Version, record.Key)
-			}
-		}
-		manifest.Records = append(manifest.Records, added)
-	}
+	addRecord(t, node, &manifest)
 
 	// The second start reads whatever the first one converted.
 	server.stop(t)
 	node.startServeAndWait(t)
 	requireRecords(t, node, manifest.Records)
+}
+
+// addRecord writes a new key, requires a version above all of manifest, and appends the record to manifest.
+func addRecord(t *testing.T, node singleNode, manifest *fixtureManifest) {
+	t.Helper()
+	// With a clock before WrittenAt, a new write ID may be below the shard's write ID floor.
+	if !time.Now().After(manifest.WrittenAt) {
+		return
+	}
+	added := fixtureRecord{Key: []byte("scoped/added"), Value: bytes.Repeat([]byte("added"), 200)}
+	result, err := newNodeClient(t, node, manifest.ScopedToken).Put(t.Context(), string(added.Key), added.Value)
+	requireNoError(t, err)
+	added.Version = result.Version
+	for _, record := range manifest.Records {
+		if added.Version <= record.Version {
+			t.Fatalf("a new write got version %d, expected more than version %d of key %.50q", added.Version, record.Version, record.Key)
+		}
+	}
+	manifest.Records = append(manifest.Records, added)
 }
 
 func newNodeClient(t *testing.T, node singleNode, token string) *client.Client {

@@ -3,6 +3,7 @@ package main
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -16,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -25,7 +28,7 @@ var shouldWriteFixture = flag.Bool("write-fixture", false, "create the compatibi
 
 const fixtureKeyNotice = "TEST DATA. This key is published. Never use it in a real cluster.\n"
 
-// fixtureWriter fills a one-node cluster, and keeps the last acknowledged write of each key.
+// fixtureWriter fills a cluster through node, and keeps the last acknowledged write of each key.
 type fixtureWriter struct {
 	t       *testing.T
 	node    singleNode
@@ -35,9 +38,12 @@ type fixtureWriter struct {
 
 // writeFixture fails if path exists.
 func writeFixture(t *testing.T, path string) {
-	node := createSingleNode(t)
+	cluster := createCluster(t, fixtureNodeCount, "--shards", "1")
+	nodes := configureFixtureCluster(t, cluster.directory, cluster.basePort, "")
+	node := nodes[0]
+	node.token = cluster.token
 	w := &fixtureWriter{t: t, node: node, store: newNodeClient(t, node, node.token), records: map[string]fixtureRecord{}}
-	server := node.startServeAndWait(t)
+	servers := startFixtureNodes(t, nodes)
 	// Otherwise the age of the fixture would decide whether its pages are rewritten before they are read.
 	w.runCommand("relocation pause")
 	manifest := fixtureManifest{
@@ -48,33 +54,78 @@ func writeFixture(t *testing.T, path string) {
 	w.runCommand("token revoke --holder revoked-test-data")
 
 	w.putEdgeCases("paged")
-	w.putKey("large", strings.Repeat("0123456789abcdef", client.MaxValueSize/16))
+	w.putKey("large", strings.Repeat("0123456789abcdef", 5000))
 	// These inline values exceed the budget of recent, which causes a flush.
 	for index := range 500 {
 		w.putKey(fmt.Sprintf("filler/%03d", index), fmt.Sprintf("%0128d", index))
 	}
 	waitUntil(t, "a flush has written several pages", func() bool { return w.getDataShardStatus().PageCount > 1 })
 
-	// A restart moves the write-ahead log into tables. The later writes stay in the new log.
-	server.stop(t)
-	server = node.startServeAndWait(t)
+	// These fresh values stay below the budget of a settlement, and exceed one piece of a state.
+	for index := range 16 {
+		w.putKey(fmt.Sprintf("fresh/%02d", index), fmt.Sprintf("%04096d", index))
+	}
+
+	// A restart moves the write-ahead log into tables, and causes a rotation, which stores the state. Later writes stay in the log.
+	epoch := w.getDataShardStatus().Epoch
+	killProcesses(t, servers)
+	servers = startFixtureNodes(t, nodes)
+	waitUntil(t, "the data shard has rotated", func() bool { return w.getDataShardStatus().Epoch > epoch })
 	w.putEdgeCases("recent")
 	w.putKey("filler/001", "overwrites a paged record")
 	w.deleteKey("filler/002")
-	w.runCommand("backup create", node.getPath(fixtureBackupName))
+	loggedValue := strings.Repeat("overwrites a fresh value", 100)
+	w.putKey("fresh/00", loggedValue)
+	w.runCommand("backup create", cluster.getPath(fixtureBackupName))
+	cluster.writeFile(fixtureEndpointListName, w.runCommand("endpoints export"))
 	status := w.getDataShardStatus()
-	server.stop(t)
+	killProcesses(t, servers)
 	tableFiles, err := filepath.Glob(node.getPath("data/pebble/*.sst"))
 	if err != nil || len(tableFiles) == 0 || status.PagedKeyCount == 0 || status.RecentCount == 0 {
 		t.Fatalf("expected tables, paged keys and recent records, got files %v, error %v and status %+v", tableFiles, err, status)
 	}
+	requirePiecesAndLoggedValue(t, nodes[status.Leader], status, loggedValue)
 	t.Logf("%d keys, %d pages, %d paged keys, %d recent records", len(w.records), status.PageCount, status.PagedKeyCount, status.RecentCount)
 
 	manifest.WrittenAt = time.Now()
 	for _, key := range slices.Sorted(maps.Keys(w.records)) {
 		manifest.Records = append(manifest.Records, w.records[key])
 	}
-	w.writeArchive(path, manifest)
+	encoded, err := json.Marshal(manifest)
+	requireNoError(t, err)
+	cluster.writeFile(fixtureManifestName, string(encoded))
+	writeArchive(t, path, cluster)
+}
+
+func killProcesses(t *testing.T, processes []*process) {
+	for _, running := range processes {
+		requireNoError(t, running.command.Process.Kill())
+	}
+	for _, killed := range processes {
+		<-killed.exited
+	}
+}
+
+// requirePiecesAndLoggedValue checks that a stopped node stores the group of status as several pieces, and as a log that contains value.
+func requirePiecesAndLoggedValue(t *testing.T, node singleNode, status adminapi.ShardStatus, value string) {
+	database, err := pebble.Open(node.getPath("data/pebble"), &pebble.Options{ReadOnly: true})
+	requireNoError(t, err)
+	iterator, err := database.NewIter(nil)
+	requireNoError(t, err)
+	// tstore/log.go defines these keys.
+	groupPrefix := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16([]byte("g"), uint16(status.Shard)), uint64(status.Epoch)))
+	pieceCount, isLogged := 0, false
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if key := string(iterator.Key()); strings.HasPrefix(key, groupPrefix+"c") {
+			pieceCount++
+		} else if strings.HasPrefix(key, groupPrefix+"e") && bytes.Contains(iterator.Value(), []byte(value)) {
+			isLogged = true
+		}
+	}
+	requireNoError(t, errors.Join(iterator.Close(), database.Close()))
+	if pieceCount < 2 || !isLogged {
+		t.Fatalf("pieceCount is %d and isLogged is %t, expected at least 2 and true", pieceCount, isLogged)
+	}
 }
 
 // putEdgeCases writes unusual keys, a tombstone, and sizes around the inline limit.
@@ -93,13 +144,13 @@ func (w *fixtureWriter) putEdgeCases(suffix string) {
 func (w *fixtureWriter) putKey(key, value string) {
 	result, err := w.store.Put(w.t.Context(), key, []byte(value))
 	requireNoError(w.t, err)
-	w.records[key] = fixtureRecord{Key: []byte(key), Value: []byte(value), Version: result.Version}
+	w.records[key] = fixtureRecord{Key: []byte(key), Value: []byte(value), Version: result.Version, WriteID: result.WriteID}
 }
 
 func (w *fixtureWriter) deleteKey(key string) {
 	result, err := w.store.Delete(w.t.Context(), key)
 	requireNoError(w.t, err)
-	w.records[key] = fixtureRecord{Key: []byte(key), Version: result.Version, IsDeleted: true}
+	w.records[key] = fixtureRecord{Key: []byte(key), Version: result.Version, IsDeleted: true, WriteID: result.WriteID}
 }
 
 // runCommand splits commandLine at spaces, and returns the standard output.
@@ -117,14 +168,14 @@ func (w *fixtureWriter) getDataShardStatus() adminapi.ShardStatus {
 	return status.Shards[len(status.Shards)-1]
 }
 
-func (w *fixtureWriter) writeArchive(path string, manifest fixtureManifest) {
-	encoded, err := json.Marshal(manifest)
-	requireNoError(w.t, errors.Join(err, os.WriteFile(w.node.getPath(fixtureManifestName), encoded, 0o600)))
-	// A PEM decoder skips the text before the block.
-	key, err := os.ReadFile(w.node.getPath("node.key"))
-	requireNoError(w.t, errors.Join(err, os.WriteFile(w.node.getPath("node.key"), append([]byte(fixtureKeyNotice), key...), 0o600)))
+func writeArchive(t *testing.T, path string, cluster *testCluster) {
+	for id := range fixtureNodeCount {
+		// A PEM decoder skips the text before the block.
+		keyPath := cluster.getNodePath(id, "node.key")
+		requireNoError(t, os.WriteFile(keyPath, []byte(fixtureKeyNotice+cluster.readFile(keyPath)), 0o600))
+	}
 	var content bytes.Buffer
 	archive := zip.NewWriter(&content)
-	requireNoError(w.t, errors.Join(archive.AddFS(os.DirFS(w.node.directory)), archive.Close()))
-	requireNoError(w.t, config.CreateFile(path, content.Bytes(), 0o644))
+	requireNoError(t, errors.Join(archive.AddFS(os.DirFS(cluster.directory)), archive.Close()))
+	requireNoError(t, config.CreateFile(path, content.Bytes(), 0o644))
 }
