@@ -20,6 +20,7 @@ func requireStatus(t *testing.T, expected int, method, url, token string) {
 }
 
 func TestTokensMaintenanceAndAuditLog(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	path := c.writeFile("newsrooms.csv", "holder,prefix\nfirst.example,first/\nsecond.example,second/\n")
 	line, _, _ := strings.Cut(c.runCommand("token create --role write --expires 90d --file", path), "\n")
@@ -62,6 +63,7 @@ func TestTokensMaintenanceAndAuditLog(t *testing.T) {
 }
 
 func TestAdminListenerOverTLS(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1)
 	// The certificate of httptest is valid for 127.0.0.1.
 	source := httptest.NewTLSServer(nil)
@@ -80,6 +82,7 @@ func TestAdminListenerOverTLS(t *testing.T) {
 }
 
 func TestNoSecretWorksAfterOffboarding(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	createToken := func(issuer, flags string) string {
 		return strings.TrimSpace(c.startCommand(issuer, "token create "+flags).requireExit(t, 0, ""))

@@ -99,6 +99,7 @@ func generateValues(count int) map[string]string {
 }
 
 func TestImportListAndExport(t *testing.T) {
+	t.Parallel()
 	cluster, values := startBulkCluster(t, 3), generateValues(1500)
 	lines := `{"key":"empty","value":"replaced by a later line"}` + "\r\n\r\n" + formatLines(t, values)
 	malformed := cluster.writeFile("malformed", lines+"{oops\n")
@@ -134,6 +135,7 @@ func TestImportListAndExport(t *testing.T) {
 }
 
 func TestImportResumesAfterInterruptAndNodeCrash(t *testing.T) {
+	t.Parallel()
 	cluster, values := startBulkCluster(t, 3), generateValues(1500)
 	arguments := []string{"import", cluster.writeFile("input", formatLines(t, values)), "--checkpoint", cluster.getPath("checkpoint")}
 	interrupted := cluster.startCommand(append(arguments, "--rate", "100")...)
@@ -154,6 +156,7 @@ func TestImportResumesAfterInterruptAndNodeCrash(t *testing.T) {
 }
 
 func TestResumedImportKeepsLaterWritesAndRepeatsAfterRestore(t *testing.T) {
+	t.Parallel()
 	cluster, values, path := startBackedUpCluster(t)
 	for key := range values {
 		values[key] = "imported"
@@ -170,6 +173,7 @@ func TestResumedImportKeepsLaterWritesAndRepeatsAfterRestore(t *testing.T) {
 }
 
 func TestDelayedImportAttemptCannotOverwriteLaterWrite(t *testing.T) {
+	t.Parallel()
 	cluster := startBulkCluster(t, 1)
 	nodeURL, err := url.Parse(cluster.Nodes[0].URL)
 	requireNoError(t, err)
@@ -202,6 +206,7 @@ func TestDelayedImportAttemptCannotOverwriteLaterWrite(t *testing.T) {
 }
 
 func TestBackupRestoresIntoClusterOfAnotherSize(t *testing.T) {
+	t.Parallel()
 	source, target, values := startBulkCluster(t, 1), startBulkCluster(t, 4), generateValues(300)
 	input, file := source.writeFile("input", formatLines(t, values)), source.getPath("backup")
 	source.requireRun(0, "Stored 300 keys", "import", input)
@@ -248,6 +253,7 @@ func TestBackupRestoresIntoClusterOfAnotherSize(t *testing.T) {
 }
 
 func TestBulkCommandsKeepToRolesAndPrefix(t *testing.T) {
+	t.Parallel()
 	cluster := startBulkCluster(t, 1)
 	createToken := func(name string, flags ...string) string {
 		return "--token-file=" + cluster.writeFile(name, cluster.requireRun(0, "", append([]string{"token", "create"}, flags...)...))

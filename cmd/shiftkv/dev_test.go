@@ -36,6 +36,7 @@ func startDev(t *testing.T, directory string, previous client.ClusterFile, flags
 }
 
 func TestDevServesStopsAndResumes(t *testing.T) {
+	t.Parallel()
 	directory, basePort := t.TempDir(), findFreePorts(t, 9)
 	dev, cluster := startDev(t, directory, client.ClusterFile{}, "--nodes", "3", "--base-port", strconv.Itoa(basePort), "--epoch", "2s")
 	if len(cluster.Nodes) != 3 || !slices.Equal(cluster.Nodes[1].Ports, []int{basePort + 3, basePort + 4, basePort + 5}) {
@@ -73,6 +74,7 @@ func TestDevServesStopsAndResumes(t *testing.T) {
 }
 
 func TestNodesEndWhenDevIsKilled(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has a parent-death signal")
 	}
@@ -83,6 +85,7 @@ func TestNodesEndWhenDevIsKilled(t *testing.T) {
 }
 
 func TestDevNamesATakenPortAndCreatesNothing(t *testing.T) {
+	t.Parallel()
 	directory, basePort := t.TempDir(), findFreePorts(t, 9)
 	takenAddress := getLoopbackAddress(basePort + 4)
 	socket, err := net.ListenPacket("udp", takenAddress)

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -118,13 +119,28 @@ func arePortsFree(basePort, count int) bool {
 	return true
 }
 
-// findFreePorts returns the first of count consecutive free ports, which lie below the ephemeral range.
+// reservedBasePorts holds the port blocks of running tests, whose nodes may be stopped or not started yet.
+var reservedBasePorts sync.Map
+
+// findFreePorts reserves count consecutive free ports below the ephemeral range until t ends, and returns the first.
 func findFreePorts(t *testing.T, count int) (basePort int) {
 	t.Helper()
+	const firstPort, blockSize, blockCount = 21000, 30, 64
+	if count > blockSize {
+		t.Fatalf("count is %d, expected at most %d", count, blockSize)
+	}
 	waitUntil(t, "a range of ports is free", func() bool {
-		basePort = 21000 + rand.IntN(900)
-		return arePortsFree(basePort, count)
+		basePort = firstPort + blockSize*rand.IntN(blockCount)
+		if _, isReserved := reservedBasePorts.LoadOrStore(basePort, true); isReserved {
+			return false
+		}
+		isFree := arePortsFree(basePort, count)
+		if !isFree {
+			reservedBasePorts.Delete(basePort)
+		}
+		return isFree
 	})
+	t.Cleanup(func() { reservedBasePorts.Delete(basePort) })
 	return basePort
 }
 

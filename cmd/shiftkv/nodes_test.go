@@ -10,6 +10,7 @@ import (
 )
 
 func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	stopLoad := c.startLoad(c.token)
 	c.startCommand(c.token, "node remove 0").requireExit(t, 1, "the minimum is 3")
@@ -35,6 +36,7 @@ func TestEveryNodeIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestNodeThatLostItsKeyIsReplacedAtItsAddress(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	stopLoad := c.startLoad(c.token)
 	c.nodes[1].stop(t)
@@ -54,6 +56,7 @@ func TestNodeThatLostItsKeyIsReplacedAtItsAddress(t *testing.T) {
 }
 
 func TestRollingRestartMissesNoRead(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	stopLoad := c.startLoad(c.token)
 	for slot := range 5 {
@@ -70,6 +73,7 @@ func TestRollingRestartMissesNoRead(t *testing.T) {
 }
 
 func TestDisksAreReplacedInTurnWithoutLosingACopy(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	stopLoad := c.startLoad(c.token)
 	c.startCommand(c.token, "token create --role write --prefix", "s\xff").requireExit(t, 1, "UTF-8")
@@ -90,6 +94,7 @@ func TestDisksAreReplacedInTurnWithoutLosingACopy(t *testing.T) {
 }
 
 func TestLastRunningNodeReportsTheOutage(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	c.runCommand("status")
 	c.nodes[1].stop(t)

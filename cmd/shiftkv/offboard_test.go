@@ -10,6 +10,7 @@ import (
 )
 
 func TestOffboardingSucceedsOnlyAfterEveryDecision(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	contractor := c.runCommand("token create --role admin --holder contractor")
 	unnamedID := admin.GetTokenID(auth.HashSecret(c.runCommand("token create --role admin")))

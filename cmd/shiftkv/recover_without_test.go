@@ -10,6 +10,7 @@ import (
 
 // The system shard waits too, and no running process has read from it.
 func TestAdministratorEndsTheWaitForALostNode(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	requirePut(t, c.getURL(0), c.token, "key", "value")
 	c.startCommand(c.token, "node recover-without 2 --accept-data-loss").requireExit(t, 2, "no group is waiting for nodes 2")

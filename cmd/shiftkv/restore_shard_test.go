@@ -36,6 +36,7 @@ func selectLostNodes(t *testing.T, status adminapi.ClusterStatus) (wire.ShardID,
 }
 
 func TestLostShardIsRestoredAlone(t *testing.T) {
+	t.Parallel()
 	const nodeCount, keyCount = 26, 400
 	basePort := 24000
 	for !arePortsFree(basePort, 3*nodeCount) {

@@ -37,6 +37,7 @@ func (c *bulkCluster) interruptCommand(arguments ...string) {
 }
 
 func TestBackupKeepsAnEarlierOneThatItCannotReplace(t *testing.T) {
+	t.Parallel()
 	source, _, path := startBackedUpCluster(t)
 	source.requireRun(0, "Saved 200 keys", "backup", "create", path)
 	content, other := source.readFile("backup"), startBulkCluster(t, 1)
@@ -53,6 +54,7 @@ func TestBackupKeepsAnEarlierOneThatItCannotReplace(t *testing.T) {
 }
 
 func TestRestoreOverOtherDataNeedsFlagAndCountsChanges(t *testing.T) {
+	t.Parallel()
 	cluster, values, path := startBackedUpCluster(t)
 	cluster.requireRun(0, `"created_count":0,"overwritten_count":0`, "backup", "restore", path, "--json")
 	for counts, change := range map[string][]string{
@@ -70,6 +72,7 @@ func TestRestoreOverOtherDataNeedsFlagAndCountsChanges(t *testing.T) {
 }
 
 func TestInterruptedRestoreLeavesClusterUnavailable(t *testing.T) {
+	t.Parallel()
 	_, values, path := startBackedUpCluster(t)
 	target := startBulkCluster(t, 3)
 	target.interruptCommand("backup", "restore", path)
@@ -98,6 +101,7 @@ func TestInterruptedRestoreLeavesClusterUnavailable(t *testing.T) {
 }
 
 func TestLargestEntriesPassProxyWithBodyLimitOfOneMebibyte(t *testing.T) {
+	t.Parallel()
 	cluster, values := startBulkCluster(t, 1), generateValues(3)
 	for index := range 1500 {
 		values[fmt.Sprint("k", index)] = fmt.Sprintf("%01000d", index)

@@ -50,6 +50,7 @@ func (n singleNode) startServeAndWait(t *testing.T) *process {
 }
 
 func TestNodeKeepsAWriteThroughSIGKILL(t *testing.T) {
+	t.Parallel()
 	node := createSingleNode(t)
 	node.startClusterInit(t).requireExit(t, 1, "refusing to overwrite")
 	server := node.startServeAndWait(t)
@@ -70,6 +71,7 @@ func TestNodeKeepsAWriteThroughSIGKILL(t *testing.T) {
 }
 
 func TestServeExitsWith78WhenARestartCannotHelp(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ file, content, message string }{
 		{"config.yaml", "log_level: info\ncache: 1\n", `config.yaml:2: unknown field "cache"`},
 		{"cluster.yaml", "format_version: 2\n", "upgrade shiftkv"},
@@ -85,6 +87,7 @@ func TestServeExitsWith78WhenARestartCannotHelp(t *testing.T) {
 }
 
 func TestUsageErrorsFail(t *testing.T) {
+	t.Parallel()
 	startProcess(t, "node", "unknown").requireExit(t, 1, "unknown command")
 	startProcess(t, "serve").requireExit(t, 1, `"config" not set`)
 	startProcess(t, "dev", "--data-dir", t.TempDir(), "--nodes", "0").requireExit(t, 1, "greater than 0")

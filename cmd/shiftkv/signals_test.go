@@ -33,6 +33,7 @@ func TestNodeSurvivesSIGHUPAndABrokenLogPipe(t *testing.T) {
 }
 
 func TestClusterInitRemovesItsFileAfterABrokenPipe(t *testing.T) {
+	t.Parallel()
 	node := createSingleNode(t)
 	startWithBrokenPipe(t, "cluster", "init", "--roster", node.getPath("roster.yaml"), "--output", node.getPath("other.yaml")).requireExit(t, exitBrokenPipe, "")
 	if _, err := os.Stat(node.getPath("other.yaml")); !errors.Is(err, fs.ErrNotExist) {
