@@ -48,7 +48,7 @@ func (e *exchange) encodeRequests() [][]byte {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return [][]byte{
-		encodeRequest(&wire.GossipRequest{Revisions: make([]uint64, e.shardCount+1)}),
+		encodeRequest(&wire.GossipRequest{Revisions: make([]uint64, e.shardCount+1), GroupTags: make([]byte, e.shardCount+1)}),
 		encodeRequest(&wire.ViewRequest{Group: e.group, Key: e.canary.Write.Record.Key}),
 		encodeRequest(&wire.StatusRequest{Group: e.group}),
 		encodeRequest(&wire.ProposeRequest{Group: e.group, Command: e.canary}),
