@@ -73,7 +73,9 @@ func TestBodyThatResemblesAReadIsStored(t *testing.T) {
 func TestHandshakeTakesTheSlotOfItsFirstRead(t *testing.T) {
 	f := startFixture(t, Config{PublicTLS: writeCertificate(t, t.TempDir())})
 	f.setFreeSlotCount(0)
-	if tls.Client(f.dialRaw().socket, f.transport.TLSClientConfig).HandshakeContext(t.Context()) == nil {
+	clientConfig := f.transport.TLSClientConfig.Clone()
+	clientConfig.ServerName = "127.0.0.1"
+	if tls.Client(f.dialRaw().socket, clientConfig).HandshakeContext(t.Context()) == nil {
 		t.Fatal("a handshake succeeded without a free slot")
 	}
 	if count := f.server.public.connections.refusedHandshakeCount.Load(); count != 1 {
