@@ -1,7 +1,7 @@
 # The full-scale runs
 
 **The target is not met.** 4,096 nodes held the rates for ten minutes with 409 blocked, and gave no wrong answer. They missed A1, A3,
-A6 and the memory limit, and a flood saturated the machines. [docs/performance.md](../docs/performance.md#scale) has the figures.
+A6 and the memory limit, and a flood saturated the machines. [first-release-figures.md](first-release-figures.md#scale) has the figures.
 
 ## First attempt: collapse before the attack
 

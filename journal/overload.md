@@ -77,7 +77,7 @@ So the Go client got a congestion window. One run each, without a ramp, with ste
 
 The last row was no better and was dropped. All of them lost the first 2 s of a burst, because an unlimited window lets 45,000
 requests out before the first signal. The chosen window therefore stays within twice its use, and has a slow start.
-[docs/performance.md](../docs/performance.md#overload) has its figures.
+[first-release-figures.md](first-release-figures.md#overload) has its figures.
 
 Three details matter for A1:
 

@@ -1,7 +1,7 @@
 # A new TLS connection for every read
 
 `tls-connections.yaml` missed 40 to 50% of its reads, also with half of the nodes. There were three causes.
-[docs/performance.md](../docs/performance.md#a-new-tls-connection-for-every-read) has the current figures.
+[first-release-figures.md](first-release-figures.md#a-new-tls-connection-for-every-read) has the current figures.
 
 ## The load generator had 8 threads
 
