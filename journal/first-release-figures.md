@@ -78,7 +78,7 @@ gate of 80%. The host took at most 0.1 cores during the bursts; [on a busy host 
 - Every write during the attack finished within 5 s, and no node exceeded 66 MiB.
 - **At twice the saturation rate the gate fails**: 29% in one run with `read_factor: 12`. The nodes stayed under 62 MiB, and recovered in 3.7 s.
   The probable cause is the load generator, which shares the machine.
-- The clients' [congestion control](clients.md) drops most of the excess before it reaches a node. Clients without it can collapse the goodput.
+- The clients' congestion control drops most of the excess before it reaches a node. Clients without it can collapse the goodput.
 - The load generator [maps its heap beforehand](../docs/lab.md). Without that, its waiting calls stall it, and the share has been 50% or less.
   An application with 100,000 waiting calls would stall too.
 

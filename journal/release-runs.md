@@ -37,7 +37,7 @@ Before 4,096 nodes:
 | `tls-connections`, three seeds | All invalid: 1,190,022, 289,000 and 0 misses | Four or five six-core generators lagged by 5,849, 3,310 and 89 ms. |
 | `stolen-secrets` | One pass, and three inconclusive controls | The intruder's requests predated this version's messages. Both are fixed, but no run has completed since. |
 | `stolen-secrets`, seed 25, on 18 cores beside the test suite | The cluster was overloaded, and one shard did not rotate for 130 s. | Elections ran about once a second, and a new leader starts its rotation anew. So a lasting overload can keep a known group in place. |
-| Three runs with packet loss, and two at a round trip of 80 ms | The snapshot phase was too short. At 80 ms, about a fifth of the reads then missed. | A late snapshot names current groups, so the attack probably blocked one shard. They were repeated with a longer phase. |
+| Three runs with packet loss, and two at a round trip of 80 ms | The snapshot phase was too short. At 80 ms, about a fifth of the reads then missed. | A late snapshot names current groups, so the attack probably blocked one shard. With a longer phase, no read missed. The final read at 80 ms then reached only 98% of the keys in its 35 s. |
 
 `block-peers` ran on one seed, and `density` not at all.
 
