@@ -35,8 +35,8 @@ Before 4,096 nodes:
 | `probing`, seed 23 | 6,619 misses within 12 s | Unknown. A build and other clusters ran on four other cores then. |
 | `probing`, seeds 21 to 23 | A3 of 4.63, 4.45 and 4.51 | With 5 shards, many nodes peak at 700 peer requests/s, probably those in two groups. The busiest also ran about twice their barriers. |
 | `tls-connections`, three seeds | All invalid: 1,190,022, 289,000 and 0 misses | Four or five six-core generators lagged by 5,849, 3,310 and 89 ms. |
-| `stolen-secrets` | One pass, and three inconclusive controls | The intruder's requests predated this version's messages. Both are fixed, but no run has completed since. |
-| `stolen-secrets`, seed 25, on 18 cores beside the test suite | The cluster was overloaded, and one shard did not rotate for 130 s. | Elections ran about once a second, and a new leader starts its rotation anew. So a lasting overload can keep a known group in place. |
+| `stolen-secrets` | One pass, and three inconclusive controls | The intruder's requests predated this version's messages. Both are fixed, and the next complete run passed. |
+| `stolen-secrets`, seed 25, on 18 cores beside the test suite | The cluster was overloaded, and one shard did not rotate for 130 s. | Elections ran about once a second, which probably restarted the rotation each time. So a lasting overload can keep a known group in place. The same seed passed on the idle machine. |
 | Three runs with packet loss, and two at a round trip of 80 ms | The snapshot phase was too short. At 80 ms, about a fifth of the reads then missed. | A late snapshot names current groups, so the attack probably blocked one shard. With a longer phase, no read missed. The final read at 80 ms then reached only 98% of the keys in its 35 s. |
 
 `block-peers` ran on one seed, and `density` not at all.
