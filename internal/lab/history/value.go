@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"sync"
 )
 
@@ -11,6 +13,12 @@ import (
 const MinValueSize = 16
 
 var expectedValuePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// GetValueSizeRange returns the widest inclusive range of valid value sizes that is centered on mean.
+func GetValueSizeRange(mean int) (minSize, maxSize int) {
+	spread := min(mean-MinValueSize, wire.MaxValueSize-mean)
+	return mean - spread, mean + spread
+}
 
 // GenerateValue returns the value of key with the given ID. Its length is max(size, MinValueSize). The
 // bytes after the header are pseudorandom, so they do not compress.

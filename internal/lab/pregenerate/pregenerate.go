@@ -98,9 +98,8 @@ func (c shardContent) GetKey(index int) string { return c.options.Keys.GetName(c
 // GetValueSize is uniform around the mean, like the size of the workload's puts.
 func (c shardContent) GetValueSize(index int) int {
 	const goldenRatioMultiplier = 0x9e3779b97f4a7c15
-	mean := c.options.MeanValueSize
-	spread := min(mean-history.MinValueSize, wire.MaxValueSize-mean)
-	return mean - spread + int((uint64(c.keys[index])*goldenRatioMultiplier>>32)%uint64(2*spread+1))
+	minSize, maxSize := history.GetValueSizeRange(c.options.MeanValueSize)
+	return minSize + int((uint64(c.keys[index])*goldenRatioMultiplier>>32)%uint64(maxSize-minSize+1))
 }
 
 func (c shardContent) GetValue(index int) []byte {

@@ -170,13 +170,12 @@ func (g *Generator) readKey(ctx context.Context, reader *client.Client, key hist
 
 // newPut returns a put of a new value, and its size. Sizes are uniform around the scenario's mean.
 func (g *Generator) newPut(key history.KeyIndex, phase history.Phase, random *rand.Rand) (history.Operation, int) {
-	mean := g.config.Scenario.Keys.MeanValueSize
-	spread := min(mean-history.MinValueSize, wire.MaxValueSize-mean)
+	minSize, maxSize := history.GetValueSizeRange(g.config.Scenario.Keys.MeanValueSize)
 	operation := history.Operation{Kind: history.KindPut, Key: key, Phase: phase, Value: history.ValueID(g.lastValueID.Add(1))}
 	if g.config.Scenario.Keys.IsLarge(int(key)) {
 		return operation, wire.MaxValueSize
 	}
-	return operation, mean - spread + random.IntN(2*spread+1)
+	return operation, minSize + random.IntN(maxSize-minSize+1)
 }
 
 // writeKey sends and records operation, and returns an error unless it was saved.
