@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
@@ -59,6 +60,7 @@ func checkRequestID(request *fasthttp.Request, response *fasthttp.Response) erro
 	}
 	if isRefusalWithoutAnswer(response) {
 		response.ResetBody()
+		response.Header.Del(publicapi.SizeHeader)
 		return nil
 	}
 	return fmt.Errorf("HTTP status %d: %w", response.StatusCode(), errMismatchedResponse)
@@ -71,5 +73,24 @@ func isRefusalWithoutAnswer(response *fasthttp.Response) bool {
 		return response.StatusCode() >= fasthttp.StatusBadRequest
 	default:
 		return false
+	}
+}
+
+// readCompleteBody returns the decoded body of response, or an error if a proxy may have truncated it. Only a JSON object
+// may lack publicapi.SizeHeader, because no prefix of it is valid.
+func readCompleteBody(response *fasthttp.Response) ([]byte, error) {
+	if response.SkipBody || response.StatusCode() == fasthttp.StatusNotModified {
+		return nil, nil
+	}
+	body, err := response.BodyUncompressedWithLimit(maxResponseSize)
+	switch size := string(response.Header.Peek(publicapi.SizeHeader)); {
+	case err != nil:
+		return nil, err
+	case size != "" && size != strconv.Itoa(len(body)):
+		return nil, fmt.Errorf("the response has %d bytes, but its %s is %.20q: a proxy may have truncated it", len(body), publicapi.SizeHeader, size)
+	case size == "" && response.StatusCode() == fasthttp.StatusOK && !bytes.HasPrefix(response.Header.ContentType(), []byte("application/json")):
+		return nil, fmt.Errorf("the response lacks %s: a proxy has removed the header, or the node is older than this client", publicapi.SizeHeader)
+	default:
+		return body, nil
 	}
 }

@@ -58,15 +58,16 @@ func (endpoint *endpoint) encodeRequest(request *request, kind hedging.AttemptKi
 }
 
 func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
+	body, err := readCompleteBody(httpResponse)
+	if reply.networkError = err; err != nil {
+		return
+	}
 	header := &httpResponse.Header
 	reply.status = header.StatusCode()
 	if reply.status < fasthttp.StatusBadRequest {
 		reply.valueSize, _ = fasthttp.ParseUint(header.Peek(publicapi.SizeHeader))
 		reply.version = publicapi.ParseETag(header.Peek(fasthttp.HeaderETag))
-		body, err := httpResponse.BodyUncompressedWithLimit(maxResponseSize)
-		if reply.body = bytes.Clone(body); err != nil {
-			reply.status, reply.networkError = 0, err
-		}
+		reply.body = bytes.Clone(body)
 		return
 	}
 	if seconds, err := fasthttp.ParseUint(header.Peek(fasthttp.HeaderRetryAfter)); err == nil {
@@ -79,7 +80,7 @@ func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
 		reply.problem = publicapi.ErrKeyNotFound
 	default:
 		reply.problem = new(Problem)
-		if json.Unmarshal(httpResponse.Body(), reply.problem) != nil {
+		if json.Unmarshal(body, reply.problem) != nil {
 			*reply.problem = Problem{Type: problemType, Title: problemType, Status: reply.status}
 		}
 	}

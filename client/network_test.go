@@ -52,6 +52,7 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 		network.mutex.Unlock()
 		writer.Header().Set(publicapi.RequestIDHeader, request.Header.Get(publicapi.RequestIDHeader))
 		writer.Header().Set(publicapi.ClusterIDHeader, testClusterID)
+		writer.Header().Set("Content-Type", "application/json")
 		script(received)(writer, request)
 	})}
 	go func() { _ = server.Serve(network) }()

@@ -35,7 +35,7 @@ const (
 	AttemptHeader = "Shiftkv-Attempt"
 	// ClusterIDHeader names the cluster that a request is for, or that a response is from.
 	ClusterIDHeader = "Shiftkv-Cluster-Id"
-	// SizeHeader is the length of a value. Unlike Content-Length, a proxy does not change it.
+	// SizeHeader is the length of a body, before any Content-Encoding. Unlike Content-Length, a proxy does not change it.
 	SizeHeader = "Shiftkv-Size"
 )
 

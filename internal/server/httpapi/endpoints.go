@@ -101,6 +101,7 @@ func (list *encodedEndpoints) newCompactResponse(headers headerReader) response 
 	result.status, result.contentType, result.body = http.StatusOK, "application/json", list.compact
 	if encodings, _ := headers.getHeader("Accept-Encoding"); list.compressed != nil && acceptedGzip.Match(encodings) {
 		result.body, result.extraHeaders = list.compressed, append(result.extraHeaders, header{"Content-Encoding", "gzip"})
+		result.decodedBodySize = len(list.compact)
 	}
 	return result
 }

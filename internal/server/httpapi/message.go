@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -50,10 +51,12 @@ type response struct {
 	// version is the ETag, unless it is zero.
 	version wire.Version
 	body    []byte
-	// bodyStream, unless nil, replaces body with one of unknown length.
+	// bodyStream, unless nil, replaces body with one of unknown length. It must be a JSON object, which shows a truncation.
 	bodyStream io.Reader
 	// omittedBodySize is the Content-Length of a response to HEAD that has no body.
 	omittedBodySize int
+	// decodedBodySize, unless zero, is the length of body before its Content-Encoding.
+	decodedBodySize int
 	extraHeaders    []header
 	// onSent, unless nil, is called once the body is no longer in use.
 	onSent func()
@@ -70,8 +73,8 @@ func (response *response) visitHeaders(set func(name, value string)) {
 		var buffer [24]byte
 		set("ETag", string(publicapi.AppendETag(buffer[:0], uint64(response.version))))
 	}
-	if response.contentType == valueContentType {
-		set(publicapi.SizeHeader, response.formatContentLength())
+	if response.contentType != "" && response.bodyStream == nil {
+		set(publicapi.SizeHeader, strconv.Itoa(cmp.Or(response.decodedBodySize, response.omittedBodySize, len(response.body))))
 	}
 	set("Cache-Control", "private, no-cache")
 	set("X-Content-Type-Options", "nosniff")

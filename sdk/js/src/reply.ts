@@ -37,11 +37,19 @@ async function readBody(response: Response, onProgress: (size: number) => void):
   return body;
 }
 
-export async function decodeResponse(response: Response, onProgress: (size: number) => void): Promise<Reply> {
+/** Rejects if the body does not have the length that the node has stated. */
+export async function decodeResponse(
+  response: Response,
+  method: string,
+  onProgress: (size: number) => void,
+): Promise<Reply> {
   const { status, headers } = response;
   const body = await readBody(response, onProgress);
+  const valueSize = parseInteger(headers.get("Shiftkv-Size"));
+  if (valueSize !== undefined && valueSize !== body.length && method !== "HEAD" && status !== 304) {
+    throw new Error(`the response has ${body.length} bytes, but its Shiftkv-Size is ${valueSize}`);
+  }
   if (status < 400) {
-    const valueSize = parseInteger(headers.get("Shiftkv-Size"));
     return { status, body, version: parseETag(headers.get("ETag")), valueSize, retryAfterMs: 0, isProblem: false };
   }
   const retryAfterMs = Math.min((parseInteger(headers.get("Retry-After")) ?? 0) * 1000, MAX_RETRY_AFTER_MS);

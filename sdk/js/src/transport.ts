@@ -104,7 +104,8 @@ export class Transport {
         referrerPolicy: "no-referrer",
         signal: controller.signal,
       });
-      return this.cluster.checkReply(await decodeResponse(response, onProgress), response.headers, requestId);
+      const reply = await decodeResponse(response, request.method, onProgress);
+      return this.cluster.checkReply(reply, response.headers, requestId);
     } catch (cause) {
       return decodeNetworkError(cause);
     } finally {

@@ -60,3 +60,11 @@ test("a version that was rounded to a number is refused", async (t) => {
   const ifVersion = (2 ** 60) as unknown as bigint;
   await assert.rejects(client.put("key", "", { ifVersion }), { code: "invalid-precondition", outcome: "failed" });
 });
+
+test("a batch whose length differs from Shiftkv-Size is repeated", async (t) => {
+  const { client, runUntilSettled } = createFakeNetwork(t, (_, index) => {
+    const body = JSON.stringify({ results: [{ key: "key", status: 200, version: `${index + 1}`, value: "" }] });
+    return new Response(body, { headers: { "Shiftkv-Size": `${body.length + (index ? 0 : 1)}` } });
+  });
+  assert.equal((await runUntilSettled(client.getMany(["key"])))[0]?.version, 2n);
+});
