@@ -29,6 +29,9 @@ func TestStoredValuesOfEarlierFormatsKeepTheirMeaning(t *testing.T) {
 				err = DecodeDiskRecord(data, decoded)
 			case "command":
 				decoded, err = DecodeCommand(data)
+			case "message":
+				// A peer message is never stored.
+				continue
 			default:
 				// An enumeration may gain values at its end.
 				if !slices.ContainsFunc(currentLines, func(current string) bool { return strings.HasPrefix(current, strings.TrimSuffix(line, "]")) }) {
