@@ -50,8 +50,11 @@ func (s *State) Apply(entry wire.Entry) Effect {
 		effect.Result = s.applyCancel(command.Cancel, command.Token)
 	case command.Swap != nil:
 		effect.Result.Status = s.applySwapOnce(command.Swap, command.Token, &effect)
+	case command.Import != nil:
+		effect.Result = s.applyImportCommand(command.Import, command.Token)
 	case command.Floors != nil:
 		s.applyFloors(command.Floors)
+		s.applyFloorsToImports()
 	case command.Catalog != nil:
 		effect.Result = s.applyCatalogChange(command.Catalog)
 	case command.Seal != nil:
@@ -156,6 +159,9 @@ func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effe
 			return recorded.Status
 		}
 	}
+	if s.isSwapOfEndedRun(swap) {
+		return wire.StatusImportEnded
+	}
 	// An import of format version 1 has no token, and had no limit.
 	if token != 0 && !s.hasRoomForResult(token) {
 		return wire.StatusFull
@@ -211,6 +217,7 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 	}
 	if isImport {
 		s.Floors.Version = max(s.Floors.Version, swap.Version+1)
+		s.recordImportSwap(swap)
 	}
 	return wire.StatusApplied
 }

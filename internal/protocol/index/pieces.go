@@ -21,6 +21,7 @@ const (
 	kindRecord
 	kindResult
 	kindReceipt
+	kindTombstone
 	kindCount
 )
 
@@ -80,9 +81,12 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 			cursor.key, hasRoom = key, encodeItem(*page)
 			return hasRoom
 		})
-	case kindRecord:
-		encodeItem := newRunEncoder(e, e.codeRecord)
-		s.recent.Ascend(cursor.key, func(key string, record *wire.Record) bool {
+	case kindRecord, kindTombstone:
+		encodeItem, records := newRunEncoder(e, e.codeRecord), s.recent
+		if cursor.kind == kindTombstone {
+			records = s.tombstones
+		}
+		records.Ascend(cursor.key, func(key string, record *wire.Record) bool {
 			cursor.key, hasRoom = key, encodeItem(*record)
 			return hasRoom
 		})
@@ -123,6 +127,8 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 			decodeRun(c, count, c.codePage, func(page wire.Page) { s.storePage(&page) })
 		case kindRecord:
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeRecord(&record) })
+		case kindTombstone:
+			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeTombstone(&record) })
 		case kindResult:
 			decodeRun(c, count, c.codeResult, s.newResultLoader())
 		case kindReceipt:

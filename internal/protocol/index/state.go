@@ -33,7 +33,11 @@ type State struct {
 	resultQuota quota
 	recentQuota quota
 	receipts    []uint64
-	// itemHashSum is the sum of hashItem over pages, recent, results and receipts.
+	// imports is immutable. While it is not nil, tombstones gets every deletion.
+	imports       *wire.ImportTable
+	tombstones    *btree.Map[string, *wire.Record]
+	tombstoneSize int
+	// itemHashSum is the sum of hashItem over pages, recent, results, receipts, imports and tombstones.
 	itemHashSum    uint64
 	encodingBuffer []byte
 }
@@ -73,8 +77,9 @@ func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Floors: snapshot.Floors,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, resultQuota: snapshot.ResultCharges, recentQuota: snapshot.RecentCharges,
-		pages:  new(btree.Map[string, *wire.Page]),
-		recent: new(btree.Map[string, *wire.Record]),
+		pages:      new(btree.Map[string, *wire.Page]),
+		tombstones: new(btree.Map[string, *wire.Record]),
+		recent:     new(btree.Map[string, *wire.Record]),
 		results: btree.NewBTreeGOptions(func(first, second wire.WriteRecord) bool {
 			return bytes.Compare(first.ID[:], second.ID[:]) < 0
 		}, btree.Options{NoLocks: true}),
@@ -84,6 +89,10 @@ func newState(snapshot *wire.State) *State {
 	}
 	for index := range snapshot.Recent {
 		state.storeRecord(&snapshot.Recent[index])
+	}
+	state.storeImportTable(snapshot.Imports)
+	for index := range snapshot.Tombstones {
+		state.storeTombstone(&snapshot.Tombstones[index])
 	}
 	loadResult := state.newResultLoader()
 	for _, result := range snapshot.Results {
@@ -109,7 +118,7 @@ func (s *State) newResultLoader() func(wire.WriteRecord) {
 func (s *State) GetHeader() *wire.State {
 	return &wire.State{
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark,
-		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota,
+		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota, Imports: s.imports,
 	}
 }
 
@@ -124,6 +133,9 @@ func (s *State) GetSnapshot() *wire.State {
 	for _, record := range s.recent.Values() {
 		snapshot.Recent = append(snapshot.Recent, *record)
 	}
+	for _, record := range s.tombstones.Values() {
+		snapshot.Tombstones = append(snapshot.Tombstones, *record)
+	}
 	snapshot.Receipts = slices.Clone(s.receipts)
 	return snapshot
 }
@@ -133,7 +145,7 @@ func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer = nil
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
-	clone.receipts = slices.Clone(s.receipts)
+	clone.receipts, clone.tombstones = slices.Clone(s.receipts), s.tombstones.Copy()
 	return &clone
 }
 

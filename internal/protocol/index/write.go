@@ -77,6 +77,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		s.Floors.Version++
 		record.Version, outcome.Version = s.Floors.Version, s.Floors.Version
 		effect.addSuperseded(s.storeRecord(&record))
+		s.retainTombstone(&record)
 	}
 	s.recordResult(outcome)
 	return wire.MergedResult{Status: outcome.Status, Version: outcome.Version}

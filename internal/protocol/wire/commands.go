@@ -26,6 +26,7 @@ type Command struct {
 	// Merged may accompany Write.
 	Merged     []MergedWrite
 	Settlement *Settlement
+	Import     *ImportCommand
 }
 
 // Write stores Record, under a version that the state machine assigns.
@@ -64,6 +65,9 @@ type Swap struct {
 	OldRevisionSum uint32
 	// FreshVersions lists the records that the merge saw with a fresh value. NewPages lack their later references.
 	FreshVersions []Version
+	// ImportRun, unless zero, must be open. It is zero in a restore. ImportCounts describes ImportedKeys.
+	ImportRun    ImportRunID
+	ImportCounts ImportCounts
 }
 
 // Floors are lower bounds in a shard's state. They never decrease.
@@ -115,6 +119,10 @@ const (
 	StatusMalformed
 	// StatusRestoring rejects a write to a shard whose restore is not complete.
 	StatusRestoring
+	// StatusImportEnded rejects a command of an import run that is unknown, closed, suspended or has a greater fence.
+	StatusImportEnded
+	// StatusImportOutdated rejects an import run that started before ImportTable.MinStartVersion.
+	StatusImportOutdated
 )
 
 // Result is the result of a command. Version is set for an applied write or catalog change.
@@ -123,6 +131,8 @@ type Result struct {
 	Version Version
 	// Merged has the results of Command.Merged, in order.
 	Merged []MergedResult
+	// ImportCounts is set for an ImportCommand whose run exists. Version is then the run's start version.
+	ImportCounts *ImportCounts
 }
 
 // Scope says which reads must wait for an undecided entry.

@@ -903,8 +903,8 @@ func (z *ClusterID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Nonce)
 	if z.Write == nil {
 		o = msgp.AppendNil(o)
@@ -992,6 +992,15 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Settlement.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Settlement")
+			return
+		}
+	}
+	if z.Import == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Import.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Import")
 			return
 		}
 	}
@@ -1309,6 +1318,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Import = nil
+		} else {
+			if z.Import == nil {
+				z.Import = new(ImportCommand)
+			}
+			bts, err = z.Import.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Import")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1366,6 +1394,11 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Settlement.Msgsize()
+	}
+	if z.Import == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Import.Msgsize()
 	}
 	return
 }
@@ -3481,6 +3514,749 @@ func (z *Holders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Holders) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ImportAction) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportAction) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ImportAction(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ImportAction) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint8(o, uint8(z.Action))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Run.ID)[:])
+	o = msgp.AppendUint32(o, z.Run.Fence)
+	o = msgp.AppendUint64(o, uint64(z.MaxVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PreviousIDs)))
+	for za0002 := range z.PreviousIDs {
+		o = msgp.AppendBytes(o, (z.PreviousIDs[za0002])[:])
+	}
+	o, err = z.Parts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parts")
+		return
+	}
+	o = msgp.AppendUint16(o, z.PartNumber)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Action")
+				return
+			}
+			z.Action = ImportAction(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		for zb0003 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.Run.ID)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Run", "ID")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Run.Fence, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run", "Fence")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxVersion")
+				return
+			}
+			z.MaxVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreviousIDs")
+			return
+		}
+		if cap(z.PreviousIDs) >= int(zb0005) {
+			z.PreviousIDs = (z.PreviousIDs)[:zb0005]
+		} else {
+			z.PreviousIDs = make([]WriteID, zb0005)
+		}
+		for za0002 := range z.PreviousIDs {
+			bts, err = msgp.ReadExactBytes(bts, (z.PreviousIDs[za0002])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "PreviousIDs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Parts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartNumber, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartNumber")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportCommand) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ImportCounts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.StoredCount)
+	o = msgp.AppendInt(o, z.CreatedCount)
+	o = msgp.AppendInt(o, z.OverwrittenCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportCounts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.StoredCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OverwrittenCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ImportCounts) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ImportParts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, z.Count)
+	o = msgp.AppendUint64(o, uint64(z.Scope))
+	o = msgp.AppendUint64(o, z.InputDigest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportParts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Count, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scope")
+				return
+			}
+			z.Scope = KeyHash(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.InputDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InputDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ImportParts) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Run.ID)[:])
+	o = msgp.AppendUint32(o, z.Run.Fence)
+	o = msgp.AppendBool(o, z.IsSuspended)
+	o = msgp.AppendUint64(o, uint64(z.StartVersion))
+	o = msgp.AppendInt64(o, int64(z.RenewedAt))
+	o = msgp.AppendUint64(o, uint64(z.Token))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Counts.StoredCount)
+	o = msgp.AppendInt(o, z.Counts.CreatedCount)
+	o = msgp.AppendInt(o, z.Counts.OverwrittenCount)
+	o, err = z.Parts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parts")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CompleteParts)))
+	for za0002 := range z.CompleteParts {
+		o = msgp.AppendUint16(o, z.CompleteParts[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.Run.ID)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Run", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Run.Fence, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run", "Fence")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSuspended, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSuspended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StartVersion")
+				return
+			}
+			z.StartVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RenewedAt")
+				return
+			}
+			z.RenewedAt = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+			z.Token = TokenTag(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counts")
+			return
+		}
+		for zb0006 > 0 {
+			z.Counts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts", "StoredCount")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			z.Counts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts", "CreatedCount")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			z.Counts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counts", "OverwrittenCount")
+				return
+			}
+			if zb0006--; zb0006 == 0 {
+				break
+			}
+			for ; zb0006 > 0; zb0006-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Parts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CompleteParts")
+			return
+		}
+		if cap(z.CompleteParts) >= int(zb0007) {
+			z.CompleteParts = (z.CompleteParts)[:zb0007]
+		} else {
+			z.CompleteParts = make([]uint16, zb0007)
+		}
+		for za0002 := range z.CompleteParts {
+			z.CompleteParts[za0002], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CompleteParts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportRun) Msgsize() (s int) {
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportRunID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint32(o, z.Fence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportRunID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fence, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportRunID) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportTable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.MinStartVersion))
+	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
+	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if cap(z.Runs) >= int(zb0002) {
+			z.Runs = (z.Runs)[:zb0002]
+		} else {
+			z.Runs = make([]ImportRun, zb0002)
+		}
+		for za0001 := range z.Runs {
+			bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinStartVersion")
+				return
+			}
+			z.MinStartVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredVersion")
+				return
+			}
+			z.RestoredVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainedUntil")
+				return
+			}
+			z.RetainedUntil = Timestamp(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportTable) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Runs {
+		s += z.Runs[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ImportView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.StartVersion))
+	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
+	for za0001 := range z.DeletedKeys {
+		o = msgp.AppendString(o, z.DeletedKeys[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartVersion")
+			return
+		}
+		z.StartVersion = Version(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestoredVersion")
+			return
+		}
+		z.RestoredVersion = Version(zb0003)
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DeletedKeys")
+		return
+	}
+	if cap(z.DeletedKeys) >= int(zb0004) {
+		z.DeletedKeys = (z.DeletedKeys)[:zb0004]
+	} else {
+		z.DeletedKeys = make([]string, zb0004)
+	}
+	for za0001 := range z.DeletedKeys {
+		z.DeletedKeys[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedKeys", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ImportView) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.DeletedKeys {
+		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0001])
+	}
 	return
 }
 
@@ -6691,8 +7467,8 @@ func (z *RepairRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
@@ -6702,6 +7478,15 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Merged", za0001)
 			return
 		}
+	}
+	if z.ImportCounts == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt(o, z.ImportCounts.StoredCount)
+		o = msgp.AppendInt(o, z.ImportCounts.CreatedCount)
+		o = msgp.AppendInt(o, z.ImportCounts.OverwrittenCount)
 	}
 	return
 }
@@ -6760,6 +7545,59 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ImportCounts = nil
+		} else {
+			if z.ImportCounts == nil {
+				z.ImportCounts = new(ImportCounts)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportCounts")
+				return
+			}
+			for zb0005 > 0 {
+				z.ImportCounts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ImportCounts", "StoredCount")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.ImportCounts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ImportCounts", "CreatedCount")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.ImportCounts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ImportCounts", "OverwrittenCount")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6777,6 +7615,11 @@ func (z *Result) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Merged {
 		s += z.Merged[za0001].Msgsize()
+	}
+	if z.ImportCounts == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	}
 	return
 }
@@ -7383,8 +8226,8 @@ func (z *ShardStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -7449,6 +8292,23 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.RecentCharges[za0006].Amount)
 	}
 	o = msgp.AppendUint32(o, z.PieceCount)
+	if z.Imports == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Imports.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Imports")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
+	for za0007 := range z.Tombstones {
+		o, err = z.Tombstones[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones", za0007)
+			return
+		}
+	}
 	return
 }
 
@@ -7752,6 +8612,46 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Imports = nil
+		} else {
+			if z.Imports == nil {
+				z.Imports = new(ImportTable)
+			}
+			bts, err = z.Imports.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Imports")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tombstones")
+			return
+		}
+		if cap(z.Tombstones) >= int(zb0016) {
+			z.Tombstones = (z.Tombstones)[:zb0016]
+		} else {
+			z.Tombstones = make([]Record, zb0016)
+		}
+		for za0007 := range z.Tombstones {
+			bts, err = z.Tombstones[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7784,6 +8684,15 @@ func (z *State) Msgsize() (s int) {
 		s += z.Successor.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.ResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.RecentCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.Uint32Size
+	if z.Imports == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Imports.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Tombstones {
+		s += z.Tombstones[za0007].Msgsize()
+	}
 	return
 }
 
@@ -8251,8 +9160,8 @@ func (z *SupersededNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -8277,6 +9186,15 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0006 := range z.FreshVersions {
 		o = msgp.AppendUint64(o, uint64(z.FreshVersions[za0006]))
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.ImportRun.ID)[:])
+	o = msgp.AppendUint32(o, z.ImportRun.Fence)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.ImportCounts.StoredCount)
+	o = msgp.AppendInt(o, z.ImportCounts.CreatedCount)
+	o = msgp.AppendInt(o, z.ImportCounts.OverwrittenCount)
 	return
 }
 
@@ -8421,6 +9339,82 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportRun")
+			return
+		}
+		for zb0010 > 0 {
+			bts, err = msgp.ReadExactBytes(bts, (z.ImportRun.ID)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ImportRun", "ID")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			z.ImportRun.Fence, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportRun", "Fence")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			for ; zb0010 > 0; zb0010-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportCounts")
+			return
+		}
+		for zb0011 > 0 {
+			z.ImportCounts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportCounts", "StoredCount")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.ImportCounts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportCounts", "CreatedCount")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			z.ImportCounts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportCounts", "OverwrittenCount")
+				return
+			}
+			if zb0011--; zb0011 == 0 {
+				break
+			}
+			for ; zb0011 > 0; zb0011-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8439,7 +9433,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 
@@ -8740,8 +9734,8 @@ func (z *VersionSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
 	for za0001 := range z.Pages {
@@ -8763,6 +9757,15 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint64(o, uint64(z.CatalogFloor))
 	o = msgp.AppendBool(o, z.IsRestoring)
+	if z.Import == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Import.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Import")
+			return
+		}
+	}
 	return
 }
 
@@ -8774,8 +9777,8 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	{
@@ -8851,6 +9854,22 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsRestoring")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Import = nil
+	} else {
+		if z.Import == nil {
+			z.Import = new(ImportView)
+		}
+		bts, err = z.Import.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Import")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -8866,14 +9885,19 @@ func (z *View) Msgsize() (s int) {
 		s += z.Records[za0002].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	if z.Import == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Import.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ViewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -8881,6 +9905,11 @@ func (z *ViewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, uint64(z.AfterVersion))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.ImportRun.ID)[:])
+	o = msgp.AppendUint32(o, z.ImportRun.Fence)
+	o = msgp.AppendString(o, z.LastImportKey)
 	return
 }
 
@@ -8892,8 +9921,8 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -8915,13 +9944,49 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.AfterVersion = Version(zb0002)
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ImportRun")
+		return
+	}
+	for zb0003 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ImportRun.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ImportRun", "ID")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		z.ImportRun.Fence, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportRun", "Fence")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		for ; zb0003 > 0; zb0003-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	z.LastImportKey, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LastImportKey")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ViewRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.LastImportKey)
 	return
 }
 

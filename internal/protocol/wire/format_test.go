@@ -69,6 +69,7 @@ func describeFormat() (lines []string) {
 	addLine("statuses %d", []Status{
 		StatusApplied, StatusPreconditionFailed, StatusCancelled, StatusIDReused, StatusIDExpired, StatusOutdated,
 		StatusBelowWatermark, StatusCatalogOutdated, StatusFull, StatusSealed, StatusMalformed, StatusRestoring,
+		StatusImportEnded, StatusImportOutdated,
 	})
 	addLine("refusals %d", []RefusalReason{
 		RefusalWrongGroup, RefusalRecovering, RefusalNotLeader, RefusalOverloaded, RefusalUnavailable, RefusalMissingCopy,

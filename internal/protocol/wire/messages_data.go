@@ -2,7 +2,7 @@ package wire
 
 //msgp:tuple FetchCopyRequest
 //msgp:tuple ObjectID PutRequest GetRequest GetReply LookupRequest LookupReply DeleteNotice Deletion ReadRequest ReadReply
-//msgp:tuple ViewRequest View RewriteRequest StatusRequest ShardStatus GossipRequest DirectoryUpdate CatalogRequest
+//msgp:tuple ViewRequest View ImportView RewriteRequest StatusRequest ShardStatus GossipRequest DirectoryUpdate CatalogRequest
 
 // ObjectID identifies an object on every holder. Equal bytes that are stored twice have two IDs.
 type ObjectID struct {
@@ -103,6 +103,18 @@ type ViewRequest struct {
 	Key   string
 	// AfterVersion omits the records up to that version.
 	AfterVersion Version
+	// ImportRun, unless zero, asks for View.Import, for the keys from Key to LastImportKey.
+	ImportRun     ImportRunID
+	LastImportKey string
+}
+
+// ImportView says which keys of a View an import run must skip.
+type ImportView struct {
+	StartVersion Version
+	// RestoredVersion is ImportTable.RestoredVersion.
+	RestoredVersion Version
+	// DeletedKeys lists the keys that were deleted after StartVersion, in ascending order.
+	DeletedKeys []string
 }
 
 // View is a snapshot of the key range of consecutive pages.
@@ -119,6 +131,7 @@ type View struct {
 	CatalogFloor Version
 	// IsRestoring means that the view may lack keys, so only a restore may use it.
 	IsRestoring bool
+	Import      *ImportView
 }
 
 // RewriteRequest asks a node to merge View into new pages, and to commit the swap.

@@ -142,4 +142,7 @@ type State struct {
 	RecentCharges []Charge
 	// PieceCount is the number of StatePiece records that hold further items. It is set only on a disk.
 	PieceCount uint32
+	// Imports is nil unless the shard retains Tombstones for imports.
+	Imports    *ImportTable
+	Tombstones []Record
 }

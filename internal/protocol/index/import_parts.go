@@ -1,0 +1,45 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// joinParts gives run the least start version of the divided import that parts identifies. Each part opens its run in
+// every shard. One that is still reading its input counts as a part of this import until it reports its own digest.
+func joinParts(table *wire.ImportTable, run *wire.ImportRun, parts wire.ImportParts) {
+	run.Parts = parts
+	for index := range table.Runs {
+		if other := &table.Runs[index]; other.Parts == parts || other.Parts == (wire.ImportParts{Count: parts.Count, Scope: parts.Scope}) {
+			other.Parts, run.StartVersion = parts, min(run.StartVersion, other.StartVersion)
+		}
+	}
+}
+
+// recordClosedPart keeps the start version of a divided import for its remaining parts. The import is over once all
+// parts are complete, or once a part has been refused with StatusImportOutdated. A later part then starts a new one.
+func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun, command *wire.ImportCommand) {
+	parts := command.Parts
+	if parts.InputDigest == 0 {
+		return
+	}
+	shared := wire.ImportRun{StartVersion: closed.StartVersion, RenewedAt: s.Floors.WriteIDTime, Token: closed.Token}
+	joinParts(table, &shared, parts)
+	if index := slices.IndexFunc(table.Runs, func(run wire.ImportRun) bool { return run.Parts == parts && run.Run == wire.ImportRunID{} }); index >= 0 {
+		shared.CompleteParts = slices.Clone(table.Runs[index].CompleteParts)
+		table.Runs = slices.Delete(table.Runs, index, index+1)
+	}
+	if command.Action == wire.ImportComplete && !slices.Contains(shared.CompleteParts, command.PartNumber) {
+		shared.CompleteParts = append(shared.CompleteParts, command.PartNumber)
+	}
+	if len(shared.CompleteParts) < int(parts.Count) && shared.StartVersion >= table.MinStartVersion {
+		table.Runs = append(table.Runs, shared)
+		return
+	}
+	for index := range table.Runs {
+		if run := &table.Runs[index]; run.Parts == parts {
+			run.Parts = wire.ImportParts{}
+		}
+	}
+}

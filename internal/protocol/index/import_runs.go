@@ -1,0 +1,216 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// ImportRunTimeout is the time without a command after which a run expires.
+	ImportRunTimeout = 72 * time.Hour
+	// MaxImportRunCount limits a shard's runs. At the limit, a new run evicts one that has been idle for minEvictionAge.
+	MaxImportRunCount = 256
+	minEvictionAge    = 10 * time.Minute
+)
+
+// copyImportTable returns a table that the caller may modify. Clones of a state share the stored one.
+func (s *State) copyImportTable() *wire.ImportTable {
+	if s.imports == nil {
+		return &wire.ImportTable{MinStartVersion: s.Floors.Version}
+	}
+	table := *s.imports
+	table.Runs = slices.Clone(table.Runs)
+	return &table
+}
+
+// storeImportTable replaces the table. A nil table also deletes the retained tombstones.
+func (s *State) storeImportTable(table *wire.ImportTable) {
+	if s.imports != nil {
+		s.itemHashSum -= s.hashItem(s.imports)
+	}
+	if s.imports = table; table != nil {
+		s.itemHashSum += s.hashItem(table)
+		return
+	}
+	for _, key := range s.tombstones.Keys() {
+		s.deleteTombstone(key)
+	}
+}
+
+func findRun(table *wire.ImportTable, id wire.WriteID) *wire.ImportRun {
+	if table == nil || id == (wire.WriteID{}) {
+		return nil
+	}
+	if index := slices.IndexFunc(table.Runs, func(run wire.ImportRun) bool { return run.Run.ID == id }); index >= 0 {
+		return &table.Runs[index]
+	}
+	return nil
+}
+
+// findActiveRun returns the run if it accepts swaps with the fence of id, and otherwise nil.
+func findActiveRun(table *wire.ImportTable, id wire.ImportRunID) *wire.ImportRun {
+	if run := findRun(table, id.ID); run != nil && run.Run == id && !run.IsSuspended && run.StartVersion >= table.MinStartVersion {
+		return run
+	}
+	return nil
+}
+
+// applyImportCommand returns the run's start version and counts. It changes nothing unless the status is StatusApplied.
+func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.TokenTag) wire.Result {
+	table := s.copyImportTable()
+	run, result := findRun(table, command.Run.ID), wire.Result{}
+	if run != nil {
+		result = wire.Result{Version: run.StartVersion, ImportCounts: new(run.Counts)}
+	}
+	switch isStart := command.Action == wire.ImportOpen || command.Action == wire.ImportRetainTombstones; {
+	case isStart && s.IsRestoring():
+		result.Status = wire.StatusRestoring
+	case command.Action == wire.ImportRetainTombstones:
+		result.Version, table.RetainedUntil = s.Floors.Version, s.Floors.WriteIDTime.Add(ImportRunTimeout)
+	case run != nil && command.Run.Fence < run.Run.Fence:
+		result.Status = wire.StatusImportEnded
+	case command.Action == wire.ImportOpen:
+		result = s.openRun(table, command, token)
+	case run == nil:
+		return result
+	case command.Action == wire.ImportSuspend:
+		run.Run, run.IsSuspended = command.Run, true
+	default:
+		closed := *run
+		s.closeRun(table, closed.Run.ID)
+		s.recordClosedPart(table, closed, command)
+	}
+	if result.Status == wire.StatusApplied {
+		s.storeImportTable(table)
+	}
+	return result
+}
+
+func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, token wire.TokenTag) wire.Result {
+	if findRun(table, command.Run.ID) == nil {
+		if status := s.createRun(table, command, token); status != wire.StatusApplied {
+			return wire.Result{Status: status}
+		}
+	}
+	run := findRun(table, command.Run.ID)
+	if run == nil || run.IsSuspended && run.Run == command.Run {
+		return wire.Result{Status: wire.StatusImportEnded}
+	}
+	run.Run, run.IsSuspended, run.RenewedAt = command.Run, false, s.Floors.WriteIDTime
+	if command.Parts.InputDigest != 0 {
+		joinParts(table, run, command.Parts)
+	}
+	if run.StartVersion < table.MinStartVersion {
+		return wire.Result{Status: wire.StatusImportOutdated}
+	}
+	result := wire.Result{Version: run.StartVersion, ImportCounts: new(run.Counts)}
+	for _, id := range command.PreviousIDs {
+		s.closeRun(table, id)
+	}
+	if len(table.Runs) > MaxImportRunCount && !s.evictRun(table, token) {
+		return wire.Result{Status: wire.StatusFull}
+	}
+	return result
+}
+
+// createRun appends a run to table, unless its ID has a result. So a delayed command cannot create a closed run again.
+func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, token wire.TokenTag) wire.Status {
+	switch recorded, isSettled := s.findResult(scopeWriteID(command.Run.ID, "")); {
+	case command.Run.Fence == 0 && recorded.Status == wire.StatusIDExpired:
+		return wire.StatusIDExpired
+	case command.Run.Fence != 0 || isSettled:
+		return wire.StatusImportEnded
+	case !s.hasRoomForResult(token):
+		return wire.StatusFull
+	}
+	startVersion := s.Floors.Version
+	if command.MaxVersion != 0 {
+		startVersion, table.RetainedUntil = min(startVersion, command.MaxVersion), s.Floors.WriteIDTime.Add(ImportRunTimeout)
+	}
+	for _, id := range command.PreviousIDs {
+		recorded, _ := s.findResult(scopeWriteID(id, ""))
+		switch previous := findRun(table, id); {
+		case previous != nil:
+			startVersion = min(startVersion, previous.StartVersion)
+		case recorded.Status == wire.StatusIDExpired:
+			return wire.StatusIDExpired
+		case recorded.Version != 0:
+			startVersion = min(startVersion, recorded.Version)
+		}
+	}
+	table.Runs = append(table.Runs, wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts})
+	return wire.StatusApplied
+}
+
+// closeRun removes a run, if it exists. Its start version and its tombstones remain for a retry until id expires.
+func (s *State) closeRun(table *wire.ImportTable, id wire.WriteID) {
+	run := findRun(table, id)
+	if run == nil {
+		return
+	}
+	if _, isSettled := s.findResult(scopeWriteID(id, "")); !isSettled {
+		s.recordResult(wire.WriteRecord{ID: scopeWriteID(id, ""), Status: wire.StatusCancelled, Version: run.StartVersion})
+	}
+	table.RetainedUntil = max(table.RetainedUntil, id.GetTimestamp())
+	table.Runs = slices.DeleteFunc(table.Runs, func(run wire.ImportRun) bool { return run.Run.ID == id })
+}
+
+// evictRun removes the least recently renewed run of the token with the most runs. A token evicts its own only when idle.
+func (s *State) evictRun(table *wire.ImportTable, token wire.TokenTag) (isEvicted bool) {
+	runCounts, evictedIndex := map[wire.TokenTag]int{}, 0
+	for _, run := range table.Runs {
+		runCounts[run.Token]++
+	}
+	for index, run := range table.Runs {
+		if evicted := table.Runs[evictedIndex]; cmp.Or(runCounts[evicted.Token]-runCounts[run.Token], cmp.Compare(run.RenewedAt, evicted.RenewedAt)) < 0 {
+			evictedIndex = index
+		}
+	}
+	switch evicted := table.Runs[evictedIndex]; {
+	case runCounts[evicted.Token] == runCounts[token] && evicted.RenewedAt.Add(minEvictionAge) > s.Floors.WriteIDTime:
+		return false
+	case evicted.Run == wire.ImportRunID{}:
+		table.Runs = slices.Delete(table.Runs, evictedIndex, evictedIndex+1)
+	default:
+		s.closeRun(table, evicted.Run.ID)
+	}
+	return true
+}
+
+// isSwapOfEndedRun reports whether swap names a run that does not accept it.
+func (s *State) isSwapOfEndedRun(swap *wire.Swap) bool {
+	return swap.ImportRun != wire.ImportRunID{} && findActiveRun(s.imports, swap.ImportRun) == nil
+}
+
+// recordImportSwap updates the table after a swap with imported keys. A restore that changes a key ends every run.
+func (s *State) recordImportSwap(swap *wire.Swap) {
+	if s.imports == nil {
+		return
+	}
+	table := s.copyImportTable()
+	if run := findRun(table, swap.ImportRun.ID); run != nil {
+		run.Counts, run.RenewedAt = run.Counts.Add(swap.ImportCounts), s.Floors.WriteIDTime
+	} else if table.RestoredVersion = s.Floors.Version; swap.ImportCounts.CreatedCount+swap.ImportCounts.OverwrittenCount > 0 {
+		table.MinStartVersion = s.Floors.Version
+	}
+	s.storeImportTable(table)
+}
+
+// applyFloorsToImports suspends every run of a shard that is being restored, and deletes what has expired.
+func (s *State) applyFloorsToImports() {
+	if s.imports == nil {
+		return
+	}
+	table := s.copyImportTable()
+	table.Runs = slices.DeleteFunc(table.Runs, func(run wire.ImportRun) bool { return run.RenewedAt.Add(ImportRunTimeout) < s.Floors.WriteIDTime })
+	for index := range table.Runs {
+		table.Runs[index].IsSuspended = table.Runs[index].IsSuspended || s.IsRestoring()
+	}
+	if len(table.Runs) == 0 && table.RetainedUntil < s.Floors.WriteIDTime {
+		table = nil
+	}
+	s.storeImportTable(table)
+}

@@ -1,0 +1,83 @@
+package wire
+
+//msgp:vartuple ImportCommand ImportRunID ImportRun ImportParts ImportCounts ImportTable
+
+// ImportAction selects what an ImportCommand does.
+type ImportAction uint8
+
+// The actions. Each is idempotent.
+const (
+	// ImportOpen creates a run if its fence is zero, and renews or resumes an existing one.
+	ImportOpen ImportAction = iota
+	// ImportSuspend rejects the run's swaps until it is opened with a greater fence.
+	ImportSuspend
+	// ImportAbort and ImportComplete close the run permanently. ImportComplete also marks its part as complete.
+	ImportAbort
+	ImportComplete
+	// ImportRetainTombstones names no run. It makes the version counter a valid MaxVersion for later runs.
+	ImportRetainTombstones
+)
+
+// ImportRunID names a run. Fence is a fencing token, which each resumption raises.
+type ImportRunID struct {
+	ID    WriteID
+	Fence uint32
+}
+
+// ImportParts identifies an import that Count runs share. It is zero for an undivided import.
+type ImportParts struct {
+	Count uint16
+	// Scope is the hash of the token's prefix.
+	Scope KeyHash
+	// InputDigest is zero until the input has been read.
+	InputDigest uint64
+}
+
+// ImportCommand changes one run of a shard's ImportTable.
+type ImportCommand struct {
+	Action ImportAction
+	Run    ImportRunID
+	// MaxVersion, unless zero, is an upper bound on the start version of a new run.
+	MaxVersion Version
+	// PreviousIDs lists the runs that a new run closes. It takes the least of their start versions.
+	PreviousIDs []WriteID
+	Parts       ImportParts
+	PartNumber  uint16
+}
+
+// ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
+type ImportCounts struct {
+	StoredCount      int
+	CreatedCount     int
+	OverwrittenCount int
+}
+
+// Add returns the sum of c and other.
+func (c ImportCounts) Add(other ImportCounts) ImportCounts {
+	return ImportCounts{c.StoredCount + other.StoredCount, c.CreatedCount + other.CreatedCount, c.OverwrittenCount + other.OverwrittenCount}
+}
+
+// ImportRun is a shard's record of an import, which skips every key that was written or deleted after StartVersion.
+type ImportRun struct {
+	// Run is zero in the record that keeps the StartVersion and the CompleteParts of a divided import between its runs.
+	Run          ImportRunID
+	IsSuspended  bool
+	StartVersion Version
+	// RenewedAt is Floors.WriteIDTime at the run's last command.
+	RenewedAt     Timestamp
+	Token         TokenTag
+	Counts        ImportCounts
+	Parts         ImportParts
+	CompleteParts []uint16
+}
+
+// ImportTable exists while a shard retains tombstones for imports.
+type ImportTable struct {
+	Runs []ImportRun
+	// MinStartVersion is the version after which every deletion is in State.Tombstones. Earlier runs have ended.
+	MinStartVersion Version
+	// RestoredVersion is the greatest version that a restore has assigned.
+	RestoredVersion Version
+	// RetainedUntil is the Floors.WriteIDTime after which a table without runs is deleted.
+	RetainedUntil Timestamp
+}
