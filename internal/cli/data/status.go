@@ -111,6 +111,8 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationObstacle() != "":
 		return exitError{errors.New("no group can rotate"), checkWarning}
+	case status.CheckReachableCopies() != nil:
+		return exitError{status.CheckReachableCopies(), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
 	default:

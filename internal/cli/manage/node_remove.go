@@ -115,27 +115,40 @@ func (s *session) waitUntilDrained(ctx context.Context, settings adminapi.Settin
 	if err := s.rotateGroups(ctx); err != nil {
 		return err
 	}
-	return s.waitForCopies(ctx)
+	if err := s.waitForCopies(ctx); err != nil {
+		return err
+	}
+	return s.waitUntil(ctx, func() (bool, string, error) {
+		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+		if obstacle := status.OmitLostShards(s.lostShards).CheckRemainingHolders(); obstacle != nil {
+			return false, obstacle.Error(), err
+		}
+		return true, "the remaining nodes have verified their copies", err
+	})
 }
 
 // waitForCopies waits until each shard has had as many copies of every object as the running nodes can hold. That
 // need not hold for all shards at once, because any new write may lack a copy for a moment.
 func (s *session) waitForCopies(ctx context.Context) error {
-	isComplete := map[wire.ShardID]bool{}
+	// confirmedCounts has the highest target that each shard has met, which is low while few nodes answer.
+	confirmedCounts := map[wire.ShardID]int{}
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+		if err != nil {
+			return false, "", err
+		}
 		status = status.OmitLostShards(s.lostShards)
 		status.NodeHealth = slices.DeleteFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return !node.IsReachable || node.IsDraining || node.IsDiskFull })
-		pendingCount := 0
+		pendingCount, targetCount := 0, max(1, min(status.GetCopyCount(), len(status.NodeHealth)))
 		for _, shard := range status.Shards {
-			if status.HasCopies(shard, min(status.GetCopyCount(), len(status.NodeHealth))) {
-				isComplete[shard.Shard] = true
-			} else if !isComplete[shard.Shard] {
+			if status.HasCopies(shard, targetCount) {
+				confirmedCounts[shard.Shard] = max(confirmedCounts[shard.Shard], targetCount)
+			} else if confirmedCounts[shard.Shard] < targetCount {
 				pendingCount++
 			}
 		}
 		copies := status.SummarizeCopies()
 		return pendingCount == 0, fmt.Sprintf("%d of %d shards have their copies; pages to count: %d; pages to repair: %d",
-			len(status.Shards)-pendingCount, len(status.Shards), copies.UncountedPageCount, copies.UnderReplicatedPageCount), err
+			len(status.Shards)-pendingCount, len(status.Shards), copies.UncountedPageCount, copies.UnderReplicatedPageCount), nil
 	})
 }

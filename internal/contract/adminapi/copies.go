@@ -52,10 +52,63 @@ func (status ClusterStatus) ListRefillingNodes(ignored ...wire.NodeID) (ids []wi
 // CheckCopies returns an error while a node other than ignored may lack copies, or an object has lost half of its copies.
 func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
 	if ids := status.ListRefillingNodes(ignored...); len(ids) > 0 {
-		return fmt.Errorf("nodes %v are still verifying or refilling their copies", ids)
+		return newRefillingError(ids)
 	}
 	if count := status.SummarizeCopies().MinCopyCount; count < placement.GetMajority(status.GetCopyCount()) {
 		return fmt.Errorf("an object has only %d of %d copies", count, status.GetCopyCount())
 	}
+	// Stopping or replacing a node that is already unreachable costs no further copy.
+	if len(status.SelectNodes(func(node NodeHealth) bool { return node.IsReachable && slices.Contains(ignored, node.ID) })) == 0 {
+		return nil
+	}
+	return status.checkUnreachableShare()
+}
+
+// countUnreachableHolders returns the number of unreachable nodes whose copies SummarizeCopies still includes.
+func (status ClusterStatus) countUnreachableHolders() int {
+	// The page of a lost object may be lost too, and is then never counted again.
+	isCounted := status.SummarizeCopies().UncountedPageCount == 0
+	return len(status.SelectNodes(func(node NodeHealth) bool {
+		return !node.IsReachable && (!isCounted || !node.IsDraining && !slices.Contains(status.AbsentNodes, node.ID))
+	}))
+}
+
+// getMinReachableCopyCount returns a lower bound on the copies that each object has on reachable nodes.
+func (status ClusterStatus) getMinReachableCopyCount() int {
+	return max(0, status.SummarizeCopies().MinCopyCount-status.countUnreachableHolders())
+}
+
+// CheckReachableCopies returns an error if the unreachable nodes may hold half of the copies of an object.
+func (status ClusterStatus) CheckReachableCopies() error {
+	if count := status.getMinReachableCopyCount(); count < placement.GetMajority(status.GetCopyCount()) {
+		return fmt.Errorf("%d nodes are unreachable, so an object may have only %d of %d copies", status.countUnreachableHolders(), count, status.GetCopyCount())
+	}
 	return nil
+}
+
+// checkUnreachableShare is CheckReachableCopies for a node change, which must remain possible during an attack. It
+// accepts up to placement.DownShare of unreachable nodes, and exactly half of the copies.
+func (status ClusterStatus) checkUnreachableShare() error {
+	if float64(status.countUnreachableHolders()) <= placement.DownShare*float64(status.GetActiveNodeCount()) || 2*status.getMinReachableCopyCount() >= status.GetCopyCount() {
+		return nil
+	}
+	return status.CheckReachableCopies()
+}
+
+// CheckRemainingHolders returns an error if the nodes that are not draining may lack copies that Shards list on them.
+func (status ClusterStatus) CheckRemainingHolders() error {
+	isIncluded := map[wire.ShardID]bool{}
+	for _, shard := range status.Shards {
+		isIncluded[shard.Shard] = true
+	}
+	if ids := status.SelectNodes(func(node NodeHealth) bool {
+		return !node.IsDraining && slices.ContainsFunc(node.RefillingShards, func(shard wire.ShardID) bool { return isIncluded[shard] })
+	}); len(ids) > 0 {
+		return newRefillingError(ids)
+	}
+	return status.checkUnreachableShare()
+}
+
+func newRefillingError(ids []wire.NodeID) error {
+	return fmt.Errorf("nodes %v are still verifying or refilling their copies", ids)
 }

@@ -31,6 +31,8 @@ type NodeHealth struct {
 	IsDiskFull           bool      `json:"is_disk_full"`
 	// IsRefilling is set until the node has verified or refilled its copies since its start.
 	IsRefilling bool `json:"is_refilling"`
+	// RefillingShards has the data shards in which the node may lack a listed copy.
+	RefillingShards []wire.ShardID `json:"refilling_shards,omitempty"`
 }
 
 // GetClusterHealth describes every node. It needs no shard to be available.

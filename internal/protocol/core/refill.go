@@ -43,7 +43,8 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 	n.maintainer.OnRefilled = n.markRefilled
 	n.maintainer.StartVerification()
 	n.AddReporter(func(report *wire.NodeReport, done func()) {
-		report.IsRefilling = !n.maintainer.HasAllCopies() || n.hasMembershipOfOtherDisk()
+		report.RefillingShards = n.maintainer.ListRefillingShards()
+		report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
 		done()
 	})
 	return nil

@@ -54,8 +54,8 @@ type Maintainer struct {
 	schedules    map[wire.ShardID]*schedule
 	runningCount int
 	refill       refill
-	// scrubCount is the number of key ranges whose copies remain to be checked.
-	scrubCount int
+	// scrubCounts has the number of key ranges of each shard whose copies remain to be checked.
+	scrubCounts map[wire.ShardID]int
 }
 
 // New registers the handlers.

@@ -20,17 +20,17 @@ func (m *Maintainer) startScrub(shard wire.ShardID) {
 // scheduleScrub checks the first batch of keys after delay. It then schedules the rest, and a repeat if the batch failed.
 func (m *Maintainer) scheduleScrub(keys keyRange, delay time.Duration) {
 	const retryDelay = stalledRoundCount * refillRetryDelay
-	m.scrubCount++
+	m.scrubCounts[keys.shard]++
 	m.endpoint.Clock.RunAfter(delay, func() {
 		m.getInventory(keys.shard, keys.start, refillBatchSize, func(inventory *wire.InventoryReply) {
 			if inventory == nil {
-				m.scrubCount--
+				m.scrubCounts[keys.shard]--
 				m.scheduleScrub(keys, verifyRetryDelay)
 				return
 			}
 			batch, rest, isLast := keys.splitAt(inventory.End)
 			m.restoreInventory(keys.shard, inventory, func(isComplete bool) {
-				if m.scrubCount--; !isComplete {
+				if m.scrubCounts[keys.shard]--; !isComplete {
 					m.scheduleScrub(batch, retryDelay)
 				}
 				if !isLast {

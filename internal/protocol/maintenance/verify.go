@@ -23,6 +23,7 @@ const (
 // StartVerification compares this node's disk with its receipt in every shard, now and again after
 // reverifyDelay, and refills the shards in which the disk is behind.
 func (m *Maintainer) StartVerification() {
+	m.scrubCounts = map[wire.ShardID]int{}
 	m.verifyShards(m.listDataShards(), m.startScrub, func() {
 		jitter := m.endpoint.DrawDuration(time.Duration(len(m.directory.Catalog.Roster.Nodes)) * reverifyJitterPerNode)
 		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), m.finishVerification, func() {}) })
@@ -96,14 +97,14 @@ func (m *Maintainer) verifyShard(shard wire.ShardID, done func(isAnswered bool))
 // IsVerified reports whether this process has compared its disk with its receipt in shard.
 func (m *Maintainer) IsVerified(shard wire.ShardID) bool { return m.objects.IsVerified(shard) }
 
-// HasAllCopies reports whether this process has verified or refilled its copies of every shard.
-func (m *Maintainer) HasAllCopies() bool {
+// ListRefillingShards returns the data shards whose copies this process has not yet verified or refilled.
+func (m *Maintainer) ListRefillingShards() (shards []wire.ShardID) {
 	for offset := range m.directory.GetShardCount() {
-		if shard := wire.ShardID(offset + 1); !m.objects.IsVerified(shard) || m.objects.NeedsRefill(shard) {
-			return false
+		if shard := wire.ShardID(offset + 1); !m.objects.IsVerified(shard) || m.objects.NeedsRefill(shard) || m.scrubCounts[shard] > 0 {
+			shards = append(shards, shard)
 		}
 	}
-	return m.scrubCount == 0
+	return shards
 }
 
 // getInventory passes done nil if the shard does not answer.

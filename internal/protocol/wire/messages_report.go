@@ -18,4 +18,6 @@ type NodeReport struct {
 	CatalogVersion Version
 	// IsRefilling is set until the process has verified its copies, and restored those that its disk lacks.
 	IsRefilling bool
+	// RefillingShards has the data shards in which the node may lack a listed copy.
+	RefillingShards []ShardID
 }

@@ -271,6 +271,12 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 		if err != nil {
 			return api.CatalogUpdate{}, err
 		}
+		// The health follows the status, so it covers every copy that the status counted.
+		health, err := s.GetClusterHealth(ctx, actor)
+		if err != nil {
+			return api.CatalogUpdate{}, err
+		}
+		status.SetNodeHealth(health.Nodes)
 		return planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)
 	})
 	return selection, err
@@ -298,6 +304,9 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 		if len(update.DeleteNodes) > 0 && (!status.HasCopies(shard, requiredCount) || shard.HasAnyMember(update.DeleteNodes)) {
 			return update, adminapi.ErrRefused.WithDetail("shard %d has not confirmed that it has left the draining nodes", shard.Shard)
 		}
+	}
+	if err := status.CheckRemainingHolders(); err != nil && len(update.DeleteNodes) > 0 {
+		return update, adminapi.ErrRefused.WithDetail("%v", err)
 	}
 	return update, nil
 }
