@@ -95,17 +95,23 @@ func decodeIdentity(content []byte) (identity, error) {
 	return decoded, nil
 }
 
+// readSmallFile returns up to maxIdentityFileSize bytes of the file at path.
+func readSmallFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(file, maxIdentityFileSize))
+	return content, errors.Join(err, file.Close())
+}
+
 func readIdentity(fileSystem vfs.FS, directory string) (stored identity, exists bool, err error) {
-	file, err := fileSystem.Open(fileSystem.PathJoin(directory, identityFileName))
+	content, err := readSmallFile(fileSystem, fileSystem.PathJoin(directory, identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return identity{}, false, nil
 	}
 	if err != nil {
 		return identity{}, false, err
-	}
-	content, readErr := io.ReadAll(io.LimitReader(file, maxIdentityFileSize))
-	if err := errors.Join(readErr, file.Close()); err != nil {
-		return identity{}, true, err
 	}
 	stored, err = decodeIdentity(content)
 	return stored, true, err

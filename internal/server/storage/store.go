@@ -68,6 +68,7 @@ type Store struct {
 	hasUnsyncedWrites  bool
 	inventoryCheckedAt time.Time
 	inventory          fileInventory
+	position           syncedPosition
 	freeSpace          freeSpaceMonitor
 	reclaimer          reclaimer
 	// commitStartTime is nil while the writer is idle.
@@ -100,6 +101,9 @@ func Initialize(directory string, publicKey wire.PublicKey) error {
 		if err := store.openDatabase(false); err != nil {
 			return err
 		}
+		if err := store.openSyncedPosition(); err != nil {
+			return err
+		}
 		return writeIdentity(fileSystem, directory, identity{FormatVersion: FormatVersion, DiskID: publicKey.GetInitialDiskID()})
 	})
 }
@@ -123,6 +127,7 @@ func Open(options Options) (*Store, error) {
 	store.freeSpace.measureLevel()
 	store.workers.Go(store.runReclaimer)
 	store.workers.Go(store.runWriter)
+	store.workers.Go(store.runPositionSyncer)
 	for range readerCount {
 		store.workers.Go(store.runReader)
 	}
@@ -174,6 +179,14 @@ func (s *Store) openAs(owner Owner) error {
 	if err := s.checkContinuity(); err != nil {
 		return err
 	}
+	if stored.FormatVersion >= firstPositionFormat {
+		if err := s.checkSyncedPosition(); err != nil {
+			return err
+		}
+	}
+	if err := s.openSyncedPosition(); err != nil {
+		return err
+	}
 	s.diskID = claimed.DiskID
 	if !exists {
 		s.logger.Warn("the data directory was missing or empty: the node refills it from its peers", "directory", s.directory)
@@ -222,7 +235,7 @@ func (s *Store) closeFiles() error {
 	if s.database != nil {
 		databaseErr = s.database.Close()
 	}
-	if err := errors.Join(databaseErr, s.lock.Close()); err != nil {
+	if err := errors.Join(databaseErr, s.position.closeFile(), s.lock.Close()); err != nil {
 		return fmt.Errorf("close the database: %w", err)
 	}
 	return nil

@@ -162,6 +162,9 @@ func (s *Store) commitBatch(batch *pebble.Batch, needsSync bool) error {
 	}
 	s.hasUnsyncedWrites = !needsSync
 	if needsSync {
+		if err := s.position.storeSequence(s.lastSequence); err != nil {
+			return err
+		}
 		s.counters.syncs.Add(1)
 		s.counters.syncNanoseconds.Add(uint64(time.Since(startTime)))
 	}
