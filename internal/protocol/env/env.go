@@ -60,6 +60,12 @@ type Network interface {
 // ErrNotFound is the result of reading a key that the disk does not have.
 var ErrNotFound = errors.New("key is not on the disk")
 
+// ErrDamaged is the result of reading a key whose stored bytes fail the disk's checksum.
+var ErrDamaged = errors.New("the stored value is damaged")
+
+// CopyKeyPrefix starts the keys of copies. Their readers verify a digest, and peers can restore them.
+const CopyKeyPrefix = "o"
+
 // Disk is an ordered key-value store. Callers do not modify a slice after passing it in, and own the
 // slices that they receive.
 type Disk interface {
@@ -71,11 +77,17 @@ type Disk interface {
 	// Write only waits for earlier writes. If a write or a sync fails, no later onDurable ever runs, and the
 	// node stops.
 	Write(mutations []Mutation, onDurable func())
-	// Read passes the value of key to done, or ErrNotFound, or another error if the value is unreadable or
+	// Read passes the value of key to done, or ErrNotFound, ErrDamaged, or another error if the read fails or
 	// too many reads are queued. It reflects at least every write whose onDurable has run.
 	Read(key []byte, done func(value []byte, err error))
 	// Scan visits the keys that start with prefix, in order. It blocks, so it is for start-up only.
 	Scan(prefix []byte, visit func(key, value []byte) error) error
+	// SetDamageHandler registers onDamage, which runs after the disk has repaired damage between two keys, inclusive.
+	// Copies in that range may then be missing or have other bytes. Until the writes of onDamage are durable, each
+	// start repeats the call. The loss of any other key stops the node.
+	SetDamageHandler(onDamage func(firstKey, lastKey []byte))
+	// IsVerifying reports that the disk has not yet verified its checksums since the start, or has damage to report.
+	IsVerifying() bool
 	// IsOverloaded reports that free space is low or the write queue is full or stalled. The node then
 	// declines new copies and new groups.
 	IsOverloaded() bool

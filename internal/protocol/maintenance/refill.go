@@ -32,6 +32,9 @@ type refill struct {
 	nextRound   []keyRange
 	// idleRoundCount counts the rounds that have ended since a batch was last completed.
 	idleRoundCount int
+	// unreachableRoundCount counts the latest of those rounds after which this node could reach the system shard and
+	// store copies. Any other round may have failed because of this node.
+	unreachableRoundCount int
 	// earlyRanges were refilled before finishVerification of their shard.
 	earlyRanges []keyRange
 }
@@ -51,7 +54,7 @@ func (keys keyRange) splitAt(end string) (batch, rest keyRange, isLast bool) {
 }
 
 // IsRefillStalled reports that all that remains of the refill has been unreachable for several rounds.
-func (m *Maintainer) IsRefillStalled() bool { return m.refill.idleRoundCount >= stalledRoundCount }
+func (m *Maintainer) IsRefillStalled() bool { return m.refill.unreachableRoundCount >= stalledRoundCount }
 
 // RefillShard restores every copy that a reference of shard expects on this node.
 func (m *Maintainer) RefillShard(shard wire.ShardID) {
@@ -60,12 +63,19 @@ func (m *Maintainer) RefillShard(shard wire.ShardID) {
 	}
 }
 
+// restartRefill is RefillShard that also repeats the key ranges that a running refill has completed.
+func (m *Maintainer) restartRefill(shard wire.ShardID) {
+	if keys := (keyRange{shard: shard}); !slices.Contains(m.refill.nextRound, keys) {
+		m.queueRange(keys)
+	}
+}
+
 // queueRange adds keys to the next round, and starts the rounds if none is running.
 func (m *Maintainer) queueRange(keys keyRange) {
 	r := &m.refill
 	if len(r.rangeCounts) == 0 {
 		m.endpoint.Logger.Warn("the data directory is new, upgraded or an old image: the node checks its copies, and refills them from its peers")
-		r.rangeCounts, r.idleRoundCount = map[wire.ShardID]int{}, 0
+		r.rangeCounts, r.idleRoundCount, r.unreachableRoundCount = map[wire.ShardID]int{}, 0, 0
 		m.endpoint.Clock.RunAfter(refillDelay, m.runRefillRound)
 	}
 	if r.rangeCounts[keys.shard] == 0 {
@@ -80,7 +90,7 @@ func (m *Maintainer) runRefillRound() {
 	r.nextRound = nil
 	rpc.RunParallel(len(ranges), refillRangeParallelism, func(index int, done func(error)) {
 		shard := ranges[index].shard
-		m.refillRange(ranges[index], func() { r.idleRoundCount = 0 }, func() {
+		m.refillRange(ranges[index], func() { r.idleRoundCount, r.unreachableRoundCount = 0, 0 }, func() {
 			if r.rangeCounts[shard]--; r.rangeCounts[shard] == 0 {
 				delete(r.rangeCounts, shard)
 				m.objects.SetNeedsRefill(shard, false)
@@ -94,6 +104,11 @@ func (m *Maintainer) runRefillRound() {
 			return
 		}
 		r.idleRoundCount = min(r.idleRoundCount+1, stalledRoundCount)
+		m.getInventory(wire.SystemShard, "", 0, func(inventory *wire.InventoryReply) {
+			if r.unreachableRoundCount++; inventory == nil || m.endpoint.Disk.IsOverloaded() {
+				r.unreachableRoundCount = 0
+			}
+		})
 		m.endpoint.Clock.RunAfter(time.Duration(r.idleRoundCount)*refillRetryDelay, m.runRefillRound)
 	})
 }

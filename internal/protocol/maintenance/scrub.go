@@ -3,12 +3,22 @@ package maintenance
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // maxScrubbedCopyCount is the largest copy count at which a starting node checks the digest of each of its copies.
-// Receipts do not reveal damage, and with few copies the replacement of other disks could destroy the intact ones.
+// That reads the whole index, so a larger cluster relies on receipts and on the disk's checksums.
 const maxScrubbedCopyCount = 7
+
+// refillDamagedShards is the damage handler of the disk.
+func (m *Maintainer) refillDamagedShards(firstKey, lastKey []byte) {
+	for offset := range m.directory.GetShardCount() {
+		if shard := wire.ShardID(offset + 1); pstore.OverlapsShard(firstKey, lastKey, shard) {
+			m.restartRefill(shard)
+		}
+	}
+}
 
 // startScrub replaces this node's damaged copies of shard, unless a refill does that.
 func (m *Maintainer) startScrub(shard wire.ShardID) {

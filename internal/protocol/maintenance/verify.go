@@ -24,6 +24,7 @@ const (
 // reverifyDelay, and refills the shards in which the disk is behind.
 func (m *Maintainer) StartVerification() {
 	m.scrubCounts = map[wire.ShardID]int{}
+	m.endpoint.Disk.SetDamageHandler(m.refillDamagedShards)
 	m.verifyShards(m.listDataShards(), m.startScrub, func() {
 		jitter := m.endpoint.DrawDuration(time.Duration(len(m.directory.Catalog.Roster.Nodes)) * reverifyJitterPerNode)
 		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), m.finishVerification, func() {}) })
@@ -100,7 +101,7 @@ func (m *Maintainer) IsVerified(shard wire.ShardID) bool { return m.objects.IsVe
 // ListRefillingShards returns the data shards whose copies this process has not yet verified or refilled.
 func (m *Maintainer) ListRefillingShards() (shards []wire.ShardID) {
 	for offset := range m.directory.GetShardCount() {
-		if shard := wire.ShardID(offset + 1); !m.objects.IsVerified(shard) || m.objects.NeedsRefill(shard) || m.scrubCounts[shard] > 0 {
+		if shard := wire.ShardID(offset + 1); !m.objects.IsVerified(shard) || m.objects.NeedsRefill(shard) || m.scrubCounts[shard] > 0 || m.endpoint.Disk.IsVerifying() {
 			shards = append(shards, shard)
 		}
 	}

@@ -30,9 +30,9 @@ func (s *Store) readCopy(caller rpc.Caller, request *wire.GetRequest, serve func
 		case caller.IsExpired():
 		case errors.Is(err, env.ErrNotFound):
 			caller.Refuse(wire.RefusalMissingCopy)
-		case err != nil:
+		case err != nil && !errors.Is(err, env.ErrDamaged):
 			caller.Refuse(wire.RefusalUnavailable)
-		case !hasDigest(data, request.Digest):
+		case err != nil || !hasDigest(data, request.Digest):
 			s.endpoint.Counters.DamagedCopies++
 			caller.Refuse(wire.RefusalMissingCopy)
 		default:

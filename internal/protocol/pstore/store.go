@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -88,6 +89,11 @@ func hasDigest(data []byte, digest wire.Digest) bool { return sha256.Sum256(data
 
 // getDiskKey orders a shard's copies by epoch, so that the watermark deletes one key range.
 func getDiskKey(object wire.ObjectID) []byte {
-	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, 27), 'o'), uint16(object.Shard))
+	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, 27), env.CopyKeyPrefix...), uint16(object.Shard))
 	return append(binary.BigEndian.AppendUint64(key, uint64(object.Epoch)), object.Seed[:]...)
+}
+
+// OverlapsShard reports whether a copy of shard can have a disk key from firstKey to lastKey, inclusive.
+func OverlapsShard(firstKey, lastKey []byte, shard wire.ShardID) bool {
+	return string(lastKey) >= string(getDiskKey(wire.ObjectID{Shard: shard})) && string(firstKey) <= string(getDiskKey(wire.ObjectID{Shard: shard, Epoch: ^wire.Epoch(0)}))
 }

@@ -53,8 +53,13 @@ func flipBit(path string, offset int) error {
 
 func flipEarlyBit(path string) error { return flipBit(path, 20) }
 
+// flipTwoBits causes damage that a checksum cannot correct.
+func flipTwoBits(path string, offset int) error {
+	return errors.Join(flipBit(path, offset), flipBit(path, offset+1))
+}
+
 // flipMiddleValue damages the block of k050 in the table of createPopulatedStore.
-func flipMiddleValue(path string) error { return flipBit(path, 26_000) }
+func flipMiddleValue(path string) error { return flipTwoBits(path, 26_000) }
 
 func truncateFile(path string) error { return os.Truncate(path, 10) }
 
@@ -72,7 +77,7 @@ func TestDamageAtOpenOrScanSaysWhatToDo(t *testing.T) {
 		{"truncated manifest", "pebble/MANIFEST-*", truncateFile},
 		{"missing table", "pebble/*.sst", os.Remove},
 		{"truncated table", "pebble/*.sst", truncateFile},
-		{"flipped first block", "pebble/*.sst", flipEarlyBit},
+		{"flipped first block", "pebble/*.sst", func(path string) error { return flipTwoBits(path, 20) }},
 		{"flipped log", "pebble/*.log", flipEarlyBit},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -148,20 +153,12 @@ func TestLostFileOfLargeValuesIsFoundAtOpen(t *testing.T) {
 	requireStorageError(t, err, ExitCodePermanent, moveAsideAdvice)
 }
 
-func TestDamagedValueFailsOnlyItsReadUntilACompactionFindsIt(t *testing.T) {
+func TestReadOfADamagedRecordFailsTheStore(t *testing.T) {
 	store := createPopulatedStore(t)
 	damageFiles(t, store.directory, "pebble/*.sst", flipMiddleValue)
-	if _, err := readValue(t, store, "k050"); err == nil || errors.Is(err, env.ErrNotFound) {
+	if _, err := readValue(t, store, "k050"); !errors.Is(err, env.ErrDamaged) {
 		t.Fatalf("the read of a damaged value returned %v", err)
 	}
-	_, err := readValue(t, store, "k099")
-	requireNoError(t, errors.Join(err, store.GetFailure()))
-
-	generator := newWorkload(2)
-	for round := 0; writeAndWait(t, store, newSet("k060", generator.newValue(256<<10))); round++ {
-		if round == 1000 {
-			t.Fatal("no compaction found the damage")
-		}
-	}
+	receiveValue(t, store.Failed())
 	requireStorageError(t, store.Close(), ExitCodePermanent, moveAsideAdvice)
 }

@@ -82,6 +82,10 @@ func (s *Store) openDatabase(hasIdentity bool) error {
 	options := s.newPebbleOptions()
 	options.ErrorIfNotExists = hasIdentity
 	options.ErrorIfNotPristine = !hasIdentity
+	options.Cache = pebble.NewCache(options.CacheSize)
+	defer options.Cache.Unref()
+	s.databaseOptions = options.Clone()
+	s.databaseOptions.EnsureDefaults()
 	database, err := pebble.Open(s.getDatabasePath(), options)
 	if errors.Is(err, pebble.ErrDBNotPristine) {
 		return fmt.Errorf("it has data but no %s file", identityFileName)
@@ -98,7 +102,6 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		// Setting FS omits Pebble's disk health checker, which has a ticker for each open file.
 		FS:   guardedFileSystem{s.fileSystem, s.failure, &s.inventory, &s.reclaimer},
 		Lock: s.lock,
-		// This version records sync offsets in the write-ahead log, which distinguishes damage from a torn tail.
 		// Value separation stays disabled: Pebble 2.1 misses a lost blob file at Open, and panics on a damaged one.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges the active and the recycled memtable to the block cache. The rest is for filter and
@@ -117,6 +120,9 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			// Pebble retries a failed flush or compaction at once and without limit.
 			BackgroundError: func(err error) {
+				if pebble.ExtractDataCorruptionInfo(err) != nil && s.GetFailure() == nil {
+					return
+				}
 				if !errors.Is(err, errNoSpaceToCompact) {
 					s.failure.failAndBlock(err)
 				}
@@ -127,9 +133,10 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			FlushBegin:       func(pebble.FlushInfo) { s.freeSpace.startFlush(s.queuedWriteBytes.Load()) },
 			FlushEnd:         func(pebble.FlushInfo) { s.freeSpace.finishFlush() },
 			TableStatsLoaded: func(pebble.TableStatsInfo) { s.reclaimer.requestPass() },
-			// The operation that found the damage also returns it, and only a point read continues after that.
+			// The operation that found the damage also returns it, and the check repairs the table or fails the store.
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				corruptionLog.Do(func() { s.logger.Error("a database file is damaged", "path", info.Path, "error", info.Details.Error()) })
+				s.checker.queueCheck(s.fileSystem.PathBase(info.Path), info.Details)
 			},
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.counters.writeStalls.Add(1) },
 		},

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,13 +50,26 @@ func (g guardedFileSystem) guardNewFile(path string, file vfs.File, err error) (
 	name := g.PathBase(path)
 	g.inventory.addFile(name)
 	switch {
-	case strings.HasSuffix(name, ".sst"):
-		file = newBufferedFile(file)
+	case isTableName(name):
+		file = observedFile{newBufferedFile(file), func() error { return g.inventory.recordTable(g.FS, path) }}
 	case isLogName(name) || strings.HasPrefix(name, manifestPrefix):
-		file, err = newLinkedFile(g.FS, path, file)
+		linked, err := newLinkedFile(g.FS, path, file)
+		if err != nil {
+			g.failure.failAndBlock(err)
+		}
+		file = linked
+		g.inventory.updateFile(name, inventoryEntry{appended: linked})
 	}
-	return guardedFile{file, g.failure}, g.failure.blockOnError(err)
+	return guardedFile{file, g.failure}, nil
 }
+
+// observedFile calls onClosed after Close.
+type observedFile struct {
+	vfs.File
+	onClosed func() error
+}
+
+func (o observedFile) Close() error { return cmp.Or(o.File.Close(), o.onClosed()) }
 
 func (g guardedFileSystem) Remove(name string) error {
 	g.inventory.removeFile(g.PathBase(name))

@@ -28,17 +28,7 @@ var errMissingLog = errors.New("its write-ahead logs, pebble/*.log, are missing"
 
 func newLostFileError(path string) error {
 	// A restart finds out whether the directory is empty, damaged or usable.
-	return &Error{Kind: KindUnavailable, Cause: fmt.Errorf("%s was deleted, moved, replaced or truncated while the node was running", path)}
-}
-
-// linkedFile refuses a write unless path still names the file, with at least the bytes written so far. The check
-// precedes the write, which would extend a truncated file to its former size.
-type linkedFile struct {
-	vfs.File
-	fileSystem   vfs.FS
-	path         string
-	id           fileID
-	writtenBytes int64
+	return &Error{Kind: KindUnavailable, Cause: fmt.Errorf("%s was deleted, moved, replaced, truncated or overwritten while the node was running", path)}
 }
 
 // fileID is zero on an in-memory file system. os.SameFile does not accept a vfs.FileInfo.
@@ -54,52 +44,67 @@ func getFileID(info vfs.FileInfo) fileID {
 	return fileID{}
 }
 
-func newLinkedFile(fileSystem vfs.FS, path string, file vfs.File) (vfs.File, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	return &linkedFile{File: file, fileSystem: fileSystem, path: path, id: getFileID(info)}, nil
-}
-
-func (l *linkedFile) Write(content []byte) (int, error) {
-	info, err := l.fileSystem.Stat(l.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (getFileID(info) != l.id || info.Size() < l.writtenBytes) {
-		err = newLostFileError(l.path)
-	}
-	if err != nil {
-		return 0, err
-	}
-	count, err := l.File.Write(content)
-	l.writtenBytes += int64(count)
-	return count, err
-}
-
-// fileInventory holds the names of the database's files. A name is added after its file was created, and
+// fileInventory holds the database's files by name. A name is added after its file was created, and
 // removed before its file is, so each name always has a file.
 type fileInventory struct {
 	mutex sync.Mutex
-	names map[string]bool
+	files map[string]inventoryEntry
+}
+
+// inventoryEntry is zero for a file of which only the name is checked.
+type inventoryEntry struct {
+	// table is set for a complete table, which Pebble never modifies.
+	table *fileVersion
+	// appended is set for a log or manifest that this process has created.
+	appended *linkedFile
+}
+
+type fileVersion struct {
+	id         fileID
+	size       int64
+	modifiedAt time.Time
+}
+
+func getFileVersion(info vfs.FileInfo) *fileVersion {
+	return &fileVersion{getFileID(info), info.Size(), info.ModTime()}
 }
 
 func (i *fileInventory) addFile(name string) {
 	if databaseFileName.MatchString(name) {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
-		i.names[name] = true
+		i.files[name] = inventoryEntry{}
+	}
+}
+
+// updateFile does nothing after removeFile.
+func (i *fileInventory) updateFile(name string, entry inventoryEntry) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if _, exists := i.files[name]; exists {
+		i.files[name] = entry
 	}
 }
 
 func (i *fileInventory) removeFile(name string) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	delete(i.names, name)
+	delete(i.files, name)
 }
 
-func (i *fileInventory) copyNames() map[string]bool {
+func (i *fileInventory) copyFiles() map[string]inventoryEntry {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return maps.Clone(i.names)
+	return maps.Clone(i.files)
+}
+
+// recordTable stores the version of the complete table at path.
+func (i *fileInventory) recordTable(fileSystem vfs.FS, path string) error {
+	info, err := fileSystem.Stat(path)
+	if err == nil {
+		i.updateFile(fileSystem.PathBase(path), inventoryEntry{table: getFileVersion(info)})
+	}
+	return err
 }
 
 // loadInventory must precede pebble.Open, which accepts a database without logs and so loses its latest writes.
@@ -109,7 +114,11 @@ func (s *Store) loadInventory(hasIdentity bool) error {
 		return err
 	}
 	for _, name := range names {
-		s.inventory.addFile(name)
+		if s.inventory.addFile(name); isTableName(name) {
+			if err := s.inventory.recordTable(s.fileSystem, s.fileSystem.PathJoin(s.getDatabasePath(), name)); err != nil {
+				return err
+			}
+		}
 	}
 	if hasIdentity && !slices.ContainsFunc(names, isLogName) {
 		return errMissingLog
@@ -119,27 +128,42 @@ func (s *Store) loadInventory(hasIdentity bool) error {
 
 func isLogName(name string) bool { return strings.HasSuffix(name, ".log") }
 
-// checkInventory returns an error if the identity file or a file of the database is missing.
+func isTableName(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// checkInventory returns an error if a file of the data directory is missing, replaced or overwritten.
 func (s *Store) checkInventory() error {
-	identityPath := s.fileSystem.PathJoin(s.directory, identityFileName)
-	if _, err := s.fileSystem.Stat(identityPath); errors.Is(err, fs.ErrNotExist) {
-		return newLostFileError(identityPath)
-	}
-	unlisted := s.inventory.copyNames()
-	listed, err := s.fileSystem.List(s.getDatabasePath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		// A lack of file descriptors must not stop the node. A disk that is broken fails the write.
-		s.logger.Warn("cannot list the data directory", "error", err)
-		return nil
-	}
-	for _, name := range listed {
-		delete(unlisted, name)
-	}
-	// Pebble may have removed a file during the listing. It never reuses a name.
-	for name := range s.inventory.copyNames() {
-		if unlisted[name] {
-			return newLostFileError(s.fileSystem.PathJoin(s.getDatabasePath(), name))
+	for _, name := range []string{identityFileName, positionFileName} {
+		if err := s.checkFile(s.fileSystem.PathJoin(s.directory, name), inventoryEntry{}); err != nil {
+			return err
 		}
+	}
+	for name, entry := range s.inventory.copyFiles() {
+		if err := s.checkFile(s.fileSystem.PathJoin(s.getDatabasePath(), name), entry); err != nil {
+			// Pebble may have removed the file meanwhile. It never reuses a name.
+			if _, exists := s.inventory.copyFiles()[name]; exists {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) checkFile(path string, entry inventoryEntry) error {
+	info, err := s.fileSystem.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return newLostFileError(path)
+	case err != nil:
+		return err
+	case entry.appended != nil:
+		return entry.appended.checkIfIdle()
+	case entry.table == nil:
+	case getFileID(info) != entry.table.id || info.Size() != entry.table.size:
+		return newLostFileError(path)
+	case !info.ModTime().Equal(entry.table.modifiedAt):
+		name := s.fileSystem.PathBase(path)
+		s.inventory.updateFile(name, inventoryEntry{table: getFileVersion(info)})
+		s.checker.queueCheck(name, nil)
 	}
 	return nil
 }

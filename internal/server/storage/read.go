@@ -57,6 +57,9 @@ func (s *Store) runReader() {
 			if request.err != nil && !errors.Is(request.err, env.ErrNotFound) {
 				s.counters.failedReads.Add(1)
 			}
+			if pebble.IsCorruptionError(request.err) {
+				request.err = errors.Join(env.ErrDamaged, request.err)
+			}
 			if byteCount += len(request.value); byteCount >= maxHeldReadBytes || index == len(requests)-1 {
 				s.deliverReads(requests[deliveredCount:index+1], byteCount)
 				deliveredCount, byteCount = index+1, 0

@@ -81,7 +81,7 @@ func (s *Store) runReclaimer() {
 	ctx := s.reclaimer.lifetime
 	for waitForValue(ctx, s.reclaimer.wakeSignal) && waitForValue(ctx, time.After(reclaimDelay)) {
 		err := callRecovering(func() error { return s.reclaimer.runPass(ctx, s.database) })
-		if err != nil && !errors.Is(err, errNoSpaceToCompact) && ctx.Err() == nil {
+		if err != nil && !errors.Is(err, errNoSpaceToCompact) && pebble.ExtractDataCorruptionInfo(err) == nil && ctx.Err() == nil {
 			s.failure.fail(describeRuntimeError(err))
 			return
 		}

@@ -52,9 +52,12 @@ type Store struct {
 	logger     *slog.Logger
 	lock       *pebble.Lock
 	database   *pebble.DB
-	diskID     wire.DiskID
-	cacheSize  int64
-	fileLimit  int
+	// databaseOptions has the defaults filled in.
+	databaseOptions *pebble.Options
+	checker         tableChecker
+	diskID          wire.DiskID
+	cacheSize       int64
+	fileLimit       int
 
 	writes  *workQueue[writeRequest]
 	reads   *workQueue[readRequest]
@@ -127,6 +130,7 @@ func Open(options Options) (*Store, error) {
 	store.freeSpace.measureLevel()
 	store.workers.Go(store.runReclaimer)
 	store.workers.Go(store.runWriter)
+	store.workers.Go(store.runTableChecker)
 	store.workers.Go(store.runPositionSyncer)
 	for range readerCount {
 		store.workers.Go(store.runReader)
@@ -148,7 +152,8 @@ func newStore(options Options) *Store {
 		writes:     newWorkQueue[writeRequest](),
 		reads:      newWorkQueue[readRequest](),
 		failure:    newFailureState(options.Directory),
-		inventory:  fileInventory{names: map[string]bool{}},
+		inventory:  fileInventory{files: map[string]inventoryEntry{}},
+		checker:    tableChecker{queued: map[string]error{}, intactCheckCounts: map[string]int{}, wakeSignal: make(chan struct{}, 1)},
 		freeSpace: freeSpaceMonitor{
 			fileSystem: options.FileSystem, directory: options.Directory, logger: options.Logger, origin: time.Now(),
 		},
@@ -174,6 +179,9 @@ func (s *Store) openAs(owner Owner) error {
 		return err
 	}
 	if err := s.openDatabase(exists); err != nil {
+		return err
+	}
+	if err := s.startTableChecks(); err != nil {
 		return err
 	}
 	if err := s.checkContinuity(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -73,6 +74,8 @@ func (d *Disk) RestoreImage(image Image) {
 func (d *Disk) ApplyDurably(mutations []env.Mutation) { d.durable.apply(mutations) }
 
 // FlipBit inverts a random bit of the durable value of key. It returns false if there is no such bit.
+// As in production, the read of such a copy fails with env.ErrDamaged until the disk has repaired its checksums.
+// That repair never restores the bit, which is the worst case.
 func (d *Disk) FlipBit(key string) bool {
 	value, _ := d.durable.Get(key)
 	if len(value) == 0 {
@@ -82,6 +85,9 @@ func (d *Disk) FlipBit(key string) bool {
 	damaged := bytes.Clone(value)
 	damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
 	d.durable.entries.Set(key, damaged)
+	if strings.HasPrefix(key, env.CopyKeyPrefix) {
+		d.durable.damagedKeys.Insert(key)
+	}
 	return true
 }
 
@@ -139,8 +145,38 @@ func (d *Disk) lookUp(key []byte, visibleCount int) ([]byte, bool) {
 
 // diskHandle implements env.Disk for one process.
 type diskHandle struct {
-	disk    *Disk
-	process *Process
+	disk        *Disk
+	process     *Process
+	onDamage    func(firstKey, lastKey []byte)
+	isVerifying bool
+}
+
+// repairDelay is the time from a start or a failed read until the disk reports its damage.
+const repairDelay = 50 * time.Millisecond
+
+func (h *diskHandle) SetDamageHandler(onDamage func(firstKey, lastKey []byte)) {
+	h.onDamage = onDamage
+	h.startRepair()
+}
+
+func (h *diskHandle) IsVerifying() bool { return h.isVerifying }
+
+func (h *diskHandle) startRepair() {
+	damagedKeys := h.disk.durable.damagedKeys
+	if h.isVerifying || h.onDamage == nil || damagedKeys.Len() == 0 {
+		return
+	}
+	h.isVerifying = true
+	keys := damagedKeys.Keys()
+	h.process.RunAfter(repairDelay, func() {
+		h.onDamage([]byte(keys[0]), []byte(keys[len(keys)-1]))
+		h.Write(nil, func() {
+			h.isVerifying = false
+			for _, key := range keys {
+				damagedKeys.Delete(key)
+			}
+		})
+	})
 }
 
 func (h *diskHandle) GetID() wire.DiskID { return h.disk.durable.id }
@@ -170,6 +206,9 @@ func (h *diskHandle) Read(key []byte, done func(value []byte, err error)) {
 		switch {
 		case isFailed:
 			done(nil, ErrReadFailed)
+		case h.disk.durable.damagedKeys.Contains(string(key)):
+			h.startRepair()
+			done(nil, env.ErrDamaged)
 		case !isFound:
 			done(nil, env.ErrNotFound)
 		default:

@@ -15,11 +15,13 @@ import (
 type Image struct {
 	id      wire.DiskID
 	entries *btree.Map[string, []byte]
+	// damagedKeys has the keys whose values fail the checksum of the disk.
+	damagedKeys *btree.Set[string]
 }
 
 // NewEmptyImage returns the image of a new data directory.
 func NewEmptyImage(id wire.DiskID) Image {
-	return Image{id: id, entries: new(btree.Map[string, []byte])}
+	return Image{id: id, entries: new(btree.Map[string, []byte]), damagedKeys: new(btree.Set[string])}
 }
 
 // Get returns the value of key, which the caller must not modify, and whether the key exists.
@@ -38,7 +40,9 @@ func (i Image) ListKeys(prefix string) []string {
 	return keys
 }
 
-func (i Image) clone() Image { return Image{id: i.id, entries: i.entries.Copy()} }
+func (i Image) clone() Image {
+	return Image{id: i.id, entries: i.entries.Copy(), damagedKeys: i.damagedKeys.Copy()}
+}
 
 func (i Image) apply(mutations []env.Mutation) {
 	for _, mutation := range mutations {

@@ -1,0 +1,23 @@
+# One flipped bit in one copy ended the node at every start
+
+**Found by** the independent test of storage: `disks/kb69_flipped_bit_stops_node` (the second half of KB69).
+
+**Symptom.** Two of three nodes, each with one flipped bit in a different value, exited with 78 at a compaction and after each restart.
+
+**Cause.** Pebble cannot compact a table that has a block with a wrong checksum, and has no way to skip one.
+
+**Fix.** The store repairs the block in place. If inverting one bit makes its CRC-32C match, that restores it. Otherwise, if the index shows that the block has only
+copies, it becomes a valid block of the same size with one placeholder. The node then refills the shards in the block's key range. The file `DAMAGED` exists from
+before the repair until that refill is recorded, so that a crash cannot hide the loss.
+
+| Option | Result |
+|---|---|
+| Excise the block's key range | Not built: it removes the range from every level, and a block of level 0 can span most of a shard. Damage on several nodes could then destroy intact copies. |
+| Move the directory aside and refill | Not built: two such nodes of three exceed k. |
+| Rewrite the table without the block | Not built: the manifest has its size, so the database would have to close. |
+
+A damaged index block, or more than one bit in a block that may hold other records, still gives exit code 78. Such a disk may have lost a vote or a log entry.
+
+**Cost.** The repair depends on Pebble's block format. The tests fail if an upgrade changes it.
+
+**Tests.** `TestDamagedBlockLosesOnlyItsOwnCopies` and `TestOneFlippedBitInARecordIsCorrected` in `internal/server/storage`.
