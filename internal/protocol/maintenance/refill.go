@@ -54,7 +54,9 @@ func (keys keyRange) splitAt(end string) (batch, rest keyRange, isLast bool) {
 }
 
 // IsRefillStalled reports that all that remains of the refill has been unreachable for several rounds.
-func (m *Maintainer) IsRefillStalled() bool { return m.refill.unreachableRoundCount >= stalledRoundCount }
+func (m *Maintainer) IsRefillStalled() bool {
+	return m.refill.unreachableRoundCount >= stalledRoundCount
+}
 
 // RefillShard restores every copy that a reference of shard expects on this node.
 func (m *Maintainer) RefillShard(shard wire.ShardID) {
