@@ -18,18 +18,20 @@ func TestFloodedLeaderIsReplacedWithinOneSecond(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := newConfig()
 			config.NodeCount, config.Tuning.GroupSize = 24, 17
-			f := startFixture(t, config)
-			flooded, via := f.getLeader(), f.getNonMembers()[0]
-			f.saveVia(via, f.NewPut(0, inlineSize))
-			dropMessages(f, func(sent message, _ wire.Value) bool { return sent.to == flooded && f.Random.Float64() < lossRate })
-			heartbeats := recordMessages(f, func(sent message, body *wire.RaftMessage) bool {
-				return sent.from == flooded && sent.Class == wire.ClassBackground && !sent.IsReply && body.Group.Shard == dataShard
+			// On some seeds the write's relay is the leader.
+			runOnSeeds(t, config, 12, func(f *fixture) {
+				flooded, via := f.getLeader(), f.getNonMembers()[0]
+				f.saveVia(via, f.NewPut(0, inlineSize))
+				dropMessages(f, func(sent message, _ wire.Value) bool { return sent.to == flooded && f.Random.Float64() < lossRate })
+				heartbeats := recordMessages(f, func(sent message, body *wire.RaftMessage) bool {
+					return sent.from == flooded && sent.Class == wire.ClassBackground && !sent.IsReply && body.Group.Shard == dataShard
+				})
+				f.RunFor(2 * time.Second)
+				f.require(f.getLeader() == flooded && len(heartbeats.messages) > 0, "the leader did not keep its term with heartbeats")
+				startedAt := f.Now()
+				f.saveVia(via, f.NewPut(0, inlineSize))
+				f.require(f.getLeader() != flooded && f.Now()-startedAt < time.Second, "the write took %v, and the leader is %d", f.Now()-startedAt, f.getLeader())
 			})
-			f.RunFor(2 * time.Second)
-			f.require(f.getLeader() == flooded && len(heartbeats.messages) > 0, "the leader did not keep its term with heartbeats")
-			startedAt := f.Now()
-			f.saveVia(via, f.NewPut(0, inlineSize))
-			f.require(f.getLeader() != flooded && f.Now()-startedAt < time.Second, "the write took %v, and the leader is %d", f.Now()-startedAt, f.getLeader())
 		})
 	}
 }

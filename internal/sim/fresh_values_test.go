@@ -14,9 +14,13 @@ import (
 
 func startLargeGroupFixture(t *testing.T) *fixture {
 	t.Helper()
+	return startFixture(t, newLargeGroupConfig())
+}
+
+func newLargeGroupConfig() sim.Config {
 	config := newConfig()
 	config.NodeCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 32, 27, 16
-	return startFixture(t, config)
+	return config
 }
 
 func (f *fixture) countSyncs() (count int) {
@@ -81,7 +85,10 @@ func TestFlushMovesAnOverwrittenLargeValueToItsRoots(t *testing.T) {
 }
 
 func TestWritesStayMergedWhileTheLeaderStalls(t *testing.T) {
-	f := startLargeGroupFixture(t)
+	runOnSeeds(t, newLargeGroupConfig(), 4, requireMergedWritesDuringStall)
+}
+
+func requireMergedWritesDuringStall(f *fixture) {
 	proposals := recordMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.Write != nil })
 	stalled := dropMessages[*wire.ProposeRequest](f, nil)
 	load := f.scheduleWrites(400, time.Second, func() *sim.Write { return f.NewPut(0, objectSize) })
@@ -93,7 +100,7 @@ func TestWritesStayMergedWhileTheLeaderStalls(t *testing.T) {
 		nonces[sent.Body.(*wire.ProposeRequest).Command.Nonce] = true
 	}
 	f.require(len(nonces) < load.writeCount/5, "%d writes caused %d commands", load.writeCount, len(nonces))
-	t.Logf("%d writes caused %d commands", load.writeCount, len(nonces))
+	f.t.Logf("%d writes caused %d commands", load.writeCount, len(nonces))
 }
 
 // At the higher rate, flushes and settlements store the same values concurrently.
@@ -118,6 +125,7 @@ func TestFreshValuesSettleInBatchesAndLeaveNoGarbage(t *testing.T) {
 			}
 		}
 		f.require((len(writes)-settledCount)<<10 <= index.DefaultFreshBudget, "only %d of %d values have settled", settledCount, len(writes))
+		f.syncDisks(f.ListNodes())
 		objectCount, pageCount := len(f.listCopies()), f.getStatus().PageCount
 		f.require(objectCount <= settledCount+pageCount, "the disks have %d objects for %d values and %d pages", objectCount, settledCount, pageCount)
 		f.restartAll()

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,15 @@ func startFixture(t testing.TB, config sim.Config) *fixture {
 	})
 	f.freezeLayout()
 	return f
+}
+
+// runOnSeeds runs script on a started fixture for each of seedCount seeds, from that of config.
+func runOnSeeds(t *testing.T, config sim.Config, seedCount int, script func(*fixture)) {
+	t.Helper()
+	for range seedCount {
+		t.Run(fmt.Sprint("seed ", config.Seed), func(t *testing.T) { script(startFixture(t, config)) })
+		config.Seed++
+	}
 }
 
 // freezeLayout stops rotation, and lets gossip spread the last descriptors.
@@ -217,6 +227,13 @@ func (f *fixture) restartAll() {
 	f.Crash(f.ListNodes()...)
 	f.Restart(f.ListNodes()...)
 	f.rotate(1)
+}
+
+// syncDisks makes the deletions on nodes visible to listCopies. A deletion starts no sync.
+func (f *fixture) syncDisks(nodes []wire.NodeID) {
+	for _, node := range nodes {
+		f.sendRequest(node, &wire.LeaseRequest{NeedsSync: true})
+	}
 }
 
 // listCopies returns the nodes that have each object on their disks, by disk key.

@@ -21,8 +21,8 @@ func newOKToStopCommand() *cobra.Command {
 that every other node has verified or refilled its copies since its start, that no object has lost
 half of its copies, and that at most 12% of the nodes would be down.
 
-The exit code is 0 if so, 2 if not, and 1 after an error. A member that has restarted is not active
-until its group rotates. The answer is not a lock: stop nodes from one place at a time.`,
+The exit code is 0 if so, 2 if not, and 1 after an error. A member is not active while it recovers
+from a restart, or lags. The answer is not a lock: stop nodes from one place at a time.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")

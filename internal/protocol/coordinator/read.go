@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -99,8 +100,11 @@ func (r *read) fetchValue(reply *wire.ReadReply) {
 	}
 }
 
-// CheckShard reports whether shard answers a read.
+// CheckShard reports whether shard passes a barrier. A shard that a restore has closed does, although it refuses reads.
 func (c *Coordinator) CheckShard(shard wire.ShardID, done func(bool)) {
-	operation := pstore.Operation{Shard: shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(ReadTimeout)}
-	c.readServer.SendRead(operation, wire.ReadRequest{OmitValue: true}, func(reply *wire.ReadReply) { done(reply != nil) })
+	if shard == wire.SystemShard {
+		c.RefreshCatalog(func(err error) { done(err == nil) })
+		return
+	}
+	c.groups.GetView(shard, "", math.MaxUint64, c.getDeadline(ReadTimeout), func(_ *wire.View, err error) { done(err == nil) })
 }

@@ -51,12 +51,17 @@ func (c *Coordinator) getRelayDeadline() time.Duration {
 	return c.getDeadline(c.getRelayTimeout() + secondRelayTimeout + 2*c.endpoint.GetBackoff())
 }
 
-// selectWriteRelay returns the member that the secret group ID selects for key in this time slot.
-func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string) wire.NodeID {
+// selectWriteRelay returns the member that the secret group ID selects for key in this time slot, or the next one
+// if that is in tried.
+func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string, tried []wire.NodeID) wire.NodeID {
 	input := binary.BigEndian.AppendUint64([]byte(key), uint64(c.directory.GetDescriptor(shard).Group.ID))
 	input = binary.BigEndian.AppendUint64(input, uint64(c.endpoint.GetTimestamp())/uint64(writeSlotDuration.Milliseconds()))
 	members := c.directory.GetMembers(shard)
-	return c.endpoint.OrderCandidates(members, int(uint64(wire.HashKey(string(input)))%uint64(len(members))))[0]
+	relays := c.endpoint.OrderCandidates(members, int(uint64(wire.HashKey(string(input)))%uint64(len(members))))
+	if slices.Contains(tried, relays[0]) {
+		return relays[1%len(relays)]
+	}
+	return relays[0]
 }
 
 // proposeThroughRelay is tstore.Client.Propose for a write. It hedges to a second relay, and proposes directly after a
@@ -74,13 +79,15 @@ func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, 
 		})
 	}
 	race := &rpc.Race{Class: class, Delay: c.getRelayTimeout(), Deadline: min(deadline, c.getRelayDeadline()), OnTimeout: proposeDirectly}
+	var tried []wire.NodeID
 	race.RunRound = func(round int) {
 		if round > 1 {
 			return
 		}
 		attempt := *request
 		attempt.IsHedge = round > 0
-		race.Call(c.selectWriteRelay(shard, request.Write.Record.Key), &attempt, func(reply wire.Value) {
+		tried = append(tried, c.selectWriteRelay(shard, request.Write.Record.Key, tried))
+		race.Call(tried[round], &attempt, func(reply wire.Value) {
 			race.Finish()
 			if result, isResult := reply.(*wire.Result); isResult {
 				onCommitted()
@@ -101,6 +108,10 @@ func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWri
 		return
 	}
 	key := request.Write.Record.Key
+	if request.IsHedge {
+		// The first relay may have been the leader itself.
+		c.groups.WakeLocalGroup(c.getShard(key))
+	}
 	queue := c.relay.queues[key]
 	if queue == nil {
 		// Further writes of key are merged, so only the first is charged.
@@ -119,9 +130,11 @@ func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWri
 }
 
 // getValuePriority is highest for the write whose value a merged command most likely needs: an unconditional one, or
-// else the one whose condition held in the newest lookup.
-func getValuePriority(write *wire.Write) wire.Version {
-	switch {
+// else the one whose condition held in the newest lookup. A hedge may be a duplicate, which overwrites no other write.
+func getValuePriority(request *wire.RelayWriteRequest) wire.Version {
+	switch write := &request.Write; {
+	case write.Condition.IsUnconditional() && request.IsHedge:
+		return math.MaxUint64 - 1
 	case write.Condition.IsUnconditional():
 		return math.MaxUint64
 	case write.Condition.Accepts(write.PageVersion):
@@ -146,7 +159,7 @@ func mergeWrites(writes []relayedWrite) wire.Command {
 
 func (c *Coordinator) proposeMergedWrites(writes []relayedWrite) {
 	slices.SortStableFunc(writes, func(first, second relayedWrite) int {
-		return cmp.Compare(getValuePriority(&second.Write), getValuePriority(&first.Write))
+		return cmp.Compare(getValuePriority(second.RelayWriteRequest), getValuePriority(first.RelayWriteRequest))
 	})
 	key := writes[0].Write.Record.Key
 	slowTimer := c.endpoint.Clock.RunAfter(c.getRelayTimeout(), func() {

@@ -19,12 +19,16 @@ const (
 )
 
 // startReadinessCheck reads from the shards in turn, each until it answers from a group that was drawn at
-// random and has verified this node's receipt, and then reports the node as ready.
+// random and has verified this node's receipt, and then waits for the node's own recovery.
 func (n *Node) startReadinessCheck() {
 	clock, shardCount := n.endpoint.Clock, n.directory.GetShardCount()+1
 	deadline, first, hasAnswer := clock.Now()+readinessTimeout, n.endpoint.Random.IntN(shardCount), false
 	var waitForShard func(offset int, done func(error))
 	waitForShard = func(offset int, done func(error)) {
+		if hasAnswer && clock.Now() >= deadline {
+			done(nil)
+			return
+		}
 		shard := wire.ShardID((first + offset) % shardCount)
 		n.CheckShard(shard, func(isServing bool) {
 			hasAnswer = hasAnswer || isServing
@@ -36,13 +40,36 @@ func (n *Node) startReadinessCheck() {
 		})
 	}
 	rpc.RunParallel(min(shardCount, maxCheckedShards), 1, waitForShard, func(error) {
-		if n.isReady = hasAnswer; !hasAnswer {
+		if !hasAnswer {
 			n.endpoint.Logger.Warn("no shard answers this node: its peers are down or unreachable, or their roster no longer has its address or key")
 			n.startReadinessCheck()
 		} else {
 			n.RefreshCatalog(func(error) {})
+			n.waitForRecovery(deadline)
 		}
 	})
+}
+
+// waitForRecovery reports the node as ready once it counts in all its groups. After deadline it ignores the shards
+// that do not answer.
+func (n *Node) waitForRecovery(deadline time.Duration) {
+	shards := n.store.ListRecoveringShards()
+	finishCheck := func(isRecovering bool) {
+		if n.isReady = !isRecovering; isRecovering {
+			n.endpoint.Clock.RunAfter(readinessRetryDelay, func() { n.waitForRecovery(deadline) })
+		}
+	}
+	if len(shards) == 0 || n.endpoint.Clock.Now() < deadline {
+		finishCheck(len(shards) > 0)
+		return
+	}
+	hasAnswer := false
+	rpc.RunParallel(len(shards), maxCheckedShards, func(index int, done func(error)) {
+		n.CheckShard(shards[index], func(isServing bool) {
+			hasAnswer = hasAnswer || isServing
+			done(nil)
+		})
+	}, func(error) { finishCheck(hasAnswer) })
 }
 
 // peerContact is sampled by isConnected, so that a message costs no reading of the clock.

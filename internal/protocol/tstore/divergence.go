@@ -59,7 +59,7 @@ func (g *group) leaveGroup(cause string) {
 	}
 	g.endpoint.Logger.Error("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
 	g.raft.hasFailed, g.raft.role, g.raft.leaderID, g.isRecovering = true, raft.StateFollower, raft.None, true
-	g.leader.rotation.race.Finish()
+	g.rotation.race.Finish()
 	g.postponeRecovery()
 	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
 	g.store.reportDivergence(g.address.Shard)

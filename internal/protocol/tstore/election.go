@@ -40,6 +40,8 @@ type electionState struct {
 	idleTermCount int
 	holdUntil     time.Duration
 	nextWakeAt    time.Duration
+	// isResuming is set on a leader whose term a recovery has ended, until it campaigns or another member leads.
+	isResuming bool
 }
 
 // initializeElection lets the first member campaign at once, so that coordinators can guess the leader.
@@ -70,10 +72,21 @@ func (g *group) getCampaignTime() time.Duration {
 	if g.endpoint.IsImpaired() {
 		turn += impairedCampaignDelay
 	}
-	if g.raft.term == 0 && g.selfIndex == 0 {
+	if g.raft.term == 0 && g.selfIndex == 0 || g.election.isResuming {
 		turn = g.openedAt
 	}
 	return max(turn, g.election.holdUntil)
+}
+
+// expectElection must be called when a recovery has ended the term of a leader. That leader has not failed, so it
+// campaigns at once. The others follow after the stall timeout.
+func (g *group) expectElection(wasLeader bool) {
+	g.election.stallAt = 0
+	g.expectCommit(0)
+	if wasLeader {
+		// The other members ignore a pre-vote that overtakes their Raise.
+		g.election.isResuming, g.election.holdUntil = true, g.endpoint.Clock.Now()+g.endpoint.RoundTrip.GetTimeout()
+	}
 }
 
 // holdCampaign spreads the next attempts of all members over a span that grows with the group.
@@ -89,6 +102,7 @@ func (g *group) startCampaign() {
 		return
 	}
 	g.holdCampaign()
+	g.election.isResuming = false
 	if g.state == nil {
 		g.startInstall(g.endpoint.Self)
 		if g.isInstalling() && g.selfIndex == 0 {
@@ -118,7 +132,11 @@ func (g *group) forgetExpiredLeader() {
 func (g *group) recordLeaderContact(leader int) {
 	g.election.leaderContactAt, g.election.leaderIndex = g.endpoint.Clock.Now(), leader
 	g.recovery.awaitedNodes = nil
-	g.postponeRecovery()
+	g.scheduleRecoveryWithLeader()
+	if leader != g.selfIndex {
+		g.election.isResuming = false
+		g.rotation.race.Finish()
+	}
 }
 
 func (g *group) recordCommitProgress() {
@@ -166,6 +184,13 @@ func (g *group) wakeGroup() {
 	}
 	g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
 	g.handleWakeNotice(rpc.Caller{}, g.selfIndex, nil)
+}
+
+// WakeLocalGroup reports a delayed write of shard to its group, if this node is a member.
+func (c *Client) WakeLocalGroup(shard wire.ShardID) {
+	if g, _ := c.store.findActiveGroup(c.directory.GetDescriptor(shard).Group); g != nil {
+		g.wakeGroup()
+	}
 }
 
 func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {

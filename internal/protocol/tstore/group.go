@@ -46,6 +46,7 @@ type group struct {
 	historyBytes int
 	// checkpoints holds the checkpoint before history, and the one after each of its entries.
 	checkpoints []wire.Checkpoint
+	lagLimit    lagLimit
 	// fetchLimiters paces the replies to each member's blocked barriers.
 	fetchLimiters []repeatLimiter
 
@@ -58,6 +59,7 @@ type group struct {
 	reads     readState
 	proposals proposalState
 	leader    leaderState
+	rotation  rotationState
 	handover  handoverState
 }
 
@@ -78,6 +80,7 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g.initializeElection()
 	g.initializeRecovery()
 	g.initializeReads()
+	g.rotation.hasRestarted = make([]bool, len(g.nodes))
 	g.leader.floorChangedAt = g.openedAt
 	s.groups = append(s.groups, g)
 	g.scheduleTimer()
@@ -123,6 +126,7 @@ func (g *group) applyEntry(entry wire.Entry) {
 	if observe := g.store.config.Observer.OnApply; observe != nil {
 		observe(g.address.Shard, g.address.Epoch, entry.Position.Index, entry.Position.Term, entry.Command)
 	}
+	g.lagLimit.advanceTo(g.endpoint.Clock.Now(), g.state.Applied)
 	previousFloor := g.state.Floors.WriteIDTime
 	effect := g.state.Apply(entry)
 	if g.state.Floors.WriteIDTime != previousFloor {
@@ -154,6 +158,7 @@ func (g *group) applyThrough(committed wire.Position) {
 // replaceState adopts a committed state of this group, if it is newer.
 func (g *group) replaceState(state *index.State) {
 	if state.Applied.Index > g.getApplied().Index {
+		g.lagLimit.advanceTo(g.endpoint.Clock.Now(), g.getApplied())
 		g.state, g.history, g.historyBytes, g.checkpoints = state, nil, 0, []wire.Checkpoint{state.GetCheckpoint()}
 		g.advanceStoredCheckpoint()
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()

@@ -91,7 +91,7 @@ func (g *group) retire() {
 		return
 	}
 	g.isRetired = true
-	g.leader.rotation.race.Finish()
+	g.rotation.race.Finish()
 	g.recovery.round.Finish()
 	g.raft.snapshotTransfer.cancel()
 	g.failRequests(g.store.getRedirect(g.address.Shard))

@@ -65,7 +65,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 	})
 }
 
-// findActiveMembers passes done the members that answer a barrier request within a few round trips.
+// findActiveMembers passes done the members that answer a barrier request within a few round trips, and do not lag.
 func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 	var active []wire.NodeID
 	delay := 3 * g.endpoint.RoundTrip.GetTimeout()
@@ -74,7 +74,7 @@ func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 	race.RunRound = func(int) {
 		for _, node := range g.nodes {
 			race.Call(node, &wire.BarrierRequest{Group: g.address, Applied: g.getCheckpoint()}, func(body wire.Value) {
-				if reply, isReply := body.(*wire.BarrierReply); isReply && !g.detectDivergence(reply.Applied) && !slices.Contains(active, node) {
+				if reply, isReply := body.(*wire.BarrierReply); isReply && !g.detectDivergence(reply.Applied) && g.isCaughtUp(reply) && !slices.Contains(active, node) {
 					if active = append(active, node); len(active) == len(g.nodes) {
 						race.Finish()
 						race.OnTimeout()

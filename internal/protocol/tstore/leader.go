@@ -35,7 +35,6 @@ type leaderState struct {
 	nextPollAt      time.Duration
 	// lastIndex is the end of the leader's log, synced or not.
 	lastIndex uint64
-	rotation  rotationState
 	// floorChangedAt is when this member last saw the write ID floor change, or received the state.
 	floorChangedAt time.Duration
 }
@@ -49,6 +48,8 @@ type memberProgress struct {
 	needsAppendProbe bool
 	// snapshotCount counts the snapshots since the member last accepted an append.
 	snapshotCount int
+	// snapshotIndex is the index of the first of those snapshots whose later entries the log still has.
+	snapshotIndex uint64
 	// acceptedIndex is the last entry that the member has acknowledged in this term.
 	acceptedIndex uint64
 	appendLimiter repeatLimiter
@@ -72,7 +73,7 @@ func (g *group) startLeading() {
 }
 
 func (g *group) stopLeading() {
-	g.leader.rotation.race.Finish()
+	g.announcePrecopy()
 	g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader})
 }
 
@@ -131,30 +132,47 @@ func (g *group) rejectsAcceptedEntry(member int, response *wire.RaftMessage) boo
 	return g.isLeader() && response.IsReject && response.Term == g.raft.term && response.Log.Index <= g.leader.members[member].acceptedIndex
 }
 
-// handleRecoveringNotice counts a recovering member. A leader whose majority is recovering steps down, because its
-// heartbeats would keep them from recovering.
-func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, _ *wire.RecoveringNotice) {
+// handleRecoveringNotice counts a restarted member. A leader whose majority is recovering steps down, because it
+// can commit nothing.
+func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.RecoveringNotice) {
 	if !g.isLeader() {
 		return
 	}
-	g.leader.members[sender].isRecovering = true
-	if recoveringCount, _ := g.countUnhealthyMembers(); len(g.nodes)-recoveringCount < g.majority {
+	// The next heartbeat starts the member's recovery, or its catch-up.
+	if g.leader.members[sender].isRecovering == notice.HasRecovered {
+		g.leader.heartbeatAt = min(g.leader.heartbeatAt, g.leader.lastHeartbeatAt+g.getActiveHeartbeatInterval())
+		g.scheduleTimer()
+	}
+	g.leader.members[sender].isRecovering = !notice.HasRecovered
+	g.rotation.hasRestarted[sender] = true
+	g.rotation.hasOtherDisk = g.rotation.hasOtherDisk || notice.HasOtherDisk
+	if len(g.nodes)-g.countRecoveringMembers() < g.majority {
 		g.raiseTerm(g.raft.term + 1)
 	} else {
 		g.considerRotation()
 	}
 }
 
-func (g *group) countUnhealthyMembers() (recoveringCount, missingCount int) {
+func (g *group) countRecoveringMembers() (count int) {
+	for _, progress := range g.leader.members {
+		if progress.isRecovering {
+			count++
+		}
+	}
+	return count
+}
+
+// countUnhealthyMembers counts a restarted member after its recovery too, because its disk may be one of the k old ones.
+func (g *group) countUnhealthyMembers() (restartedCount, missingCount int) {
 	heardAfter := g.endpoint.Clock.Now() - missingTimeout
 	for member, progress := range g.leader.members {
-		if progress.isRecovering {
-			recoveringCount++
+		if g.rotation.hasRestarted[member] {
+			restartedCount++
 		} else if progress.heardAt < heardAfter && member != g.selfIndex {
 			missingCount++
 		}
 	}
-	return recoveringCount, missingCount
+	return restartedCount, missingCount
 }
 
 // watchSnapshot lets Raft resume a member whose snapshot was lost.
@@ -164,6 +182,9 @@ func (g *group) watchSnapshot(member int) {
 	}
 	progress := &g.leader.members[member]
 	timeout := snapshotTimeout << min(progress.snapshotCount, maxSnapshotDoublings)
+	if progress.snapshotCount == 0 || g.log.getTerm(progress.snapshotIndex) == 0 {
+		progress.snapshotIndex = g.log.base.Applied.Index
+	}
 	progress.snapshotCount++
 	g.endpoint.Clock.RunAfter(timeout, func() {
 		g.runRaft(func(node *raft.RawNode) { node.ReportSnapshot(getRaftID(member), raft.SnapshotFailure) })

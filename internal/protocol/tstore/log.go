@@ -219,8 +219,9 @@ func (l *raftLog) runAfterSync(callback func()) {
 
 // compact replaces the log up to state, which must be at a synced and committed entry, if the log has
 // outgrown both minimumBytes and its snapshot. Up to maxRetainedEntries since the previous snapshot stay
-// in memory, so that a member that lags slightly needs no snapshot.
-func (l *raftLog) compact(state *index.State, minimumBytes int) {
+// in memory, so that a member that lags slightly needs no snapshot. So do the entries after each of
+// listCatchUpIndexes, up to maxCatchUpFactor times the size at which the log is compacted.
+func (l *raftLog) compact(state *index.State, minimumBytes int, listCatchUpIndexes func() []uint64) {
 	previousIndex := l.base.Applied.Index
 	if l.entryBytes < max(minimumBytes, l.snapshotBytes) || state.Applied.Index <= previousIndex || l.snapshotWriter != nil {
 		return
@@ -233,6 +234,11 @@ func (l *raftLog) compact(state *index.State, minimumBytes int) {
 	_, err := l.storage.CreateSnapshot(state.Applied.Index, nil, nil)
 	requireSuccess(err)
 	retainedCount := min(state.Applied.Index-previousIndex, maxRetainedEntries)
+	for _, afterIndex := range listCatchUpIndexes() {
+		if afterIndex+retainedCount < state.Applied.Index && l.hasEntriesWithin(afterIndex, maxCatchUpFactor*max(minimumBytes, l.snapshotBytes)) {
+			retainedCount = state.Applied.Index - afterIndex
+		}
+	}
 	if err := l.storage.Compact(state.Applied.Index - retainedCount); !errors.Is(err, raft.ErrCompacted) {
 		requireSuccess(err)
 	}

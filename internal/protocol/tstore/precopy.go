@@ -12,8 +12,9 @@ import (
 const (
 	precopyInterval = 500 * time.Millisecond
 	// precopyTimeout ends an attempt in which too few members have a copy or are advancing toward one.
-	precopyTimeout     = 10 * time.Second
-	precopyIdleTimeout = 5 * precopyInterval
+	precopyTimeout = 10 * time.Second
+	// precopyIdleTimeout lets a transfer outlast the replacement of a silent leader.
+	precopyIdleTimeout = idleLeaderTimeout + 4*precopyInterval
 	maxPrecopyDuration = 10 * time.Minute
 	precopySourceCount = 4
 )
@@ -28,22 +29,47 @@ type precopy struct {
 	// minIndex is the applied index of the previous round, which every healthy source has reached.
 	minIndex    uint64
 	maxDeadline time.Duration
-	done        func([]wire.Member)
+	drawnAt     wire.Timestamp
+	// isResumed is set if an earlier leader has already waited for the slower members.
+	isResumed bool
 }
 
-// precopyState calls done, with the members that have a copy first, once all have one, or majority + 2k after the first round.
-func (g *group) precopyState(members []wire.Member, done func([]wire.Member)) {
+// precopyState proposes the seal, with the members that have a copy first, once all have one, or majority + 2k after the first round.
+func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, isResumed bool) {
 	now := g.endpoint.Clock.Now()
 	p := &precopy{
 		group: g, members: members, hasCopy: make([]bool, len(members)), isAdvancing: make([]bool, len(members)),
-		maxDeadline: now + maxPrecopyDuration, done: done,
+		maxDeadline: now + maxPrecopyDuration, drawnAt: drawnAt, isResumed: isResumed,
 	}
 	p.race = rpc.Race{Class: wire.ClassMaintenance, Delay: precopyInterval, Deadline: now + precopyTimeout, RunRound: p.runRound}
 	p.race.OnTimeout = func() {
 		g.endpoint.Logger.Warn("too few nodes copied a shard's state, so its rotation starts again", "copy_count", countTrue(p.hasCopy), "member_count", len(members))
 	}
-	g.leader.rotation.race = &p.race
+	// Elections must not prolong a pre-copy that does not advance.
+	if !isResumed {
+		g.rotation.planDeadline = p.race.Deadline
+	}
+	g.rotation.race, g.rotation.plan = &p.race, wire.PrecopyNotice{Group: g.address, Term: g.raft.term, Members: members, DrawnAt: drawnAt}
 	g.endpoint.StartRace(&p.race)
+}
+
+// announcePrecopy lets the next leader resume this member's pre-copy, if it has one.
+func (g *group) announcePrecopy() {
+	notice := g.rotation.plan
+	if notice.Timeout = g.rotation.planDeadline - g.endpoint.Clock.Now(); notice.Timeout > 0 {
+		g.notifyMembers(wire.ClassMaintenance, &notice)
+	}
+}
+
+func (g *group) handlePrecopyNotice(_ rpc.Caller, _ int, notice *wire.PrecopyNotice) {
+	successor := wire.Descriptor{Members: notice.Members}
+	if notice.Term >= g.rotation.plan.Term && !g.rotation.race.IsRunning() && successor.HasDistinctMembers() {
+		g.rotation.plan, g.rotation.planDeadline = *notice, g.endpoint.Clock.Now()+min(notice.Timeout, precopyTimeout)
+	}
+}
+
+func (p *precopy) getQuorum() int {
+	return placement.GetQuorums(len(p.members), int(p.group.store.getRollbackLimit())).Handover
 }
 
 func countTrue(flags []bool) (count int) {
@@ -56,15 +82,14 @@ func countTrue(flags []bool) (count int) {
 }
 
 // runRound also asks the members that have a copy, so that few entries remain to be fetched after the seal.
-func (p *precopy) runRound(int) {
+func (p *precopy) runRound(round int) {
 	g := p.group
-	quorum := placement.GetQuorums(len(p.members), int(g.store.getRollbackLimit())).Handover
-	if countTrue(p.hasCopy) >= quorum {
+	if countTrue(p.hasCopy) >= p.getQuorum() {
 		p.finish()
 		return
 	}
-	if countTrue(p.isAdvancing) >= quorum {
-		p.race.Deadline = min(g.endpoint.Clock.Now()+precopyTimeout, p.maxDeadline)
+	if round > 0 {
+		g.announcePrecopy()
 	}
 	copy(p.isAdvancing, p.hasCopy)
 	sources := g.drawPrecopySources()
@@ -82,14 +107,24 @@ func (p *precopy) recordReply(memberIndex int, body wire.Value) {
 	case *wire.Refusal:
 		p.isAdvancing[memberIndex] = reply.Reason == wire.RefusalInProgress
 	case *wire.Acknowledgement:
-		if p.hasCopy[memberIndex], p.isAdvancing[memberIndex] = true, true; !slices.Contains(p.hasCopy, false) {
+		if p.hasCopy[memberIndex], p.isAdvancing[memberIndex] = true, true; !slices.Contains(p.hasCopy, false) || p.isResumed && countTrue(p.hasCopy) >= p.getQuorum() {
 			p.finish()
 		}
+	}
+	// The term may end before the next round.
+	if countTrue(p.isAdvancing) >= p.getQuorum() {
+		p.group.rotation.planDeadline = min(p.group.endpoint.Clock.Now()+precopyTimeout, p.maxDeadline)
+		p.race.Deadline = p.group.rotation.planDeadline
 	}
 }
 
 func (p *precopy) finish() {
 	p.race.Finish()
+	// A leader that has committed an entry resumes the plan.
+	if g := p.group; !g.isLeader() || g.getApplied().Term != g.raft.term {
+		g.announcePrecopy()
+		return
+	}
 	var ready, others []wire.Member
 	for memberIndex, member := range p.members {
 		if p.hasCopy[memberIndex] {
@@ -98,7 +133,7 @@ func (p *precopy) finish() {
 			others = append(others, member)
 		}
 	}
-	p.done(append(ready, others...))
+	p.group.proposeSeal(append(ready, others...), p.drawnAt)
 }
 
 // drawPrecopySources returns the members that answer the leader, in random order.

@@ -64,10 +64,10 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 	if isFromLeader {
 		g.recordLeaderContact(sender)
 	}
+	if kind == pb.MsgHeartbeat && g.recovery.hasRestarted {
+		g.endpoint.Notify(g.nodes[sender], wire.ClassBackground, g.newRecoveringNotice())
+	}
 	if g.isRecovering {
-		if kind == pb.MsgHeartbeat {
-			g.endpoint.Notify(g.nodes[sender], wire.ClassBackground, &wire.RecoveringNotice{Group: g.address})
-		}
 		return
 	}
 	message := &pb.Message{

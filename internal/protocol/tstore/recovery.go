@@ -16,6 +16,10 @@ const (
 	// the rounds after one to two repeatTimeouts without a leader, because its floor may be out of reach.
 	recoveryTimeout = 3 * idleHeartbeatInterval / 2
 	repeatTimeout   = 4 * time.Second
+	// rotationGrace is the time from a recovering member's first contact with a leader to its recovery. A rotation
+	// that replaces the member within it saves the election that a recovery causes.
+	rotationGrace = 200 * time.Millisecond
+	roundTimeout  = 2 * repeatTimeout
 	// genesisTimeout replaces recoveryTimeout in a new cluster, whose first groups have no leader to await.
 	genesisTimeout = 100 * time.Millisecond
 	roundInterval  = 100 * time.Millisecond
@@ -29,6 +33,8 @@ type recoveryState struct {
 	hasRestarted bool
 	startAt      time.Duration
 	round        *rpc.Race
+	// hasLeaderContact is set once a leader's message has arrived during recovery.
+	hasLeaderContact bool
 	// floor is at least as new as every committed entry that this member may have acknowledged and lost.
 	floor wire.Position
 	// fenceSet holds the incarnations that have raised terms, sorted. It is replaced, never modified.
@@ -42,6 +48,14 @@ func (g *group) initializeRecovery() {
 	g.postponeRecovery()
 	if (g.address.Epoch == 1 || g.descriptor.IsReset()) && g.raft.term == 0 {
 		g.recovery.startAt = g.openedAt + genesisTimeout + g.endpoint.DrawDuration(genesisTimeout)
+	} else if g.isRecovering {
+		g.notifyMembers(wire.ClassBackground, g.newRecoveringNotice())
+	}
+}
+
+func (g *group) newRecoveringNotice() *wire.RecoveringNotice {
+	return &wire.RecoveringNotice{
+		Group: g.address, HasRecovered: !g.isRecovering, HasOtherDisk: g.descriptor.Members[g.selfIndex].Disk != g.endpoint.Disk.GetID(),
 	}
 }
 
@@ -60,6 +74,25 @@ func (g *group) postponeRecovery() {
 	g.recovery.hasRestarted = true
 }
 
+// scheduleRecoveryWithLeader must be called for each message of a leader. Only the first one delays a recovering
+// member, because the group may be unable to rotate. Members that receive it together share one election.
+func (g *group) scheduleRecoveryWithLeader() {
+	if !g.isRecovering {
+		g.postponeRecovery()
+		return
+	}
+	if !g.recovery.hasLeaderContact && g.recovery.round == nil {
+		g.recovery.startAt = g.endpoint.Clock.Now() + rotationGrace
+		g.scheduleTimer()
+	}
+	g.recovery.hasLeaderContact = true
+}
+
+// isRecoveringWithLeader reports that the group runs without this member, so that no waiver is needed.
+func (g *group) isRecoveringWithLeader() bool {
+	return g.recovery.hasLeaderContact && g.endpoint.Clock.Now() < g.election.leaderContactAt+recoveryTimeout
+}
+
 // startRecovery runs a Query, and then a Raise above every term that the Query saw.
 func (g *group) startRecovery() {
 	g.postponeRecovery()
@@ -70,6 +103,10 @@ func (g *group) startRecovery() {
 		g.startInstall(g.endpoint.Self)
 	}
 	g.runRecoveryRound(&wire.RecoveryRequest{Group: g.address}, func(highestTerm uint64, _ wire.Position) {
+		// Each Raise ends a term, so slow syncs must not make a recovering member start again.
+		if g.isRecovering {
+			g.recovery.startAt = g.endpoint.Clock.Now() + roundTimeout
+		}
 		raise := &wire.RecoveryRequest{Group: g.address, Term: highestTerm + 1, Incarnation: g.endpoint.Incarnation}
 		g.runRecoveryRound(raise, g.finishRecovery)
 	})
@@ -106,7 +143,7 @@ func (g *group) syncRaft(callback func()) {
 // runRecoveryRound handles request locally first, then sends it to the others until it has a quorum.
 func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(highestTerm uint64, newest wire.Position)) {
 	tally, stragglerDeadline := g.newRecoveryTally(), g.endpoint.Clock.Now()+g.store.config.StragglerTimeout
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: g.endpoint.Clock.Now() + 2*repeatTimeout}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: g.endpoint.Clock.Now() + roundTimeout}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
 		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || g.endpoint.Clock.Now() >= stragglerDeadline) {
 			race.Finish()
@@ -115,7 +152,7 @@ func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(highes
 	}
 	race.RunRound = func(round int) {
 		// A waived node that is running has had the time to answer.
-		if round >= awaitedRoundCount {
+		if round >= awaitedRoundCount && !g.isRecoveringWithLeader() {
 			g.recovery.awaitedNodes = tally.listAwaitedNodes()
 			finishIfQuorum(g.recovery.waivedNodes)
 		} else {
@@ -165,7 +202,10 @@ func (g *group) handleRecoveryRequest(caller rpc.Caller, _ int, request *wire.Re
 
 func (g *group) answerRecovery(request *wire.RecoveryRequest, done func(*wire.RecoveryReply)) {
 	if request.Term != 0 {
-		g.raiseTerm(request.Term)
+		hadLeader, wasLeader := g.raft.leaderID != raft.None, g.isLeader()
+		if g.raiseTerm(request.Term); hadLeader && g.raft.leaderID == raft.None {
+			g.expectElection(wasLeader)
+		}
 		g.mergeFenceSet([]wire.Incarnation{request.Incarnation})
 	}
 	term := g.raft.term

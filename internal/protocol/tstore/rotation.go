@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A group rotates early once one member in unhealthyDivisor is missing or recovering. An attacker can make
-	// members go missing, so that waits for minAgeWhenMissing. Only a restart makes a member recovering.
+	// A group rotates early once one member in unhealthyDivisor is missing or has restarted. An attacker can make
+	// members go missing, so that waits for minAgeWhenMissing.
 	unhealthyDivisor  = 6
 	minAgeWhenMissing = 10 * time.Second
 	// rotationRetryDelay separates the attempts of one leader.
@@ -21,46 +21,61 @@ const (
 	probeRoundCount    = 4
 )
 
+// rotationState outlasts terms, so that an election discards no progress.
 type rotationState struct {
 	// epochShare is this group's lifetime as a share of the epoch duration. It staggers rotations.
 	epochShare    float64
 	nextAttemptAt time.Duration
-	race          *rpc.Race
-	isSealing     bool
+	// race is the probe or the pre-copy. It continues after this member's term, until another member leads.
+	race      *rpc.Race
+	isSealing bool
+	// plan is the newest pre-copy of any leader. It may be resumed until planDeadline.
+	plan         wire.PrecopyNotice
+	planDeadline time.Duration
+	// hasRestarted, which is indexed by member, and hasOtherDisk collect the wire.RecoveringNotices.
+	hasRestarted []bool
+	hasOtherDisk bool
 }
 
 func (g *group) initializeRotation() {
-	g.leader.rotation = rotationState{epochShare: 0.75 + g.endpoint.Random.Float64()/2}
+	g.rotation.epochShare, g.rotation.nextAttemptAt, g.rotation.isSealing = 0.75+g.endpoint.Random.Float64()/2, 0, false
 }
 
 func (g *group) isRotationDue() bool {
 	settings := g.store.directory.Catalog.Settings
 	age := g.endpoint.Clock.Now() - g.openedAt
-	recoveringCount, missingCount := g.countUnhealthyMembers()
+	restartedCount, missingCount := g.countUnhealthyMembers()
 	switch {
 	case g.store.IsLayoutFrozen:
 		return false
-	case g.recovery.hasRestarted, g.state.Floors.DivergedEpoch == g.address.Epoch, recoveringCount*unhealthyDivisor >= len(g.nodes):
+	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.state.Floors.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
 		return true
-	case (recoveringCount+missingCount)*unhealthyDivisor >= len(g.nodes) && age >= minAgeWhenMissing:
+	case (restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) && age >= minAgeWhenMissing:
 		return true
 	case g.endpoint.HasPassed(settings.RotateBefore) && g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
 		return true
 	}
-	return age >= time.Duration(float64(settings.EpochDuration)*g.leader.rotation.epochShare)
+	return age >= time.Duration(float64(settings.EpochDuration)*g.rotation.epochShare)
 }
 
 // considerRotation starts a rotation if one is due: probe, pre-copy, then seal.
 func (g *group) considerRotation() {
-	rotation, now := &g.leader.rotation, g.endpoint.Clock.Now()
-	if rotation.isSealing || rotation.race.IsRunning() || now < rotation.nextAttemptAt || g.getApplied().Term != g.raft.term || !g.isRotationDue() {
+	rotation, now := &g.rotation, g.endpoint.Clock.Now()
+	if rotation.isSealing || rotation.race.IsRunning() || now < rotation.nextAttemptAt || g.getApplied().Term != g.raft.term {
+		return
+	}
+	if now < rotation.planDeadline && !g.store.IsLayoutFrozen {
+		g.precopyState(rotation.plan.Members, rotation.plan.DrawnAt, true)
+		return
+	}
+	if !g.isRotationDue() {
 		return
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
 	drawnAt := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt)
 	rotation.race = g.store.newProbeRace(func(members []wire.Member) {
 		if members != nil {
-			g.precopyState(members, func(members []wire.Member) { g.proposeSeal(members, drawnAt) })
+			g.precopyState(members, drawnAt, false)
 		}
 	})
 	g.endpoint.StartRace(rotation.race)
@@ -129,7 +144,7 @@ func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
 
 func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {
 	epoch, window := g.address.Epoch+1, wire.Epoch(g.store.config.WatermarkWindow)
-	g.leader.rotation.isSealing = true
+	g.rotation.isSealing = true
 	g.advanceWriteIDFloor()
 	g.proposals.seal = &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},

@@ -129,6 +129,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.RaftMessage) wire.GroupAddress { return m.Group }, (*group).handleRaftMessage)
 	handleFromMember(s, func(m *wire.RecoveringNotice) wire.GroupAddress { return m.Group }, (*group).handleRecoveringNotice)
+	handleFromMember(s, func(m *wire.PrecopyNotice) wire.GroupAddress { return m.Group }, (*group).handlePrecopyNotice)
 	handleFromMember(s, func(m *wire.WakeNotice) wire.GroupAddress { return m.Group }, (*group).handleWakeNotice)
 	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, (*group).handleBarrierRequest)
 	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, (*group).handleRecoveryRequest)

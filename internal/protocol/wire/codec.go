@@ -113,6 +113,7 @@ var messageTypes = []Value{
 	new(PingRequest), new(DemandRequest), new(Demand), new(FetchCopyRequest),
 	new(RelayWriteRequest), new(SupersededNotice), new(Bundle),
 	new(StateRequest), new(StateReply),
+	new(PrecopyNotice),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

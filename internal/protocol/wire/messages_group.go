@@ -1,7 +1,9 @@
 package wire
 
+import "time"
+
 //msgp:tuple Refusal RaftMessage RecoveringNotice WakeNotice BarrierRequest BarrierReply RecoveryRequest RecoveryReply
-//msgp:tuple ProbeRequest ProbeReply PrecopyRequest FollowRequest FollowReply ProposeRequest Acknowledgement
+//msgp:tuple ProbeRequest ProbeReply PrecopyNotice PrecopyRequest FollowRequest FollowReply ProposeRequest Acknowledgement
 
 // RefusalReason says why a node did not serve a request.
 type RefusalReason uint8
@@ -57,9 +59,23 @@ type RaftMessage struct {
 	Applied  Checkpoint
 }
 
-// RecoveringNotice tells a leader that the sender is recovering in Group.
+// RecoveringNotice tells a leader that the sender has restarted since Group was drawn.
 type RecoveringNotice struct {
+	Group        GroupAddress
+	HasRecovered bool
+	// HasOtherDisk reports that the descriptor of Group names another disk for the sender.
+	HasOtherDisk bool
+}
+
+// PrecopyNotice tells the members of Group which pre-copy a new leader must resume.
+type PrecopyNotice struct {
 	Group GroupAddress
+	// Term is the term in which the sender started or resumed the pre-copy.
+	Term    uint64
+	Members []Member
+	DrawnAt Timestamp
+	// Timeout is the time after which the pre-copy has failed, unless it advances.
+	Timeout time.Duration
 }
 
 // WakeNotice tells the members of Group that a request is waiting, so they must expect a commit soon.
