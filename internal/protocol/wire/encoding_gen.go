@@ -5859,6 +5859,98 @@ func (z Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PrecopyNotice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o, err = z.Members[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, int64(z.DrawnAt))
+	o = msgp.AppendDuration(o, z.Timeout)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PrecopyNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Group.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Members")
+		return
+	}
+	if cap(z.Members) >= int(zb0002) {
+		z.Members = (z.Members)[:zb0002]
+	} else {
+		z.Members = make([]Member, zb0002)
+	}
+	for za0001 := range z.Members {
+		bts, err = z.Members[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
+			return
+		}
+	}
+	{
+		var zb0003 int64
+		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DrawnAt")
+			return
+		}
+		z.DrawnAt = Timestamp(zb0003)
+	}
+	z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Timeout")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PrecopyNotice) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += z.Members[za0001].Msgsize()
+	}
+	s += msgp.Int64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PrecopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -6842,13 +6934,15 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveringNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Group.Shard))
-	o = msgp.AppendUint64(o, uint64(z.Group.Epoch))
-	o = msgp.AppendUint64(o, uint64(z.Group.ID))
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendBool(o, z.HasRecovered)
+	o = msgp.AppendBool(o, z.HasOtherDisk)
 	return
 }
 
@@ -6860,60 +6954,24 @@ func (z *RecoveringNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Group.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	for zb0002 > 0 {
-		{
-			var zb0003 uint16
-			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Group", "Shard")
-				return
-			}
-			z.Group.Shard = ShardID(zb0003)
-		}
-		if zb0002--; zb0002 == 0 {
-			break
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Group", "Epoch")
-				return
-			}
-			z.Group.Epoch = Epoch(zb0004)
-		}
-		if zb0002--; zb0002 == 0 {
-			break
-		}
-		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Group", "ID")
-				return
-			}
-			z.Group.ID = GroupID(zb0005)
-		}
-		if zb0002--; zb0002 == 0 {
-			break
-		}
-		for ; zb0002 > 0; zb0002-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	z.HasRecovered, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasRecovered")
+		return
+	}
+	z.HasOtherDisk, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasOtherDisk")
+		return
 	}
 	o = bts
 	return
@@ -6921,7 +6979,7 @@ func (z *RecoveringNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveringNotice) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Group.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
