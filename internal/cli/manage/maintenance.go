@@ -140,7 +140,7 @@ func (s *session) getExposure(ctx context.Context, cutoff time.Time) (exposure, 
 			if shard.IsPlacedSince(cutoff) {
 				state.HiddenShardCount++
 			}
-			if shard.IsAvailable && !shard.GroupDrawnAt.Before(cutoff) {
+			if shard.HasAnswered() && !shard.GroupDrawnAt.Before(cutoff) {
 				state.RotatedShardCount++
 			}
 		}

@@ -130,6 +130,11 @@ func (s *session) waitUntilJoined(ctx context.Context, ids []wire.NodeID) error 
 		if err == nil {
 			err = checkNodesExist(roster, ids)
 		}
+		if leaving := selectIDs(roster, func(node adminapi.Node) bool {
+			return node.IsDraining && !node.IsJoining() && slices.Contains(ids, node.ID)
+		}); len(leaving) > 0 {
+			err = notMetError{fmt.Errorf("nodes %s will not join, because they are being removed", formatNodeIDs(leaving))}
+		}
 		progress := fmt.Sprintf("%d of %d nodes have joined", len(ids)-len(pending), len(ids))
 		if len(pending) > 0 {
 			progress += "; waiting for " + summarizeNodeIDs(pending)

@@ -33,10 +33,13 @@ func (status ClusterStatus) SummarizeCopies() CopySummary {
 	return total
 }
 
+// HasAnswered reports whether the status describes the shard's group and copies.
+func (shard ShardStatus) HasAnswered() bool { return shard.IsAvailable || shard.IsRestoring }
+
 // HasCopies reports whether shard confirms that each of its objects has copyCount copies on the current holders.
 func (status ClusterStatus) HasCopies(shard ShardStatus, copyCount int) bool {
 	copies := shard.Copies
-	return shard.IsAvailable && copies.HolderVersion >= status.HolderVersion && copies.UncountedPageCount == 0 && copies.MinCopyCount >= copyCount
+	return shard.HasAnswered() && copies.HolderVersion >= status.HolderVersion && copies.UncountedPageCount == 0 && copies.MinCopyCount >= copyCount
 }
 
 // ListRefillingNodes returns the nodes that have not yet verified or refilled their copies, apart from ignored.
@@ -49,7 +52,7 @@ func (status ClusterStatus) ListRefillingNodes(ignored ...wire.NodeID) (ids []wi
 	return ids
 }
 
-// CheckCopies returns an error while a node other than ignored may lack copies, or an object has lost half of its copies.
+// CheckCopies returns an error while a node other than ignored may lack copies, or an object may have lost half of its copies.
 func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
 	if ids := status.ListRefillingNodes(ignored...); len(ids) > 0 {
 		return newRefillingError(ids)
@@ -57,11 +60,17 @@ func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
 	if count := status.SummarizeCopies().MinCopyCount; count < placement.GetMajority(status.GetCopyCount()) {
 		return fmt.Errorf("an object has only %d of %d copies", count, status.GetCopyCount())
 	}
-	// Stopping or replacing a node that is already unreachable costs no further copy.
-	if len(status.SelectNodes(func(node NodeHealth) bool { return node.IsReachable && slices.Contains(ignored, node.ID) })) == 0 {
+	reachable := status.SelectNodes(func(node NodeHealth) bool { return node.IsReachable && slices.Contains(ignored, node.ID) })
+	switch count := status.SummarizeCopies().UncountedPageCount; {
+	case len(ignored) > 0 && len(reachable) == 0:
+		// Stopping or replacing a node that is already unreachable costs no further copy.
 		return nil
+	case count > 0:
+		return fmt.Errorf("the copies in %d pages have not been counted since the last node change", count)
+	case len(ignored) > 0:
+		return status.checkUnreachableShare()
 	}
-	return status.checkUnreachableShare()
+	return nil
 }
 
 // countUnreachableHolders returns the number of unreachable nodes whose copies SummarizeCopies still includes.

@@ -92,7 +92,7 @@ func (status ClusterStatus) DescribeRotationObstacle() string {
 }
 
 // ShardStatus is api.ShardStatus in JSON. An unavailable shard has only Shard, Error, and the Members that
-// the node knows. One that is being restored is unavailable, and has IsRestoring, Epoch and Version.
+// the node knows. One that is being restored is unavailable, but has all other fields.
 type ShardStatus struct {
 	Shard                  wire.ShardID  `json:"shard"`
 	IsAvailable            bool          `json:"is_available"`

@@ -51,10 +51,13 @@ func (m *Maintainer) isRepairUrgent(page *wire.Page) bool {
 // scheduleRepairs counts the copies of the pages whose count is outdated, and repairs the pages with the fewest.
 func (m *Maintainer) scheduleRepairs(s *schedule, state *index.State) {
 	catalog, now := m.directory.Catalog, m.endpoint.Clock.Now()
-	if s.repair.isRunning || now < s.repair.nextStartAt || catalog.Settings.IsRelocationPaused || m.store.IsLayoutFrozen {
+	if s.repair.isRunning || now < s.repair.nextStartAt || m.store.IsLayoutFrozen {
 		return
 	}
 	uncounted, pages := s.repair.orderPages(state.GetCopyShortfall(catalog.Roster.Holders), m.endpoint.Random)
+	if catalog.Settings.IsRelocationPaused {
+		pages = nil
+	}
 	interval, parallelism := repairPlanInterval, 1
 	if urgent := slices.DeleteFunc(slices.Clone(pages), func(page *wire.Page) bool { return !m.isRepairUrgent(page) }); len(urgent) > 0 || slices.ContainsFunc(uncounted, m.isRepairUrgent) {
 		pages, interval, parallelism = urgent, planInterval, maxRelocationJobs

@@ -123,6 +123,10 @@ func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID
 			continue
 		case index >= 0 && slices.Contains(replaces, roster[index].ID):
 			node.ID, node.IsDraining = roster[index].ID, roster[index].IsDraining
+			if node.IsDraining {
+				// See planUndrain.
+				update.EndAbsences = append(update.EndAbsences, node.ID)
+			}
 			roster = slices.Delete(roster, index, index+1)
 		case nextID >= config.MaxNodeCount:
 			return nil, update, adminapi.ErrRefused.WithDetail("the cluster has used all %d node IDs", config.MaxNodeCount)
@@ -218,9 +222,17 @@ func (s *Service) ReplaceNodeKeys(ctx context.Context, actor wire.Token, selecti
 // UndrainNodes implements adminapi.UndrainNodes. Each node joins again once it runs.
 func (s *Service) UndrainNodes(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
 	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
-		return planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.StepJoin })
+		return planUndrain(catalog, selection)
 	})
 	return selection, err
+}
+
+func planUndrain(catalog api.Catalog, selection adminapi.NodeSelection) (api.CatalogUpdate, error) {
+	update, err := planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.StepJoin })
+	// A joining node does not count in the holder version. These records keep that version from falling, which would
+	// make the copy counts from before the drain valid again.
+	update.EndAbsences = selection.IDs
+	return update, err
 }
 
 // DrainNodes implements adminapi.DrainNodes. Repeating it does not restart the rotation.
@@ -286,7 +298,7 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 	initialKeys := slices.Collect(catalog.InitialKeys)
 	for _, id := range selection.IDs {
 		node, exists := FindNode(catalog.Nodes, id)
-		if exists && !node.IsDraining {
+		if exists && (!node.IsDraining || node.PendingSteps&wire.StepJoin != 0) {
 			return update, adminapi.ErrRefused.WithDetail("node %d is not draining", id)
 		}
 		if exists {

@@ -29,3 +29,15 @@ func TestRemovalCountsOnlyVerifiedCopies(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestCancelledDrainIsNotRemovedAndKeepsTheHolderVersion(t *testing.T) {
+	catalog := api.Catalog{Nodes: []wire.Node{{ID: 0, IsDraining: true}}, InitialKeys: slices.Values([]api.InitialKey{})}
+	selection := adminapi.NodeSelection{IDs: []wire.NodeID{0}}
+	update, err := planUndrain(catalog, selection)
+	if err != nil || !slices.Equal(update.EndAbsences, selection.IDs) {
+		t.Fatalf("planned %+v with error %v, expected an absence record, which raises the holder version", update, err)
+	}
+	catalog.Nodes = update.PutNodes
+	_, err = planRemoval(catalog, adminapi.ClusterStatus{}, selection)
+	requireRefusal(t, err, "not draining")
+}

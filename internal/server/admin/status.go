@@ -58,7 +58,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	s.diagnoseUnavailableShards(ctx, &status)
 	for index, shard := range status.Shards {
 		if !shard.IsAvailable {
-			if index < len(node.Directory) {
+			if index < len(node.Directory) && !shard.HasAnswered() {
 				status.Shards[index].Members = node.Directory[index].Members
 			}
 			status.UnavailableShardCount++
@@ -79,12 +79,15 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 	if err != nil {
 		return adminapi.ShardStatus{Shard: shard, Error: err.Error()}
 	}
+	var errorText string
 	if status.IsRestoring {
-		return adminapi.ShardStatus{Shard: shard, IsRestoring: true, Epoch: status.Epoch, Version: status.Version, Error: "the restore of the shard is not complete"}
+		errorText = "the restore of the shard is not complete"
 	}
 	return adminapi.ShardStatus{
 		Shard:                  shard,
-		IsAvailable:            true,
+		IsAvailable:            !status.IsRestoring,
+		IsRestoring:            status.IsRestoring,
+		Error:                  errorText,
 		Epoch:                  status.Epoch,
 		Members:                status.Members,
 		ActiveMembers:          status.ActiveMembers,
