@@ -51,12 +51,17 @@ func (binding *clusterBinding) checkResponse(response *fasthttp.Response) error 
 	return nil
 }
 
+var errTruncatedRequest = errors.New("the node could not parse the request: a proxy may have truncated it")
+
 var errMismatchedResponse = errors.New("the response lacks the request's " + publicapi.RequestIDHeader + ": a proxy may have removed the header or repeated a response")
 
 // checkRequestID lets a response without the request's ID say nothing about a key or about a write's outcome.
 func checkRequestID(request *fasthttp.Request, response *fasthttp.Response) error {
 	if bytes.Equal(response.Header.Peek(publicapi.RequestIDHeader), request.Header.Peek(publicapi.RequestIDHeader)) {
 		return nil
+	}
+	if string(response.Header.Peek(publicapi.ProblemHeader)) == publicapi.ErrMalformedRequest.Type {
+		return errTruncatedRequest
 	}
 	if isRefusalWithoutAnswer(response) {
 		response.ResetBody()
@@ -69,7 +74,7 @@ func checkRequestID(request *fasthttp.Request, response *fasthttp.Response) erro
 // isRefusalWithoutAnswer reports the error of a proxy, or one that a node may send before it has read the request.
 func isRefusalWithoutAnswer(response *fasthttp.Response) bool {
 	switch string(response.Header.Peek(publicapi.ProblemHeader)) {
-	case "", publicapi.ErrOverloaded.Type, publicapi.ErrHeaderTooLarge.Type, publicapi.ErrMalformedRequest.Type:
+	case "", publicapi.ErrOverloaded.Type, publicapi.ErrHeaderTooLarge.Type:
 		return response.StatusCode() >= fasthttp.StatusBadRequest
 	default:
 		return false

@@ -44,6 +44,10 @@ func (endpoint *endpoint) encodeRequest(request *request, kind hedging.AttemptKi
 	}
 	if request.writeID != "" {
 		header.Set(publicapi.WriteIDHeader, request.writeID)
+		header.Set(publicapi.WriteIDCopyHeader, request.writeID)
+	}
+	if request.method == fasthttp.MethodPut || request.method == fasthttp.MethodPost {
+		header.Set(publicapi.SizeHeader, strconv.Itoa(len(request.body)))
 	}
 	if request.ifMatch != nil {
 		header.SetBytesV(fasthttp.HeaderIfMatch, request.ifMatch)

@@ -52,7 +52,8 @@ type reply struct {
 // isRejection reports whether every other node would respond with the same client error.
 func (reply *reply) isRejection() bool {
 	return reply.problem != nil && reply.status/100 == 4 && reply.status != http.StatusRequestTimeout &&
-		reply.status != http.StatusTooManyRequests && reply.status != http.StatusMisdirectedRequest && !errors.Is(reply.problem, publicapi.ErrUnknownPath)
+		reply.status != http.StatusTooManyRequests && reply.status != http.StatusMisdirectedRequest &&
+		!errors.Is(reply.problem, publicapi.ErrUnknownPath) && !errors.Is(reply.problem, publicapi.ErrSizeMismatch)
 }
 
 func (reply *reply) isShardFull() bool {

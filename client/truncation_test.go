@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi"
@@ -61,4 +62,34 @@ func TestScanRepeatsTruncatedPage(t *testing.T) {
 			t.Errorf("removesSize=%t: got %+v and %v, expected 2 entries", removesSize, page, err)
 		}
 	}
+}
+
+func TestPutRepeatsRequestThatAProxyShortened(t *testing.T) {
+	var putCount atomic.Int32
+	client := startProxiedClient(t, func(request *http.Request) {
+		if request.Method == http.MethodPut && putCount.Add(1) == 1 {
+			request.Body, request.ContentLength = io.NopCloser(io.LimitReader(request.Body, 2)), 2
+		}
+	}, nil)
+	_, putErr := client.Put(t.Context(), "key", []byte("value"))
+	if item, err := client.Get(t.Context(), "key"); putErr != nil || err != nil || string(item.Value) != "value" {
+		t.Errorf("Put returned %v, and Get %q and %v", putErr, item.Value, err)
+	}
+}
+
+func TestGetRepeatsRequestThatAProxyCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 3, func(request receivedRequest) behaviour {
+			if request.index > 0 {
+				return sendValue
+			}
+			return func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Del(publicapi.RequestIDHeader)
+				sendProblem(publicapi.ErrMalformedRequest, "")(writer, request)
+			}
+		})
+		if _, err := network.client.Get(t.Context(), "key"); err != nil {
+			t.Error(err)
+		}
+	})
 }

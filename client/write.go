@@ -2,11 +2,14 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -96,7 +99,9 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 		request.writeID = NewWriteID()
 	}
 	if err := checkWrite(key, request.writeID, request.body); err != nil {
-		// No node accepts this request, so no earlier call can have applied it either.
+		if request.isIDReused {
+			return WriteResult{Outcome: OutcomeUnknown, WriteID: request.writeID}, err
+		}
 		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, err
 	}
 	request.target, request.needsToken = formatKeyTarget(key), true
@@ -108,7 +113,6 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 	if result.Outcome != "" {
 		return result, cause
 	}
-	// A refusal speaks only for its own attempt, and an attempt with no reply may still reach the shard.
 	attempts := call.attempts
 	mayTakeEffect := func() bool { return request.isIDReused || slices.ContainsFunc(attempts, (*reply).mayTakeEffect) }
 	if mayTakeEffect() {
@@ -150,6 +154,8 @@ func awaitWrite(call *call, until time.Time) (WriteResult, error) {
 		result, isFinal := reply.getWriteResult(call.request.writeID)
 		switch {
 		case reply.request != call.request:
+		case reply.hasOtherWriteID(call.request.writeID):
+			return WriteResult{Outcome: OutcomeUnknown, WriteID: call.request.writeID}, errOtherWriteID
 		case isFinal && result.Outcome == OutcomeSaved:
 			call.recordAnswer(reply)
 			return result, nil
@@ -176,8 +182,10 @@ func awaitResolution(call *call, writeID string) (WriteResult, error) {
 		}
 		result, isFinal := reply.getWriteResult(writeID)
 		switch {
+		case reply.hasOtherWriteID(writeID):
+			return unknown, errOtherWriteID
 		case isFinal && result.Outcome == OutcomeUnknown:
-			return unknown, ErrWriteIDExpired
+			return unknown, cmp.Or(reply.problem, publicapi.ErrWriteIDExpired)
 		case isFinal:
 			call.recordAnswer(reply)
 			return result, nil
@@ -191,14 +199,14 @@ func awaitResolution(call *call, writeID string) (WriteResult, error) {
 	return unknown, rejection
 }
 
-// getWriteResult reports whether reply ends the write: saved, failed at the shard, or expired.
+// getWriteResult reports whether reply ends the write: saved, failed at the shard, or with an expired or reused ID.
 func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
 	var response publicapi.WriteResponse
 	if reply.problem != nil {
 		response.Outcome = reply.problem.Outcome
 		if reply.problem.Type == publicapi.ErrWriteIDReused.Type {
-			// Resolving the ID would report the outcome of the other request.
-			response.Outcome = publicapi.OutcomeFailed
+			// The other request may be saved under this ID, and resolving the ID would report that as the outcome of this one.
+			return WriteResult{Outcome: OutcomeUnknown, WriteID: writeID}, true
 		}
 	} else if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
 		return WriteResult{}, false
@@ -215,10 +223,21 @@ func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
 	}
 }
 
-// mayTakeEffect reports whether this attempt of a write may have reached the shard, or may yet.
-func (reply *reply) mayTakeEffect() bool {
-	return !reply.isAccepted || (!reply.isUnsent && (reply.problem == nil || reply.problem.Outcome != publicapi.OutcomeNotAttempted))
+var errOtherWriteID = errors.New("the node used another write ID, so this one cannot be resolved: a proxy has removed " + publicapi.WriteIDCopyHeader)
+
+func (reply *reply) hasOtherWriteID(writeID string) bool {
+	var response publicapi.WriteResponse
+	if reply.problem != nil {
+		response.WriteID = reply.problem.WriteID
+	} else if json.Unmarshal(reply.body, &response) != nil {
+		return false
+	}
+	return response.WriteID != "" && !strings.EqualFold(response.WriteID, writeID)
 }
+
+// mayTakeEffect reports whether this attempt of a write may have reached the shard, or may yet. A node's refusal does not
+// rule that out, because it describes only the last transmission of a proxy that resends requests.
+func (reply *reply) mayTakeEffect() bool { return !reply.isAccepted || !reply.isUnsent }
 
 func newResolveRequest(key, writeID string) *request {
 	// Strings and bytes always encode.

@@ -31,14 +31,15 @@ func TestWriteOutcomes(t *testing.T) {
 		{name: "lost reply, then saved", first: dropConnection, later: saved, outcome: OutcomeSaved},
 		{name: "unresponsive node, then saved", first: dropRequest, later: saved, outcome: OutcomeSaved},
 		{name: "lost reply, then conflict", first: dropConnection, later: conflict, outcome: OutcomeFailed, err: ErrConflict},
-		{name: "rejected at once", first: unauthenticated, outcome: OutcomeFailed, err: ErrUnauthenticated},
-		{name: "never attempted", first: unavailable, later: unavailable, outcome: OutcomeFailed, err: ErrUnavailable},
+		{name: "rejection may hide a resend", first: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
+		{name: "not attempted may hide a resend", first: unavailable, later: unavailable, resolve: unknown, outcome: OutcomeUnknown, err: ErrUnavailable},
+		{name: "not attempted, resolved as failed", first: unavailable, later: unavailable, resolve: failed, outcome: OutcomeFailed, err: ErrUnavailable},
 		{name: "never connected", dialError: errRefused, outcome: OutcomeFailed, err: errRefused},
 		{name: "lost reply, then rejected", first: dropConnection, later: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "unresponsive node, then rejected", first: dropRequest, later: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "proxy error, then rejected", first: sendStatus(502), later: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "slow success, then rejected", first: respondAfter(time.Second, saved), later: unauthenticated, resolve: unauthenticated, outcome: OutcomeSaved},
-		{name: "slow rejection, then rejected", first: respondAfter(time.Second, unauthenticated), later: unauthenticated, resolve: unauthenticated, outcome: OutcomeFailed, err: ErrUnauthenticated},
+		{name: "slow rejection, then rejected", first: respondAfter(time.Second, unauthenticated), later: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "lost reply, never attempted again, resolved as saved", first: dropConnection, later: unavailable, resolve: saved, outcome: OutcomeSaved},
 		{name: "lost reply, never attempted again", first: dropConnection, later: unavailable, resolve: unknown, outcome: OutcomeUnknown, err: ErrUnavailable},
 		{name: "timeouts, resolved as failed", first: unknown, later: unknown, resolve: failed, outcome: OutcomeFailed, err: ErrUnavailable},
@@ -47,9 +48,9 @@ func TestWriteOutcomes(t *testing.T) {
 		{name: "caller's ID, rejected", isIDReused: true, first: unauthenticated, resolve: unauthenticated, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "caller's ID, saved by an unknown request", isIDReused: true, first: unauthenticated, later: unauthenticated, resolve: saved, outcome: OutcomeUnknown, err: ErrUnauthenticated},
 		{name: "caller's ID, saved by this request", isIDReused: true, first: unauthenticated, later: saved, resolve: saved, outcome: OutcomeSaved},
-		{name: "caller's ID, saved by another request", isIDReused: true, first: unauthenticated, later: sendProblem(publicapi.ErrWriteIDReused, publicapi.OutcomeFailed), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
+		{name: "caller's ID, saved by another request", isIDReused: true, first: unauthenticated, later: sendProblem(publicapi.ErrWriteIDReused, publicapi.OutcomeFailed), resolve: saved, outcome: OutcomeUnknown, err: ErrWriteIDReused},
 		{name: "caller's ID, never connected", isIDReused: true, dialError: errRefused, outcome: OutcomeUnknown, err: errRefused},
-		{name: "caller's ID of another request", isIDReused: true, first: sendProblem(publicapi.ErrWriteIDReused, publicapi.OutcomeNotAttempted), resolve: saved, outcome: OutcomeFailed, err: ErrWriteIDReused},
+		{name: "caller's ID of another request", isIDReused: true, first: sendProblem(publicapi.ErrWriteIDReused, publicapi.OutcomeNotAttempted), resolve: saved, outcome: OutcomeUnknown, err: ErrWriteIDReused},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -124,4 +125,23 @@ func TestConcurrentLargeWritesSpreadOutAndDoNotHedge(t *testing.T) {
 			t.Errorf("expected %d requests to more than one node, got %+v", writeCount, requests)
 		}
 	})
+}
+
+func TestProxyRemovesWriteID(t *testing.T) {
+	for expected, removedHeaders := range map[Outcome][]string{
+		OutcomeSaved: {"Idempotency-Key"}, OutcomeUnknown: {"Idempotency-Key", "Shiftkv-Write-Id"},
+	} {
+		client := startProxiedClient(t, func(request *http.Request) {
+			for _, name := range removedHeaders {
+				request.Header.Del(name)
+			}
+		}, nil)
+		result, err := client.Put(t.Context(), "key", nil)
+		if err == nil {
+			result, err = client.Resolve(t.Context(), "key", result.WriteID)
+		}
+		if result.Outcome != expected {
+			t.Errorf("without %q: got %+v and %v, expected %s", removedHeaders, result, err, expected)
+		}
+	}
 }

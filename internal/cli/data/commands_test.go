@@ -98,7 +98,7 @@ func TestTokenPrecedenceAndUnknownOutcome(t *testing.T) {
 	backend, node := startCluster(t)
 	t.Setenv("SHIFTKV_ENDPOINTS", node.URL)
 	t.Setenv("SHIFTKV_TOKEN", "wrong")
-	expectRun(t, exitFailed, "", "put", "a", "v")
+	expectRun(t, exitUnknown, "", "put", "a", "v")
 	expectRun(t, exitUnknown, "", "put", "a", "v", "--write-id", client.NewWriteID())
 	tokenFile := writeFile(t, fakebackend.AdminSecret+"\n")
 	expectRun(t, 0, "saved", "put", "a", "v", "--token-file", tokenFile)

@@ -59,14 +59,16 @@ func newPutCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		value, err := readValue(command, arguments[1:], *path)
 		if err != nil {
-			return err
+			return flags.reportUnsentWrite(command, flags.writeID, err)
 		}
-		return flags.runWrite(command, func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
+		return flags.runWrite(command, flags.writeID, func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
 			return cluster.Put(ctx, arguments[0], value, flags.getOptions(command)...)
 		})
 	}
 	return command
 }
+
+var errValueTooLarge = fmt.Errorf("the value is larger than the limit of %d bytes", client.MaxValueSize)
 
 func readValue(command *cobra.Command, arguments []string, path string) ([]byte, error) {
 	input, hasFile := command.InOrStdin(), command.Flags().Changed("file")
@@ -88,7 +90,7 @@ func readValue(command *cobra.Command, arguments []string, path string) ([]byte,
 		return nil, fmt.Errorf("read value: %w", err)
 	}
 	if len(value) > client.MaxValueSize {
-		return nil, exitError{fmt.Errorf("the value is larger than the limit of %d bytes", client.MaxValueSize), exitFailed}
+		return nil, errValueTooLarge
 	}
 	return value, nil
 }
@@ -102,7 +104,7 @@ func newDeleteCommand() *cobra.Command {
 	}
 	flags := addWriteFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runWrite(command, func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
+		return flags.runWrite(command, flags.writeID, func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
 			return cluster.Delete(ctx, arguments[0], flags.getOptions(command)...)
 		})
 	}
@@ -120,7 +122,7 @@ The exit code is 0 if the write is saved, 5 if it failed, and 6 if its outcome i
 	}
 	flags := addCommonFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runWrite(command, func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
+		return flags.runWrite(command, arguments[1], func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
 			result, err := cluster.Resolve(ctx, arguments[0], arguments[1])
 			if result.Outcome == client.OutcomeFailed {
 				err = errors.New("it has not taken effect, and never will")
@@ -131,27 +133,57 @@ The exit code is 0 if the write is saved, 5 if it failed, and 6 if its outcome i
 	return command
 }
 
-// runWrite prints the result of write, and gives its error the exit code of its outcome.
-func (flags *commonFlags) runWrite(command *cobra.Command, write func(context.Context, *client.Client) (client.WriteResult, error)) error {
-	return flags.runWithClient(command, connection.Settings.NewWriteClient, func(ctx context.Context, cluster *client.Client) error {
-		result, err := write(ctx, cluster)
-		var printErr error
-		if flags.isJSON {
-			document := publicapi.WriteResponse{Outcome: string(result.Outcome), Version: result.Version, WriteID: result.WriteID}
-			printErr = printJSON(command.OutOrStdout(), document)
-		} else if err == nil {
-			_, printErr = fmt.Fprintf(command.OutOrStdout(), "saved version %d\n", result.Version)
-		}
-		switch {
-		case err == nil:
-			return printErr
-		case result.Outcome == client.OutcomeUnknown:
-			return exitError{fmt.Errorf(`the outcome of write %q is unknown (repeat it with --write-id, or run "shiftkv resolve"): %w`,
-				result.WriteID, err), exitUnknown}
-		case errors.Is(err, client.ErrConflict):
-			return exitError{fmt.Errorf("conflict: %w", err), exitConflict}
-		default:
-			return exitError{fmt.Errorf("the write failed: %w", err), exitFailed}
-		}
+// runWrite runs write and reports its result. writeID is the ID that the user has passed, or empty.
+func (flags *commonFlags) runWrite(command *cobra.Command, writeID string, write func(context.Context, *client.Client) (client.WriteResult, error)) error {
+	var result client.WriteResult
+	err := flags.runWithClient(command, connection.Settings.NewWriteClient, func(ctx context.Context, cluster *client.Client) (err error) {
+		result, err = write(ctx, cluster)
+		return err
 	})
+	if result.Outcome == "" {
+		return flags.reportUnsentWrite(command, writeID, err)
+	}
+	flags.printWriteResult(command, result)
+	return addWriteExitCode(result, err)
+}
+
+// reportUnsentWrite reports that err prevented any request. An earlier command may have sent writeID.
+func (flags *commonFlags) reportUnsentWrite(command *cobra.Command, writeID string, err error) error {
+	result := client.WriteResult{Outcome: client.OutcomeFailed, WriteID: writeID}
+	if writeID != "" {
+		result.Outcome = client.OutcomeUnknown
+	}
+	if flags.printWriteResult(command, result); errors.Is(err, errValueTooLarge) {
+		return addWriteExitCode(result, err)
+	}
+	return err
+}
+
+// printWriteResult returns no error, because the exit code must describe the write's outcome.
+func (flags *commonFlags) printWriteResult(command *cobra.Command, result client.WriteResult) {
+	var err error
+	if flags.isJSON {
+		err = printJSON(command.OutOrStdout(), publicapi.WriteResponse{Outcome: string(result.Outcome), Version: result.Version, WriteID: result.WriteID})
+	} else if result.Outcome == client.OutcomeSaved {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "saved version %d\n", result.Version)
+	}
+	if err != nil && result.Outcome == client.OutcomeSaved {
+		command.PrintErrf("shiftkv: write %s is saved with version %d, but printing the result failed: %v\n", result.WriteID, result.Version, err)
+	}
+}
+
+func addWriteExitCode(result client.WriteResult, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, client.ErrWriteIDReused):
+		return exitError{fmt.Errorf(`this request changed nothing; "shiftkv resolve" has the outcome of the earlier write %q: %w`, result.WriteID, err), exitUnknown}
+	case result.Outcome == client.OutcomeUnknown:
+		return exitError{fmt.Errorf(`the outcome of write %q is unknown (repeat it with --write-id, or run "shiftkv resolve"): %w`,
+			result.WriteID, err), exitUnknown}
+	case errors.Is(err, client.ErrConflict):
+		return exitError{fmt.Errorf("conflict: %w", err), exitConflict}
+	default:
+		return exitError{fmt.Errorf("the write failed: %w", err), exitFailed}
+	}
 }

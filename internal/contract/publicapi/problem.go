@@ -43,6 +43,7 @@ func (problem *Problem) WithDetail(format string, arguments ...any) *Problem {
 // The catalogue of problems. A type and its status never change. The values must not be modified.
 var (
 	ErrMalformedRequest   = newProblem("malformed-request", http.StatusBadRequest, "The request is malformed")
+	ErrSizeMismatch       = newProblem("size-mismatch", http.StatusBadRequest, "The body does not have the length in "+SizeHeader)
 	ErrInvalidKey         = newProblem("invalid-key", http.StatusBadRequest, "The key is invalid")
 	ErrInvalidCondition   = newProblem("invalid-precondition", http.StatusBadRequest, "The precondition is invalid")
 	ErrInvalidWriteID     = newProblem("invalid-write-id", http.StatusBadRequest, "The write ID is invalid")
@@ -55,6 +56,7 @@ var (
 	ErrRequestTimeout     = newProblem("request-timeout", http.StatusRequestTimeout, "The request did not arrive before the timeout")
 	ErrWriteCancelled     = newProblem("write-cancelled", http.StatusConflict, "The write ID was resolved as failed")
 	ErrWriteIDExpired     = newProblem("write-id-expired", http.StatusGone, "The write ID is older than the results that the shard keeps")
+	ErrLengthRequired     = newProblem("length-required", http.StatusLengthRequired, "The body has no declared length")
 	ErrPreconditionFailed = newProblem("precondition-failed", http.StatusPreconditionFailed, "The current version does not satisfy the precondition")
 	ErrBodyTooLarge       = newProblem("body-too-large", http.StatusRequestEntityTooLarge, "The request body is too large")
 	ErrUnsupportedCoding  = newProblem("unsupported-encoding", http.StatusUnsupportedMediaType, "Content-Encoding is not supported")

@@ -27,6 +27,8 @@ const (
 const (
 	// WriteIDHeader carries the write ID of a PUT or DELETE request.
 	WriteIDHeader = "Idempotency-Key"
+	// WriteIDCopyHeader overrides WriteIDHeader, which a proxy may remove or replace.
+	WriteIDCopyHeader = "Shiftkv-Write-Id"
 	// ProblemHeader repeats the type of a problem, because a response to HEAD has no body.
 	ProblemHeader = "Shiftkv-Problem"
 	// RequestIDHeader is repeated in the response, so a client can detect one that belongs to another request.

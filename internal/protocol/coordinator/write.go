@@ -203,7 +203,7 @@ func getWriteResult(result wire.Result) (api.WriteResult, error) {
 	case wire.StatusCancelled:
 		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrWriteCancelled
 	case wire.StatusIDReused:
-		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrWriteIDReused
+		return api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrWriteIDReused
 	case wire.StatusIDExpired:
 		return api.WriteResult{Outcome: api.OutcomeExpired}, api.ErrWriteIDExpired
 	case wire.StatusRestoring:

@@ -36,7 +36,7 @@ func newWrongClusterResponse(request *request, clusterID string) response {
 	if request.method != http.MethodPut && request.method != http.MethodDelete {
 		return newProblemResponse(problem)
 	}
-	if writeID, isPresent := request.headers.getHeader(publicapi.WriteIDHeader); isPresent {
+	if writeID, isPresent := request.getWriteIDText(); isPresent {
 		return newWriteProblemResponse(problem, string(writeID[:min(len(writeID), maxEchoedWriteIDSize)]), api.OutcomeNotAttempted)
 	}
 	return newWriteProblemResponse(problem, publicapi.NewWriteID().String(), api.OutcomeFailed)
@@ -66,7 +66,9 @@ func (headers parameterHeaders) getHeader(name string) ([]byte, bool) {
 	case name == publicapi.AttemptHeader && headers.attemptKind != nil:
 		return headers.attemptKind, true
 	case name == "If-None-Match" && headers.knownVersion != nil:
-		return slices.Concat([]byte(`"`), headers.knownVersion, []byte(`"`)), true
+		// The parameter counts as a further field, because dropping the header's condition could overwrite a key.
+		tags, _ := headers.headerReader.getHeader(name)
+		return slices.Concat(tags, []byte(`,"`), headers.knownVersion, []byte(`"`)), true
 	default:
 		return headers.headerReader.getHeader(name)
 	}

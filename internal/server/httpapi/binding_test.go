@@ -62,3 +62,12 @@ func TestOnlyLeadingParametersReplaceHeaders(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownVersionNeverReplacesAPrecondition(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		f.send(http.MethodPut, "/v1/kv/a", "old", adminAuthorization).expectStatus(http.StatusOK)
+		f.send(http.MethodPut, "/v1/kv?known_version=7&key=a", "new", adminAuthorization, "If-None-Match: *").expectStatus(http.StatusBadRequest)
+		f.send(http.MethodPut, "/v1/kv?known_version=7&key=a", "new", adminAuthorization, `If-None-Match: "1"`).expectStatus(http.StatusPreconditionFailed)
+		f.send(http.MethodGet, "/v1/kv/a", "").expectBody("old")
+	})
+}

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"errors"
 	"io"
+	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -13,6 +15,9 @@ var errLengthMismatch = errors.New("the length of the body differs from Content-
 // readBody returns the whole body, in memory that the caller owns, once the request has ended cleanly. A
 // handler must call it before it changes anything, also if it has no use for a body.
 func (request *request) readBody(limit int) ([]byte, *publicapi.Problem) {
+	if problem := request.checkLengthIsDeclared(); problem != nil {
+		return nil, problem
+	}
 	var body []byte
 	var err error
 	// The time that the client takes to send the body does not count against the timeout of the operation.
@@ -29,14 +34,30 @@ func (request *request) readBody(limit int) ([]byte, *publicapi.Problem) {
 	default:
 		body, err = readExactly(request.body, request.contentLength)
 	}
-	if err != nil {
+	size, hasSize := request.headers.getHeader(publicapi.SizeHeader)
+	switch {
+	case err != nil && (!hasSize || getReceiveProblem(err) == publicapi.ErrRequestTimeout):
 		return nil, getReceiveProblem(err)
-	}
-	if len(body) > limit {
+	case len(body) > limit:
 		return nil, newBodyTooLargeProblem(limit)
+	case err != nil || hasSize && string(size) != strconv.Itoa(len(body)):
+		return nil, publicapi.ErrSizeMismatch
 	}
 	request.isBodyRead = true
 	return body, nil
+}
+
+// checkLengthIsDeclared refuses a value or import entries of unknown length, because their prefixes are valid too. curl and
+// haproxy send a regular end of the body when they abort an upload.
+func (request *request) checkLengthIsDeclared() *publicapi.Problem {
+	if request.contentLength >= 0 {
+		return nil
+	}
+	_, hasSize := request.headers.getHeader(publicapi.SizeHeader)
+	if path, _ := splitTarget(request.target); hasSize || request.method != http.MethodPut && string(path) != publicapi.ImportPath {
+		return nil
+	}
+	return publicapi.ErrLengthRequired.WithDetail(`send Content-Length or %s; with curl, replace "-T -" with "-X PUT --data-binary @-"`, publicapi.SizeHeader)
 }
 
 // readExactly fails unless reader ends after exactly size bytes. In HTTP/2, Content-Length does not delimit the

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,7 +81,7 @@ func TestMalformedHTTP2StreamChangesNothing(t *testing.T) {
 			isReset, isValid bool
 		}{
 			{lengths: []string{length}, data: route.body, isValid: true},
-			{data: route.body, isValid: true},
+			{data: route.body, isValid: route.method != "PUT" && !strings.HasPrefix(route.target, publicapi.ImportPath)},
 			{lengths: []string{"0"}, data: route.body},
 			{lengths: []string{"abc"}, data: route.body},
 			{lengths: []string{"abc"}},
@@ -117,8 +119,8 @@ func TestAmbiguousOrIncompleteHTTP1RequestChangesNothing(t *testing.T) {
 		{"PUT /v1/kv/a HTTP/1.0", "\r\nhello"},
 		{"PUT /v1/kv/a HTTP/1.1", "Transfer-Encoding: identity\r\n\r\nhello"},
 		{"PUT /v1/kv/a HTTP/1.1", "Content-Length: 10\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\nhello"},
-		{"PUT /v1/kv/a HTTP/1.1", "Transfer-Encoding: chunked\r\n\r\n3\r\nabc"},
-		{"PUT /v1/kv/a HTTP/1.1", "Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n"},
+		{"PUT /v1/kv/a HTTP/1.1", "Shiftkv-Size: 3\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc"},
+		{"PUT /v1/kv/a HTTP/1.1", "Shiftkv-Size: 3\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n"},
 		{"DELETE /v1/kv/a HTTP/1.1", "Content-Length: 5\r\n\r\nabc"},
 	} {
 		connection := f.dialRaw().write(test[0] + "\r\nHost: test\r\n" + adminAuthorization + "\r\n" + test[1])
@@ -127,4 +129,18 @@ func TestAmbiguousOrIncompleteHTTP1RequestChangesNothing(t *testing.T) {
 	}
 	f.send("DELETE", "/v1/kv/a", string(make([]byte, maxIgnoredBodySize+1)), adminAuthorization).expectProblem(publicapi.ErrBodyTooLarge, api.OutcomeFailed)
 	f.send("GET", "/v1/kv/a", "").expectBody("v")
+}
+
+func TestStoredBodyNeedsItsDeclaredLength(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		const body = "\x01a\x01v"
+		for method, target := range map[string]string{"PUT": "/v1/kv/a", "POST": publicapi.ImportPath} {
+			for header, status := range map[string]int{"Accept: */*": 411, "Shiftkv-Size: 3": 400, "Shiftkv-Size: 5": 400, "Shiftkv-Size: x": 400, "Shiftkv-Size: 4": 200} {
+				// net/http sends no Content-Length for a MultiReader.
+				f.sendStream(method, target, io.MultiReader(strings.NewReader(body)), adminAuthorization, "Content-Type: "+publicapi.EntriesContentType, header).expectStatus(status)
+			}
+		}
+		f.send("PUT", "/v1/kv/a", "", adminAuthorization, "Shiftkv-Size: 1").expectStatus(400)
+		f.send("GET", "/v1/kv/a", "").expectBody(body)
+	})
 }

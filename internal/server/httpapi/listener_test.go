@@ -33,10 +33,13 @@ func runOnHTTP1Adapters(t *testing.T, test func(*fixture)) {
 
 func TestTruncatedBodyIsNeverStored(t *testing.T) {
 	runOnHTTP1Adapters(t, func(f *fixture) {
-		for _, framing := range []string{"Content-Length: 20000\r\n\r\n" + strings.Repeat("x", 10000), "Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n"} {
+		for framing, problem := range map[string]*publicapi.Problem{
+			"Content-Length: 20000\r\n\r\n" + strings.Repeat("x", 10000):        publicapi.ErrMalformedRequest,
+			"Shiftkv-Size: 3\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n": publicapi.ErrSizeMismatch,
+		} {
 			connection := f.dialRaw().write(rawPut + adminAuthorization + "\r\n" + framing)
 			requireNoError(f, connection.socket.CloseWrite())
-			connection.readResponse().expectProblem(publicapi.ErrMalformedRequest, api.OutcomeFailed)
+			connection.readResponse().expectProblem(problem, api.OutcomeFailed)
 		}
 		f.send("GET", "/v1/kv/a", "").expectStatus(404)
 	})

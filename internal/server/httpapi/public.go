@@ -111,7 +111,7 @@ func newPreflightResponse() response {
 	return response{status: http.StatusNoContent, extraHeaders: []header{
 		{"Access-Control-Allow-Methods", "GET, HEAD, PUT, DELETE, POST"},
 		{"Access-Control-Allow-Headers", "Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, " +
-			publicapi.WriteIDHeader + ", " + publicapi.RequestIDHeader + ", " + publicapi.ClusterIDHeader},
+			publicapi.WriteIDHeader + ", " + publicapi.WriteIDCopyHeader + ", " + publicapi.SizeHeader + ", " + publicapi.RequestIDHeader + ", " + publicapi.ClusterIDHeader},
 		{"Access-Control-Max-Age", "86400"},
 	}}
 }

@@ -94,9 +94,9 @@ func TestValueSizeLimit(t *testing.T) {
 		largest := strings.Repeat("0123456789abcdef", wire.MaxValueSize/16)
 		hideLength := func(value string) io.Reader { return io.MultiReader(strings.NewReader(value)) }
 		f.send("PUT", "/v1/kv/a", largest, adminAuthorization).expectStatus(200)
-		f.sendStream("PUT", "/v1/kv/b", hideLength(largest), adminAuthorization).expectStatus(200)
+		f.sendStream("PUT", "/v1/kv/b", hideLength(largest), adminAuthorization, "Shiftkv-Size: 1048576").expectStatus(200)
 		f.send("PUT", "/v1/kv/a", largest+"x", adminAuthorization).expectProblem(publicapi.ErrBodyTooLarge, api.OutcomeFailed)
-		f.sendStream("PUT", "/v1/kv/b", hideLength(largest+"x"), adminAuthorization).expectProblem(publicapi.ErrBodyTooLarge, api.OutcomeFailed)
+		f.sendStream("PUT", "/v1/kv/b", hideLength(largest+"x"), adminAuthorization, "Shiftkv-Size: 1048577").expectProblem(publicapi.ErrBodyTooLarge, api.OutcomeFailed)
 		// More reads than responseAdmission holds at once show that each one releases its bytes.
 		for range 8 {
 			f.send("GET", "/v1/kv/a", "").expectBody(largest)
@@ -176,7 +176,7 @@ func TestWriteIDsAndResolve(t *testing.T) {
 		savedBody := `{"outcome":"saved","version":"1","write_id":"` + saved + "\"}\n"
 		f.send("PUT", "/v1/kv/a", "v", adminAuthorization, "Idempotency-Key: "+saved).expectBody(savedBody)
 		f.send("PUT", "/v1/kv/a", "v", adminAuthorization, "Idempotency-Key: "+saved).expectBody(savedBody)
-		f.send("PUT", "/v1/kv/a", "w", adminAuthorization, "Idempotency-Key: "+saved).expectProblem(publicapi.ErrWriteIDReused, api.OutcomeFailed)
+		f.send("PUT", "/v1/kv/a", "w", adminAuthorization, "Idempotency-Key: "+saved).expectProblem(publicapi.ErrWriteIDReused, api.OutcomeNotAttempted)
 		resolve(`"key_base64": "YQ=="`, saved, adminAuthorization).expectBody(savedBody)
 		resolve(`"key": "a"`, cancelled, adminAuthorization).expectBody(`{"outcome":"failed","write_id":"` + cancelled + "\"}\n")
 		f.send("PUT", "/v1/kv/a", "w", adminAuthorization, "Idempotency-Key: "+cancelled).expectProblem(publicapi.ErrWriteCancelled, api.OutcomeFailed)

@@ -23,7 +23,7 @@ func (handler *publicHandler) serveWrite(request *request, pathSuffix, query []b
 	var id wire.WriteID
 	// Only this attempt can carry an ID that the server made, so refusing it is final.
 	refusalOutcome := api.OutcomeFailed
-	if text, isPresent := request.headers.getHeader(publicapi.WriteIDHeader); isPresent {
+	if text, isPresent := request.getWriteIDText(); isPresent {
 		var problem *publicapi.Problem
 		if id, problem = parseWriteID(string(text)); problem != nil {
 			return newWriteProblemResponse(problem, string(text[:min(len(text), maxEchoedWriteIDSize)]), api.OutcomeFailed)
@@ -52,6 +52,13 @@ func (handler *publicHandler) serveWrite(request *request, pathSuffix, query []b
 	default:
 		return newWriteProblemResponse(problem, formatWriteID(id), result.Outcome)
 	}
+}
+
+func (request *request) getWriteIDText() (text []byte, isPresent bool) {
+	if text, isPresent = request.headers.getHeader(publicapi.WriteIDCopyHeader); isPresent {
+		return text, true
+	}
+	return request.headers.getHeader(publicapi.WriteIDHeader)
 }
 
 // checkWrite does every check that needs no body. Its result lacks ID and Value.
@@ -85,7 +92,7 @@ func checkValueHeaders(request *request) *publicapi.Problem {
 	if request.contentLength > wire.MaxValueSize {
 		return newBodyTooLargeProblem(wire.MaxValueSize)
 	}
-	return nil
+	return request.checkLengthIsDeclared()
 }
 
 // submitWrite admits the write, reads its value and runs it. The outcome is empty if it was not submitted.

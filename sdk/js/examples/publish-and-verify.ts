@@ -14,7 +14,7 @@ const cluster: { cluster_id: string; token: string; nodes: { url: string }[] } =
 const endpoints = cluster.nodes.map((node) => node.url);
 const newsroom = `example-${crypto.randomUUID()}`;
 
-const publisher = new Client({ endpoints, token: cluster.token, fetchSendsOnce: true });
+const publisher = new Client({ endpoints, token: cluster.token });
 const privateKey = await registerNewsroom(publisher, newsroom);
 const manifest = { title: "Election results", url: "https://news.example/results" };
 console.log("published version", await publishManifest(publisher, privateKey, newsroom, "results", manifest));

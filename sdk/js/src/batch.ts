@@ -32,7 +32,11 @@ export async function readKeys(
     }
   };
   await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, runWorker)).finally(() => (batches.length = 0));
-  return parameters.map((parameter) => items.get(parameter));
+  return parameters.map((parameter) => {
+    const item = items.get(parameter);
+    // The results of a repeated key must not share a buffer.
+    return item && { ...item, value: item.value.slice() };
+  });
 }
 
 function splitBatches(parameters: Iterable<string>): string[][] {

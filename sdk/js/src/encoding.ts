@@ -15,9 +15,13 @@ function copyBytes(name: string, input: string | Uint8Array) {
   return new Uint8Array(input.buffer, input.byteOffset, input.byteLength).slice();
 }
 
+/** TextEncoder would silently replace such a surrogate with U+FFFD. */
+function hasUnpairedSurrogate(input: string | Uint8Array): boolean {
+  return typeof input === "string" && /\p{Surrogate}/u.test(input);
+}
+
 export function encodeKey(key: Key): Uint8Array {
-  // TextEncoder replaces every unpaired surrogate with U+FFFD, which would merge distinct keys.
-  if (typeof key === "string" && /\p{Surrogate}/u.test(key)) {
+  if (hasUnpairedSurrogate(key)) {
     throw new ShiftKVError("invalid-key", "key contains an unpaired UTF-16 surrogate");
   }
   const bytes = copyBytes("key", key);
@@ -28,6 +32,9 @@ export function encodeKey(key: Key): Uint8Array {
 }
 
 export function encodeValue(value: Value): Uint8Array {
+  if (hasUnpairedSurrogate(value)) {
+    throw new ShiftKVError("invalid-value", "value contains an unpaired UTF-16 surrogate, which UTF-8 cannot encode");
+  }
   const bytes = copyBytes("value", value);
   if (bytes.length > MAX_VALUE_SIZE) {
     throw new ShiftKVError("body-too-large", `value has ${bytes.length} bytes, and the limit is ${MAX_VALUE_SIZE}`);

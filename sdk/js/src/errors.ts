@@ -9,6 +9,7 @@ export type ErrorCode =
   | "forbidden"
   | "invalid-key"
   | "invalid-precondition"
+  | "invalid-value"
   | "invalid-write-id"
   | "precondition-failed"
   | "unauthenticated"

@@ -82,7 +82,13 @@ export function getReplyError(reply: Reply): ShiftKVError {
 
 /** Reports whether every other node would respond with the same client error. */
 export function isRejection({ isProblem, status, error }: Reply): boolean {
-  return isProblem && status < 500 && ![408, 421, 429].includes(status) && error?.code !== "unknown-path";
+  return (
+    isProblem &&
+    status < 500 &&
+    ![408, 421, 429].includes(status) &&
+    error?.code !== "unknown-path" &&
+    error?.code !== "size-mismatch"
+  );
 }
 
 export function isShardFull(reply: Reply): boolean {

@@ -49,10 +49,6 @@ export class Transport {
     return Boolean(this.#config.token);
   }
 
-  get sendsOnce(): boolean {
-    return this.#config.fetchSendsOnce ?? false;
-  }
-
   /** Returns false if the client has a newer list. After an error, the endpoints are unchanged. */
   adoptEndpoints(list: unknown): boolean {
     const roster = this.parseEndpoints(list);

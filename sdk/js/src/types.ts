@@ -37,12 +37,6 @@ export interface ClientConfig {
   allowPlaintextTokens?: boolean | undefined;
   /** Replaces the global `fetch`. */
   fetch?: ((url: string, init: RequestInit) => Promise<Response>) | undefined;
-  /**
-   * Declares that `fetch` and every proxy transmit a request at most once, so that a write whose attempts were all
-   * refused, for example with 401, is `failed` instead of `unknown`. It is off by default because browsers resend
-   * after a lost response. Set it with the built-in `fetch` of Node.js. See journal/javascript-client.md.
-   */
-  fetchSendsOnce?: boolean | undefined;
 }
 
 export interface CallOptions {

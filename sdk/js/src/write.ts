@@ -1,4 +1,4 @@
-import type { Attempt, CompletedAttempt } from "./attempt.js";
+import type { CompletedAttempt } from "./attempt.js";
 import { Call } from "./call.js";
 import { encodeKey, encodeValue, formatKeyTarget, formatVersion, parseJSONObject, parseVersion } from "./encoding.js";
 import { ShiftKVError, WriteError } from "./errors.js";
@@ -10,6 +10,8 @@ import { checkWriteId, createWriteId } from "./write-id.js";
 // The last fifth of a write's timeout, but at most 2 s, is spent on resolving it.
 const RESOLVE_TIMEOUT_SHARE = 0.2;
 const MAX_RESOLVE_DURATION_MS = 2000;
+/** Overrides Idempotency-Key, which a proxy may remove or replace. */
+const WRITE_ID_HEADER = "Shiftkv-Write-Id";
 
 /** A `failed` result has no `error` if it is the answer to a resolve request. */
 type Result =
@@ -31,13 +33,11 @@ export class Writer {
       return [buildWriteRequest(keyBytes, mutation, writeId, options), buildResolveRequest(keyBytes, writeId)] as const;
     });
     const call = new Call(this.transport, request, options);
-    const mayTakeEffect = () =>
-      isIdReused || call.attempts.some((attempt) => attempt.request === request && !this.isRefused(attempt));
     try {
       const resultOrCause = await awaitWrite(call, request, getResolveTime(call));
       let result =
         resultOrCause instanceof ShiftKVError
-          ? await settleWrite(call, resolveRequest, resultOrCause, mayTakeEffect)
+          ? await settleWrite(call, resolveRequest, resultOrCause, isIdReused)
           : resultOrCause;
       if (result.outcome === "saved" && isIdReused && resultOrCause instanceof ShiftKVError) {
         result = await confirmWrite(call, request);
@@ -73,18 +73,6 @@ export class Writer {
     } catch (error) {
       throw error instanceof ShiftKVError ? new WriteError(outcome, writeId, error) : error;
     }
-  }
-
-  /**
-   * Reports whether `attempt` provably did not reach the shard. If `fetch` may resend, a refusal describes only the
-   * last transmission, and an earlier one may have been applied.
-   */
-  private isRefused({ reply }: Attempt): boolean {
-    if (!reply || !this.transport.sendsOnce) {
-      return false;
-    }
-    const isNotAttempted = reply.isProblem && parseJSONObject(reply.body).outcome === "not_attempted";
-    return reply.isConnectionRefused || isNotAttempted;
   }
 }
 
@@ -126,16 +114,18 @@ async function settleWrite(
   call: Call,
   resolveRequest: Request,
   cause: ShiftKVError,
-  mayTakeEffect: () => boolean,
+  isIdReused: boolean,
 ): Promise<Result> {
-  if (mayTakeEffect()) {
-    call.replaceRequest(resolveRequest);
-    const result = await awaitResolution(call, resolveRequest);
-    if (result.outcome !== "unknown") {
-      return result.outcome === "saved" ? result : { outcome: "failed", error: result.error ?? cause };
-    }
+  // No refusal of an attempt proves a failure, because `fetch` or a proxy may have transmitted that attempt before.
+  if (call.attempts.length === 0 && !isIdReused) {
+    return { outcome: "failed", error: cause };
   }
-  return { outcome: mayTakeEffect() ? "unknown" : "failed", error: cause };
+  call.replaceRequest(resolveRequest);
+  const result = await awaitResolution(call, resolveRequest);
+  if (result.outcome === "unknown") {
+    return { outcome: "unknown", error: cause };
+  }
+  return result.outcome === "saved" ? result : { outcome: "failed", error: result.error ?? cause };
 }
 
 /** Waits for a final outcome, from `resolveRequest` or from a write attempt that is still in progress. */
@@ -161,18 +151,26 @@ async function awaitResolution(call: Call, resolveRequest: Request): Promise<Res
   return { outcome: "unknown", error: rejection };
 }
 
-/** Returns a result if the reply ends the write: saved, failed at the shard, or expired. */
-function decodeResult({ reply }: CompletedAttempt): Result | undefined {
+/** Returns a result if the reply ends the write: saved, failed at the shard, or with an unusable ID. */
+function decodeResult({ request, reply }: CompletedAttempt): Result | undefined {
   if (reply.status !== 200 && !reply.isProblem) {
     return undefined;
   }
   const fields = parseJSONObject(reply.body);
+  const sentId = request.headers[WRITE_ID_HEADER];
+  if (sentId && fields.write_id && String(fields.write_id).toLowerCase() !== sentId.toLowerCase()) {
+    const message = `the node used another write ID, so this one cannot be resolved: a proxy has removed ${WRITE_ID_HEADER}`;
+    return { outcome: "unknown", error: new ShiftKVError("unexpected-response", message) };
+  }
   const version = parseVersion(fields.version);
   if (fields.outcome === "saved" && version !== undefined) {
     return { outcome: "saved", version };
   }
-  // Resolving a reused ID would report the outcome of the other request.
-  if (fields.outcome === "failed" || reply.error?.code === "write-id-reused") {
+  // The other request may be saved under this ID, and resolving the ID would report that as the outcome of this one.
+  if (reply.error?.code === "write-id-reused") {
+    return { outcome: "unknown", error: reply.error };
+  }
+  if (fields.outcome === "failed") {
     return { outcome: "failed", error: reply.error };
   }
   if (fields.outcome === "expired") {
@@ -183,7 +181,7 @@ function decodeResult({ reply }: CompletedAttempt): Result | undefined {
 }
 
 function buildWriteRequest(key: Uint8Array, mutation: Mutation, writeId: string, options: WriteOptions): Request {
-  const headers: Record<string, string> = { "Idempotency-Key": writeId };
+  const headers: Record<string, string> = { "Idempotency-Key": writeId, [WRITE_ID_HEADER]: writeId };
   if (options.ifVersion !== undefined) {
     headers["If-Match"] = `"${formatVersion(options.ifVersion)}"`;
   }
@@ -191,6 +189,9 @@ function buildWriteRequest(key: Uint8Array, mutation: Mutation, writeId: string,
     headers["If-None-Match"] = "*";
   }
   const body = mutation.method === "PUT" ? encodeValue(mutation.value) : undefined;
+  if (body) {
+    headers["Shiftkv-Size"] = String(body.length);
+  }
   return { kind: "write", method: mutation.method, target: formatKeyTarget(key), headers, body };
 }
 
@@ -200,7 +201,7 @@ function buildResolveRequest(key: Uint8Array, writeId: string): Request {
     kind: "write",
     method: "POST",
     target: "/v1/resolve",
-    headers: { "Content-Type": "application/json" },
+    headers: { "Content-Type": "application/json", "Shiftkv-Size": String(body.length) },
     body,
   };
 }

@@ -3,7 +3,6 @@ import { after, before, describe, test } from "node:test";
 import { Client } from "@jorvik-press/shiftkv";
 import { contractChecks, runContractCheck } from "./support/contract.js";
 import { startDevCluster, type DevCluster } from "./support/dev-cluster.js";
-import { startResettingNode } from "./support/http-server.js";
 import { runProgram } from "./support/programs.js";
 
 describe("Node.js with a cluster of 3 nodes", () => {
@@ -21,9 +20,9 @@ describe("Node.js with a cluster of 3 nodes", () => {
     assert.deepEqual(client.getEndpoints().sort(), cluster.endpoints);
   });
 
-  test("a write with an unknown token fails", async () => {
-    const client = new Client({ endpoints: cluster.endpoints, token: "wrong", fetchSendsOnce: true });
-    await assert.rejects(client.put("refused", "value"), { outcome: "failed", code: "unauthenticated" });
+  test("a write with an unknown token names that cause", async () => {
+    const client = new Client({ endpoints: cluster.endpoints, token: "wrong" });
+    await assert.rejects(client.put("refused", "value"), { outcome: "unknown", code: "unauthenticated" });
     assert.equal(await client.get("refused"), undefined);
   });
 
@@ -31,15 +30,4 @@ describe("Node.js with a cluster of 3 nodes", () => {
     const output = await runProgram(process.execPath, ["build/examples/publish-and-verify.js", cluster.clusterFile]);
     assert.match(output, /published version \d+n\nverified .*Election results/s);
   });
-});
-
-test("the fetch of Node.js does not resend after a reset, as fetchSendsOnce requires", async (t) => {
-  const node = await startResettingNode();
-  t.after(node.stop);
-  const client = new Client({ endpoints: [node.url], token: "secret", fetchSendsOnce: true });
-  await client.put("key", "1");
-  // The connection returns to the pool one turn of the event loop after its response.
-  await new Promise(setImmediate);
-  await assert.rejects(client.put("key", "2"), { outcome: "unknown", code: "unauthenticated" });
-  assert.equal(node.writeIds.length, 3);
 });

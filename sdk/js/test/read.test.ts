@@ -265,3 +265,11 @@ test("once every node has refused a read, later reads make few attempts", async 
   }
   assert.deepEqual(attemptCounts, [13, 2, 2]);
 });
+
+test("getMany gives each occurrence of a key its own buffer", async (t) => {
+  const results = [{ key: "key", status: 200, version: "1", value: "a" }];
+  const { client, runUntilSettled } = createFakeNetwork(t, () => Response.json({ results }));
+  const [first, second] = await runUntilSettled(client.getMany(["key", "key"]));
+  first!.value.fill(0);
+  assert.deepEqual(second!.value, Uint8Array.of(97));
+});

@@ -19,7 +19,6 @@ interface OutcomeCase {
   /** The responses to successive write attempts. The last one repeats. */
   writes: Responder[];
   resolve?: Responder;
-  fetchSendsOnce?: boolean;
   options?: WriteOptions;
   expected: { outcome: "saved" } | { outcome: "failed" | "unknown"; code: string };
 }
@@ -53,7 +52,7 @@ const outcomeCases: OutcomeCase[] = [
     name: "the ID belongs to another request",
     writes: [() => createProblemResponse(422, "write-id-reused", "not_attempted")],
     resolve: reportSaved,
-    expected: { outcome: "failed", code: "write-id-reused" },
+    expected: { outcome: "unknown", code: "write-id-reused" },
   },
   {
     name: "a refusal may hide a resend",
@@ -62,30 +61,21 @@ const outcomeCases: OutcomeCase[] = [
     expected: { outcome: "unknown", code: "unauthenticated" },
   },
   {
-    name: "the only transmission is refused",
-    writes: [refuseToken],
-    fetchSendsOnce: true,
-    expected: { outcome: "failed", code: "unauthenticated" },
-  },
-  {
-    name: "every connection is refused",
+    name: "a refused connection may hide a resend",
     writes: [refuseConnection],
     resolve: refuseConnection,
-    fetchSendsOnce: true,
-    expected: { outcome: "failed", code: "timeout" },
+    expected: { outcome: "unknown", code: "timeout" },
   },
   {
     name: "a refusal follows a lost reply",
     writes: [resetConnection, refuseToken],
     resolve: refuseToken,
-    fetchSendsOnce: true,
     expected: { outcome: "unknown", code: "unauthenticated" },
   },
   {
     name: "an earlier call may have sent the ID",
     writes: [refuseToken],
     resolve: refuseToken,
-    fetchSendsOnce: true,
     options: { writeId: createWriteId() },
     expected: { outcome: "unknown", code: "unauthenticated" },
   },
@@ -93,24 +83,20 @@ const outcomeCases: OutcomeCase[] = [
     name: "a slow attempt is saved after a refusal",
     writes: [() => sleepFor(1500).then(() => createOutcomeResponse("saved", "9")), refuseToken],
     resolve: refuseToken,
-    fetchSendsOnce: true,
     expected: { outcome: "saved" },
   },
   {
     name: "one node's clock refuses an ID that another accepted",
     writes: [resetConnection, refuseWriteId],
     resolve: reportSaved,
-    fetchSendsOnce: true,
     expected: { outcome: "saved" },
   },
 ];
 
-for (const { name, writes, resolve = dropRequest, fetchSendsOnce, options, expected } of outcomeCases) {
+for (const { name, writes, resolve = dropRequest, options, expected } of outcomeCases) {
   test(`the outcome is ${expected.outcome} if ${name}`, async (t) => {
-    const { client, requests, runUntilSettled } = createFakeNetwork(
-      t,
-      ({ method }, index) => (method === "PUT" ? writes[Math.min(index, writes.length - 1)]!() : resolve()),
-      { fetchSendsOnce },
+    const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ method }, index) =>
+      method === "PUT" ? writes[Math.min(index, writes.length - 1)]!() : resolve(),
     );
     const write = runUntilSettled(client.put("key", "value", { timeoutMs: 5000, ...options }));
     const writeId = requests[0]!.headers.get("Idempotency-Key");
@@ -166,6 +152,7 @@ test("an invalid write fails without a request", async (t) => {
   });
   await assert.rejects(client.put("key", "", { ifVersion: 0n }), { outcome: "failed", code: "invalid-precondition" });
   await assert.rejects(client.resolve("key", crypto.randomUUID()), { outcome: "unknown", code: "invalid-write-id" });
+  await assert.rejects(client.put("key", "a\ud800"), { outcome: "failed", code: "invalid-value" });
   assert.equal(requests.length, 0);
 });
 
@@ -185,7 +172,28 @@ test("a caller's write ID that resolves as saved is confirmed by the write itsel
   const { client, runUntilSettled } = createFakeNetwork(t, (_, index) => responses[index]);
   const writeId = "01900000-0000-7000-8000-000000000000";
   await assert.rejects(runUntilSettled(client.put("key", "v", { writeId })), {
-    outcome: "failed",
+    outcome: "unknown",
     code: "write-id-reused",
   });
+});
+
+test("a response for another write ID makes the outcome unknown", async (t) => {
+  const { client, runUntilSettled } = createFakeNetwork(t, ({ method }) =>
+    method === "PUT"
+      ? Response.json({ outcome: "saved", version: "9", write_id: createWriteId() })
+      : createOutcomeResponse("failed"),
+  );
+  await assert.rejects(runUntilSettled(client.put("key", "value")), {
+    outcome: "unknown",
+    code: "unexpected-response",
+  });
+});
+
+test("a write states its length and repeats its ID", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, reportSaved);
+  const { writeId } = await runUntilSettled(client.put("key", "é"));
+  assert.deepEqual(
+    ["Shiftkv-Size", "Shiftkv-Write-Id"].map((name) => requests[0]!.headers.get(name)),
+    ["2", writeId],
+  );
 });

@@ -157,7 +157,7 @@ func (backend *Backend) WriteNow(request api.WriteRequest) (api.WriteResult, err
 	recorded, exists := backend.results[key]
 	switch {
 	case exists && recorded.request != nil && !reflect.DeepEqual(*recorded.request, request):
-		return api.WriteResult{Outcome: api.OutcomeFailed}, api.ErrWriteIDReused
+		return api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrWriteIDReused
 	case exists:
 		return recorded.result, recorded.err
 	case !request.Condition.Accepts(backend.items[request.Key].Version):

@@ -103,7 +103,7 @@ export const contractChecks: Record<string, (client: Client) => Promise<void>> =
     assertEqual(await client.put("repeated", "1", { writeId: saved.writeId }), saved);
     assertEqual(
       await describeRejection(client.put("repeated", "2", { writeId: saved.writeId })),
-      "failed write-id-reused",
+      "unknown write-id-reused",
     );
     const writeId = createWriteId();
     assertEqual(await client.resolve("repeated", writeId), { outcome: "failed", writeId });
