@@ -133,7 +133,7 @@ func TestAmbiguousOrIncompleteHTTP1RequestChangesNothing(t *testing.T) {
 
 func TestStoredBodyNeedsItsDeclaredLength(t *testing.T) {
 	runOnEveryAdapter(t, func(f *fixture) {
-		const body = "\x01a\x01v"
+		const body = "\x01b\x01v"
 		for method, target := range map[string]string{"PUT": "/v1/kv/a", "POST": publicapi.ImportPath} {
 			for header, status := range map[string]int{"Accept: */*": 411, "Shiftkv-Size: 3": 400, "Shiftkv-Size: 5": 400, "Shiftkv-Size: x": 400, "Shiftkv-Size: 4": 200} {
 				// net/http sends no Content-Length for a MultiReader.
