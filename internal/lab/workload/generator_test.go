@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -84,12 +85,12 @@ func TestMisroutedValueAndLostReplyAreRecorded(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set(publicapi.RequestIDHeader, request.Header.Get(publicapi.RequestIDHeader))
 		writer.Header().Set("ETag", `"5"`)
-		writer.Header().Set(publicapi.SizeHeader, "100")
 		body := history.GenerateValue(1, 9, 100)
 		if request.Method != http.MethodGet {
 			body = []byte(`{"outcome": "saved", "version": "5"}`)
 			putCount.Add(1)
 		}
+		writer.Header().Set(publicapi.SizeHeader, strconv.Itoa(len(body)))
 		_, _ = writer.Write(body)
 	}))
 	defer server.Close()
