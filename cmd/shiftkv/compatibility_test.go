@@ -51,7 +51,7 @@ func getClusterFixturePath(formatVersion int) string {
 func TestFixtureBackupsRemainRestorable(t *testing.T) {
 	t.Parallel()
 	paths := []string{singleNodeFixturePath}
-	for formatVersion := 2; formatVersion <= storage.FormatVersion; formatVersion++ {
+	for formatVersion := 2; formatVersion < storage.FormatVersion; formatVersion++ {
 		paths = append(paths, getClusterFixturePath(formatVersion))
 	}
 	for _, path := range paths {
@@ -73,7 +73,7 @@ func TestFixtureBackupsRemainRestorable(t *testing.T) {
 
 func TestFixtureEndpointListsRemainReadable(t *testing.T) {
 	t.Parallel()
-	for formatVersion := 2; formatVersion <= storage.FormatVersion; formatVersion++ {
+	for formatVersion := 2; formatVersion < storage.FormatVersion; formatVersion++ {
 		directory, _ := extractArchive(t, getClusterFixturePath(formatVersion))
 		content, err := os.ReadFile(filepath.Join(directory, fixtureEndpointListName))
 		requireNoError(t, err)

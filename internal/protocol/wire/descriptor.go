@@ -38,6 +38,8 @@ type Descriptor struct {
 	StateDigest StateDigest
 	// CatalogVersion names the roster from which the group was drawn. A reset group has that of the lost group.
 	CatalogVersion Version
+	// FirstVersion starts the version counter of a reset group. Zero means the least version of its generation.
+	FirstVersion Version
 }
 
 // GetNodes returns the members' node IDs.

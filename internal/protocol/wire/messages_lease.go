@@ -17,4 +17,7 @@ type LeaseReply struct {
 	FenceVersion Version
 	// Remaining is the time until the lease expires. It applies only to a catalog that has FenceVersion.
 	Remaining time.Duration
+	// ProofVersion is the version of the catalog that created the lease, or zero until the process has held one.
+	ProofVersion Version
+	Incarnation  Incarnation
 }

@@ -1,0 +1,41 @@
+package wire
+
+//msgp:vartuple Restore
+
+// RestorePhase is the progress of a restore of all shards. It only grows within one run.
+type RestorePhase uint8
+
+// The phases.
+const (
+	RestoreNotStarted RestorePhase = iota
+	// RestoreClosing means that no key has changed.
+	RestoreClosing
+	RestoreImporting
+	// RestoreOpening means that every key is stored, so open shards may have later writes.
+	RestoreOpening
+	RestoreEnded
+)
+
+// Restore is the catalog's record of the generations, and of the last restore of all shards.
+type Restore struct {
+	// MaxGeneration is committed before any shard uses it. RaisedAt is the cluster time of that commit.
+	MaxGeneration Generation
+	RaisedAt      Timestamp
+	// Generation belongs to the run RunID. Job identifies its backup and options, and is equal in a repetition.
+	Generation Generation
+	RunID      string
+	Job        string
+	Phase      RestorePhase
+}
+
+// RaiseGeneration raises MaxGeneration to generation at the cluster time now.
+func (r *Restore) RaiseGeneration(generation Generation, now Timestamp) {
+	if generation > r.MaxGeneration {
+		r.MaxGeneration, r.RaisedAt = generation, now
+	}
+}
+
+// RefusesWrites reports that the restore, or its repetition, could overwrite a write even in an open shard.
+func (r *Restore) RefusesWrites() bool {
+	return r.Phase == RestoreClosing || r.Phase == RestoreImporting
+}
