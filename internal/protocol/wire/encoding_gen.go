@@ -1797,8 +1797,8 @@ func (z DemandRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -1831,6 +1831,7 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, z.RollbackLimit)
 	o = msgp.AppendUint64(o, uint64(z.StateDigest))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendUint64(o, uint64(z.FirstVersion))
 	return
 }
 
@@ -2003,6 +2004,18 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0010 uint64
+			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstVersion")
+				return
+			}
+			z.FirstVersion = Version(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2021,7 +2034,7 @@ func (z *Descriptor) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.Predecessor.Msgsize() + msgp.ArrayHeaderSize + (len(z.PredecessorNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Int64Size + z.Predecessor.Msgsize() + msgp.ArrayHeaderSize + (len(z.PredecessorNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -4628,13 +4641,15 @@ func (z KeyHash) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z LeaseReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LeaseReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.FenceVersion))
 	o = msgp.AppendDuration(o, z.Remaining)
+	o = msgp.AppendUint64(o, uint64(z.ProofVersion))
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	return
 }
 
@@ -4679,6 +4694,30 @@ func (z *LeaseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ProofVersion")
+				return
+			}
+			z.ProofVersion = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = Incarnation(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4692,8 +4731,8 @@ func (z *LeaseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z LeaseReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize
+func (z *LeaseReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -7545,6 +7584,139 @@ func (z *RepairRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RepairRequest) Msgsize() (s int) {
 	s = 1 + z.View.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
+	o = msgp.AppendInt64(o, int64(z.RaisedAt))
+	o = msgp.AppendUint32(o, uint32(z.Generation))
+	o = msgp.AppendString(o, z.RunID)
+	o = msgp.AppendString(o, z.Job)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxGeneration")
+				return
+			}
+			z.MaxGeneration = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RaisedAt")
+				return
+			}
+			z.RaisedAt = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+			z.Generation = Generation(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RunID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RunID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Job, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Phase")
+				return
+			}
+			z.Phase = RestorePhase(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Restore) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RestorePhase) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestorePhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RestorePhase(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RestorePhase) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
