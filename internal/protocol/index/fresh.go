@@ -40,9 +40,10 @@ func (s *State) applySettlement(settlement *wire.Settlement, effect *Effect) wir
 	if recorded, isRecorded := s.findResult(settlement.ID); isRecorded {
 		return getResult(recorded)
 	}
+	hasCurrentRoster := settlement.CatalogVersion == 0 || settlement.CatalogVersion >= s.Floors.CatalogVersion
 	for _, record := range settlement.Records {
 		current := s.FindRecent(record.Key)
-		if current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {
+		if hasCurrentRoster && current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {
 			s.storeRecord(&record)
 		} else {
 			effect.addSuperseded(&record)

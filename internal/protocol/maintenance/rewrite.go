@@ -96,9 +96,14 @@ type rewrite struct {
 	relocated []*wire.Reference
 }
 
+// getRosterVersion returns the catalog version for a command whose copies are placed from now on. A drain raises the
+// catalog floor of each shard, which then rejects copies that may be on the draining nodes. Zero would skip that check.
+func (m *Maintainer) getRosterVersion() wire.Version { return max(1, m.directory.Catalog.Version) }
+
 func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 	m.objects.LoadView(m.newOperation(view.Shard), view, func(records []wire.Record, replaced []*wire.Reference, err error) {
 		r := &rewrite{maintainer: m, view: view, records: records, superseded: replaced, swap: wire.Swap{OldRevisionSum: index.SumRevisions(view.Pages), Version: view.Version}, parallelism: copyParallelism}
+		r.swap.CatalogVersion = m.getRosterVersion()
 		r.freesSpace, r.collector = isSpaceFreed(view, replaced), m.endpoint.Self
 		for _, record := range view.Records {
 			if index.GetFreshValueSize(&record) > 0 {
@@ -115,7 +120,7 @@ func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 
 // serveRewrite runs work on the records of view, and sends reply if it succeeds.
 func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire.Value, work func(r *rewrite, done func(error))) {
-	if m.runningCount >= maxRunningRewrites || len(view.Pages) == 0 || !m.directory.HasShard(view.Shard) {
+	if m.runningCount >= maxRunningRewrites || len(view.Pages) == 0 || !m.directory.HasShard(view.Shard) || m.directory.Catalog.Version < view.CatalogFloor {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}

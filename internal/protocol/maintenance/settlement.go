@@ -22,13 +22,13 @@ const (
 // scheduleSettlement moves the oldest fresh values to the p-store once they exceed their budget. A value that is
 // overwritten before its turn never gets there. See journal/fresh-values.md.
 func (m *Maintainer) scheduleSettlement(s *schedule, state *index.State) {
-	if state.GetFreshSize() <= m.config.FreshBudget || m.endpoint.Clock.Now() < s.nextSettlementAt {
+	if state.GetFreshSize() <= m.config.FreshBudget || m.endpoint.Clock.Now() < s.nextSettlementAt || m.directory.Catalog.Version < state.Floors.CatalogVersion {
 		return
 	}
 	s.nextSettlementAt = math.MaxInt64
 	// A third of the default budget nearly fills one batch.
 	size := min(state.GetFreshSize()-m.config.FreshBudget*2/3, maxSettlementSize)
-	shard, settlement := state.Shard, &wire.Settlement{Records: state.GetOldestFreshRecords(size)}
+	shard, settlement := state.Shard, &wire.Settlement{Records: state.GetOldestFreshRecords(size), CatalogVersion: m.getRosterVersion()}
 	binary.BigEndian.PutUint64(settlement.ID[:], uint64(state.Floors.WriteIDTime.Add(settlementIDLead))<<16)
 	binary.BigEndian.PutUint64(settlement.ID[8:], m.endpoint.Random.Uint64())
 	finish := func(_ wire.Result, err error) {

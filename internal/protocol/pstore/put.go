@@ -244,3 +244,12 @@ func (s *Store) IsPlacedAround(name string, reference *wire.Reference) bool {
 	}
 	return len(holders) == 0
 }
+
+// HasInactiveHolder reports whether reference lists a node that is draining or removed. A write that was rejected for
+// its old catalog must then store its value again, because the removal does not wait for that reference.
+func (s *Store) HasInactiveHolder(reference *wire.Reference) bool {
+	return slices.ContainsFunc(reference.Holders.GetNodes(), func(holder wire.NodeID) bool {
+		node := s.directory.Catalog.Roster.FindNode(holder)
+		return node == nil || node.IsDraining
+	})
+}

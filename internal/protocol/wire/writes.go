@@ -33,6 +33,8 @@ type Settlement struct {
 	ID WriteID
 	// Records replace the fresh records that have the same key and version.
 	Records []Record
+	// CatalogVersion, unless zero, is that of the roster that placed the values. Below the floor, no record is stored.
+	CatalogVersion Version
 }
 
 // Bundle carries encoded messages for one node, so that they share datagrams. None of them is a Bundle.
