@@ -86,3 +86,36 @@ func TestDiskThatReturnsAfterItsReplacementIsRefilled(t *testing.T) {
 	f.pollUntil("the refill", func() bool { return !f.getReport(node).IsRefilling })
 	f.requireListedCopies(writes, 10)
 }
+
+// The process that took the copy is younger than its second comparison.
+func TestLateReferenceIsFoundWhateverItsDelay(t *testing.T) {
+	for _, test := range []struct {
+		delay                        time.Duration
+		restartsAgain, isCommitFirst bool
+	}{{delay: 2 * time.Second}, {delay: 2 * time.Second, isCommitFirst: true}, {delay: 2 * time.Second, restartsAgain: true}, {delay: verificationTimeout}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			f := startFixture(t, newCopiesConfig(10))
+			node := f.getNonMembers()[0]
+			f.Restart(node)
+			f.RunFor(time.Second)
+			rollBackDisk := f.saveDisks(node)
+			write, command := f.holdWrite(f.getNonMembers()[1])
+			rollBackDisk()
+			f.RunFor(test.delay)
+			if test.isCommitFirst {
+				f.require(f.propose(command) == wire.StatusApplied, "the write was not applied")
+			}
+			for range 3 {
+				f.save(f.NewPut(1, objectSize))
+			}
+			if test.restartsAgain {
+				f.Restart(node)
+				f.RunFor(time.Second)
+				f.save(f.NewPut(1, objectSize))
+			}
+			f.require(test.isCommitFirst || f.propose(command) == wire.StatusApplied, "the write was not applied")
+			f.RunFor(2 * time.Minute)
+			f.requireListedCopies([]*sim.Write{write}, 10)
+		})
+	}
+}

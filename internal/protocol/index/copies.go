@@ -5,10 +5,25 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// conflictSequenceGap exceeds the sequences that a holder issues between two comparisons of its disk with a shard.
+const conflictSequenceGap = wire.ReceiptStep << 24
+
+// isConflicting reports that receipt is from another process than the committed sequence, and does not follow it. The
+// running one of the two processes may then have started from a disk that lacks a copy of the other.
+func isConflicting(receipt wire.Receipt, committed uint64) bool {
+	return receipt.FirstSequence != 0 && receipt.Sequence%wire.ReceiptStep != committed%wire.ReceiptStep &&
+		receipt.FirstSequence/wire.ReceiptStep <= committed/wire.ReceiptStep
+}
+
 // storeReceipts runs whatever the result of a command is, because a receipt is a fact about a disk.
 func (s *State) storeReceipts(receipts ...wire.Receipt) {
 	for index, receipt := range receipts {
-		if previous := s.GetReceiptSequence(receipt.Node); receipt.Sequence > previous {
+		previous := s.GetReceiptSequence(receipt.Node)
+		if isConflicting(receipt, previous) {
+			// The holder then finds its disk behind, and refills the shard.
+			receipt.Sequence = max(previous, receipt.Sequence)/wire.ReceiptStep*wire.ReceiptStep + conflictSequenceGap + receipt.Sequence%wire.ReceiptStep
+		}
+		if receipt.Sequence > previous {
 			s.receipts = append(s.receipts, make([]uint64, max(0, int(receipt.Node)+1-len(s.receipts)))...)
 			s.receipts[receipt.Node] = receipt.Sequence
 			s.itemHashSum += (receipt.Sequence - previous) * s.hashItem(&receipts[index].Node)

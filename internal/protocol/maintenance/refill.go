@@ -123,7 +123,9 @@ func (m *Maintainer) refillRange(keys keyRange, onProgress, done func()) {
 			done()
 			return
 		}
-		m.objects.VerifySequence(keys.shard, inventory.Sequence)
+		if m.objects.VerifySequence(keys.shard, inventory.Sequence) {
+			m.restartRefill(keys.shard)
+		}
 		batch, rest, isLast := keys.splitAt(inventory.End)
 		if !m.objects.IsVerificationFinished(keys.shard) {
 			m.refill.earlyRanges = append(m.refill.earlyRanges, batch)

@@ -16,18 +16,30 @@ const (
 	verifyRetryDelay  = 200 * time.Millisecond
 	// reverifyDelay lets every rewrite commit that has a receipt of the previous process.
 	reverifyDelay = relocateTimeout
+	// maxVerifyInterval is the interval of later comparisons. A random delay of up to the same length is added.
+	maxVerifyInterval = 5 * time.Minute
 	// reverifyJitterPerNode limits nodes that start together to 200 requests a second for each shard.
 	reverifyJitterPerNode = 5 * time.Millisecond
 )
 
-// StartVerification compares this node's disk with its receipt in every shard, now and again after
-// reverifyDelay, and refills the shards in which the disk is behind.
+// StartVerification compares this node's disk with its receipt in every shard, now, after reverifyDelay
+// and periodically, and refills the shards in which the disk is behind.
 func (m *Maintainer) StartVerification() {
 	m.scrubCounts = map[wire.ShardID]int{}
 	m.endpoint.Disk.SetDamageHandler(m.refillDamagedShards)
 	m.verifyShards(m.listDataShards(), m.startScrub, func() {
 		jitter := m.endpoint.DrawDuration(time.Duration(len(m.directory.Catalog.Roster.Nodes)) * reverifyJitterPerNode)
 		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), m.finishVerification, func() {}) })
+	})
+	for _, shard := range m.listDataShards() {
+		m.schedulePeriodicVerification(shard, 2*reverifyDelay)
+	}
+}
+
+// schedulePeriodicVerification finds the receipts of earlier processes that commit late, since no delay bounds a proposal.
+func (m *Maintainer) schedulePeriodicVerification(shard wire.ShardID, interval time.Duration) {
+	m.endpoint.Clock.RunAfter(interval+m.endpoint.DrawDuration(interval), func() {
+		m.verifyShard(shard, func(bool) { m.schedulePeriodicVerification(shard, min(2*interval, maxVerifyInterval)) })
 	})
 }
 
@@ -85,8 +97,8 @@ func (m *Maintainer) verifyShard(shard wire.ShardID, done func(isAnswered bool))
 	m.getInventory(shard, "", 0, func(inventory *wire.InventoryReply) {
 		if inventory == nil {
 			m.objects.DropWaitingPuts(shard)
-		} else {
-			m.objects.VerifySequence(shard, inventory.Sequence)
+		} else if m.objects.VerifySequence(shard, inventory.Sequence) {
+			m.restartRefill(shard)
 		}
 		if m.objects.NeedsRefill(shard) {
 			m.RefillShard(shard)

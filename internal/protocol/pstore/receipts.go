@@ -17,10 +17,8 @@ const (
 	maxWaitingPuts = 16
 	// maxWaitingBundledPuts replaces maxWaitingPuts for the small copies that arrive together.
 	maxWaitingBundledPuts = 256
-	// finalSequenceStep exceeds the copies of one shard that a process syncs before FinishVerification.
-	finalSequenceStep = 1 << 16
 	// replacementSequenceGap exceeds the uncommitted receipts of a disk that was replaced, and may return later.
-	replacementSequenceGap = finalSequenceStep << 10
+	replacementSequenceGap = wire.ReceiptStep << 10
 )
 
 // shardState detects an old disk without reading the index.
@@ -29,15 +27,17 @@ const (
 // commits that receipt in the shard, at the latest with the reference. A disk holds a prefix of its writes, so it
 // has every listed copy if its number is not below the committed one. A process syncs no copy before it has
 // compared the two, because new receipts would hide the difference. A receipt of the previous process may still
-// commit after that, so the number advances by 1 until FinishVerification, and by finalSequenceStep from then on.
+// commit after that, so each number has the tag of its process, and the shard raises its own far ahead if two conflict.
 type shardState struct {
 	wire.HolderState
-	isVerified   bool
-	sequenceStep uint64
+	isVerified bool
+	isFinished bool
+	// firstSequence is wire.Receipt.FirstSequence, or zero if the next receipt is the first.
+	firstSequence uint64
 	// pendingGap is added once, to the next receipt.
 	pendingGap  uint64
 	waitingPuts []func()
-	// uncommitted has the newest receipt that this node has received from each holder, sorted by node.
+	// uncommitted has the newest receipt that this node has received from each process of each holder, sorted by node and tag.
 	uncommitted []wire.Receipt
 }
 
@@ -45,7 +45,7 @@ type shardState struct {
 func (s *Store) LoadHolderStates() error {
 	s.shards = make([]shardState, s.directory.GetShardCount()+1)
 	for shard := range s.shards {
-		s.shards[shard].Shard, s.shards[shard].sequenceStep = wire.ShardID(shard), 1
+		s.shards[shard].Shard = wire.ShardID(shard)
 	}
 	s.shards[wire.SystemShard].isVerified = true
 	return s.endpoint.Disk.Scan([]byte(holderStateDiskPrefix), func(key, value []byte) error {
@@ -79,10 +79,10 @@ func (s *Store) SetNeedsRefill(shard wire.ShardID, needsRefill bool) {
 }
 
 // VerifySequence compares the disk with the sequence of this node's newest committed receipt in shard.
-func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) {
+func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) (isBehind bool) {
 	state := &s.shards[shard]
-	if committed > state.Sequence {
-		state.Sequence = committed
+	if isBehind = committed > state.Sequence; isBehind {
+		state.Sequence, state.firstSequence = committed, 0
 		s.SetNeedsRefill(shard, true)
 	}
 	if state.NeedsRefill && !state.isVerified {
@@ -93,16 +93,17 @@ func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) {
 		resume()
 	}
 	s.DropWaitingPuts(shard)
+	return isBehind
 }
 
 // FinishVerification follows the VerifySequence that has seen every receipt of earlier processes.
 func (s *Store) FinishVerification(shard wire.ShardID) {
-	s.shards[shard].sequenceStep = finalSequenceStep
+	s.shards[shard].isFinished = true
 }
 
 // IsVerificationFinished reports whether this process has called FinishVerification for shard.
 func (s *Store) IsVerificationFinished(shard wire.ShardID) bool {
-	return s.shards[shard].sequenceStep == finalSequenceStep
+	return s.shards[shard].isFinished
 }
 
 // DropWaitingPuts frees the copies that wait for the verification of shard.
@@ -126,8 +127,11 @@ func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
 			s.OnUnverifiedPut(request.Object.Shard)
 		}
 	default:
-		state.Sequence, state.pendingGap = state.Sequence+state.pendingGap+state.sequenceStep, 0
-		reply := &wire.PutReply{Sequence: state.Sequence}
+		// The lowest bit of an incarnation is constant.
+		processTag := uint64(s.endpoint.Incarnation>>1) % wire.ReceiptStep
+		state.Sequence, state.pendingGap = (state.Sequence/wire.ReceiptStep+1)*wire.ReceiptStep+state.pendingGap+processTag, 0
+		state.firstSequence = cmp.Or(state.firstSequence, state.Sequence)
+		reply := &wire.PutReply{Sequence: state.Sequence, FirstSequence: state.firstSequence}
 		mutations := []env.Mutation{{Key: getDiskKey(request.Object), Value: request.Data}, state.getMutation()}
 		if delay := getSyncDelay(request); delay > 0 {
 			s.endpoint.WriteWithDeferredSync(mutations, delay, func() { caller.ReplyBundled(reply) })
@@ -137,8 +141,11 @@ func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
 	}
 }
 
-func findReceipt(receipts []wire.Receipt, node wire.NodeID) (index int, exists bool) {
-	return slices.BinarySearchFunc(receipts, node, func(receipt wire.Receipt, node wire.NodeID) int { return cmp.Compare(receipt.Node, node) })
+// findReceipt searches for a receipt from the same process as target.
+func findReceipt(receipts []wire.Receipt, target wire.Receipt) (index int, exists bool) {
+	return slices.BinarySearchFunc(receipts, target, func(receipt, target wire.Receipt) int {
+		return cmp.Or(cmp.Compare(receipt.Node, target.Node), cmp.Compare(receipt.Sequence%wire.ReceiptStep, target.Sequence%wire.ReceiptStep))
+	})
 }
 
 // recordReceipt reports whether reply confirms a synced copy, and if so keeps its receipt for the next proposal.
@@ -146,11 +153,12 @@ func (s *Store) recordReceipt(shard wire.ShardID, holder wire.NodeID, reply wire
 	synced, isSynced := reply.(*wire.PutReply)
 	if isSynced {
 		state := &s.shards[shard]
-		index, exists := findReceipt(state.uncommitted, holder)
-		if !exists {
-			state.uncommitted = slices.Insert(state.uncommitted, index, wire.Receipt{Node: holder})
+		receipt := wire.Receipt{Node: holder, Sequence: synced.Sequence, FirstSequence: synced.FirstSequence}
+		if index, exists := findReceipt(state.uncommitted, receipt); !exists {
+			state.uncommitted = slices.Insert(state.uncommitted, index, receipt)
+		} else if receipt.Sequence > state.uncommitted[index].Sequence {
+			state.uncommitted[index] = receipt
 		}
-		state.uncommitted[index].Sequence = max(state.uncommitted[index].Sequence, synced.Sequence)
 	}
 	return isSynced
 }
@@ -161,7 +169,7 @@ func (s *Store) GetReceipts(shard wire.ShardID) (receipts []wire.Receipt, onComm
 	receipts = slices.Clone(state.uncommitted)
 	return receipts, func() {
 		state.uncommitted = slices.DeleteFunc(state.uncommitted, func(receipt wire.Receipt) bool {
-			index, exists := findReceipt(receipts, receipt.Node)
+			index, exists := findReceipt(receipts, receipt)
 			return exists && receipts[index].Sequence >= receipt.Sequence
 		})
 		if len(state.uncommitted) == 0 {

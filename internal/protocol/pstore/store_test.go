@@ -187,13 +187,13 @@ func TestReceiptRevealsAnImageThatLacksOneCopy(t *testing.T) {
 
 func TestCommitOfOlderReceiptsKeepsNewerOnes(t *testing.T) {
 	s := newTestCluster(t, "a").stores[0]
-	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 5})
-	s.recordReceipt(testShard, 1, &wire.PutReply{Sequence: 7})
+	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 5 * wire.ReceiptStep})
+	s.recordReceipt(testShard, 1, &wire.PutReply{Sequence: 7 * wire.ReceiptStep})
 	_, onCommitted := s.GetReceipts(testShard)
-	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 6})
-	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 4})
+	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 6 * wire.ReceiptStep})
+	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 4 * wire.ReceiptStep})
 	onCommitted()
-	if receipts, _ := s.GetReceipts(testShard); !slices.Equal(receipts, []wire.Receipt{{Node: 2, Sequence: 6}}) {
+	if receipts, _ := s.GetReceipts(testShard); !slices.Equal(receipts, []wire.Receipt{{Node: 2, Sequence: 6 * wire.ReceiptStep}}) {
 		t.Fatalf("got %v, expected only sequence 6 of node 2", receipts)
 	}
 }

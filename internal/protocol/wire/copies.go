@@ -11,7 +11,13 @@ import "slices"
 type Receipt struct {
 	Node     NodeID
 	Sequence uint64
+	// FirstSequence is the first that the process has issued since it last found its disk behind the shard. It is zero
+	// before format version 3, whose sequences have no process tag.
+	FirstSequence uint64
 }
+
+// ReceiptStep separates two sequences of a process. A sequence modulo ReceiptStep is the random tag of its process.
+const ReceiptStep = 1 << 20
 
 // HolderState is a node's disk record for the copies of one shard.
 type HolderState struct {
@@ -65,9 +71,10 @@ func (s Substitutes) Apply(holders Holders) Holders {
 	return NewHolders(nodes)
 }
 
-// PutReply reports a synced copy, with the sequence of its receipt.
+// PutReply reports a synced copy, with the sequences of its Receipt.
 type PutReply struct {
-	Sequence uint64
+	Sequence      uint64
+	FirstSequence uint64
 }
 
 // AddCopyRequest asks a node to fetch an existing object and sync a copy. The reply is a PutReply.
