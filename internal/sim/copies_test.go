@@ -183,7 +183,10 @@ func TestEveryValueHasACopyOutsideALargeZone(t *testing.T) {
 		requireSpread(write)
 	}
 	f.Crash(0, 1)
-	f.saveVia(2, f.NewPut(0, objectSize))
+	result, _ := f.startAttempt(2, f.NewPut(0, objectSize)).wait(f)
+	f.require(result.Outcome == api.OutcomeNotAttempted, "a write that reached only one zone returned %+v", result)
+	f.Restart(1)
+	requireSpread(f.saveVia(2, f.NewPut(0, objectSize)))
 }
 
 func (f *fixture) setDraining(isDraining bool, ids ...wire.NodeID) {

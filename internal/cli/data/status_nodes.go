@@ -40,7 +40,7 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 	if len(status.NodeHealth) > 0 && len(trusted) == 0 {
 		return errors.New("every node that answered has an expired TLS certificate")
 	}
-	return status.CheckDisksAcceptWrites()
+	return errors.Join(status.CheckDisksAcceptWrites(), status.CheckZonesAcceptWrites())
 }
 
 func printNodeHealth(table io.Writer, status adminapi.ClusterStatus) {

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -120,4 +121,17 @@ func (status ClusterStatus) CheckRemainingHolders() error {
 
 func newRefillingError(ids []wire.NodeID) error {
 	return fmt.Errorf("nodes %v are still verifying or refilling their copies", ids)
+}
+
+// CheckZonesAcceptWrites returns an error if a write needs a copy in a zone in which no node can take one.
+func (status ClusterStatus) CheckZonesAcceptWrites() error {
+	var nodes []wire.Node
+	for _, node := range status.NodeHealth {
+		nodes = append(nodes, wire.Node{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining})
+	}
+	usable := status.SelectNodes(func(node NodeHealth) bool { return node.IsReachable && !node.IsDiskFull && !node.IsDiskStalled })
+	if placement.NewHolderSet(nodes, nil, placement.MaxCopyCount, 0).NeedsOtherZone(usable) {
+		return errors.New("a write needs copies in two zones, but only one has usable nodes: start or remove the nodes of the others")
+	}
+	return nil
 }

@@ -14,3 +14,12 @@ func TestUncountedPagesDoNotPassAsReplicated(t *testing.T) {
 		t.Errorf("the replacement of an unreachable node was refused: %v", err)
 	}
 }
+
+func TestWritesNeedAUsableNodeInASecondZone(t *testing.T) {
+	for _, isReachable := range []bool{false, true} {
+		status := ClusterStatus{NodeHealth: []NodeHealth{{ID: 0, Zone: "a", IsReachable: true}, {ID: 1, Zone: "a", IsReachable: true}, {ID: 2, Zone: "b", IsReachable: isReachable}}}
+		if err := status.CheckZonesAcceptWrites(); (err == nil) != isReachable {
+			t.Errorf("with IsReachable = %t in zone b, got %v", isReachable, err)
+		}
+	}
+}

@@ -16,9 +16,10 @@ type ClusterHealth struct {
 	Nodes []NodeHealth `json:"nodes"`
 }
 
-// NodeHealth is wire.NodeReport in JSON. Unless IsReachable is set, only ID and IsDraining are known.
+// NodeHealth is wire.NodeReport in JSON. Unless IsReachable is set, only ID, Zone and IsDraining are known.
 type NodeHealth struct {
 	ID             wire.NodeID  `json:"id"`
+	Zone           string       `json:"zone,omitempty"`
 	IsDraining     bool         `json:"is_draining"`
 	IsReachable    bool         `json:"is_reachable"`
 	IsReady        bool         `json:"is_ready"`

@@ -68,8 +68,9 @@ func (r *repair) repairObject(object *wire.Reference, done func(holders []wire.N
 		}
 		r.addCost(int(object.Size), len(added))
 		holders := append(object.Holders.GetNodes(), added...)
-		if len(added) > 0 && r.holderSet.CountCopies(holders) == r.holderSet.TargetCount {
-			holders = slices.DeleteFunc(holders, func(holder wire.NodeID) bool { return !r.holderSet.HasNode(holder) })
+		counted := slices.DeleteFunc(slices.Clone(holders), func(holder wire.NodeID) bool { return !r.holderSet.HasNode(holder) })
+		if len(added) > 0 && r.holderSet.CountCopies(holders) == r.holderSet.TargetCount && !r.holderSet.NeedsOtherZone(counted) {
+			holders = counted
 		}
 		done(holders)
 	})

@@ -7,11 +7,12 @@ import (
 )
 
 // GetMinCopiesOutsideZone returns how many copies of every object must be outside a zone of zoneSize nodes: half
-// of what uniform placement puts there, from 1 to 4. It is 0 if under a sixteenth of the nodes are outside,
-// because a copy of every object would overload them.
+// of what uniform placement puts there, from 1 to 4. It is 0 if under 1/64 of the nodes are outside,
+// because a copy of every object would give them over maxLoadFactor times their share.
 func GetMinCopiesOutsideZone(nodeCount, zoneSize, copyCount int) int {
+	const maxLoadFactor = 4
 	outsideCount := nodeCount - zoneSize
-	if outsideCount*MaxCopyCount < nodeCount {
+	if outsideCount*MaxCopyCount*maxLoadFactor < nodeCount {
 		return 0
 	}
 	return min(max(copyCount*outsideCount/nodeCount/2, 1), 4)
@@ -27,6 +28,8 @@ type HolderSet struct {
 	zones []uint16
 	// minOutsideCounts is indexed by zone.
 	minOutsideCounts []int
+	// withAbsent is the set that also has the absent nodes.
+	withAbsent *HolderSet
 }
 
 // NewHolderSet returns the set for a roster. nodes and absent are sorted by ID.
@@ -48,7 +51,22 @@ func NewHolderSet(nodes []wire.Node, absent []wire.NodeID, copyCount int, versio
 	for _, zoneSize := range zoneSizes[1:] {
 		set.minOutsideCounts = append(set.minOutsideCounts, GetMinCopiesOutsideZone(nodeCount, zoneSize, set.TargetCount))
 	}
+	if set.withAbsent = set; len(absent) > 0 {
+		set.withAbsent = NewHolderSet(nodes, nil, copyCount, version)
+	}
 	return set
+}
+
+// NeedsOtherZone reports that holders are all in one zone, although the roster calls for a copy outside it. The
+// absence of the other zones does not waive that.
+func (s *HolderSet) NeedsOtherZone(holders []wire.NodeID) bool {
+	s = s.withAbsent
+	index := slices.IndexFunc(holders, s.HasNode)
+	if index < 0 {
+		return false
+	}
+	zone := s.getZone(holders[index])
+	return s.minOutsideCounts[zone] > 0 && s.countOutsideZone(holders, zone) == 0
 }
 
 func (s *HolderSet) getZone(node wire.NodeID) uint16 {

@@ -15,10 +15,10 @@ const (
 	MinSyncDelay = time.Millisecond
 	// maxTargetFactor bounds the nodes that one put contacts, as a multiple of the copy count.
 	maxTargetFactor = 4
-	// zoneRoundCount bounds the rounds that a put waits for copies in other zones, which may be down.
+	// zoneRoundCount bounds the rounds that a put waits for more than one copy in other zones, which may be down.
 	zoneRoundCount = 3
-	// maxZoneDrawCount draws all miss a sixteenth of the nodes with odds of 4e-15.
-	maxZoneDrawCount = 512
+	// maxZoneDrawCount draws all miss 1/64 of the nodes with odds of 1e-14.
+	maxZoneDrawCount = 2048
 )
 
 // put is one object that is being stored.
@@ -102,6 +102,7 @@ func (p *put) runRound(round int) {
 			p.contactOtherZones()
 		}
 		if !p.finishIfStored() {
+			p.retryOtherZones()
 			p.startWaitingCopies()
 		}
 		return
@@ -159,6 +160,40 @@ func (p *put) contactOtherZones() {
 	}
 }
 
+func (p *put) listSyncedNodes() []wire.NodeID {
+	nodes := make([]wire.NodeID, 0, p.syncedCount+1)
+	for _, target := range p.targets {
+		if target.isSynced {
+			nodes = append(nodes, target.node)
+		}
+	}
+	return nodes
+}
+
+// retryOtherZones sends copies to random nodes of other zones, even suspected ones, while one zone has every copy.
+func (p *put) retryOtherZones() {
+	const maxRequestCount = 2
+	holders, order := p.listSyncedNodes(), p.store.directory.Catalog.Roster.Order
+	if !p.holderSet.NeedsOtherZone(holders) {
+		return
+	}
+	var candidates []wire.NodeID
+	for _, position := range p.store.endpoint.Random.Perm(len(order)) {
+		if !p.holderSet.NeedsOtherZone(append(holders, order[position])) {
+			candidates = append(candidates, order[position])
+		}
+	}
+	for _, node := range p.store.endpoint.OrderCandidates(candidates, 0)[:min(len(candidates), maxRequestCount)] {
+		index := slices.IndexFunc(p.targets, func(existing *target) bool { return existing.node == node })
+		if index < 0 {
+			index, p.targets = len(p.targets), append(p.targets, &target{node: node})
+		}
+		if !p.targets[index].isExpected {
+			p.sendCopy(p.targets[index])
+		}
+	}
+}
+
 func (p *put) sendCopy(to *target) {
 	if p.isDistributed() && to.node != p.store.endpoint.Self {
 		p.pingTarget(to)
@@ -198,13 +233,8 @@ func (p *put) finishIfStored() bool {
 	if p.syncedCount < p.requiredCount {
 		return false
 	}
-	holders, isAnyExpected := make([]wire.NodeID, 0, p.syncedCount), false
-	for _, target := range p.targets {
-		if isAnyExpected = isAnyExpected || target.isExpected; target.isSynced {
-			holders = append(holders, target.node)
-		}
-	}
-	if isAnyExpected && (p.round == 0 && p.syncedCount < p.copyCount || p.holderSet.GetZoneDeficit(holders) > 0) {
+	holders, isAnyExpected := p.listSyncedNodes(), slices.ContainsFunc(p.targets, func(pending *target) bool { return pending.isExpected })
+	if p.holderSet.NeedsOtherZone(holders) || isAnyExpected && (p.round == 0 && p.syncedCount < p.copyCount || p.holderSet.GetZoneDeficit(holders) > 0) {
 		return false
 	}
 	p.race.Finish()

@@ -21,7 +21,7 @@ func (s *Service) GetClusterHealth(ctx context.Context, _ wire.Token) (adminapi.
 
 func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
 	report := node.Report
-	health := adminapi.NodeHealth{ID: node.ID, IsDraining: node.IsDraining, IsReachable: report != nil}
+	health := adminapi.NodeHealth{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining, IsReachable: report != nil}
 	if report == nil {
 		return health
 	}
