@@ -64,6 +64,10 @@ func TestHotWrittenKeyStaysWithinLoadRatio(t *testing.T) {
 			config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 256, 8, 37, 0
 			f := startFixture(t, config)
 			// Every node polls a shard that has never rotated.
+			f.SetLayoutFrozen(false)
+			for shard := range wire.ShardID(config.ShardCount + 1) {
+				f.waitUntil("the first rotation of every shard", func() bool { return f.GetShardProgress(shard).AppliedEpoch > 1 })
+			}
 			f.rotate(1)
 			hotCounts, _ := f.measurePeerRequests(func() {
 				f.waitForWrites(f.scheduleWrites(hotRate, duration, func() *sim.Write { return f.NewPut(0, valueSize) }))

@@ -37,3 +37,28 @@ func SelectMembers(candidates []Candidate, size, hostCount, zoneCount int) (memb
 	members = slices.Concat(members, others)
 	return members[:min(size, len(members))], preferredCount
 }
+
+// LimitZones omits the last candidates of any zone that could have a majority of a group of up to size members, and
+// so commit alone. It omits none if a zone has half of the active nodes, because the others may then be too few.
+func LimitZones(candidates []Candidate, size int, nodes []wire.Node) (limited []Candidate) {
+	zoneSizes, activeCount := map[string]int{}, 0
+	for _, node := range nodes {
+		if !node.IsDraining {
+			zoneSizes[node.Zone]++
+			activeCount++
+		}
+	}
+	if slices.ContainsFunc(nodes, func(node wire.Node) bool { return 2*zoneSizes[node.Zone] >= activeCount }) {
+		return candidates
+	}
+	totalCounts, seenCounts := map[string]int{}, map[string]int{}
+	for _, candidate := range candidates {
+		totalCounts[candidate.Zone]++
+	}
+	for _, candidate := range candidates {
+		if seenCounts[candidate.Zone]++; seenCounts[candidate.Zone] <= min(size/2, len(candidates)-totalCounts[candidate.Zone]) {
+			limited = append(limited, candidate)
+		}
+	}
+	return limited
+}

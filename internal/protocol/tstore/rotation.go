@@ -96,6 +96,7 @@ func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 				candidates = append(candidates, placement.Candidate{Member: reply.Member, Host: node.Host, Zone: node.Zone, IsBusy: reply.IsBusy})
 			}
 		}
+		candidates = placement.LimitZones(candidates, roster.GroupSize, roster.Nodes)
 		members, preferredCount := placement.SelectMembers(candidates, roster.GroupSize, roster.HostCount, roster.ZoneCount)
 		isFull := preferredCount == roster.GroupSize || len(members) == roster.GroupSize && len(replies) == len(nodes)
 		if isFull || isLastChance {
