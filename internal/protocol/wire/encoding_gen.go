@@ -969,10 +969,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
 	for za0003 := range z.Receipts {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint16(o, uint16(z.Receipts[za0003].Node))
-		o = msgp.AppendUint64(o, z.Receipts[za0003].Sequence)
+		o, err = z.Receipts[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0003)
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Token))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
@@ -1197,97 +1198,67 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Receipts = make([]Receipt, zb0004)
 		}
 		for za0003 := range z.Receipts {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Receipts[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Receipts", za0003)
 				return
-			}
-			for zb0005 > 0 {
-				{
-					var zb0006 uint16
-					zb0006, bts, err = msgp.ReadUint16Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Receipts", za0003, "Node")
-						return
-					}
-					z.Receipts[za0003].Node = NodeID(zb0006)
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Receipts[za0003].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Receipts", za0003, "Sequence")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0007 uint64
-			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Token")
 				return
 			}
-			z.Token = TokenTag(zb0007)
+			z.Token = TokenTag(zb0005)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Merged")
 			return
 		}
-		if cap(z.Merged) >= int(zb0008) {
-			z.Merged = (z.Merged)[:zb0008]
+		if cap(z.Merged) >= int(zb0006) {
+			z.Merged = (z.Merged)[:zb0006]
 		} else {
-			z.Merged = make([]MergedWrite, zb0008)
+			z.Merged = make([]MergedWrite, zb0006)
 		}
 		for za0004 := range z.Merged {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Merged", za0004)
 				return
 			}
-			for zb0009 > 0 {
+			for zb0007 > 0 {
 				bts, err = z.Merged[za0004].Write.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Merged", za0004, "Write")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				{
-					var zb0010 uint64
-					zb0010, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0008 uint64
+					zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Merged", za0004, "Token")
 						return
 					}
-					z.Merged[za0004].Token = TokenTag(zb0010)
+					z.Merged[za0004].Token = TokenTag(zb0008)
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1386,7 +1357,11 @@ func (z *Command) Msgsize() (s int) {
 	for za0002 := range z.PageCopies {
 		s += z.PageCopies[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Receipts {
+		s += z.Receipts[za0003].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0004 := range z.Merged {
 		s += 1 + z.Merged[za0004].Write.Msgsize() + msgp.Uint64Size
 	}
@@ -6304,9 +6279,10 @@ func (z *PublicKey) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z PutReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint64(o, z.FirstSequence)
 	return
 }
 
@@ -6318,13 +6294,18 @@ func (z *PutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Sequence")
+		return
+	}
+	z.FirstSequence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FirstSequence")
 		return
 	}
 	o = bts
@@ -6333,7 +6314,7 @@ func (z *PutReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z PutReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -6808,10 +6789,11 @@ func (z *ReadRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint16(o, uint16(z.Node))
 	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint64(o, z.FirstSequence)
 	return
 }
 
@@ -6844,6 +6826,14 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FirstSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6858,7 +6848,7 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Receipt) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -7401,10 +7391,11 @@ func (z *RelayWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Token))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
 	for za0001 := range z.Receipts {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint16(o, uint16(z.Receipts[za0001].Node))
-		o = msgp.AppendUint64(o, z.Receipts[za0001].Sequence)
+		o, err = z.Receipts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts", za0001)
+			return
+		}
 	}
 	o = msgp.AppendUint64(o, z.Nonce)
 	o = msgp.AppendBool(o, z.IsHedge)
@@ -7449,40 +7440,10 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Receipts = make([]Receipt, zb0003)
 	}
 	for za0001 := range z.Receipts {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Receipts[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Receipts", za0001)
 			return
-		}
-		for zb0004 > 0 {
-			{
-				var zb0005 uint16
-				zb0005, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Receipts", za0001, "Node")
-					return
-				}
-				z.Receipts[za0001].Node = NodeID(zb0005)
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			z.Receipts[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Receipts", za0001, "Sequence")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 	}
 	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7501,7 +7462,11 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RelayWriteRequest) Msgsize() (s int) {
-	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Receipts) * (15 + msgp.Uint16Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Receipts {
+		s += z.Receipts[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -8158,8 +8123,8 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
 	for za0002 := range z.Records {
@@ -8169,6 +8134,7 @@ func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	return
 }
 
@@ -8210,6 +8176,18 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8228,6 +8206,7 @@ func (z *Settlement) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
