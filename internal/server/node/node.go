@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/audit"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -40,6 +41,9 @@ type Node struct {
 	isListening atomic.Bool
 	// stopAgent returns once the rosterAgent has ended.
 	stopAgent func()
+	// startsAlone reports a roster of one node at the start. Only the event loop sends to outdatedRoster, which holds one error.
+	startsAlone    bool
+	outdatedRoster chan error
 }
 
 var _ api.Backend = (*Node)(nil)
@@ -59,6 +63,7 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	limitRuntimeMemory(divided.memoryLimit)
 	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
+	n.outdatedRoster = make(chan error, 1)
 	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch}); err != nil {
 		return nil, err
 	}
@@ -96,6 +101,8 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		MemoryLimit:   n.resources.memoryLimit,
 		ListenAddress: cmp.Or(configuration.PeerListen, loaded.self.Address),
 		Logger:        n.logger,
+		OnBeacon:      n.handleBeacon,
+		BeaconKey:     getBeaconKey(loaded.genesis),
 	})
 	if err != nil {
 		return err
@@ -106,6 +113,9 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		return err
 	}
 	n.transport.Start(n.deliverMessages)
+	if err := n.waitForBeacons(); err != nil {
+		return err
+	}
 	service := &admin.Service{Backend: n, Genesis: loaded.genesis}
 	n.server, err = httpapi.Start(httpapi.Config{
 		Genesis:              loaded.genesis,
@@ -124,17 +134,18 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 	})
 	if err == nil {
 		n.isListening.Store(true)
-		n.startAgent(&rosterAgent{
+		n.startAgent(loaded.self.ID, &rosterAgent{
 			service: service, configuration: configuration, logger: n.logger, privateKey: loaded.privateKey, setPrivateKey: n.transport.SetPrivateKey,
 		})
 	}
 	return err
 }
 
-func (n *Node) startAgent(agent *rosterAgent) {
+func (n *Node) startAgent(self wire.NodeID, agent *rosterAgent) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { agent.run(ctx) })
+	running.Go(func() { n.sendBeacons(ctx, self) })
 	n.stopAgent = func() {
 		cancel()
 		if n.store.GetFailure() == nil { // After a failure, the agent may be blocked on the event loop.
@@ -151,6 +162,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		var err error
 		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize})
 		if n.served.Node = n.core; err == nil {
+			n.startsAlone = len(n.core.GetNodeStatus().Nodes) == 1
 			n.core.AddReporter(n.served.reportReadiness)
 			n.core.AddReporter(n.reportDisk)
 			n.core.AddReporter(n.reportProcess)
@@ -203,12 +215,15 @@ func (n *Node) GetClientRequestCount() uint64 { return n.server.GetClientRequest
 // GetTransportCounters returns the totals of the peer transport.
 func (n *Node) GetTransportCounters() transport.Counters { return n.transport.GetCounters() }
 
-// Wait blocks until ctx ends or the store fails, and then stops the node. When ctx ends, the node fails /readyz
+// Wait blocks until ctx ends, the store fails or the roster proves outdated, and then stops the node. When ctx ends, the node fails /readyz
 // but serves for its shutdown delay, the requests in progress then get DrainTimeout, and the result is nil.
 // Wait must be called exactly once.
 func (n *Node) Wait(ctx context.Context) error {
 	drainTimeout := DrainTimeout
+	var rosterErr error
 	select {
+	case rosterErr = <-n.outdatedRoster:
+		drainTimeout = 0
 	case <-ctx.Done():
 		n.logger.Info("node is stopping")
 		n.served.isStopping.Store(true)
@@ -222,7 +237,7 @@ func (n *Node) Wait(ctx context.Context) error {
 	if err := n.server.Shutdown(drainContext); err != nil && drainTimeout > 0 {
 		n.logger.Warn("requests were still in progress when the node stopped", "error", err)
 	}
-	return n.closeComponents()
+	return cmp.Or(n.closeComponents(), rosterErr)
 }
 
 // closeComponents closes what Start has opened, other than the HTTP listeners.

@@ -52,7 +52,9 @@ func (r *receiver) handleBatch(datagrams []addressedDatagram) {
 func (r *receiver) handleDatagram(datagram []byte, source netip.AddrPort) {
 	received, isValid := decodePacket(datagram)
 	if !isValid {
-		r.counters.addDrops(DropMalformed, 1)
+		if !r.handleBeacon(datagram) {
+			r.counters.addDrops(DropMalformed, 1)
+		}
 		return
 	}
 	r.mutex.Lock()

@@ -35,6 +35,9 @@ type Config struct {
 	ListenAddress string
 	// MemoryLimit is that of the whole process, and sizes the queues. Zero selects defaultMemoryLimit.
 	MemoryLimit int64
+	// OnBeacon, unless nil, receives the sender of each beacon that BeaconKey authenticates, while the roster has no peer.
+	OnBeacon  func(sender wire.NodeID)
+	BeaconKey []byte
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -53,6 +56,8 @@ type Transport struct {
 	clusterID wire.ClusterID
 	nodeID    wire.NodeID
 	logger    *slog.Logger
+	onBeacon  func(sender wire.NodeID)
+	beaconKey []byte
 	startTime time.Time
 	socket    *datagramSocket
 	listener  *net.TCPListener
@@ -99,6 +104,8 @@ func Listen(config Config) (*Transport, error) {
 		clusterID:  config.ClusterID,
 		nodeID:     config.NodeID,
 		logger:     config.Logger,
+		onBeacon:   config.OnBeacon,
+		beaconKey:  config.BeaconKey,
 		startTime:  time.Now(),
 		socket:     socket,
 		listener:   listener,
