@@ -8,12 +8,18 @@ import (
 	"sync/atomic"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // clusterBinding is the ID of the only cluster whose responses count. Once set, it never changes.
-type clusterBinding struct{ id atomic.Pointer[string] }
+type clusterBinding struct {
+	id atomic.Pointer[string]
+	// needsMajority is set for a client with several endpoints. Otherwise the first response sets a missing ID.
+	needsMajority bool
+	discovery     singleflight.Group
+}
 
 // setID does nothing if text is empty, or if the ID is set.
 func (binding *clusterBinding) setID(text string) error {
@@ -41,6 +47,10 @@ func (binding *clusterBinding) checkResponse(response *fasthttp.Response) error 
 	}
 	clusterID := response.Header.Peek(publicapi.ClusterIDHeader)
 	if binding.getID() == "" {
+		if binding.needsMajority {
+			// Only the probes of discoverClusterID get here.
+			return nil
+		}
 		if err := binding.setID(string(clusterID)); err != nil {
 			return err
 		}

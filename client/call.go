@@ -140,7 +140,11 @@ func (call *call) addAttempt(endpoint *endpoint, request *request) *reply {
 func (call *call) runAttempt(attempt *reply, timeout time.Duration) {
 	client := call.client
 	sentAt := client.getTime()
-	attempt.endpoint.send(call, attempt, timeout)
+	if err := client.awaitClusterID(); err != nil {
+		attempt.networkError, attempt.isUnsent = err, true
+	} else {
+		attempt.endpoint.send(call, attempt, timeout)
+	}
 	if !call.isStopped() {
 		select {
 		case call.replies <- attempt:

@@ -35,7 +35,7 @@ type Config struct {
 	// Endpoints are the URLs of nodes or proxies. Only RefreshEndpoints changes them.
 	Endpoints []string
 	// ClusterID names the only cluster whose answers count. The default is the ID in EndpointList, or in Token. With
-	// none, the client keeps to the first cluster that answers.
+	// none, the client first asks up to 9 endpoints, and needs one ID from a majority of them.
 	ClusterID string
 	// Token is the secret that authorizes writes. Reads never send it.
 	Token string
@@ -111,6 +111,7 @@ func New(config Config) (client *Client, err error) {
 		selector: hedging.NewSelector(list.urls, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		reads:    hedging.NewReadClass(), writes: hedging.NewWriteClass(),
 	}
+	client.cluster.needsMajority = len(list.urls) > 1
 	if err := client.cluster.setID(cmp.Or(config.ClusterID, list.clusterID, publicapi.GetTokenClusterID(config.Token))); err != nil {
 		return nil, err
 	}

@@ -67,7 +67,9 @@ func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
 		return
 	}
 	header := &httpResponse.Header
-	reply.status = header.StatusCode()
+	if reply.status = header.StatusCode(); httpResponse.SkipBody {
+		reply.clusterID = string(header.Peek(publicapi.ClusterIDHeader))
+	}
 	if reply.status < fasthttp.StatusBadRequest {
 		reply.valueSize, _ = fasthttp.ParseUint(header.Peek(publicapi.SizeHeader))
 		reply.version = publicapi.ParseETag(header.Peek(fasthttp.HeaderETag))

@@ -56,7 +56,7 @@ func startFakeNetwork(t *testing.T, nodeCount int, script func(receivedRequest) 
 		script(received)(writer, request)
 	})}
 	go func() { _ = server.Serve(network) }()
-	config := Config{Token: "secret", AllowPlaintextTokens: true, DialContext: network.dial}
+	config := Config{ClusterID: testClusterID, Token: "secret", AllowPlaintextTokens: true, DialContext: network.dial}
 	for node := range nodeCount {
 		config.Endpoints = append(config.Endpoints, fmt.Sprintf("http://node%d", node))
 	}

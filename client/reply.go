@@ -39,8 +39,10 @@ type reply struct {
 	networkError error
 	isUnsent     bool
 
-	status  int
-	version uint64
+	// clusterID is set only for a HEAD request.
+	clusterID string
+	status    int
+	version   uint64
 	// valueSize is negative if the response does not state it.
 	valueSize  int
 	retryAfter time.Duration

@@ -27,17 +27,20 @@ export class ClusterBinding {
     return { [REQUEST_ID_HEADER]: requestId, ...(this.id && { [CLUSTER_ID_HEADER]: this.id }) };
   }
 
-  /** Reduces a reply to another request, or from another cluster, to a failure that says nothing about a key. */
-  checkReply(reply: Reply, headers: Headers, requestId: string): Reply {
-    if (headers.get(REQUEST_ID_HEADER) !== requestId) {
-      return discardReply(reply, `lacks the request's ${REQUEST_ID_HEADER}, so no node has answered this request`);
-    }
-    const clusterId = headers.get(CLUSTER_ID_HEADER);
-    this.id ??= clusterId ?? undefined;
-    return clusterId === this.id || reply.error?.code === "wrong-cluster"
+  /** Reduces a reply from another cluster to a failure that says nothing about a key. */
+  checkReply(reply: Reply): Reply {
+    this.id ??= reply.clusterId;
+    return reply.status === 0 || reply.clusterId === this.id || reply.error?.code === "wrong-cluster"
       ? reply
-      : discardReply(reply, `is from cluster ${JSON.stringify(clusterId)}, expected ${this.id}`);
+      : discardReply(reply, `is from cluster ${JSON.stringify(reply.clusterId)}, expected ${this.id}`);
   }
+}
+
+/** Reduces a reply to another request to a failure, and adds `clusterId` to any other. */
+export function checkRequestId(reply: Reply, headers: Headers, requestId: string): Reply {
+  return headers.get(REQUEST_ID_HEADER) === requestId
+    ? { ...reply, clusterId: headers.get(CLUSTER_ID_HEADER) ?? undefined }
+    : discardReply(reply, `lacks the request's ${REQUEST_ID_HEADER}, so no node has answered this request`);
 }
 
 function discardReply({ status, retryAfterMs }: Reply, reason: string): Reply {

@@ -10,6 +10,7 @@ export interface Reply {
   /** 0 if no complete response arrived. */
   status: number;
   body: Uint8Array;
+  clusterId?: string | undefined;
   version?: bigint | undefined;
   valueSize?: number | undefined;
   retryAfterMs: number;

@@ -1,4 +1,5 @@
-import { ClusterBinding, createRequestId } from "./binding.js";
+import { checkRequestId, ClusterBinding, createRequestId } from "./binding.js";
+import { discoverClusterId } from "./discovery.js";
 import { prependParameter } from "./encoding.js";
 import { parseRoster, type Roster } from "./endpoint-list.js";
 import type { PlannedAttempt } from "./hedging/call-policy.js";
@@ -31,6 +32,7 @@ export class Transport {
   /** Called by `close`. Every call and every attempt in progress has one entry. */
   readonly closeListeners = new Set<() => void>();
   readonly cluster: ClusterBinding;
+  private discovery: Promise<string> | undefined;
   // A private field keeps the token out of console.log and JSON.stringify.
   readonly #config: ClientConfig;
 
@@ -70,8 +72,33 @@ export class Transport {
     this.closeListeners.forEach((listener) => listener());
   }
 
-  /** Calls `fetch` once. It never rejects. */
+  /** Sends `request` at most once. It never rejects. */
   async sendRequest(
+    plan: PlannedAttempt,
+    request: Request,
+    controller: AbortController,
+    onProgress: (size: number) => void,
+  ): Promise<Reply> {
+    if (!this.cluster.id && this.roster.urls.length > 1) {
+      try {
+        this.discovery ??= this.discoverCluster().finally(() => (this.discovery = undefined));
+        this.cluster.id = await this.discovery;
+      } catch (cause) {
+        return decodeNetworkError(cause);
+      }
+    }
+    return this.cluster.checkReply(await this.fetchReply(plan, request, controller, onProgress));
+  }
+
+  private discoverCluster(): Promise<string> {
+    const probe = createReadRequest("/livez", "HEAD");
+    return discoverClusterId(this.roster.urls, async (node, controller) => {
+      const reply = await this.fetchReply({ node, kind: "first" }, probe, controller, () => {});
+      return reply.clusterId;
+    });
+  }
+
+  private async fetchReply(
     { node, kind }: Pick<PlannedAttempt, "node" | "kind">,
     request: Request,
     controller: AbortController,
@@ -101,7 +128,7 @@ export class Transport {
         signal: controller.signal,
       });
       const reply = await decodeResponse(response, request.method, onProgress);
-      return this.cluster.checkReply(reply, response.headers, requestId);
+      return checkRequestId(reply, response.headers, requestId);
     } catch (cause) {
       return decodeNetworkError(cause);
     } finally {

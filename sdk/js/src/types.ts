@@ -28,7 +28,7 @@ export interface ClientConfig {
   disableEndpointRefresh?: boolean | undefined;
   /**
    * The only cluster whose answers count. The default is the ID in `endpoints`, or in `token`. With none, the client
-   * keeps to the first cluster that answers.
+   * first asks up to 9 endpoints, and needs one ID from a majority of them.
    */
   clusterId?: string | undefined;
   /** The secret that authorizes writes. Reads never send it. */

@@ -6,6 +6,8 @@ import {
   createOutcomeResponse,
   createProblemResponse,
   createValueResponse,
+  listEndpoints,
+  sleepFor,
 } from "./support/fake-network.js";
 
 const OTHER_CLUSTER = { "Shiftkv-Cluster-Id": "f".repeat(32) };
@@ -27,7 +29,7 @@ for (const [name, createResponse] of Object.entries(responseFactories)) {
           response.headers.set(header, value);
           return response;
         },
-        { token: `skv_${CLUSTER_ID}_SECRET` },
+        { clusterId: undefined, token: `skv_${CLUSTER_ID}_SECRET` },
       );
       await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 200 })), { code: "timeout" });
       await assert.rejects(runUntilSettled(client.put("key", "", { timeoutMs: 200 })), { outcome: "unknown" });
@@ -35,17 +37,25 @@ for (const [name, createResponse] of Object.entries(responseFactories)) {
   }
 }
 
-test("a client without a cluster ID keeps to the first cluster, and names it in writes", async (t) => {
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ method }, index) =>
-    method === "PUT"
-      ? createOutcomeResponse("saved", "9")
-      : createValueResponse("", `${index + 1}`, index === 1 ? OTHER_CLUSTER : {}),
-  );
-  await runUntilSettled(client.get("key"));
-  assert.equal((await runUntilSettled(client.get("key")))?.version, 3n);
-  await runUntilSettled(client.put("key", ""));
-  assert.equal(requests.at(-1)?.headers.get("Shiftkv-Cluster-Id"), CLUSTER_ID);
-});
+for (const endpointCount of [2, 3]) {
+  test(`a client with ${endpointCount} endpoints and no cluster ID takes no answer from a reused address`, async (t) => {
+    t.mock.method(Math, "random", () => 0);
+    const { client, requests, runUntilSettled } = createFakeNetwork(
+      t,
+      ({ url, method }) =>
+        url.host === "node-0.test"
+          ? createValueResponse("", "1", OTHER_CLUSTER)
+          : sleepFor(10).then(() => (method === "PUT" ? createOutcomeResponse("saved", "9") : createValueResponse(""))),
+      { clusterId: undefined, endpoints: listEndpoints(endpointCount) },
+    );
+    if (endpointCount === 2) {
+      return assert.rejects(runUntilSettled(client.get("key")), /set clusterId/);
+    }
+    assert.equal((await runUntilSettled(client.get("key")))?.version, 7n);
+    await runUntilSettled(client.put("key", ""));
+    assert.equal(requests.at(-1)?.headers.get("Shiftkv-Cluster-Id"), CLUSTER_ID);
+  });
+}
 
 test("a truncated value is no answer, and a weak entity tag is one", async (t) => {
   let headers: object = { "Shiftkv-Size": "6" };

@@ -21,6 +21,7 @@ export function createFakeNetwork(t: TestContext, handleRequest: Handler, config
   const requests: SentRequest[] = [];
   const client = new Client({
     endpoints: listEndpoints(20),
+    clusterId: CLUSTER_ID,
     token: "secret",
     fetch: (url, init) =>
       new Promise((resolve, reject) => {

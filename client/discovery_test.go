@@ -1,0 +1,38 @@
+package client
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+func TestClientWithoutClusterIDIgnoresAReusedAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Node 0 belongs to another cluster, and answers first.
+		network := startFakeNetwork(t, 3, func(request receivedRequest) behaviour {
+			if request.node > 0 {
+				return respondAfter(10*millisecond, sendValue)
+			}
+			return func(writer http.ResponseWriter, request *http.Request) {
+				writer.Header().Set(publicapi.ClusterIDHeader, strings.Repeat("f", 32))
+				sendProblem(publicapi.ErrKeyNotFound, "")(writer, request)
+			}
+		})
+		for endpointCount, expected := range map[int]error{2: ErrUnavailable, 3: nil} {
+			for range 30 {
+				reader, err := New(Config{Endpoints: network.client.GetEndpoints()[:endpointCount], DialContext: network.dial})
+				if err != nil {
+					t.Fatal(err)
+				}
+				t.Cleanup(reader.Close)
+				if _, err := reader.Get(t.Context(), "key"); !errors.Is(err, expected) {
+					t.Fatalf("with %d endpoints, got %v, expected %v", endpointCount, err, expected)
+				}
+			}
+		}
+	})
+}
