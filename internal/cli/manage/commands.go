@@ -43,6 +43,8 @@ type notMetError struct{ error }
 
 func (notMetError) ExitCode() int { return exitNotMet }
 
+func (err notMetError) Unwrap() error { return err.error }
+
 func addJSONFlag(command *cobra.Command) *bool {
 	return command.Flags().Bool("json", false, "print the result as JSON")
 }

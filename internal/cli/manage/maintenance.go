@@ -64,7 +64,8 @@ func newRelocationStartCommand() *cobra.Command {
 		Short: "Relocate all data, or a prefix, ahead of the periodic scan",
 		Long: `Relocate all data, or a prefix, now and without the rate limit of the periodic scan.
 
-There is one such request at a time: a later one replaces the prefix of an earlier one.`,
+There is one such request at a time: a later one replaces the prefix of an earlier one. While all data is
+being relocated, the prefix moves first, and the rest follows.`,
 	}
 	request := adminapi.MaintenanceRequest{Relocate: true}
 	command.Flags().StringVar(&request.Prefix, "prefix", "", "relocate only the keys that start with this")

@@ -31,7 +31,8 @@ func newOffboardCommand() *cobra.Command {
   4. Move again what was placed under the old keys, and wait until nothing is exposed.
 
 --dry-run lists the tokens and the decisions, and changes nothing. The exit code is 0 once all of it is
-complete and no decision is open, and otherwise 2. To continue, run it with --no-tokens instead of --holder.`,
+complete and no decision is open, and otherwise 2. To continue, run it again. Once your token has been
+replaced, do so with the new token and without --new-token-file.`,
 		Example: "  shiftkv offboard --holder contractor --first-prefix keys/ --new-token-file new.token",
 	}
 	options := offboardOptions{revokeOptions: addRevokeFlags(command), relayout: adminapi.MaintenanceRequest{Rotate: true, Relocate: true, Pause: new(false)}}
@@ -59,6 +60,7 @@ func (s *session) previewOffboarding(ctx context.Context, options offboardOption
 		return err
 	}
 	options.review.Holders, options.review.IsDryRun = options.request.Holders, true
+	options.review.ReplacesOwnToken = options.newTokenPath != ""
 	_, err := s.reviewAccess(ctx, options.review)
 	return err
 }

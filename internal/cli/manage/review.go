@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 )
@@ -12,9 +14,10 @@ import (
 func (s *session) reviewAccess(ctx context.Context, request adminapi.ReviewRequest) (adminapi.Review, error) {
 	review, err := sendAction(ctx, s, adminapi.ReviewAccess, request)
 	if err == nil && len(review.Tokens) > 0 {
-		s.reportf("The holders of these tokens, or of their issuers, were not named by another person, so anyone may have them.\n" +
+		s.reportf("Anyone may have these tokens: no other person named their holder or an issuer, or a token that created them is revoked or replaced.\n" +
 			`Revoke each with "shiftkv token revoke ID", or keep it and what it created with --keep-token ID:`)
 		err = printTokens(s.progress, review.Tokens)
+		s.reportCreators(review.Tokens)
 	}
 	if err != nil || len(review.Nodes) == 0 {
 		return review, err
@@ -28,6 +31,18 @@ func (s *session) reviewAccess(ctx context.Context, request adminapi.ReviewReque
 			formatText(cmp.Or(node.AddedBy, "-")), formatText(cmp.Or(node.SponsorToken, "-")))
 	}
 	return review, table.Flush()
+}
+
+func (s *session) reportCreators(tokens []adminapi.Token) {
+	counts := map[string]int{}
+	for _, token := range tokens {
+		if len(token.Ancestors) > 0 {
+			counts[token.Ancestors[len(token.Ancestors)-1]]++
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(counts)) {
+		s.reportf("Token %[1]s created %[2]d of them. If the person never used it, --keep-token %[1]s keeps those whose holder it named.", id, counts[id])
+	}
 }
 
 func checkDecisionsMade(review adminapi.Review) error {

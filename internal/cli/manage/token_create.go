@@ -51,7 +51,8 @@ names some of the columns holder, prefix, roles, expires and rate_limit. The fla
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&options.defaults.Roles, "role", nil, "write, admin, metrics or backup; repeat it for several")
-	flags.StringVar(&options.defaults.Prefix, "prefix", "", "limit the token to the keys that start with this")
+	flags.StringVar(&options.defaults.Prefix, "prefix", "", "limit the token to the keys that start with this; a final letter or digit gets a / after it")
+	flags.BoolVar(&options.defaults.IsPrefixLiteral, "literal-prefix", false, "add no / to the prefix, so that example.org also covers example.org.uk")
 	flags.StringVar(&options.defaults.Holder, "holder", "", "who receives the token (default: the holder of your token)")
 	flags.StringVar(&options.expires, "expires", "", "lifetime, such as 12h or 90d (default: unlimited)")
 	flags.Uint32Var(&options.defaults.RateLimit, "rate-limit", 0, "writes per second that each node admits (default: unlimited)")
@@ -152,7 +153,7 @@ func printSpecifications(output io.Writer, specifications []adminapi.TokenSpecif
 	fmt.Fprintln(table, "HOLDER\tROLES\tPREFIX\tLIFETIME\tRATE LIMIT")
 	for _, token := range specifications {
 		lifetime := time.Duration(token.LifetimeMilliseconds) * time.Millisecond
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", formatText(token.Holder), strings.Join(token.Roles, ","), formatText(token.Prefix),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", formatText(token.Holder), strings.Join(token.Roles, ","), formatText(admin.GetEffectivePrefix(token)),
 			formatLimit(lifetime), formatLimit(token.RateLimit))
 	}
 	return table.Flush()

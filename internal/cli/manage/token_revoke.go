@@ -68,12 +68,17 @@ func newTokenRevokeCommand() *cobra.Command {
 		Short: "Revoke tokens, and wait until no shard accepts them",
 		Long: `Revoke tokens, print them, and wait until no shard accepts them.
 
+An ID also selects the replacements of that token, and all that they created, directly or not, except through
+your own token. What the cluster's first token created is selected only by --holder cluster-init.
+--dry-run shows the selection.
+
 "shiftkv token list" shows the IDs. After an interruption, --finish completes the revocation.`,
 		Args: cobra.ArbitraryArgs,
 	}
 	options := addRevokeFlags(command)
 	command.Flags().BoolVar(&options.request.Expired, "expired", false, "remove the tokens that have expired")
 	command.Flags().BoolVar(&options.request.IsForced, "force", false, "revoke even the last admin token, which cannot be undone")
+	command.Flags().BoolVar(&options.request.KeepsCreated, "keep-created", false, "keep the tokens that the tokens with these IDs created")
 	isFinish := command.Flags().Bool("finish", false, "only complete earlier revocations")
 	isJSON := addJSONFlag(command)
 	return setWaitingRunner(command, func(ctx context.Context, s *session, ids []string) error {
@@ -131,29 +136,47 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 	if options.newTokenPath != "" {
 		secret, request.ReplacementSHA256 = s.newSecret()
 	}
-	if secret == "" || request.IsDryRun {
+	if request.IsDryRun || secret == "" && len(request.IDs)+len(request.Holders) == 0 {
 		return sendAction(ctx, s, adminapi.RevokeTokens, request)
 	}
-	// The new secret is durable before the old one stops working.
-	if err := config.CreateFile(options.newTokenPath, []byte(secret+"\n"), 0o600); err != nil {
-		return adminapi.Revocation{}, err
+	if _, err := os.Lstat(options.newTokenPath); err == nil {
+		return adminapi.Revocation{}, fmt.Errorf("%[1]s already exists, and may hold your only valid token. If \"shiftkv token list --token-file %[1]s\" works, "+
+			"continue with that token and without --new-token-file and --new-holder. Otherwise, name another file", options.newTokenPath)
 	}
-	attemptCount := 0
+	// A dry run finds the refusals before the file exists, and names the tokens even if the response is lost. The file is
+	// never deleted: no response proves that no other copy of the request has been, or will be, committed.
+	var preview *adminapi.Revocation
 	revocation, err := callAdmin(ctx, s, func(client *adminapi.Client, ctx context.Context) (adminapi.Revocation, error) {
-		attemptCount++
+		if preview == nil {
+			dryRun := request
+			dryRun.IsDryRun = true
+			selection, err := adminapi.RevokeTokens.Send(ctx, client, dryRun)
+			if err == nil && secret != "" {
+				// The new secret is durable before the old one stops working.
+				err = config.CreateFile(options.newTokenPath, []byte(secret+"\n"), 0o600)
+			}
+			if err != nil {
+				return selection, err
+			}
+			preview = &selection
+		}
 		return adminapi.RevokeTokens.Send(ctx, client, request)
 	})
-	if problem, isProblem := errors.AsType[*publicapi.Problem](err); err != nil && attemptCount == 0 || attemptCount == 1 && isProblem && !isTransient(problem) {
-		return revocation, errors.Join(err, os.Remove(options.newTokenPath))
+	if preview == nil {
+		return revocation, err
 	}
-	s.settings = s.settings.WithToken(secret)
-	if errors.Is(err, publicapi.ErrUnauthenticated) {
-		s.reportf("An attempt whose response was lost may have revoked the tokens. The audit log names them.")
-		revocation, err = sendAction(ctx, s, adminapi.RevokeTokens, adminapi.RevokeTokensRequest{})
+	if secret != "" {
+		s.settings = s.settings.WithToken(secret)
+		if errors.Is(err, publicapi.ErrUnauthenticated) {
+			revocation, err = sendAction(ctx, s, adminapi.RevokeTokens, adminapi.RevokeTokensRequest{})
+		}
+		if err != nil {
+			return revocation, fmt.Errorf("the outcome is unknown, so keep both your old token and %s: %w", options.newTokenPath, err)
+		}
+		s.reportf("Your token is revoked. From now on, use --token-file %s.", options.newTokenPath)
 	}
-	if err != nil {
-		return revocation, fmt.Errorf("the outcome is unknown, so keep both your old token and %s: %w", options.newTokenPath, err)
+	if len(revocation.Tokens) == 0 {
+		revocation.Tokens = preview.Tokens
 	}
-	s.reportf("Your token is revoked. From now on, use --token-file %s.", options.newTokenPath)
-	return revocation, nil
+	return revocation, err
 }

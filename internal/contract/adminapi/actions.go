@@ -17,7 +17,13 @@ type Action[Request, Result any] struct {
 
 // Send performs the action on the client's node.
 func (action Action[Request, Result]) Send(ctx context.Context, client *Client, request Request) (Result, error) {
-	return exchangeDocuments[Result](ctx, client, http.MethodPost, action.Path, request)
+	ticket, err := getDocument[Ticket](ctx, client, TicketPath)
+	if err != nil {
+		return *new(Result), err
+	}
+	// net/http does not repeat a POST if the node closes an idle connection just as it is reused.
+	client.Close()
+	return exchangeDocuments[Result](ctx, client, http.MethodPost, action.Path, ticket, request)
 }
 
 // The actions.
@@ -57,7 +63,9 @@ const (
 type TokenSpecification struct {
 	SHA256 string   `json:"sha256"`
 	Roles  []string `json:"roles"`
-	Prefix string   `json:"prefix"`
+	// Prefix gets a final "/" if it ends with a letter or a digit, unless IsPrefixLiteral is set.
+	Prefix          string `json:"prefix"`
+	IsPrefixLiteral bool   `json:"literal_prefix,omitempty"`
 	// Holder defaults to the holder of the caller's token.
 	Holder string `json:"holder"`
 	// LifetimeMilliseconds is zero for a token that does not expire.
@@ -79,7 +87,9 @@ type Token struct {
 	Prefix string   `json:"prefix"`
 	Holder string   `json:"holder"`
 	// Issuers names the holders of the chain of tokens that created this one.
-	Issuers   []string  `json:"issuers"`
+	Issuers []string `json:"issuers"`
+	// Ancestors has the IDs of that chain, as far as they are known.
+	Ancestors []string  `json:"ancestors,omitempty"`
 	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	RateLimit uint32    `json:"rate_limit"`
@@ -92,7 +102,10 @@ type TokenList struct {
 
 // RevokeTokensRequest selects the union of its fields. An empty one only completes earlier revocations.
 type RevokeTokensRequest struct {
-	IDs []string `json:"ids"`
+	// IDs also selects the replacements of these tokens and, unless KeepsCreated is set, every token that they
+	// created, directly or not. That spares the caller's token, and does not apply to what the first token created.
+	IDs          []string `json:"ids"`
+	KeepsCreated bool     `json:"keep_created,omitempty"`
 	// Holders selects the tokens that these people held or issued, directly or through other tokens.
 	Holders []string `json:"holders"`
 	// Expired selects the tokens that have expired.
@@ -142,7 +155,8 @@ type ShardRestore struct {
 type MaintenanceRequest struct {
 	Rotate   bool `json:"rotate"`
 	Relocate bool `json:"relocate"`
-	// Prefix limits Relocate, and replaces the prefix of any earlier request.
+	// Prefix limits Relocate, and replaces the prefix of any earlier request. During a relocation of all data, it
+	// becomes the first of FirstPrefixes instead.
 	Prefix string `json:"prefix"`
 	// FirstPrefixes are the keys that Relocate moves first, in order.
 	FirstPrefixes []string `json:"first_prefixes,omitempty"`

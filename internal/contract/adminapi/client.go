@@ -100,13 +100,13 @@ func (client *Client) ReadAuditLog(ctx context.Context, offset int64) (AuditPage
 }
 
 func getDocument[Document any](ctx context.Context, client *Client, target string) (Document, error) {
-	return exchangeDocuments[Document](ctx, client, http.MethodGet, target, nil)
+	return exchangeDocuments[Document](ctx, client, http.MethodGet, target, Ticket{}, nil)
 }
 
 // exchangeDocuments sends input as JSON, unless it is nil.
-func exchangeDocuments[Document any](ctx context.Context, client *Client, method, target string, input any) (Document, error) {
+func exchangeDocuments[Document any](ctx context.Context, client *Client, method, target string, ticket Ticket, input any) (Document, error) {
 	var document Document
-	if err := client.send(ctx, method, target, input, &document); err != nil {
+	if err := client.send(ctx, method, target, ticket, input, &document); err != nil {
 		return document, fmt.Errorf("administration API at %q: %w%s", client.adminURL, err, client.getErrorHint(err))
 	}
 	return document, nil
@@ -129,7 +129,7 @@ func (client *Client) getErrorHint(err error) string {
 	}
 }
 
-func (client *Client) send(ctx context.Context, method, target string, input, document any) error {
+func (client *Client) send(ctx context.Context, method, target string, ticket Ticket, input, document any) error {
 	base, err := publicapi.ParseBaseURL(client.adminURL)
 	if err == nil && !client.allowPlaintextTokens {
 		err = publicapi.CheckTokenTransport(base)
@@ -149,6 +149,9 @@ func (client *Client) send(ctx context.Context, method, target string, input, do
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+client.token)
+	if ticket.Value != "" {
+		request.Header.Set(TicketHeader, ticket.Value)
+	}
 	response, err := client.transport.RoundTrip(request)
 	if err != nil {
 		return err

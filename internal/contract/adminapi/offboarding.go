@@ -11,13 +11,16 @@ var ReviewAccess = Action[ReviewRequest, Review]{"access.review", "/v1/access/re
 
 // ReviewRequest holds the decisions to keep tokens and nodes.
 type ReviewRequest struct {
-	// KeepTokens also covers the tokens and nodes that these tokens created. It holds for this request only.
+	// KeepTokens also covers the tokens and nodes that these tokens created. The ID of a revoked token covers
+	// the tokens that it created. It holds for this request only.
 	KeepTokens []string `json:"keep_tokens"`
 	// KeepNodes makes the caller's token the sponsor of these nodes.
 	KeepNodes []wire.NodeID `json:"keep_nodes"`
 	// Holders are people whose tokens count as revoked already.
-	Holders  []string `json:"holders"`
-	IsDryRun bool     `json:"dry_run"`
+	Holders []string `json:"holders"`
+	// ReplacesOwnToken makes the caller's token count as replaced already.
+	ReplacesOwnToken bool `json:"replace_own_token,omitempty"`
+	IsDryRun         bool `json:"dry_run"`
 }
 
 // Review lists what still needs a decision.

@@ -2,8 +2,11 @@ package adminapi
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // The String methods in this file are the text of the audit log.
@@ -32,10 +35,21 @@ func (list TokenList) String() string {
 	return summarizeItems("tokens", list.Tokens, func(token Token) string { return token.ID })
 }
 
-// String leaves out IDs, which may hold a secret that was pasted by mistake. The result names the tokens.
+var (
+	tokenIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
+	secretPattern  = regexp.MustCompile(publicapi.TokenPrefix + `[\w-]{20,}`)
+)
+
+// RedactSecrets replaces each secret of a token that was pasted into text by mistake.
+func RedactSecrets(text string) string {
+	return secretPattern.ReplaceAllLiteralString(text, "[secret]")
+}
+
+// String leaves out malformed IDs, which may hold a secret that was pasted by mistake.
 func (request RevokeTokensRequest) String() string {
-	return fmt.Sprintf("dry_run=%t ids=%d holders=%v expired=%t replace_own=%t new_holder=%s force=%t", request.IsDryRun,
-		len(request.IDs), request.Holders, request.Expired, request.ReplacementSHA256 != "", request.ReplacementHolder, request.IsForced)
+	return fmt.Sprintf("dry_run=%t %s keep_created=%t holders=%v expired=%t replace_own=%t new_holder=%s force=%t", request.IsDryRun,
+		summarizeItems("ids", request.IDs, tokenIDPattern.FindString), request.KeepsCreated, request.Holders, request.Expired,
+		request.ReplacementSHA256 != "", request.ReplacementHolder, request.IsForced)
 }
 
 func (revocation Revocation) String() string {
@@ -43,7 +57,9 @@ func (revocation Revocation) String() string {
 }
 
 func (request AddNodesRequest) String() string {
-	return fmt.Sprintf("%s replaces=%v", summarizeItems("nodes", request.Nodes, func(node Node) string { return node.Address }), request.Replaces)
+	return fmt.Sprintf("%s replaces=%v", summarizeItems("nodes", request.Nodes, func(node Node) string {
+		return fmt.Sprintf("%s public_url=%.200s host=%.200s zone=%.200s", node.Address, node.PublicURL, node.Host, node.Zone)
+	}), request.Replaces)
 }
 
 func (selection NodeSelection) String() string {

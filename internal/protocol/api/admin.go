@@ -20,6 +20,15 @@ type Catalog struct {
 	InitialKeys iter.Seq[InitialKey]
 	// GetAuditLog returns the log as of Version. Any goroutine may call it.
 	GetAuditLog func() AuditLog
+	History     CatalogHistory
+}
+
+// CatalogHistory is what a Catalog records of earlier updates. Any goroutine may use it.
+type CatalogHistory interface {
+	// VisitRevokedTokens iterates over the hashes of all tokens that were ever revoked.
+	VisitRevokedTokens(yield func(wire.Digest) bool)
+	// GetSubjectVersion returns the version of the last update with subject among its Subjects, or zero.
+	GetSubjectVersion(subject string) wire.Version
 }
 
 // AuditLog holds the latest values of CatalogUpdate.AuditEntry, oldest first, and counts the earlier ones.
@@ -55,6 +64,14 @@ type CatalogUpdate struct {
 	DeleteNodes     []wire.NodeID
 	PutTokens       []wire.Token
 	DeleteTokens    []wire.Digest
+	// RequiredTokens, unless empty, replaces the condition on ExpectedVersion: these tokens must still exist. The update
+	// then also deletes the tokens of RevokedLineages, and their descendants, that were stored after ExpectedVersion.
+	RequiredTokens  []wire.Digest
+	RevokedLineages []string
+	// SparedLineages exempts these descendants, and theirs.
+	SparedLineages []string
+	// Subjects names what an administrative action decides on, even if it changes nothing.
+	Subjects []string
 	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.
 	PutInitialKeys    []InitialKey
 	DeleteInitialKeys []wire.PublicKey

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
@@ -22,6 +23,11 @@ func (c *Coordinator) GetCatalog(isLinearizable bool, done func(api.Catalog, err
 // that replaces a revoked one may use the reserve of the catalog.
 func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
 	change := &wire.CatalogChange{ExpectedVersion: update.ExpectedVersion, Records: directory.EncodeUpdate(update), AuditEntry: update.AuditEntry}
+	if len(update.RequiredTokens) > 0 {
+		change.ExpectedVersion, change.PlannedVersion, change.RequiredTokens = 0, update.ExpectedVersion, update.RequiredTokens
+		change.RevokedLineages = wire.TokenIDList(strings.Join(update.RevokedLineages, " "))
+		change.SparedLineages = wire.TokenIDList(strings.Join(update.SparedLineages, " "))
+	}
 	if len(update.PutTokens) > 0 && len(update.DeleteTokens) == 0 && !c.directory.Catalog.HasCapacityForTokens(change.Records) {
 		done(0, api.ErrShardFull)
 		return

@@ -24,7 +24,8 @@ const (
 	initialKeyPrefix  = "key/"
 	absenceKeyPrefix  = "absence/"
 	resetKeyPrefix    = "reset/"
-	tokenKeyPrefix    = "token/"
+	tokenKeyPrefix    = index.TokenKeyPrefix
+	subjectKeyPrefix  = "subject/"
 	settingsKey       = "settings"
 	catalogDiskPrefix = "c"
 )
@@ -113,8 +114,6 @@ func getNodeKey(prefix string, id wire.NodeID) string {
 	return string(binary.BigEndian.AppendUint16([]byte(prefix), uint16(id)))
 }
 
-func getTokenKey(hash wire.Digest) string { return tokenKeyPrefix + string(hash[:]) }
-
 func getInitialKeyName(key wire.PublicKey) string { return initialKeyPrefix + string(key[:]) }
 
 // EncodeUpdate returns the records of the system shard that carry update, at version 1.
@@ -148,10 +147,13 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 		addRecord(getResetKey(descriptor.Group.Shard), descriptor)
 	}
 	for _, token := range update.PutTokens {
-		addRecord(getTokenKey(token.Hash), &token)
+		addRecord(index.GetTokenKey(token.Hash), &token)
 	}
 	for _, hash := range update.DeleteTokens {
-		addRecord(getTokenKey(hash), nil)
+		addRecord(index.GetTokenKey(hash), nil)
+	}
+	for _, subject := range update.Subjects {
+		addRecord(subjectKeyPrefix+subject, nil) // Only the version of the record matters.
 	}
 	if update.Settings != nil {
 		addRecord(settingsKey, update.Settings)
@@ -194,7 +196,8 @@ func (c *Catalog) Merge(view *wire.View) {
 	}
 	for _, record := range view.Records {
 		c.records.Set(record.Key, record)
-		isRosterUnchanged = isRosterUnchanged && (strings.HasPrefix(record.Key, tokenKeyPrefix) || strings.HasPrefix(record.Key, index.AuditKeyPrefix))
+		isRosterUnchanged = isRosterUnchanged && (strings.HasPrefix(record.Key, tokenKeyPrefix) || strings.HasPrefix(record.Key, index.AuditKeyPrefix) ||
+			strings.HasPrefix(record.Key, subjectKeyPrefix))
 		mutations = append(mutations, env.Mutation{Key: []byte(catalogDiskPrefix + record.Key), Value: wire.EncodeDiskRecord(&record)})
 	}
 	c.Version = view.Version
@@ -258,7 +261,7 @@ func (c *Catalog) rebuildRoster() {
 
 // Authorize returns the token with the given hash, if it has not expired and has one of roles.
 func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Token, err error) {
-	record, _ := c.records.Get(getTokenKey(hash))
+	record, _ := c.records.Get(index.GetTokenKey(hash))
 	if !decodeRecord(record, &token) || token.ExpiresAt != 0 && token.ExpiresAt <= c.endpoint.GetTimestamp() {
 		return wire.Token{}, api.ErrUnauthenticated
 	}
@@ -290,6 +293,7 @@ func (c *Catalog) GetSnapshot() api.Catalog {
 	}
 	return api.Catalog{
 		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings,
+		History:     catalogHistory{records},
 		GetAuditLog: func() api.AuditLog { return getAuditLog(records) },
 		InitialKeys: func(yield func(api.InitialKey) bool) { slices.Values(listInitialKeys(records, c.genesisNodes))(yield) },
 	}

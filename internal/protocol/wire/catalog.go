@@ -37,7 +37,7 @@ type Node struct {
 	// that kept the node. Both are empty for a node of the first cluster file, or of format version 1.
 	AddedBy      string
 	SponsorToken string
-	// EditorToken is the ID of the token that has changed PublicURL since then, if any.
+	// EditorToken is the TokenIDList of the tokens that have changed PublicURL, Host or Zone since then.
 	EditorToken string
 }
 
@@ -87,6 +87,15 @@ type Token struct {
 	RateLimit uint32
 	// UnnamedOrigin is the ID of the last token in the chain that took its holder's name from its own issuer or user.
 	UnnamedOrigin string
+	// EarlierIDs is empty unless the token replaced another. It starts with the token's lineage ID, and has the ID of
+	// every token that it replaced, directly or not.
+	EarlierIDs TokenIDList
+	// Ancestors has the ID of each token in the chain that created this one, and AncestorLineages its lineage ID.
+	// Both leave out the creators of a token of format version 1 or 2.
+	Ancestors        TokenIDList
+	AncestorLineages TokenIDList
+	// IsFromFirstToken means that Ancestors starts with the token of the cluster file.
+	IsFromFirstToken bool
 }
 
 // Settings control maintenance in the whole cluster.

@@ -97,6 +97,14 @@ type CatalogChange struct {
 	Records         []Record
 	// AuditEntry, unless empty, is appended to the audit log.
 	AuditEntry []byte
+	// RequiredTokens fails the change like ExpectedVersion, unless each of these tokens exists.
+	RequiredTokens []Digest
+	// RevokedLineages also deletes each token that was stored after PlannedVersion, and that has one of these lineage
+	// IDs or descends from one. A revocation thus needs no ExpectedVersion, which a token's own requests could outdate.
+	RevokedLineages TokenIDList
+	PlannedVersion  Version
+	// SparedLineages exempts these descendants, and theirs.
+	SparedLineages TokenIDList
 }
 
 // Status is the result of a command.

@@ -21,9 +21,10 @@ func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, en
 		// As in PlanJoin, this makes the shards count their copies in the new zones.
 		update.EndAbsences = append(update.EndAbsences, node.ID)
 	}
-	if node.PublicURL != entry.PublicURL {
-		// Clients send their tokens to the public URL, so whoever sets it needs the trust of whoever adds a node.
-		node.EditorToken = entry.SponsorToken
+	// Clients send their tokens to the public URL, and the host and the zone decide which failures the copies survive.
+	// So whoever sets one needs the trust of whoever adds a node.
+	if editors := wire.TokenIDList(node.EditorToken); !slices.Contains(editors.GetIDs(), entry.SponsorToken) {
+		node.EditorToken = string(editors.AppendID(entry.SponsorToken))
 	}
 	node.PublicURL, node.Host, node.Zone = entry.PublicURL, entry.Host, entry.Zone
 	update.PutNodes = append(update.PutNodes, *node)

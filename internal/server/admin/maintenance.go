@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -93,8 +94,12 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
 		if settings = catalog.Settings; request.Rotate || request.Relocate {
 			now, err := s.MeasureClusterTime(ctx)
+			planned := request
+			if err == nil && request.Relocate && request.Prefix != "" {
+				planned, err = s.keepPendingRelocation(ctx, actor, settings, request, now)
+			}
 			if err == nil {
-				settings, err = planCutoffs(settings, request, now)
+				settings, err = planCutoffs(settings, planned, now)
 			}
 			if err != nil {
 				return update, err
@@ -109,6 +114,29 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 		return update, nil
 	})
 	return describeSettings(settings), err
+}
+
+// keepPendingRelocation makes the prefix of request the first of an incomplete relocation of all data, which it would
+// otherwise cancel. After one relocation period, the periodic scan has completed it on an unavailable shard too.
+func (s *Service) keepPendingRelocation(
+	ctx context.Context, actor wire.Token, settings wire.Settings, request adminapi.MaintenanceRequest, now wire.Timestamp,
+) (adminapi.MaintenanceRequest, error) {
+	if settings.RelocateBefore == 0 || settings.RelocatePrefix != "" {
+		return request, nil
+	}
+	status, err := s.GetClusterStatus(ctx, actor)
+	if slices.ContainsFunc(status.Shards, func(shard adminapi.ShardStatus) bool {
+		if !shard.IsAvailable {
+			return now < settings.RelocateBefore.Add(settings.RelocationPeriod)
+		}
+		// OldestPlacementAt includes the group, which a relocation does not move.
+		return now < settings.RelocateBefore || shard.PendingRelocationCount > 0 ||
+			!shard.IsPlacedSince(settings.RelocateBefore.ToTime()) && !shard.OldestPlacementAt.Equal(shard.GroupDrawnAt)
+	}) {
+		prefixes := slices.Concat(request.FirstPrefixes, []string{request.Prefix}, settings.FirstPrefixes.GetPrefixes())
+		request.Prefix, request.FirstPrefixes = "", prefixes[:min(len(prefixes), adminapi.MaxFirstPrefixes)]
+	}
+	return request, err
 }
 
 // planCutoffs raises the cutoffs that request selects. It lowers only what correctCutoffs does.

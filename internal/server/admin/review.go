@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -26,6 +28,7 @@ func getUnnamedOrigin(token wire.Token) string {
 // ReviewAccess implements adminapi.ReviewAccess.
 func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request adminapi.ReviewRequest) (review adminapi.Review, err error) {
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
+		catalog.Tokens = addFirstAncestor(catalog.Tokens, s.Genesis.Tokens)
 		if review, update, err = planReview(catalog, s.Genesis.Nodes, actor, request); request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
@@ -34,11 +37,27 @@ func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request ad
 	return review, err
 }
 
+// addFirstAncestor adds the first token to the ancestors of the tokens whose chain starts under format version 1 or 2.
+func addFirstAncestor(tokens iter.Seq[wire.Token], firstTokens []wire.Token) iter.Seq[wire.Token] {
+	return func(yield func(wire.Token) bool) {
+		for token := range tokens {
+			if len(firstTokens) > 0 && token.Issuer != "" && token.UnnamedOrigin == "" && !token.IsFromFirstToken {
+				token.Ancestors = wire.TokenIDList(GetTokenID(firstTokens[0].Hash)).AppendID(string(token.Ancestors))
+			}
+			if !yield(token) {
+				return
+			}
+		}
+	}
+}
+
 func planReview(
 	catalog api.Catalog, genesisNodes []wire.Node, actor wire.Token, request adminapi.ReviewRequest,
 ) (review adminapi.Review, update api.CatalogUpdate, err error) {
 	review, isTrusted := reviewTokens(catalog, actor, request)
-	if index := slices.IndexFunc(request.KeepTokens, func(id string) bool { return !isTrusted[id] }); index >= 0 {
+	isKnown := selectRevokedIDs(catalog, request.KeepTokens)
+	isKnown[GetTokenID(actor.Hash)] = true
+	if index := slices.IndexFunc(request.KeepTokens, func(id string) bool { return !isTrusted[id] && !isKnown[id] }); index >= 0 {
 		return review, update, adminapi.ErrRefused.WithDetail("the ID to keep at position %d matches no remaining token", index+1)
 	}
 	if len(request.KeepNodes) > 0 {
@@ -49,33 +68,61 @@ func planReview(
 	isOriginal := findOriginalNodes(catalog, genesisNodes)
 	review.Nodes = DescribeNodes(slices.DeleteFunc(slices.Clone(catalog.Nodes), func(node wire.Node) bool {
 		isSponsored := isTrusted[node.SponsorToken] || node.SponsorToken == "" && isOriginal[node.ID]
-		return isSponsored && (node.EditorToken == "" || isTrusted[node.EditorToken]) || slices.Contains(request.KeepNodes, node.ID)
+		hasUntrustedEditor := slices.ContainsFunc(wire.TokenIDList(node.EditorToken).GetIDs(), func(id string) bool { return !isTrusted[id] })
+		return isSponsored && !hasUntrustedEditor || slices.Contains(request.KeepNodes, node.ID)
 	}))
 	return review, update, err
 }
 
 // reviewTokens also returns the IDs of the valid tokens that need no decision.
 func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.ReviewRequest) (_ adminapi.Review, isTrusted map[string]bool) {
-	isKept, isTrusted := map[string]bool{}, map[string]bool{}
-	for _, id := range request.KeepTokens {
-		isKept[id] = true
+	isKept, isValid, isTrusted := newIDSet(request.KeepTokens), idSet{}, map[string]bool{}
+	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool {
+		if token.Hash == actor.Hash {
+			return request.ReplacesOwnToken
+		}
+		return isKnownToAny(token, request.Holders)
+	})
+	// isVouching has the tokens whose descendants need no decision because of them.
+	isVouching := newIDSet(request.KeepTokens)
+	for _, token := range tokens {
+		id := GetTokenID(token.Hash)
+		if isValid[id] = true; isKept[id] {
+			maps.Copy(isVouching, newIDSet(token.EarlierIDs.GetIDs()))
+		} else if token.Hash == actor.Hash {
+			isVouching[id] = true
+		}
 	}
+	// Replacing the caller's token puts in doubt only those of its tokens that can do more than write.
+	isVouchingForWriter := newIDSet(getOwnIDs(actor))
+	maps.Copy(isVouchingForWriter, isVouching)
 	var undecided, kept []wire.Token
-	for token := range catalog.Tokens {
+	for _, token := range tokens {
 		id, origin := GetTokenID(token.Hash), getUnnamedOrigin(token)
 		switch {
-		case token == actor:
+		case token.Hash == actor.Hash:
 			isTrusted[id] = true
-		case isKnownToAny(token, request.Holders):
 		case isKept[id]:
 			isTrusted[id], kept = true, append(kept, token)
-		case token.Issuer != "" && (origin == "" || origin == GetTokenID(actor.Hash) || isKept[origin]):
+		case token.Issuer != "" && origin != id && (isKept[origin] || hasTrustedAncestors(token, isVouching, isValid) ||
+			token.Roles == wire.RoleWrite && hasTrustedAncestors(token, isVouchingForWriter, isValid)):
 			isTrusted[id] = true
 		default:
 			undecided = append(undecided, token)
 		}
 	}
 	return adminapi.Review{Tokens: describeTokens(undecided), KeptTokens: describeTokens(kept)}, isTrusted
+}
+
+// hasTrustedAncestors follows the creators of token back to one that vouches for it. A creator that was revoked or
+// replaced may have been the person's, as may one whose holder nobody else named.
+func hasTrustedAncestors(token wire.Token, isVouching, isValid idSet) bool {
+	for _, id := range slices.Backward(token.Ancestors.GetIDs()) {
+		if isVouching[id] || !isValid[id] || id == token.UnnamedOrigin {
+			return isVouching[id]
+		}
+	}
+	return token.UnnamedOrigin == "" || isVouching[token.UnnamedOrigin]
 }
 
 // findOriginalNodes returns the nodes of the first cluster file that were never replaced. Any other node without

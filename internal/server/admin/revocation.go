@@ -81,33 +81,6 @@ func isKnownToAny(token wire.Token, people []string) bool {
 	return slices.ContainsFunc(people, func(person string) bool { return isKnownTo(token, person) })
 }
 
-func selectTokens(catalog api.Catalog, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp) (selected []wire.Token, err error) {
-	unmatchedIDs := map[string]bool{}
-	for _, id := range request.IDs {
-		unmatchedIDs[id] = true
-	}
-	for token := range catalog.Tokens {
-		id, isInScope := GetTokenID(token.Hash), strings.HasPrefix(token.Prefix, actor.Prefix)
-		isNamed := unmatchedIDs[id] || isKnownToAny(token, request.Holders)
-		if isNamed && !isInScope {
-			return nil, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", id)
-		}
-		if isNamed || request.Expired && isInScope && isExpired(token, now) {
-			selected = append(selected, token)
-			delete(unmatchedIDs, id)
-		}
-	}
-	if index := slices.IndexFunc(request.IDs, func(id string) bool { return unmatchedIDs[id] }); index >= 0 {
-		return nil, adminapi.ErrRefused.WithDetail("the ID at position %d matches no token; it may have been revoked already", index+1)
-	}
-	for _, person := range request.Holders {
-		if !slices.ContainsFunc(selected, func(token wire.Token) bool { return isKnownTo(token, person) }) {
-			return nil, adminapi.ErrRefused.WithDetail("no token was held or issued by %q; they may have been revoked already", person)
-		}
-	}
-	return selected, nil
-}
-
 // buildReplacement returns a token with the rights of actor, whose secret request.Holders have not seen.
 func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp) (token wire.Token, err error) {
 	token = actor
@@ -116,6 +89,17 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	}
 	if err := checkHolder(request.ReplacementHolder); err != nil {
 		return token, publicapi.ErrMalformedRequest.WithDetail("%v", err)
+	}
+	if token.Hash == actor.Hash {
+		return token, adminapi.ErrRefused.WithDetail("replacement_sha256 is the hash of your own token, expected that of a new secret")
+	}
+	if isFirstToken(actor) {
+		// Every token descends from the first one, so its replacement starts a lineage of its own.
+		token.EarlierIDs = token.EarlierIDs.AppendID(GetTokenID(token.Hash))
+	}
+	token.EarlierIDs = token.EarlierIDs.AppendID(GetTokenID(actor.Hash))
+	if isFirstToken(actor) || actor.UnnamedOrigin == GetTokenID(actor.Hash) {
+		token.UnnamedOrigin = GetTokenID(token.Hash)
 	}
 	issuers := getIssuers(actor)
 	if token.Holder = cmp.Or(request.ReplacementHolder, actor.Holder); !IsSamePerson(token.Holder, actor.Holder) {
@@ -136,9 +120,12 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 func planRevocation(
 	catalog api.Catalog, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp,
 ) (revoked []wire.Token, update api.CatalogUpdate, err error) {
-	if revoked, err = selectTokens(catalog, actor, request, now); err != nil {
+	stored := slices.Collect(catalog.Tokens)
+	selection, err := selectTokens(catalog, stored, actor, request, now)
+	if err != nil {
 		return nil, update, err
 	}
+	revoked = selection.tokens
 	isActorSelected := slices.Contains(revoked, actor)
 	if request.ReplacementSHA256 != "" {
 		replacement, err := buildReplacement(actor, request, now)
@@ -154,28 +141,30 @@ func planRevocation(
 	} else if isActorSelected && !slices.Contains(request.IDs, GetTokenID(actor.Hash)) {
 		return nil, update, adminapi.ErrRefused.WithDetail("your own token is among those to revoke: replace it with --new-token-file")
 	}
-	storedTokens := slices.Collect(catalog.Tokens)
-	remainingCount := countUnrestricted(storedTokens) + countUnrestricted(update.PutTokens) - countUnrestricted(revoked)
-	if remainingCount == 0 && countUnrestricted(revoked) > 0 && !request.IsForced {
+	isRevoked := map[wire.Digest]bool{}
+	for _, token := range revoked {
+		update.DeleteTokens, isRevoked[token.Hash] = append(update.DeleteTokens, token.Hash), true
+	}
+	update.RequiredTokens = []wire.Digest{actor.Hash}
+	update.RevokedLineages, update.SparedLineages = selection.revokedLineages, selection.sparedLineages
+	remaining := slices.DeleteFunc(append([]wire.Token{actor}, stored...), func(token wire.Token) bool { return isRevoked[token.Hash] })
+	// requireRemaining makes the update conditional on a token that qualifies, which a concurrent revocation may delete.
+	requireRemaining := func(qualifies func(wire.Token) bool) bool {
+		if slices.ContainsFunc(update.PutTokens, qualifies) {
+			return true
+		}
+		index := slices.IndexFunc(remaining, qualifies)
+		if index >= 0 {
+			update.RequiredTokens = append(update.RequiredTokens, remaining[index].Hash)
+		}
+		return index >= 0
+	}
+	if !request.IsForced && slices.ContainsFunc(revoked, isUnrestricted) && !requireRemaining(isUnrestricted) {
 		return nil, update, adminapi.ErrRefused.WithDetail(
 			"this revokes the last token that has every role and no prefix, expiry or rate limit, and no other token could create one again: create another first")
 	}
-	for _, token := range revoked {
-		update.DeleteTokens = append(update.DeleteTokens, token.Hash)
-	}
-	if !request.IsForced && !slices.ContainsFunc(slices.Concat(update.PutTokens, storedTokens), func(token wire.Token) bool {
-		return token.Roles&wire.RoleAdmin != 0 && !isExpired(token, now) && !slices.Contains(update.DeleteTokens, token.Hash)
-	}) {
+	if !request.IsForced && !requireRemaining(func(token wire.Token) bool { return token.Roles&wire.RoleAdmin != 0 && !isExpired(token, now) }) {
 		return nil, update, adminapi.ErrRefused.WithDetail("this revokes the last token with the admin role: create another first")
 	}
 	return revoked, update, nil
-}
-
-func countUnrestricted(tokens []wire.Token) (count int) {
-	for _, token := range tokens {
-		if isUnrestricted(token) {
-			count++
-		}
-	}
-	return count
 }

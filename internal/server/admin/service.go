@@ -58,7 +58,11 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 			return 0, publicapi.ErrUnauthenticated
 		}
 		update, err := plan(catalog)
-		if err != nil || update.Settings == nil && len(update.PutNodes)+len(update.DeleteNodes)+len(update.PutTokens)+len(update.DeleteTokens) == 0 {
+		if err == nil {
+			err = orderUpdate(ctx, catalog, &update)
+		}
+		recordCount := len(update.PutNodes) + len(update.DeleteNodes) + len(update.PutTokens) + len(update.DeleteTokens) + len(update.Subjects)
+		if err != nil || update.Settings == nil && recordCount == 0 {
 			return catalog.Version, err
 		}
 		version, err := s.CommitUpdate(ctx, catalog.Version, update)

@@ -3,9 +3,9 @@ package admin
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,13 +24,14 @@ import (
 const (
 	maxHolderSize    = 200
 	maxTokenLifetime = 100 * 365 * 24 * time.Hour
-	tokenIDSize      = 8
+	// maxChainLength bounds the ancestors that each token stores.
+	maxChainLength = 32
 	// issuerSeparator joins the names in wire.Token.Issuer. A holder cannot contain it.
 	issuerSeparator = "\n"
 )
 
 // GetTokenID returns the public name of the token with the given hash.
-func GetTokenID(hash wire.Digest) string { return hex.EncodeToString(hash[:tokenIDSize]) }
+func GetTokenID(hash wire.Digest) string { return wire.GetTokenID(hash) }
 
 // getIssuers returns everyone who could have seen the secret of token, other than its holder. Each token
 // stores the whole chain, so revoking an intermediate token does not hide the tokens that it created.
@@ -45,6 +46,54 @@ func getIssuers(token wire.Token) []string {
 // do not spare a token.
 func IsSamePerson(first, second string) bool {
 	return strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+}
+
+// foldName returns equal results for exactly the names that IsSamePerson equates.
+func foldName(name string) string {
+	return strings.Map(func(character rune) rune {
+		least := character
+		for other := unicode.SimpleFold(character); other != character; other = unicode.SimpleFold(other) {
+			least = min(least, other)
+		}
+		return least
+	}, norm.NFKC.String(name))
+}
+
+// isFirstToken reports whether token is that of the cluster file, or replaced it under format version 1 or 2.
+func isFirstToken(token wire.Token) bool { return token.Issuer == "" && token.UnnamedOrigin == "" }
+
+// getOwnIDs returns the IDs of token and of the tokens that it replaced.
+func getOwnIDs(token wire.Token) []string {
+	return append(token.EarlierIDs.GetIDs(), GetTokenID(token.Hash))
+}
+
+// idSet is a set of token IDs.
+type idSet map[string]bool
+
+func newIDSet(ids []string) idSet {
+	set := idSet{}
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+func (set idSet) containsAny(ids []string) bool {
+	return slices.ContainsFunc(ids, func(id string) bool { return set[id] })
+}
+
+// selectRevokedIDs returns those of ids that belong to revoked tokens.
+func selectRevokedIDs(catalog api.Catalog, ids []string) idSet {
+	isRequested, isRevoked := newIDSet(ids), idSet{}
+	if len(ids) == 0 || catalog.History == nil {
+		return isRevoked
+	}
+	for hash := range catalog.History.VisitRevokedTokens {
+		if id := GetTokenID(hash); isRequested[id] {
+			isRevoked[id] = true
+		}
+	}
+	return isRevoked
 }
 
 func containsPerson(names []string, name string) bool {
@@ -70,7 +119,7 @@ func describeTokens(tokens []wire.Token) []adminapi.Token {
 		documents[index] = adminapi.Token{
 			ID: GetTokenID(token.Hash), Roles: config.FormatRoles(token.Roles), Prefix: token.Prefix, Holder: token.Holder,
 			Issuers: getIssuers(token), CreatedAt: convertTimestamp(token.CreatedAt), ExpiresAt: convertTimestamp(token.ExpiresAt),
-			RateLimit: token.RateLimit,
+			RateLimit: token.RateLimit, Ancestors: token.Ancestors.GetIDs(),
 		}
 	}
 	return documents
@@ -90,6 +139,9 @@ func (s *Service) ListTokens(ctx context.Context, actor wire.Token) (adminapi.To
 }
 
 func checkHolder(holder string) error {
+	if adminapi.RedactSecrets(holder) != holder {
+		return errors.New("invalid holder: expected the name of a person, but it contains the secret of a token")
+	}
 	if len(holder) > maxHolderSize || !utf8.ValidString(holder) || strings.ContainsFunc(holder, unicode.IsControl) || holder != strings.TrimSpace(holder) {
 		return fmt.Errorf("invalid holder %.50q: expected at most %d bytes of UTF-8, without control characters or surrounding spaces", holder, maxHolderSize)
 	}
@@ -144,10 +196,25 @@ func buildToken(specification adminapi.TokenSpecification, actor wire.Token, now
 	}
 	token.Holder, token.Issuer = cmp.Or(token.Holder, actor.Holder), strings.Join(getChain(actor), issuerSeparator)
 	token.UnnamedOrigin = getUnnamedOrigin(actor)
+	token.Ancestors = actor.Ancestors.AppendID(GetTokenID(actor.Hash))
+	token.AncestorLineages = actor.AncestorLineages.AppendID(actor.GetLineageID())
+	token.IsFromFirstToken = actor.IsFromFirstToken || isFirstToken(actor)
 	if err := checkRights(token, actor); err != nil {
 		return token, publicapi.ErrForbidden.WithDetail("cannot create the token of %q: %v", token.Holder, err)
 	}
+	if len(token.Ancestors.GetIDs()) > maxChainLength {
+		return token, publicapi.ErrForbidden.WithDetail("your token descends from %d others, which is the limit: create the token with one of those", maxChainLength)
+	}
+	token.Prefix = GetEffectivePrefix(specification)
 	return token, nil
+}
+
+// GetEffectivePrefix ends a name with a separator, so that the token of example.org does not cover example.org.uk.
+func GetEffectivePrefix(specification adminapi.TokenSpecification) string {
+	if last, _ := utf8.DecodeLastRuneInString(specification.Prefix); !specification.IsPrefixLiteral && unicode.In(last, unicode.L, unicode.M, unicode.N) {
+		return specification.Prefix + "/"
+	}
+	return specification.Prefix
 }
 
 // CreateTokens implements adminapi.CreateTokens.
@@ -176,12 +243,16 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
 }
 
-// planCreation never overwrites a token. One that an earlier attempt has stored replaces its element of tokens.
+// planCreation never overwrites a token or its tombstone. One that an earlier attempt has stored replaces its element of tokens.
 func planCreation(catalog api.Catalog, tokens []wire.Token) (update api.CatalogUpdate, err error) {
 	// storedTokens has an entry for each requested hash, which is nil until a token with that hash is found.
 	storedTokens := make(map[wire.Digest]*wire.Token, len(tokens))
-	for _, token := range tokens {
-		storedTokens[token.Hash] = nil
+	ids := make([]string, len(tokens))
+	for index, token := range tokens {
+		storedTokens[token.Hash], ids[index] = nil, GetTokenID(token.Hash)
+	}
+	if revokedIDs := slices.Sorted(maps.Keys(selectRevokedIDs(catalog, ids))); len(revokedIDs) > 0 {
+		return update, adminapi.ErrRefused.WithDetail("token %s was revoked, so its secret cannot be used again", revokedIDs[0])
 	}
 	for token := range catalog.Tokens {
 		if _, isRequested := storedTokens[token.Hash]; isRequested {

@@ -36,6 +36,7 @@ type adminHandler struct {
 	// pendingOutcomeCount counts the audit entries that wait for the system shard.
 	pendingOutcomeCount atomic.Int32
 	accessProof         accessProof
+	stalls              stallMonitor
 }
 
 type adminRoute struct {

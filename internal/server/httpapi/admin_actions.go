@@ -25,6 +25,7 @@ const (
 func (handler *adminHandler) addOperationRoutes() {
 	service := handler.service
 	addHealthQuery(handler, adminapi.HealthPath, service.GetClusterHealth)
+	addHealthQuery(handler, adminapi.TicketPath, handler.issueTicket)
 	addQuery(handler, adminapi.TokensPath, service.ListTokens)
 	addQuery(handler, adminapi.RosterPath, service.ListNodes)
 	addQuery(handler, adminapi.SettingsPath, service.GetSettings)
@@ -111,6 +112,10 @@ func addRecoveryAction[Request any, Result fmt.Stringer](handler *adminHandler, 
 
 func newActionRoute[Request any, Result fmt.Stringer](handler *adminHandler, name string, source api.TokenSource, perform actionFunc[Request, Result]) adminRoute {
 	return adminRoute{http.MethodPost, wire.RoleAdmin, func(request *request, token wire.Token) response {
+		ticket, err := handler.getActionTicket(request)
+		if err != nil {
+			return newResultResponse(nil, err)
+		}
 		body, problem := request.readBody(adminapi.MaxActionSize)
 		if problem != nil {
 			return newProblemResponse(problem)
@@ -121,14 +126,16 @@ func newActionRoute[Request any, Result fmt.Stringer](handler *adminHandler, nam
 		}
 		// The confirmation follows the body, which a client can withhold until after its revocation.
 		entry := adminapi.AuditEntry{Action: name, Detail: describeInput(input), Outcome: adminapi.AuditStarted}
-		err := handler.logAuditEntry(request, token, source, &entry)
-		if err != nil {
+		if err := handler.logAuditEntry(request, token, source, &entry); err != nil {
 			return newResultResponse(nil, err)
 		}
 		ctx, cancel := handler.newContext()
 		defer cancel()
 		if source == api.SourceSystemShard {
 			err = handler.service.ReplicateAuditEntry(ctx, entry)
+		}
+		if err == nil {
+			ctx, err = handler.service.StartAction(ctx, token, ticket, input)
 		}
 		var result Result
 		if err == nil {

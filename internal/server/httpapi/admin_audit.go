@@ -30,9 +30,9 @@ const (
 
 func describeInput(input any) string {
 	if key, isKey := input.(publicapi.JSONKey); isKey {
-		return fmt.Sprintf("key=%.1024s", key.Text+string(key.Base64))
+		return fmt.Sprintf("key=%.1024s", adminapi.RedactSecrets(key.Text+string(key.Base64)))
 	}
-	return fmt.Sprintf("%.32768s", fmt.Sprint(input))
+	return fmt.Sprintf("%.32768s", adminapi.RedactSecrets(fmt.Sprint(input)))
 }
 
 // logAuditEntry confirms token with source, completes entry, and makes it durable in this node's file. After an
@@ -58,8 +58,8 @@ func (handler *adminHandler) finishAuditEntry(entry adminapi.AuditEntry, result 
 	entry.Outcome, entry.Result = adminapi.AuditSucceeded, result.String()
 	if err != nil {
 		problem := getAdminProblem(err)
-		entry.Outcome, entry.Result = adminapi.AuditRefused, problem.Title+". "+problem.Detail
-		if problem.Status >= http.StatusInternalServerError {
+		entry.Outcome, entry.Result = adminapi.AuditRefused, adminapi.RedactSecrets(problem.Title+". "+problem.Detail)
+		if problem.Status >= http.StatusInternalServerError && problem.Type != adminapi.ErrOutdatedAction.Type {
 			entry.Outcome = adminapi.AuditUnknown
 		}
 	}

@@ -49,6 +49,7 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "GET", target: "/v1/node", isHealth: true, placement: []string{`"members":[0`, `"group_count":3`}},
 	{method: "GET", target: "/v1/nodes/health", source: api.SourceAnyShard, isHealth: true},
 	{method: "GET", target: "/v1/cluster-file", source: api.SourceAnyShard, isHealth: true},
+	{method: "GET", target: "/v1/action-ticket", source: api.SourceAnyShard, isHealth: true},
 	{method: "GET", target: "/v1/layout?shard=1", placement: []string{"value_holders"}},
 	{method: "GET", target: "/v1/tokens"},
 	{method: "GET", target: "/v1/nodes"},

@@ -103,10 +103,12 @@ func (server *Server) bindListeners(lifetime context.Context, config Config) err
 	if err != nil {
 		return fmt.Errorf("public listener: %w", err)
 	}
+	adminHandler := newAdminHandler(node, config, server.metrics)
+	go adminHandler.stalls.run(node)
 	server.admin, err = bindListener(lifetime, listenerConfig{
 		address: config.AdminListen, tlsFiles: config.AdminTLS, logger: config.Logger, useNetHTTP: true,
 		maxConnections: maxAdminConnections,
-		handler:        newAdminHandler(node, config, server.metrics),
+		handler:        adminHandler,
 	})
 	if err != nil {
 		return fmt.Errorf("administration listener: %w", err)

@@ -18,6 +18,7 @@ func (backend *Backend) GetCatalog(_ bool, done func(api.Catalog, error)) {
 	log := api.AuditLog{Entries: slices.Clone(backend.AuditEntries)}
 	done(api.Catalog{
 		Version: 1, Nodes: backend.Status.Nodes, Tokens: maps.Values(backend.tokens), InitialKeys: slices.Values([]api.InitialKey{}),
+		History:     emptyHistory{},
 		GetAuditLog: func() api.AuditLog { return log },
 	}, nil)
 }
@@ -29,3 +30,9 @@ func (backend *Backend) UpdateCatalog(update api.CatalogUpdate, done func(wire.V
 	}
 	done(1, backend.UpdateError)
 }
+
+type emptyHistory struct{}
+
+func (emptyHistory) VisitRevokedTokens(func(wire.Digest) bool) {}
+
+func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }

@@ -1,0 +1,28 @@
+package directory
+
+import (
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// catalogHistory implements api.CatalogHistory.
+type catalogHistory struct {
+	records *btree.Map[string, wire.Record]
+}
+
+func (history catalogHistory) VisitRevokedTokens(yield func(wire.Digest) bool) {
+	history.records.Ascend(tokenKeyPrefix, func(key string, record wire.Record) bool {
+		var hash wire.Digest
+		suffix, isToken := strings.CutPrefix(key, tokenKeyPrefix)
+		copy(hash[:], suffix)
+		return isToken && (!record.IsTombstone || yield(hash))
+	})
+}
+
+func (history catalogHistory) GetSubjectVersion(subject string) wire.Version {
+	record, _ := history.records.Get(subjectKeyPrefix + subject)
+	return record.Version
+}

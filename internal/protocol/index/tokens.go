@@ -1,0 +1,59 @@
+package index
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// TokenKeyPrefix starts the keys of the tokens in the system shard.
+const TokenKeyPrefix = "token/"
+
+// GetTokenKey returns the key of the token with the given hash.
+func GetTokenKey(hash wire.Digest) string { return TokenKeyPrefix + string(hash[:]) }
+
+func (s *State) hasTokens(hashes []wire.Digest) bool {
+	return !slices.ContainsFunc(hashes, func(hash wire.Digest) bool {
+		record := s.FindRecent(GetTokenKey(hash))
+		return record == nil || record.IsTombstone
+	})
+}
+
+// getLineageTombstones returns the deletions that change.RevokedLineages selects.
+func (s *State) getLineageTombstones(change *wire.CatalogChange) (tombstones []wire.Record) {
+	if change.RevokedLineages == "" {
+		return nil
+	}
+	isRevoked := map[string]bool{}
+	for _, id := range change.RevokedLineages.GetIDs() {
+		isRevoked[id] = true
+	}
+	for _, id := range change.SparedLineages.GetIDs() {
+		isRevoked[id] = false
+	}
+	s.recent.Ascend(TokenKeyPrefix, func(key string, record *wire.Record) bool {
+		if !strings.HasPrefix(key, TokenKeyPrefix) {
+			return false
+		}
+		var token wire.Token
+		if record.Version <= change.PlannedVersion || record.IsTombstone || wire.DecodeValue(record.Inline, &token) != nil {
+			return true
+		}
+		if isLineageRevoked(&token, isRevoked) {
+			tombstones = append(tombstones, wire.Record{Key: key, IsTombstone: true})
+		}
+		return true
+	})
+	return tombstones
+}
+
+// isLineageRevoked returns the entry of isRevoked for token, or else for its nearest ancestor that has one.
+func isLineageRevoked(token *wire.Token, isRevoked map[string]bool) bool {
+	for _, id := range slices.Backward(append(token.AncestorLineages.GetIDs(), token.GetLineageID())) {
+		if result, exists := isRevoked[id]; exists {
+			return result
+		}
+	}
+	return false
+}

@@ -1,0 +1,45 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestRevocationCommitsDespiteConcurrentCreationsAndCoversThem(t *testing.T) {
+	state, changeCount := NewGenesisState(wire.SystemShard, nil, 0, 0), byte(0)
+	apply := func(change wire.CatalogChange) wire.Result {
+		changeCount++
+		change.ID = wire.WriteID{1, changeCount}
+		return state.applyCatalogChange(&change)
+	}
+	storeToken := func(hash byte, parent *wire.Token) *wire.Token {
+		token := &wire.Token{Hash: wire.Digest{hash}}
+		if parent != nil {
+			token.AncestorLineages = parent.AncestorLineages.AppendID(parent.GetLineageID())
+		}
+		apply(wire.CatalogChange{Records: []wire.Record{{Key: GetTokenKey(token.Hash), Inline: wire.AppendValue(nil, token)}}})
+		return token
+	}
+	stolen := storeToken(1, nil)
+	operator := storeToken(2, stolen)
+	revocation := wire.CatalogChange{
+		Records: []wire.Record{{Key: GetTokenKey(stolen.Hash), IsTombstone: true}}, RequiredTokens: []wire.Digest{operator.Hash},
+		RevokedLineages: wire.TokenIDList(stolen.GetLineageID()), SparedLineages: wire.TokenIDList(operator.GetLineageID()),
+		PlannedVersion: state.Floors.Version,
+	}
+	child, spared := storeToken(3, stolen), storeToken(4, operator)
+	grandchild := storeToken(5, child)
+	if result := apply(revocation); result.Status != wire.StatusApplied {
+		t.Fatalf("the revocation has the status %d", result.Status)
+	}
+	opposite := wire.CatalogChange{Records: []wire.Record{{Key: GetTokenKey(operator.Hash), IsTombstone: true}}, RequiredTokens: []wire.Digest{stolen.Hash}}
+	if result := apply(opposite); result.Status != wire.StatusPreconditionFailed {
+		t.Errorf("the revocation by the revoked token has the status %d", result.Status)
+	}
+	for token, expected := range map[*wire.Token]bool{stolen: false, child: false, grandchild: false, operator: true, spared: true} {
+		if state.hasTokens([]wire.Digest{token.Hash}) != expected {
+			t.Errorf("the existence of token %d is not %t", token.Hash[0], expected)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// ticketLifetime exceeds the time for which a client waits for one attempt, by more than the error of the cluster time.
+const ticketLifetime = 30 * time.Second
+
+// Ticket is the state of the cluster before an action was sent.
+type Ticket struct {
+	// Version is zero if the system shard did not answer.
+	Version wire.Version
+	Time    wire.Timestamp
+}
+
+func (ticket Ticket) String() string { return fmt.Sprintf("%d-%d", ticket.Version, ticket.Time) }
+
+// ParseTicket is the inverse of Ticket.String.
+func ParseTicket(text string) (ticket Ticket, _ error) {
+	if _, err := fmt.Sscanf(text, "%d-%d", &ticket.Version, &ticket.Time); err != nil || ticket.String() != text {
+		return ticket, publicapi.ErrMalformedRequest.WithDetail("%s must be the ticket from GET %s", adminapi.TicketHeader, adminapi.TicketPath)
+	}
+	return ticket, nil
+}
+
+// IssueTicket returns a ticket that follows every action that has been committed.
+func (s *Service) IssueTicket(ctx context.Context) (ticket Ticket, _ error) {
+	catalog, err := s.GetCatalog(ctx, true)
+	if err == nil {
+		ticket.Version = catalog.Version
+	} else if !errors.Is(err, api.ErrUnavailable) {
+		return ticket, err
+	}
+	ticket.Time, err = s.estimateClusterTime(ctx)
+	return ticket, err
+}
+
+// ordering keeps an action from taking effect after a later one.
+type ordering struct {
+	ticket Ticket
+	// The action is outdated once another has committed one of its subjects or dependencies. It commits only subjects.
+	subjects, dependencies []string
+}
+
+type orderingKey struct{}
+
+func formatSubjects[Name any](kind string, names ...Name) (subjects []string) {
+	for _, name := range names {
+		subjects = append(subjects, fmt.Sprintf("%s/%v", kind, name))
+	}
+	return subjects
+}
+
+// getHolderSubject returns the subject of a revocation by holder.
+func getHolderSubject(name string) string { return "holder/" + foldName(name) }
+
+// getSubjects returns the fields of ordering for the request of an action. Creating or revoking one token needs no
+// subject, because its tombstone is final.
+func getSubjects(actor wire.Token, request any) (subjects, dependencies []string) {
+	switch request := request.(type) {
+	case adminapi.CreateTokensRequest:
+		dependencies = []string{getHolderSubject(actor.Holder)}
+		for _, token := range request.Tokens {
+			dependencies = append(dependencies, getHolderSubject(token.Holder))
+		}
+	case adminapi.RevokeTokensRequest:
+		for _, holder := range request.Holders {
+			if !request.IsDryRun {
+				subjects = append(subjects, getHolderSubject(holder))
+			}
+		}
+	case adminapi.ReviewRequest:
+		if !request.IsDryRun {
+			subjects = formatSubjects("node", request.KeepNodes...)
+		}
+	case adminapi.AddNodesRequest:
+		subjects = formatSubjects("node", request.Replaces...)
+		for _, document := range request.Nodes {
+			node, _ := parseNode(document) // AddNodes reports the error.
+			subjects = append(subjects, "address/"+node.Address)
+		}
+	case adminapi.NodeSelection:
+		subjects = formatSubjects("node", request.IDs...)
+	case adminapi.MaintenanceRequest:
+		if request.Relocate {
+			subjects = append(subjects, "relocation")
+		}
+		if request.Pause != nil {
+			subjects = append(subjects, "pause")
+		}
+	case adminapi.ShardSelection:
+		subjects = formatSubjects("divergence", request.Shards...)
+	case adminapi.ShardRestore:
+		subjects = formatSubjects("restore", request.Shard)
+	}
+	return subjects, dependencies
+}
+
+// StartAction returns the context in which to perform request, which was sent at ticket.
+func (s *Service) StartAction(ctx context.Context, actor wire.Token, ticket Ticket, request any) (context.Context, error) {
+	now, err := s.estimateClusterTime(ctx)
+	if err != nil {
+		return ctx, err
+	}
+	if now > ticket.Time.Add(ticketLifetime) {
+		return ctx, adminapi.ErrOutdatedAction.WithDetail("it was sent over %v ago", ticketLifetime)
+	}
+	subjects, dependencies := getSubjects(actor, request)
+	switch request.(type) {
+	case adminapi.ShardSelection, adminapi.ShardRestore:
+		// These change a data shard, so their subjects need an update of their own.
+		_, err = s.updateCluster(context.WithValue(ctx, orderingKey{}, ordering{ticket, subjects, dependencies}), actor,
+			func(api.Catalog) (api.CatalogUpdate, error) { return api.CatalogUpdate{}, nil })
+		return ctx, err
+	default:
+		return context.WithValue(ctx, orderingKey{}, ordering{ticket, subjects, dependencies}), nil
+	}
+}
+
+// orderUpdate adds the subjects of the action in ctx to update, unless catalog shows that the action is outdated.
+func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUpdate) error {
+	action, exists := ctx.Value(orderingKey{}).(ordering)
+	if !exists {
+		return nil
+	}
+	update.Subjects = slices.Clone(action.subjects)
+	for _, node := range update.PutNodes {
+		update.Subjects = append(update.Subjects, formatSubjects("node", node.ID)...)
+	}
+	update.Subjects = slices.Compact(slices.Sorted(slices.Values(update.Subjects)))
+	for _, subject := range slices.Concat(update.Subjects, action.dependencies) {
+		if catalog.History.GetSubjectVersion(subject) > action.ticket.Version {
+			return adminapi.ErrOutdatedAction.WithDetail("another action on %q was committed after this one was sent", subject)
+		}
+	}
+	return nil
+}

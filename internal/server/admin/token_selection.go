@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// tokenSelection is what a revocation deletes.
+type tokenSelection struct {
+	tokens []wire.Token
+	// The lineages are those of api.CatalogUpdate.
+	revokedLineages, sparedLineages []string
+}
+
+// selectTokens applies request to stored, the tokens of catalog.
+func selectTokens(
+	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp,
+) (selection tokenSelection, _ error) {
+	matchesID := newIDMatcher(stored, actor, request)
+	for _, token := range stored {
+		isInScope, isHeld := strings.HasPrefix(token.Prefix, actor.Prefix), isKnownToAny(token, request.Holders)
+		isNamed := isHeld || matchesID(token)
+		if isNamed && !isInScope {
+			return selection, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", GetTokenID(token.Hash))
+		}
+		if isNamed || request.Expired && isInScope && isExpired(token, now) {
+			selection.tokens = append(selection.tokens, token)
+		}
+		if isNamed && token.Roles&wire.RoleAdmin != 0 {
+			selection.revokedLineages = append(selection.revokedLineages, token.GetLineageID())
+		}
+	}
+	isRevoked := newIDSet(selection.revokedLineages)
+	for _, token := range stored {
+		if token.Roles&wire.RoleAdmin != 0 && !isRevoked[token.GetLineageID()] && isRevoked.containsAny(token.AncestorLineages.GetIDs()) {
+			selection.sparedLineages = append(selection.sparedLineages, token.GetLineageID())
+		}
+	}
+	return selection, checkNamesMatch(catalog, selection.tokens, request)
+}
+
+// newIDMatcher returns a function that reports whether request.IDs selects a token.
+func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest) func(wire.Token) bool {
+	if len(request.IDs) == 0 {
+		return func(wire.Token) bool { return false }
+	}
+	isRequested := newIDSet(request.IDs)
+	isNamed := func(token wire.Token) bool {
+		return isRequested[GetTokenID(token.Hash)] || token != actor && isRequested.containsAny(token.EarlierIDs.GetIDs())
+	}
+	if request.KeepsCreated {
+		return isNamed
+	}
+	var parents []wire.Token
+	isParent := newIDSet(request.IDs)
+	for _, token := range stored {
+		if isNamed(token) && token.Roles&wire.RoleAdmin != 0 {
+			parents, isParent[token.GetLineageID()] = append(parents, token), true
+		}
+	}
+	isInferred := func(token wire.Token) bool {
+		return token != actor && slices.ContainsFunc(parents, func(parent wire.Token) bool {
+			return mayHaveCreated(parent, token) && (!mayHaveCreated(parent, actor) || !mayHaveCreated(actor, token))
+		})
+	}
+	for _, token := range stored {
+		if isInferred(token) {
+			isParent[token.GetLineageID()] = true
+		}
+	}
+	return func(token wire.Token) bool {
+		return isNamed(token) || isInferred(token) || hasAncestor(token, isParent, actor)
+	}
+}
+
+// hasAncestor reports whether token descends from one of parents, other than through actor. The first token does not
+// count, because every token descends from it.
+func hasAncestor(token wire.Token, parents idSet, actor wire.Token) bool {
+	ids := token.Ancestors.GetIDs()
+	for index, lineageID := range slices.Backward(token.AncestorLineages.GetIDs()) {
+		if lineageID == actor.GetLineageID() && !parents[GetTokenID(actor.Hash)] {
+			return false
+		}
+		if parents[ids[index]] || parents[lineageID] {
+			return index > 0 || !token.IsFromFirstToken
+		}
+	}
+	return false
+}
+
+// mayHaveCreated infers from the names whether token, if it is of format version 1 or 2, descends from parent.
+func mayHaveCreated(parent, token wire.Token) bool {
+	if token.Ancestors != "" || parent.Ancestors != "" || token == parent || isFirstToken(parent) || checkRights(token, parent) != nil {
+		return false
+	}
+	if getUnnamedOrigin(parent) == GetTokenID(parent.Hash) {
+		return slices.Contains(getOwnIDs(parent), token.UnnamedOrigin)
+	}
+	return strings.HasPrefix(token.Issuer+issuerSeparator, strings.Join(getChain(parent), issuerSeparator)+issuerSeparator)
+}
+
+// checkNamesMatch refuses a misspelled ID or holder. One that an earlier revocation has covered is no error, so that a
+// request can be repeated after a lost response.
+func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminapi.RevokeTokensRequest) error {
+	isKnown := selectRevokedIDs(catalog, request.IDs)
+	for _, token := range selected {
+		isKnown[GetTokenID(token.Hash)] = true
+	}
+	if index := slices.IndexFunc(request.IDs, func(id string) bool { return !isKnown[id] }); index >= 0 {
+		return adminapi.ErrRefused.WithDetail("the ID at position %d matches no token", index+1)
+	}
+	for _, person := range request.Holders {
+		wasRevoked := catalog.History != nil && catalog.History.GetSubjectVersion(getHolderSubject(person)) != 0
+		if !wasRevoked && !slices.ContainsFunc(selected, func(token wire.Token) bool { return isKnownTo(token, person) }) {
+			return adminapi.ErrRefused.WithDetail("no token was held or issued by %q; they may have been revoked by ID", adminapi.RedactSecrets(person))
+		}
+	}
+	return nil
+}
