@@ -499,8 +499,8 @@ func (z *Cancel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.ExpectedVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
@@ -512,6 +512,13 @@ func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.AuditEntry)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RequiredTokens)))
+	for za0003 := range z.RequiredTokens {
+		o = msgp.AppendBytes(o, (z.RequiredTokens[za0003])[:])
+	}
+	o = msgp.AppendString(o, string(z.RevokedLineages))
+	o = msgp.AppendUint64(o, uint64(z.PlannedVersion))
+	o = msgp.AppendString(o, string(z.SparedLineages))
 	return
 }
 
@@ -573,6 +580,63 @@ func (z *CatalogChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequiredTokens")
+			return
+		}
+		if cap(z.RequiredTokens) >= int(zb0004) {
+			z.RequiredTokens = (z.RequiredTokens)[:zb0004]
+		} else {
+			z.RequiredTokens = make([]Digest, zb0004)
+		}
+		for za0003 := range z.RequiredTokens {
+			bts, err = msgp.ReadExactBytes(bts, (z.RequiredTokens[za0003])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "RequiredTokens", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedLineages")
+				return
+			}
+			z.RevokedLineages = TokenIDList(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PlannedVersion")
+				return
+			}
+			z.PlannedVersion = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 string
+			zb0007, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SparedLineages")
+				return
+			}
+			z.SparedLineages = TokenIDList(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -591,7 +655,7 @@ func (z *CatalogChange) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.AuditEntry)
+	s += msgp.BytesPrefixSize + len(z.AuditEntry) + msgp.ArrayHeaderSize + (len(z.RequiredTokens) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(string(z.RevokedLineages)) + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.SparedLineages))
 	return
 }
 
@@ -9703,8 +9767,8 @@ func (z Timestamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendUint8(o, uint8(z.Roles))
 	o = msgp.AppendString(o, z.Prefix)
@@ -9714,6 +9778,10 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
 	o = msgp.AppendUint32(o, z.RateLimit)
 	o = msgp.AppendString(o, z.UnnamedOrigin)
+	o = msgp.AppendString(o, string(z.EarlierIDs))
+	o = msgp.AppendString(o, string(z.Ancestors))
+	o = msgp.AppendString(o, string(z.AncestorLineages))
+	o = msgp.AppendBool(o, z.IsFromFirstToken)
 	return
 }
 
@@ -9810,6 +9878,50 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierIDs")
+				return
+			}
+			z.EarlierIDs = TokenIDList(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 string
+			zb0006, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestors")
+				return
+			}
+			z.Ancestors = TokenIDList(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 string
+			zb0007, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AncestorLineages")
+				return
+			}
+			z.AncestorLineages = TokenIDList(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsFromFirstToken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFromFirstToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9824,7 +9936,35 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin)
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TokenIDList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TokenIDList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = TokenIDList(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TokenIDList) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 
