@@ -25,6 +25,10 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		return
 	}
 	hash := wire.HashKey(request.Key)
+	if request.Key == checkKey {
+		s.answerShardCheck(caller, request.Group)
+		return
+	}
 	isHot, isKeyHot := s.countKeyDemand(shard, hash, request.Weight)
 	slotWidth := s.computeSlotWidth(request)
 	// A saturated member completes no barrier in time, so a hint in its reply would not arrive.

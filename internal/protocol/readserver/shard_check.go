@@ -1,0 +1,36 @@
+package readserver
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// checkKey is no valid key. Its read passes a barrier, and needs neither a page nor a value.
+const checkKey = ""
+
+// startShardCheck reads checkKey. Only the breaker of shard uses the result.
+func (s *Server) startShardCheck(shard wire.ShardID) {
+	s.groups.CallMember(tstore.MemberCall{
+		Shard: shard, Class: wire.ClassRead, Deadline: s.getDeadline(api.ReadTimeout),
+		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+			return &wire.ReadRequest{Group: group, Key: checkKey}
+		},
+		Done: func(wire.Value) {},
+	})
+}
+
+func (s *Server) answerShardCheck(caller rpc.Caller, group wire.GroupAddress) {
+	s.store.PassBarrier(group, tstore.Reader{From: caller.Node, Key: wire.HashKey(checkKey), Done: func(state *index.State, refusal *wire.Refusal) {
+		switch {
+		case refusal != nil:
+			caller.Reply(refusal)
+		case state.IsRestoring():
+			caller.Refuse(wire.RefusalUnavailable)
+		default:
+			caller.Reply(&wire.ReadReply{})
+		}
+	}})
+}

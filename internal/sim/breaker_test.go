@@ -1,0 +1,69 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestReadsOfABlockedKeyDoNotFailOtherKeys(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 40
+	f := startFixture(t, config)
+	// A member would read its own copy without a message.
+	f.save(f.NewPut(0, objectSize))
+	blockedKey := history.KeyIndex(0)
+	for len(excludeNodes(f.getMembers(), f.getEntry(blockedKey).ValueHolders...)) < len(f.getMembers()) {
+		blockedKey++
+		f.save(f.NewPut(blockedKey, objectSize))
+	}
+	healthy, via := f.save(f.NewPut(blockedKey+1, inlineSize)), f.getNonMembers()[0]
+	dropMessages[*wire.GetRequest](f, nil)
+	var blockedRead *future[api.ReadResult]
+	for range 15 {
+		blockedRead = f.startGet(via, blockedKey)
+		f.RunFor(50 * time.Millisecond)
+	}
+	f.requireValue(via, blockedKey+1, healthy)
+	_, err := blockedRead.wait(f)
+	f.require(err != nil, "the blocked key was readable")
+}
+
+// countConcurrentFailures starts 8 writes and 8 reads at once on node via.
+func (f *fixture) countConcurrentFailures(via wire.NodeID) (failureCount int) {
+	pendingCount := 0
+	recordResult := func(err error) {
+		if pendingCount--; err != nil {
+			failureCount++
+		}
+	}
+	for key := range history.KeyIndex(8) {
+		pendingCount += 2
+		f.StartAttempt(via, f.NewPut(key, inlineSize), func(_ api.WriteResult, err error) { recordResult(err) })
+		f.StartGet(via, key, api.ReadRequest{}, func(_ api.ReadResult, err error) { recordResult(err) })
+	}
+	f.waitUntil("the end of the requests", func() bool { return pendingCount == 0 })
+	return failureCount
+}
+
+func TestBreakerOpensForASilentShardAndClosesWithoutRequests(t *testing.T) {
+	f := startFixture(t, newConfig())
+	via := f.getNonMembers()[0]
+	reads, proposals := dropMessages[*wire.ReadRequest](f, nil), f.holdProposals(via)
+	f.require(f.countConcurrentFailures(via) == 16, "a request succeeded during the fault")
+	for range 15 {
+		f.startGet(via, 0)
+		f.RunFor(50 * time.Millisecond)
+	}
+	startedAt := f.Now()
+	f.requireUnavailable(via, 0)
+	f.require(f.Now()-startedAt < 10*time.Millisecond, "a read of the silent shard took %v", f.Now()-startedAt)
+	f.RunFor(3 * api.ReadTimeout)
+	f.removeRules(reads, proposals)
+	f.RunFor(3 * time.Second)
+	failureCount := f.countConcurrentFailures(via)
+	f.require(failureCount == 0, "%d requests failed 3 s after the fault", failureCount)
+}
