@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -25,8 +27,10 @@ type Entry = entrycodec.Entry
 type ImportOptions struct {
 	// IfAbsent skips the keys that exist.
 	IfAbsent bool
-	// MaxVersion, unless zero, skips the keys that have a greater version. With the result of GetShardVersion and
-	// entries of that shard, no attempt overwrites a later write.
+	// Run, unless nil, is the open run to which the call belongs. Otherwise the call has a run of its own.
+	Run *ImportRun
+	// MaxVersion, unless zero, is a result of GetShardVersion for the shard of all entries, from the last 72 hours.
+	// The call's own run then starts at that version.
 	MaxVersion uint64
 	// RestoreGeneration, unless zero, imports into shards that StartRestore has closed. IsDelete then deletes the keys instead.
 	RestoreGeneration uint64
@@ -39,27 +43,40 @@ type ImportOptions struct {
 type ImportResult struct {
 	ProcessedCount int
 	StoredCount    int
-	// SkippedCount counts the keys that IfAbsent skipped. After a retry, it includes those that the failed
-	// attempt had stored.
+	// SkippedCount counts the keys that changed after the import started, or that exist with IfAbsent.
 	SkippedCount int
-	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value. Both omit the keys
-	// that a failed attempt had stored.
+	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value. With Run or
+	// RestoreGeneration, both omit the attempts whose response was lost, which an ImportRunStatus includes.
 	CreatedCount, OverwrittenCount int
 }
 
-// Import stores entries in order, in requests of up to 1 MiB, and retries on other nodes. It is not atomic:
-// after an error, the first ProcessedCount entries are saved, and any of the others may be. After a
-// success, no attempt of the call can take effect any more.
+// Import stores entries in requests of up to 1 MiB, and retries on other nodes. If a key repeats, its last entry
+// counts. The import starts by opening a run in the shards of entries, and every later write or delete wins over it.
+//
+// It is not atomic: after an error, the first ProcessedCount entries are complete, and any of the others may be.
+// Without options.Run, no request takes effect after the call returns, unless the error is ErrImportUnsettled.
+// For that, a call may last ImportCleanupTimeout longer than ctx.
 //
 // Every index page that a request touches is rewritten. For speed, pass consecutive keys of one shard (see
 // Sharding.GetShard) in ascending order, and run one call at a time for each shard, for many shards at once.
 func (client *Client) Import(ctx context.Context, entries []Entry, options ImportOptions) (ImportResult, error) {
-	var total ImportResult
 	for index, entry := range entries {
 		if err := entry.Validate(); err != nil {
-			return total, fmt.Errorf("entry at index %d: %w", index, err)
+			return ImportResult{}, fmt.Errorf("entry at index %d: %w", index, err)
 		}
 	}
+	hasOwnRun := options.Run == nil && options.RestoreGeneration == 0
+	if !hasOwnRun && options.MaxVersion != 0 {
+		return ImportResult{}, errors.New("the option MaxVersion excludes Run and RestoreGeneration")
+	}
+	if entries = publicapi.ResolveRepeatedKeys(entries); hasOwnRun && len(entries) > 0 {
+		return client.importInOwnRun(ctx, entries, options)
+	}
+	return client.sendEntries(ctx, entries, options)
+}
+
+func (client *Client) sendEntries(ctx context.Context, entries []Entry, options ImportOptions) (ImportResult, error) {
+	var total ImportResult
 	for total.ProcessedCount < len(entries) {
 		remaining := entries[total.ProcessedCount:]
 		batch := &importBatch{entries: remaining[:countFittingEntries(remaining)], options: options, total: &total}
@@ -88,16 +105,16 @@ type importBatch struct {
 	entries []Entry
 	options ImportOptions
 	total   *ImportResult
-	// cancelIDs lists the attempts with an unknown outcome. If one resumed after the batch was complete, it
-	// would overwrite newer writes, so every later attempt cancels them.
+	// cancelIDs lists the attempts with an unknown outcome. Every later attempt cancels them, so that none
+	// competes with it for pages.
 	cancelIDs []string
 }
 
 // encodeRequest moves the key of an entry that exceeds maxBatchSize into the query.
 func (batch *importBatch) encodeRequest() (url.Values, []byte) {
 	query := url.Values{"if_absent": {strconv.FormatBool(batch.options.IfAbsent)}, "delete": {strconv.FormatBool(batch.options.IsDelete)}}
-	if version := batch.options.MaxVersion; version != 0 {
-		query.Set("max_version", strconv.FormatUint(version, 10))
+	if run := batch.options.Run; run != nil {
+		maps.Copy(query, run.getQuery())
 	}
 	if generation := batch.options.RestoreGeneration; generation != 0 {
 		query.Set("restore", strconv.FormatUint(generation, 10))

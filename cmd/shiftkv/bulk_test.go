@@ -155,7 +155,7 @@ func TestImportResumesAfterInterruptAndNodeCrash(t *testing.T) {
 	}
 }
 
-func TestResumedImportKeepsLaterWritesAndRepeatsAfterRestore(t *testing.T) {
+func TestResumedImportKeepsLaterWritesAndIsRefusedAfterRestore(t *testing.T) {
 	t.Parallel()
 	cluster, values, path := startBackedUpCluster(t)
 	for key := range values {
@@ -164,7 +164,8 @@ func TestResumedImportKeepsLaterWritesAndRepeatsAfterRestore(t *testing.T) {
 	input := cluster.writeFile("input", formatLines(t, values))
 	cluster.interruptCommand("import", input)
 	cluster.requireRun(0, "", "backup", "restore", path, "--overwrite")
-	cluster.requireRun(0, "Stored 200 keys", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
+	cluster.requireRun(1, "a restore has changed keys", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
+	requireNoError(t, os.Remove(cluster.getPath("checkpoint")))
 	cluster.interruptCommand("import", input)
 	cluster.requireRun(0, "", "put", "k99", "revoked")
 	cluster.requireRun(0, "Skipped 1 keys that were written", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
@@ -179,7 +180,7 @@ func TestDelayedImportAttemptCannotOverwriteLaterWrite(t *testing.T) {
 	requireNoError(t, err)
 	forwarder, delayed := httputil.NewSingleHostReverseProxy(nodeURL), make(chan *http.Request, 1)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if len(delayed) > 0 {
+		if len(delayed) > 0 || request.URL.Path != publicapi.ImportPath {
 			forwarder.ServeHTTP(writer, request)
 			return
 		}

@@ -147,7 +147,9 @@ func TestImportDuringWriteKeepsTheWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, newConfig())
 			via := f.getNonMembers()[0]
-			proposals := f.holdProposals(via)
+			proposals := dropMessages(f, func(sent message, request *wire.ProposeRequest) bool {
+				return sent.from == via && request.Command.Swap != nil
+			})
 			var imported future[api.ImportResult]
 			f.StartImport(via, []history.KeyIndex{0, 1, 2}, objectSize, imported.complete)
 			f.require(len(f.waitForCommand(proposals).Swap.ImportedKeys) == 3, "the held swap does not import 3 keys")

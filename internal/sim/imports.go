@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -14,7 +16,7 @@ func (c *Cluster) Import(via wire.NodeID, keys []history.KeyIndex, size int) (ap
 }
 
 // StartImport imports a unique value of the given size for each of keys that is absent. keys must be
-// distinct, and must never be deleted, because an import that is retried internally may store a key again.
+// distinct. It opens and closes a run, as a node does for an HTTP request that names none.
 //
 // It records one conditional put for each key. The result names no keys, so these are saved only if all
 // keys were stored, and unknown otherwise.
@@ -30,7 +32,25 @@ func (c *Cluster) StartImport(via wire.NodeID, keys []history.KeyIndex, size int
 			Kind: history.KindPut, Key: key, Value: valueID, Condition: history.ConditionIfAbsent,
 		}))
 	}
-	start := func(operations api.Operations, done func(api.ImportResult, error)) { operations.Import(request, done) }
+	request.Run.ID = request.ID
+	run := api.ImportRunRequest{Command: wire.ImportCommand{Run: request.Run}, TokenHash: request.TokenHash}
+	for _, entry := range request.Entries {
+		if shard := wire.GetShard(entry.Key, c.Config.ShardCount); !slices.Contains(run.Shards, shard) {
+			run.Shards = append(run.Shards, shard)
+		}
+	}
+	start := func(operations api.Operations, done func(api.ImportResult, error)) {
+		operations.UpdateImportRun(run, func(_ api.ImportRunResult, err error) {
+			if err != nil {
+				done(api.ImportResult{}, err)
+				return
+			}
+			operations.Import(request, func(result api.ImportResult, importError error) {
+				run.Command.Action = wire.ImportAbort
+				operations.UpdateImportRun(run, func(_ api.ImportRunResult, err error) { done(result, cmp.Or(importError, err)) })
+			})
+		})
+	}
 	StartCall(c, via, start, func(result api.ImportResult, err error) {
 		if err == nil {
 			c.log.completedCount++

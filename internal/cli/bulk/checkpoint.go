@@ -7,15 +7,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
 
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/client"
 )
 
 const checkpointInterval = time.Second
+
+// ImportAction starts the job of each checkpoint that needs a run.
+const ImportAction = "import"
 
 // Checkpoint records how many of each shard's sorted keys are saved. It may lag, which only repeats work.
 type Checkpoint struct {
@@ -31,32 +35,50 @@ type checkpointState struct {
 	Job string `json:"shiftkv_job"`
 	// KeyCounts is indexed by shard.
 	KeyCounts map[int]int64 `json:"key_counts"`
-	// StartVersions holds each shard's version counter from the start of the first run.
-	StartVersions map[int]uint64 `json:"start_versions,omitempty"`
+	// Run is nil in a restore. StartVersions shows an operator each shard's version above which a write wins.
+	Run           *client.ImportRun `json:"run,omitempty"`
+	StartVersions any               `json:"start_versions,omitempty"`
+	// IsComplete means that Run has processed every key, and may be closed.
+	IsComplete bool `json:"is_complete,omitempty"`
 }
 
 // OpenCheckpoint resumes the file at path, or creates it. With an empty path, nothing is saved.
 func OpenCheckpoint(path, job string) (*Checkpoint, error) {
-	checkpoint := &Checkpoint{path: path, state: checkpointState{Job: job, KeyCounts: map[int]int64{}}}
+	checkpoint, exists, err := loadCheckpoint(path, job)
+	if err == nil && !exists {
+		err = checkpoint.saveState()
+	}
+	return checkpoint, err
+}
+
+func loadCheckpoint(path, job string) (checkpoint *Checkpoint, exists bool, err error) {
+	checkpoint = &Checkpoint{path: path, state: checkpointState{Job: job, KeyCounts: map[int]int64{}}}
 	if path == "" {
-		return checkpoint, nil
+		return checkpoint, false, nil
 	}
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return checkpoint, checkpoint.saveState()
+		return checkpoint, false, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the checkpoint: %w", err)
+		return nil, false, fmt.Errorf("read the checkpoint: %w", err)
 	}
 	var saved checkpointState
-	if json.Unmarshal(content, &saved) != nil || saved.Job == "" || saved.KeyCounts == nil {
-		return nil, fmt.Errorf("%q exists, and is not a checkpoint file", path)
-	}
-	if saved.Job != job {
-		return nil, fmt.Errorf("the checkpoint %q is for %q, and this is %q; remove it to start again", path, saved.Job, job)
+	switch {
+	case json.Unmarshal(content, &saved) != nil || saved.Job == "" || saved.KeyCounts == nil:
+		return nil, true, fmt.Errorf("%q exists, and is not a checkpoint file", path)
+	case strings.HasPrefix(saved.Job, ImportAction) && saved.Run == nil:
+		return nil, true, checkpoint.newRefusal(errors.New("it is from an earlier release, whose shards did not record which keys changed during an import"))
+	case saved.Job != job:
+		return nil, true, fmt.Errorf("the checkpoint %q is for %q, and this is %q; remove it to start again", path, saved.Job, job)
 	}
 	checkpoint.state = saved
-	return checkpoint, nil
+	return checkpoint, true, nil
+}
+
+func (checkpoint *Checkpoint) newRefusal(reason error) error {
+	return fmt.Errorf("the checkpoint %q cannot be resumed safely: %w. Remove it to start a new import, which recreates the keys that were deleted "+
+		"before it and, without --if-absent, overwrites those that were written", checkpoint.path, reason)
 }
 
 // LimitKeyCount makes an import repeat all but the first maxCount keys of shard.
@@ -73,22 +95,6 @@ func (checkpoint *Checkpoint) GetKeyCount(shard int) int64 {
 	checkpoint.mutex.Lock()
 	defer checkpoint.mutex.Unlock()
 	return checkpoint.state.KeyCounts[shard]
-}
-
-// recordStartVersion returns the version counter of shard from the first run. If the shard has been restored
-// since then, it may have lost the imported keys, so it starts again from currentVersion.
-func (checkpoint *Checkpoint) recordStartVersion(shard int, currentVersion uint64) uint64 {
-	checkpoint.mutex.Lock()
-	defer checkpoint.mutex.Unlock()
-	state := &checkpoint.state
-	if state.StartVersions == nil {
-		state.StartVersions = map[int]uint64{}
-	}
-	if saved, exists := state.StartVersions[shard]; !exists || saved>>publicapi.GenerationShift != currentVersion>>publicapi.GenerationShift {
-		state.StartVersions[shard] = currentVersion
-		delete(state.KeyCounts, shard)
-	}
-	return state.StartVersions[shard]
 }
 
 func (checkpoint *Checkpoint) addKeyCount(shard, count int) error {

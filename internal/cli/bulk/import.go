@@ -41,26 +41,18 @@ type importer struct {
 	cluster Cluster
 	options ImportOptions
 	limiter *rate.Limiter
-	// maxVersions is indexed by shard. It is all zero in a restore, which has no concurrent writes.
-	maxVersions []uint64
 
 	mutex  sync.Mutex
 	totals ImportTotals
 }
 
 // Import stores the entries of a finished sorter, with one request in progress for each shard. The totals
-// are valid also with an error.
+// are valid also with an error. Except in a restore, the checkpoint is that of a Run, which the caller finishes.
 func (cluster Cluster) Import(ctx context.Context, sorter *shardsort.Sorter, options ImportOptions) (ImportTotals, error) {
 	job := &importer{cluster: cluster, options: options, limiter: rate.NewLimiter(rate.Inf, publicapi.MaxImportEntries)}
 	if options.KeysPerSecond > 0 {
 		// The burst is the size of a batch, which is a quarter of a second's keys.
 		job.limiter = rate.NewLimiter(rate.Limit(options.KeysPerSecond), min(max(1, options.KeysPerSecond/4), publicapi.MaxImportEntries))
-	}
-	job.maxVersions = make([]uint64, cluster.Sharding.ShardCount+1)
-	if options.RestoreGeneration == 0 {
-		if err := job.loadMaxVersions(ctx); err != nil {
-			return job.totals, err
-		}
 	}
 	err := cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
 		reader, err := sorter.NewReader(shard, cluster.Parallelism)
@@ -69,19 +61,10 @@ func (cluster Cluster) Import(ctx context.Context, sorter *shardsort.Sorter, opt
 		}
 		return job.importShard(ctx, shard, reader)
 	})
+	if options.RestoreGeneration == 0 {
+		return job.totals, err
+	}
 	return job.totals, options.Checkpoint.finish(err)
-}
-
-// loadMaxVersions lets every write win that follows the start of the import, also over a retry or a resumed run.
-func (job *importer) loadMaxVersions(ctx context.Context) error {
-	err := job.cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
-		version, err := job.cluster.Client.GetShardVersion(ctx, shard)
-		if err == nil {
-			job.maxVersions[shard] = job.options.Checkpoint.recordStartVersion(shard, version)
-		}
-		return err
-	})
-	return errors.Join(err, job.options.Checkpoint.saveState())
 }
 
 func (job *importer) importShard(ctx context.Context, shard int, reader *shardsort.Reader) error {
@@ -115,7 +98,7 @@ func (job *importer) sendBatch(ctx context.Context, shard int, batch []client.En
 		return err
 	}
 	result, err := job.cluster.Client.Import(ctx, batch, client.ImportOptions{
-		IfAbsent: job.options.IfAbsent, MaxVersion: job.maxVersions[shard],
+		IfAbsent: job.options.IfAbsent, Run: job.options.Checkpoint.state.Run,
 		RestoreGeneration: job.options.RestoreGeneration, RequestTimeout: job.cluster.RequestTimeout,
 	})
 	job.addTotals(ImportTotals{

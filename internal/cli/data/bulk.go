@@ -13,6 +13,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/cli/signals"
@@ -73,6 +74,9 @@ func (flags *bulkFlags) runWithCluster(command *cobra.Command, run func(context.
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	if err = run(ctx, cluster); err != nil && ctx.Err() != nil {
+		if errors.Is(err, client.ErrImportUnsettled) {
+			return fmt.Errorf("interrupted before the end: %w", client.ErrImportUnsettled)
+		}
 		return errors.New("interrupted before the end")
 	}
 	return err

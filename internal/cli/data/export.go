@@ -20,8 +20,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Print every key and value as JSON Lines",
 		Long: `Print every key within the token's prefix, and its value, as JSON Lines, in no particular order.
 
-The output is complete only if the exit code is 0. It is not a snapshot: each value was current at some
-time during the export.`,
+After a failure, the last line is not JSON, and "shiftkv import" refuses the output. It is not a snapshot:
+each value was current at some time during the export.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addBulkFlags(command)
@@ -29,17 +29,23 @@ time during the export.`,
 	flags.addPartFlag(command)
 	prefix := command.Flags().String("prefix", "", "export only the keys that start with `PREFIX`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
-			if err := exportKeys(ctx, command, cluster, *prefix); err != nil {
+		stream := &jsonlines.Stream{Output: command.OutOrStdout()}
+		err := flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
+			if err := exportKeys(ctx, command, cluster, *prefix, stream); err != nil {
 				return fmt.Errorf("the export is incomplete: %w", err)
 			}
 			return nil
 		})
+		if err != nil {
+			stream.Fail()
+			return err
+		}
+		return stream.Finish()
 	}
 	return command
 }
 
-func exportKeys(ctx context.Context, command *cobra.Command, cluster bulk.Cluster, prefix string) error {
+func exportKeys(ctx context.Context, command *cobra.Command, cluster bulk.Cluster, prefix string, stream *jsonlines.Stream) error {
 	var progress progressBar
 	isOutputTerminal := isTerminal(command.OutOrStdout())
 	if !isOutputTerminal {
@@ -60,8 +66,7 @@ func exportKeys(ctx context.Context, command *cobra.Command, cluster bulk.Cluste
 		mutex.Lock()
 		defer mutex.Unlock()
 		progress.addCount(len(entries))
-		_, err := lines.WriteTo(command.OutOrStdout())
-		return err
+		return stream.WriteLines(lines.Bytes())
 	})
 }
 

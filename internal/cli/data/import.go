@@ -8,11 +8,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
+	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 )
 
 type importCommand struct {
@@ -36,7 +39,9 @@ func newImportCommand() *cobra.Command {
 
 Each line is {"key": "...", "value": "..."}, with key_base64 or value_base64 for bytes that are not UTF-8.
 If a key repeats, its last line counts. The whole file is checked first: after a malformed line nothing is
-stored, unless --rejected is set. Either way the exit code is 1.`,
+stored, unless --rejected is set. Either way the exit code is 1.
+
+A key that is written or deleted after the import has started is skipped.`,
 		Args: cobra.ExactArgs(1),
 	}}
 	command.flags = addImportFlags(command.Command)
@@ -63,20 +68,31 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 		return err
 	}
 	defer rejected.discardFile()
-	err = readInput(ctx, command.Command, path, func(input io.Reader) error { return sortLines(input, cluster, sorter, rejected) })
-	if err != nil {
-		return fmt.Errorf("nothing was imported: %w", err)
-	}
-	if err := rejected.saveFile(); err != nil {
-		return err
-	}
-	document, action := importDocument{RejectedCount: rejected.count}, "import"
+	action := bulk.ImportAction
 	if command.ifAbsent {
 		action += " --if-absent"
 	}
-	err = command.flags.runImport(command.Command, cluster, sorter, action, func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
+	run, err := cluster.StartRun(ctx, command.flags.checkpointPath, action)
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
+	digest := xxhash.NewWithSeed(xxhash.Sum64String(action))
+	err = readInput(ctx, command.Command, path, func(input io.Reader) error { return sortLines(input, cluster, sorter, rejected, digest) })
+	if err == nil {
+		err = run.SetInputDigest(ctx, digest.Sum64())
+	}
+	document := importDocument{RejectedCount: rejected.count}
+	switch {
+	case err != nil && (ctx.Err() != nil || errors.Is(err, client.ErrUnavailable)):
+		return fmt.Errorf("nothing was imported: %w", run.Finish(ctx, &document.ImportTotals, err, false))
+	case err != nil:
+		return errors.Join(fmt.Errorf("nothing was imported: %w", err), run.Discard(ctx))
+	}
+	err = command.flags.runWithCheckpoint(command.Command, sorter, run.Checkpoint, func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
 		options.IfAbsent = command.ifAbsent
 		document.ImportTotals, err = cluster.Import(ctx, sorter, options)
+		// Rejected lines give exit code 1, so a script may repeat the command. That must not start a new import.
+		err = run.Finish(ctx, &document.ImportTotals, err, rejected.count > 0)
 		return document.ImportTotals, err
 	})
 	if err == nil {
@@ -87,18 +103,24 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	return errors.Join(err, rejected.getError())
 }
 
-// sortLines checks every line, and adds those of the cluster's part to sorter.
-func sortLines(input io.Reader, cluster bulk.Cluster, sorter *shardsort.Sorter, rejected *rejectedLines) error {
+// sortLines checks every line, adds those of the cluster's part to sorter, and the entries of all parts to digest.
+// It then finishes sorter and rejected.
+func sortLines(input io.Reader, cluster bulk.Cluster, sorter *shardsort.Sorter, rejected *rejectedLines, digest *xxhash.Digest) error {
 	reader := jsonlines.NewReader(input)
+	var encoded []byte
 	for {
 		if err := reader.Advance(); errors.Is(err, io.EOF) {
-			return nil
+			return errors.Join(rejected.saveFile(), sorter.Finish())
 		} else if err != nil {
 			return err
 		}
 		entry, err := reader.ParseLine()
 		if prefix := cluster.Sharding.TokenPrefix; err == nil && !strings.HasPrefix(entry.Key, prefix) {
 			err = fmt.Errorf("the key %q is outside the token's prefix %q", entry.Key, prefix)
+		}
+		if err == nil {
+			encoded = entrycodec.Append(encoded[:0], entry)
+			_, _ = digest.Write(encoded) // A hash never fails.
 		}
 		if err != nil {
 			err = rejected.addLine(reader, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
@@ -60,6 +61,13 @@ func (flags *importFlags) runImport(
 	if err != nil {
 		return err
 	}
+	return flags.runWithCheckpoint(command, sorter, checkpoint, run)
+}
+
+// runWithCheckpoint calls run with a progress bar, and says after a failure how to continue.
+func (flags *importFlags) runWithCheckpoint(
+	command *cobra.Command, sorter *shardsort.Sorter, checkpoint *bulk.Checkpoint, run func(bulk.ImportOptions) (bulk.ImportTotals, error),
+) error {
 	progress := startProgress(command, "importing", sorter.GetEntryCount())
 	totals, err := run(bulk.ImportOptions{KeysPerSecond: flags.keysPerSecond, Checkpoint: checkpoint, ReportProgress: progress.addCount})
 	progress.stopDrawing()
@@ -67,9 +75,12 @@ func (flags *importFlags) runImport(
 		return err
 	}
 	fmt.Fprint(command.ErrOrStderr(), describeImportTotals(totals))
-	if flags.checkpointPath == "" {
+	switch {
+	case errors.Is(err, client.ErrWriteCancelled):
+		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored.")
+	case flags.checkpointPath == "":
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again; with --checkpoint it can resume.")
-	} else {
+	default:
 		fmt.Fprintf(command.ErrOrStderr(), "Some keys may have been stored. The same command resumes from %q.\n", flags.checkpointPath)
 	}
 	return err

@@ -118,6 +118,9 @@ func (reader *Reader) Advance() error {
 		if len(reader.line) == 0 {
 			return io.EOF
 		}
+		if string(bytes.TrimSpace(reader.line)) == incompleteLine {
+			return fmt.Errorf("line %d: %w", reader.lineNumber, ErrIncomplete)
+		}
 		if reader.isLineTruncated || len(bytes.TrimSpace(reader.line)) > 0 {
 			return nil
 		}

@@ -38,6 +38,8 @@ type Operations interface {
 	Scan(request ScanRequest, done func(ScanResult, error))
 	// Import stores many keys by rewriting whole pages. After an error, any subset may have been stored.
 	Import(request ImportRequest, done func(ImportResult, error))
+	// UpdateImportRun opens, suspends or closes the run that an Import names. The caller authorizes it.
+	UpdateImportRun(request ImportRunRequest, done func(ImportRunResult, error))
 	// GetShardStatus asks a member of the shard's group, behind a read barrier.
 	GetShardStatus(shard wire.ShardID, done func(ShardStatus, error))
 	// GetCatalog returns this node's copy of the catalog. With isLinearizable, it first catches up with

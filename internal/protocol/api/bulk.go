@@ -52,8 +52,8 @@ type ImportRequest struct {
 	TokenHash wire.Digest
 	// Origin.Age shortens no timeout, because each page has its own.
 	Origin Origin
-	// MaxVersion, unless zero, skips the keys that have a greater version.
-	MaxVersion wire.Version
+	// Run must be open in the shards of Entries, except in a restore. It skips the keys that changed after its start.
+	Run wire.ImportRunID
 	// RestoreGeneration is zero for open shards, and otherwise names their restore. It needs the admin role.
 	RestoreGeneration wire.Generation
 	// IsDelete deletes the keys of Entries.

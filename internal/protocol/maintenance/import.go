@@ -117,9 +117,13 @@ func (t *shardImport) importNextPage() {
 // loadPage loads the page of the first entry, and returns the entries for the next swap.
 func (t *shardImport) loadPage(done func(*rewrite, []importEntry, error)) {
 	m := t.maintainer
-	m.groups.GetView(t.shard, t.entries[0].Key, 0, m.newOperation(t.shard).Deadline, func(view *wire.View, err error) {
+	request := wire.ViewRequest{Key: t.entries[0].Key, ImportRun: t.request.Run, LastImportKey: t.entries[len(t.entries)-1].Key}
+	m.groups.RequestView(t.shard, request, m.newOperation(t.shard).Deadline, func(view *wire.View, err error) {
 		if err == nil {
 			err = checkRestore(view, t.request.RestoreGeneration)
+		}
+		if err == nil && t.request.RestoreGeneration == 0 && view.Import == nil {
+			err = api.ErrImportEnded
 		}
 		if err != nil {
 			done(nil, nil, err)
@@ -151,43 +155,56 @@ func hasValue(record *wire.Record, value []byte) bool {
 	return bytes.Equal(record.Inline, value)
 }
 
-// selectEntries returns the entries to store over records, and what storing them does.
-func (t *shardImport) selectEntries(records []wire.Record, entries []importEntry) (selected []*importEntry, counts api.ImportResult) {
+// selectEntries returns the entries to store over records, and what storing them does. run is nil in a restore.
+func (t *shardImport) selectEntries(records []wire.Record, run *wire.ImportView, entries []importEntry) (selected []*importEntry, counts api.ImportResult, err error) {
 	for position := range entries {
 		entry := &entries[position]
 		current, exists := slices.BinarySearchFunc(records, entry.Key, func(record wire.Record, key string) int { return strings.Compare(record.Key, key) })
 		switch {
+		case !exists && isDeletedDuringRun(run, entry.Key):
+			continue
 		case !exists:
 			counts.CreatedCount++
-		case t.request.MaxVersion != 0 && records[current].Version > t.request.MaxVersion:
-			// An equal value is normally that of an earlier attempt.
+		case run != nil && records[current].Version > run.StartVersion:
+			// An equal value is normally that of an earlier attempt. A restored one may be older or newer than the run.
 			if hasValue(&records[current], entry.Value) {
 				counts.StoredCount++
+			} else if records[current].Version <= run.RestoredVersion && !t.request.IfAbsent {
+				return nil, counts, api.ErrImportRestored
 			}
 			continue
 		case t.request.IfAbsent:
 			continue
-		case !hasValue(&records[current], entry.Value):
+		case t.request.IsDelete || !hasValue(&records[current], entry.Value):
 			counts.OverwrittenCount++
 		}
 		counts.StoredCount++
 		selected = append(selected, entry)
 	}
-	return selected, counts
+	return selected, counts, nil
+}
+
+func isDeletedDuringRun(run *wire.ImportView, key string) (isDeleted bool) {
+	if run != nil {
+		_, isDeleted = slices.BinarySearch(run.DeletedKeys, key)
+	}
+	return isDeleted
 }
 
 func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 	m := t.maintainer
-	selected, counts := t.selectEntries(r.records, entries)
+	selected, counts, err := t.selectEntries(r.records, r.view.Import, entries)
 	finish := func(err error) { t.finishSwap(len(entries), counts, err) }
 	if len(selected) == 0 {
-		finish(nil)
+		finish(err)
 		return
 	}
+	r.swap.ImportRun = t.request.Run
+	r.swap.ImportCounts = wire.ImportCounts{StoredCount: len(selected), CreatedCount: counts.CreatedCount, OverwrittenCount: counts.OverwrittenCount}
 	watermark := m.directory.GetDescriptor(t.shard).Watermark
 	rpc.RunParallel(len(selected), importParallelism, func(position int, done func(error)) {
 		entry := selected[position]
-		if len(entry.Value) <= m.config.InlineValueSize || entry.reference != nil && entry.reference.Epoch >= watermark {
+		if len(entry.Value) <= m.config.InlineValueSize || entry.reference != nil && entry.reference.Epoch >= watermark && !m.objects.HasInactiveHolder(entry.reference) {
 			done(nil)
 			return
 		}

@@ -29,7 +29,7 @@ func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 			caller.Refuse(wire.RefusalUnavailable)
 			return
 		}
-		caller.Reply(state.GetView(request.Key, 1, request.AfterVersion))
+		caller.Reply(state.GetRequestedView(request))
 	})
 }
 

@@ -71,7 +71,7 @@ func TestMalformedHTTP2StreamChangesNothing(t *testing.T) {
 		{"PUT", "/v1/kv/a", "hello"},
 		{"DELETE", "/v1/kv/a", "ignored"},
 		{"POST", generation, "ignored"},
-		{"POST", publicapi.ImportPath, "\x01a\x01v"},
+		{"POST", newImportTarget(), "\x01a\x01v"},
 		{"POST", publicapi.ResolvePath, `{"key":"a","write_id":"` + publicapi.NewWriteID().String() + `"}`},
 	} {
 		length := strconv.Itoa(len(route.body))
@@ -134,7 +134,7 @@ func TestAmbiguousOrIncompleteHTTP1RequestChangesNothing(t *testing.T) {
 func TestStoredBodyNeedsItsDeclaredLength(t *testing.T) {
 	runOnEveryAdapter(t, func(f *fixture) {
 		const body = "\x01b\x01v"
-		for method, target := range map[string]string{"PUT": "/v1/kv/a", "POST": publicapi.ImportPath} {
+		for method, target := range map[string]string{"PUT": "/v1/kv/a", "POST": newImportTarget()} {
 			for header, status := range map[string]int{"Accept: */*": 411, "Shiftkv-Size: 3": 400, "Shiftkv-Size: 5": 400, "Shiftkv-Size: x": 400, "Shiftkv-Size: 4": 200} {
 				// net/http sends no Content-Length for a MultiReader.
 				f.sendStream(method, target, io.MultiReader(strings.NewReader(body)), adminAuthorization, "Content-Type: "+publicapi.EntriesContentType, header).expectStatus(status)

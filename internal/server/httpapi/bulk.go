@@ -30,7 +30,11 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 	publicapi.KeysPath:    {http.MethodGet: {"list", listRoles, []string{"prefix", "after", "limit"}, (*publicHandler).serveKeys}},
 	publicapi.ScanPath:    {http.MethodGet: {"scan", listRoles, []string{"shard", "prefix", "start", "limit", "values", "restore"}, (*publicHandler).serveScan}},
 	publicapi.VersionPath: {http.MethodGet: {"scan", listRoles, []string{"shard"}, (*publicHandler).serveVersion}},
-	publicapi.ImportPath:  {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "max_version", "id", "cancel", "key", "restore", "delete"}, (*publicHandler).serveImport}},
+	publicapi.ImportPath:  {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "max_version", "id", "cancel", "key", "restore", "delete", "run", "fence"}, (*publicHandler).serveImport}},
+	publicapi.RunPath: {
+		http.MethodGet:  {"other", wire.RoleWrite, runParameters, (*publicHandler).serveRun},
+		http.MethodPost: {"other", wire.RoleWrite, append([]string{"action"}, runParameters...), (*publicHandler).serveRun},
+	},
 	publicapi.GenerationPath: {
 		http.MethodGet:  {"other", wire.RoleAdmin | wire.RoleBackup, []string{"shard"}, (*publicHandler).serveGeneration},
 		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "generation", "time", "restore"}, (*publicHandler).serveStartGeneration},

@@ -28,6 +28,8 @@ func encodeKeys(keys ...string) string {
 	return string(body)
 }
 
+func newImportTarget() string { return "/v1/import?id=" + publicapi.NewWriteID().String() }
+
 func TestBulkRoutesCheckTokenAndQuery(t *testing.T) {
 	f := startFixture(t, Config{})
 	for path, routes := range bulkRoutes {
@@ -60,8 +62,8 @@ func TestPrefixIsNarrowedToToken(t *testing.T) {
 func TestImportAndScan(t *testing.T) {
 	runOnEveryAdapter(t, func(f *fixture) {
 		f.configureBackend(func() { f.backend.Status.ShardCount = 1 })
-		f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization, entriesHeader, "Expect: 100-continue").expectStatus(http.StatusOK)
-		f.send(http.MethodPost, "/v1/import?if_absent=true", encodeKeys("a", "\xff"), adminAuthorization, entriesHeader).
+		f.send(http.MethodPost, newImportTarget(), encodeKeys("a"), adminAuthorization, entriesHeader, "Expect: 100-continue").expectStatus(http.StatusOK)
+		f.send(http.MethodPost, newImportTarget()+"&if_absent=true", encodeKeys("a", "\xff"), adminAuthorization, entriesHeader).
 			expectBody(`{"processed_count":2,"stored_count":1,"skipped_count":1,"created_count":0,"overwritten_count":0}` + "\n")
 		// More requests than scanAdmission has room for show that each one releases its admission.
 		for range 5 {
@@ -85,6 +87,7 @@ func TestRefusedImportStoresNothing(t *testing.T) {
 		f.send(http.MethodPost, "/v1/import", body, prefixedTokenLine, entriesHeader).expectProblem(problem, "")
 	}
 	f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization).expectProblem(publicapi.ErrMalformedRequest, "")
+	f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization, entriesHeader).expectProblem(publicapi.ErrInvalidWriteID, "")
 	f.send(http.MethodPost, "/v1/import?cancel=1", encodeKeys("a"), adminAuthorization, entriesHeader).expectProblem(publicapi.ErrInvalidWriteID, "")
 	f.configureBackend(func() {
 		if len(f.backend.Imports) > 0 {
@@ -92,18 +95,18 @@ func TestRefusedImportStoresNothing(t *testing.T) {
 		}
 		f.backend.ImportError = api.ErrOverloaded
 	})
-	f.send(http.MethodPost, "/v1/import", encodeKeys("a"), adminAuthorization, entriesHeader).expectProblem(publicapi.ErrOutcomeUnknown, "")
+	f.send(http.MethodPost, newImportTarget(), encodeKeys("a"), adminAuthorization, entriesHeader).expectProblem(publicapi.ErrOutcomeUnknown, "")
 }
 
 func TestImportCountsEachKeyAgainstTokenRate(t *testing.T) {
 	f := startFixture(t, Config{})
-	f.send(http.MethodPost, "/v1/import", strings.Repeat(encodeKeys("newsroom/a"), 100), prefixedTokenLine, entriesHeader).
+	f.send(http.MethodPost, newImportTarget(), strings.Repeat(encodeKeys("newsroom/a"), 100), prefixedTokenLine, entriesHeader).
 		expectBody(`{"processed_count":2,"stored_count":2,"skipped_count":0,"created_count":0,"overwritten_count":0}` + "\n")
 }
 
 func TestImportCountsCancelledIDsAgainstTokenRate(t *testing.T) {
 	f := startFixture(t, Config{})
-	target := "/v1/import?cancel=" + strings.Repeat(publicapi.NewWriteID().String()+",", publicapi.MaxCancelIDs)
+	target := newImportTarget() + "&cancel=" + strings.Repeat(publicapi.NewWriteID().String()+",", publicapi.MaxCancelIDs)
 	f.send(http.MethodPost, target, encodeKeys("newsroom/a"), prefixedTokenLine, entriesHeader).expectStatus(http.StatusOK)
 	f.send(http.MethodPost, target, encodeKeys("newsroom/a"), prefixedTokenLine, entriesHeader).expectProblem(publicapi.ErrRateLimited, "")
 }

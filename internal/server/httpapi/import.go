@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -30,17 +29,16 @@ func (handler *publicHandler) serveImport(request *request, token wire.Token, qu
 		ID: wire.WriteID(publicapi.NewWriteID()), CancelIDs: query.getWriteIDs("cancel", publicapi.MaxCancelIDs),
 		IfAbsent: query.getBoolean("if_absent"), IsDelete: query.getBoolean("delete"), TokenHash: token.Hash,
 	}
-	if ids := query.getWriteIDs("id", 1); len(ids) == 1 {
+	ids := query.getWriteIDs("id", 1)
+	if len(ids) == 1 {
 		template.ID = ids[0]
 	}
 	if query.values.Has("restore") || template.IsDelete {
 		template.RestoreGeneration = wire.Generation(query.getPositiveInteger("restore", publicapi.MaxGeneration))
 	}
-	if query.values.Has("max_version") {
-		version, err := strconv.ParseUint(query.values.Get("max_version"), 10, 64)
-		if template.MaxVersion = wire.Version(version); err != nil || version == 0 {
-			query.recordMalformed("max_version must be a version")
-		}
+	maxVersion := query.getMaxVersion()
+	if template.Run = query.getRunID(); query.values.Has("run") && (maxVersion != 0 || template.RestoreGeneration != 0) {
+		query.recordMalformed("run excludes max_version and restore")
 	}
 	key := query.getKey("key")
 	switch {
@@ -58,7 +56,16 @@ func (handler *publicHandler) serveImport(request *request, token wire.Token, qu
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
-	result, problem := handler.importEntries(request.origin, entries, template, token)
+	entries = publicapi.ResolveRepeatedKeys(entries)
+	var result publicapi.ImportResponse
+	switch {
+	case query.values.Has("run") || template.RestoreGeneration != 0 || len(entries) == 0:
+		result, problem = handler.importEntries(request.origin, entries, template, token)
+	case len(ids) == 0:
+		problem = publicapi.ErrInvalidWriteID.WithDetail("an import needs a new UUIDv7 as id, or a run, so that a resent request cannot undo a later write")
+	default:
+		result, problem = handler.importInOwnRun(request.origin, entries, template, maxVersion, token)
+	}
 	if problem != nil {
 		return newProblemResponse(problem)
 	}
@@ -86,6 +93,36 @@ func readImportEntries(request *request, token wire.Token, key string) ([]entryc
 		return nil, publicapi.ErrForbidden.WithDetail("the key %q is outside the token's prefix", entries[index].Key)
 	}
 	return entries, nil
+}
+
+// importInOwnRun opens a run with the ID of attempt, and closes it before it returns. So a copy of the request that a
+// proxy has resent either shares the run's start version, or is refused.
+func (handler *publicHandler) importInOwnRun(
+	origin origin, entries []entrycodec.Entry, attempt api.ImportRequest, maxVersion wire.Version, token wire.Token,
+) (result publicapi.ImportResponse, problem *publicapi.Problem) {
+	status, err := handler.node.getCachedStatus()
+	if err != nil {
+		return result, getProblem(err)
+	}
+	if token.RateLimit > 0 {
+		// No shard commits a run for entries that the rate limit would refuse.
+		entries = entries[:min(len(entries), int(token.RateLimit))]
+		if int(handler.tokenRates.getLimiter(token).Tokens()) < min(len(entries), firstImportStepSize) {
+			return result, newRateLimitProblem(token)
+		}
+	}
+	run := newAttemptRun(attempt, maxVersion, entries, status.ShardCount)
+	attempt.Run = run.Command.Run
+	if _, err := handler.updateImportRun(run); err != nil {
+		problem = getImportProblem(err)
+	} else {
+		result, problem = handler.importEntries(origin, entries, attempt, token)
+	}
+	run.Command = wire.ImportCommand{Action: wire.ImportAbort, Run: attempt.Run}
+	if _, err := handler.updateImportRun(run); err != nil && problem == nil {
+		problem = getImportProblem(err)
+	}
+	return result, problem
 }
 
 // importEntries stores a prefix of entries that is not empty, unless entries is. It sets step.Entries.

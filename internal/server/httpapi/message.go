@@ -153,6 +153,8 @@ func getProblem(err error) *publicapi.Problem {
 		return publicapi.ErrInvalidWriteID.WithDetail("%v", api.ErrWriteIDInFuture)
 	case errors.Is(err, api.ErrRestoring):
 		return publicapi.ErrUnavailable.WithDetail("a restore of the shard is not complete")
+	case errors.Is(err, api.ErrImportRefused):
+		return publicapi.ErrImportEnded.WithDetail("%v", err)
 	case errors.Is(err, api.ErrRestoreEnded):
 		return publicapi.ErrPreconditionFailed.WithDetail("%v", api.ErrRestoreEnded)
 	case errors.Is(err, api.ErrNoClusterTime):

@@ -30,12 +30,14 @@ func (handler *publicHandler) serveScan(request *request, token wire.Token, quer
 	})
 }
 
-// serveVersion handles GET /v1/shards/version.
-func (handler *publicHandler) serveVersion(request *request, token wire.Token, query *queryParameters) response {
-	scan := api.ScanRequest{Shard: handler.getShardParameter(query)}
+// serveVersion handles GET /v1/shards/version. The shard retains the later tombstones, so that the result is a valid max_version.
+func (handler *publicHandler) serveVersion(_ *request, token wire.Token, query *queryParameters) response {
+	shard := handler.getShardParameter(query)
 	return handler.runAdmittedScan(token, query, func() response {
-		result, err := handler.scanShard(request.origin, scan)
-		return newResultResponse(publicapi.VersionResponse{Version: uint64(result.Version)}, err)
+		result, err := handler.updateImportRun(api.ImportRunRequest{
+			Shards: []wire.ShardID{shard}, Command: wire.ImportCommand{Action: wire.ImportRetainTombstones}, TokenHash: token.Hash,
+		})
+		return newResultResponse(publicapi.VersionResponse{Version: uint64(result.StartVersions[shard])}, err)
 	})
 }
 

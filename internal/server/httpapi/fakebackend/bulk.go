@@ -25,6 +25,15 @@ func (backend *Backend) Import(request api.ImportRequest, done func(api.ImportRe
 	done(result, nil)
 }
 
+// UpdateImportRun implements api.Operations. It keeps no run.
+func (backend *Backend) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	result := api.ImportRunResult{StartVersions: map[wire.ShardID]wire.Version{}}
+	for _, shard := range request.Shards {
+		result.StartVersions[shard] = backend.version
+	}
+	done(result, nil)
+}
+
 // RaiseFloors implements api.Operations. It only records the floors.
 func (backend *Backend) RaiseFloors(_ wire.ShardID, floors api.Floors, done func(error)) {
 	backend.RaisedFloors = append(backend.RaisedFloors, floors)

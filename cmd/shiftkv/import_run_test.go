@@ -1,0 +1,194 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+// interceptFirstImport returns the URL of a proxy that passes its first import request to intercept.
+func (c *bulkCluster) interceptFirstImport(intercept func(writer http.ResponseWriter, forward func() int)) string {
+	nodeURL, err := url.Parse(c.Nodes[0].URL)
+	requireNoError(c.T, err)
+	forwarder := httputil.NewSingleHostReverseProxy(nodeURL)
+	var isIntercepted atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != publicapi.ImportPath || isIntercepted.Swap(true) {
+			forwarder.ServeHTTP(writer, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body) // The node refuses an incomplete body.
+		retained := request.Clone(c.Context())
+		retained.Body = io.NopCloser(bytes.NewReader(body))
+		intercept(writer, func() int {
+			response := httptest.NewRecorder()
+			forwarder.ServeHTTP(response, retained)
+			return response.Code
+		})
+	}))
+	c.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func (c *bulkCluster) newProxiedClient(proxyURL string) *client.Client {
+	proxied, err := client.New(client.Config{Endpoints: []string{proxyURL}, Token: c.Token})
+	requireNoError(c.T, err)
+	c.Cleanup(proxied.Close)
+	return proxied
+}
+
+// changeKeys puts the key "put" and deletes the key "deleted". Any goroutine may call it.
+func (c *bulkCluster) changeKeys() {
+	if _, err := c.client.Put(c.Context(), "put", []byte("later")); err != nil {
+		c.Error(err)
+	}
+	if _, err := c.client.Delete(c.Context(), "deleted"); err != nil {
+		c.Error(err)
+	}
+}
+
+var (
+	racedEntries = []client.Entry{{Key: "put", Value: []byte("imported")}, {Key: "deleted", Value: []byte("imported")}, {Key: "other", Value: []byte("imported")}}
+	racedValues  = map[string]string{"put": "imported", "deleted": "imported", "other": "imported"}
+	// changedValues is the content after an import of racedEntries, and changeKeys after its start.
+	changedValues = map[string]string{"put": "later", "other": "imported"}
+)
+
+func TestImportRetryKeepsLaterWritesAndCountsItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	importer := cluster.newProxiedClient(cluster.interceptFirstImport(func(writer http.ResponseWriter, forward func() int) {
+		forward()
+		cluster.changeKeys()
+		writer.WriteHeader(http.StatusBadGateway)
+	}))
+	result, err := importer.Import(t.Context(), racedEntries, client.ImportOptions{})
+	if expected := (client.ImportResult{ProcessedCount: 3, StoredCount: 3, CreatedCount: 3}); err != nil || result != expected {
+		t.Errorf("Import returned %+v and %v, expected %+v", result, err, expected)
+	}
+	cluster.requireContent(changedValues)
+}
+
+func TestRequestOfFailedImportHasNoLaterEffect(t *testing.T) {
+	t.Parallel()
+	cluster, delayed := startBulkCluster(t, 1), make(chan func() int, 1)
+	importer := cluster.newProxiedClient(cluster.interceptFirstImport(func(writer http.ResponseWriter, forward func() int) {
+		delayed <- forward
+		writer.WriteHeader(http.StatusRequestEntityTooLarge)
+	}))
+	_, err := importer.Import(t.Context(), racedEntries, client.ImportOptions{})
+	if status := (<-delayed)(); err == nil || status != http.StatusConflict {
+		t.Errorf("Import returned %v, and its delayed request got status %d", err, status)
+	}
+	cluster.requireContent(nil)
+}
+
+func TestLastEntryOfRepeatedKeyWinsAcrossRequests(t *testing.T) {
+	t.Parallel()
+	cluster, entries := startBulkCluster(t, 1), []client.Entry{{Key: "key", Value: []byte("first")}}
+	sharding, err := cluster.client.GetSharding(t.Context())
+	requireNoError(t, err)
+	for index := 0; len(entries) <= publicapi.MaxImportEntries; index++ {
+		if key := fmt.Sprint(index); sharding.GetShard(key) == sharding.GetShard("key") {
+			entries = append(entries, client.Entry{Key: key})
+		}
+	}
+	version, err := cluster.client.GetShardVersion(t.Context(), sharding.GetShard("key"))
+	requireNoError(t, err)
+	_, err = cluster.client.Delete(t.Context(), entries[1].Key)
+	requireNoError(t, err)
+	result, err := cluster.client.Import(t.Context(), append(entries, client.Entry{Key: "key", Value: []byte("last")}), client.ImportOptions{MaxVersion: version})
+	requireValue(t, cluster.Nodes[0].URL, "key", "last")
+	if err != nil || result.SkippedCount != 1 {
+		t.Errorf("Import returned %+v and %v, expected it to skip the key that was deleted after MaxVersion", result, err)
+	}
+}
+
+func TestRepeatedHTTPImportKeepsLaterWrites(t *testing.T) {
+	t.Parallel()
+	cluster, firstID := startBulkCluster(t, 1), publicapi.NewWriteID().String()
+	requireStatus := func(query string, expected int) {
+		t.Helper()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Nodes[0].URL+publicapi.ImportPath+query, bytes.NewReader(entrycodec.Append(nil, racedEntries...)))
+		requireNoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + cluster.Token}, "Content-Type": {publicapi.EntriesContentType}}
+		response, err := http.DefaultClient.Do(request)
+		requireNoError(t, err)
+		if requireNoError(t, response.Body.Close()); response.StatusCode != expected {
+			t.Errorf("query %q got status %d, expected %d", query, response.StatusCode, expected)
+		}
+	}
+	requireStatus("?id="+firstID, http.StatusOK)
+	cluster.changeKeys()
+	requireStatus("", http.StatusBadRequest)
+	requireStatus("?id="+firstID, http.StatusConflict)
+	requireStatus("?id="+publicapi.NewWriteID().String()+"&cancel="+firstID, http.StatusOK)
+	cluster.requireContent(changedValues)
+}
+
+func TestImportStartsBeforeItReadsItsInput(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	requireNoError(t, syscall.Mkfifo(cluster.getPath("pipe"), 0o600))
+	importer := cluster.startCommand("import", cluster.getPath("pipe"))
+	// This blocks until the command has opened its input.
+	pipe, err := os.OpenFile(cluster.getPath("pipe"), os.O_WRONLY, 0)
+	requireNoError(t, err)
+	cluster.changeKeys()
+	_, err = pipe.WriteString(formatLines(t, racedValues))
+	requireNoError(t, err)
+	requireNoError(t, pipe.Close())
+	importer.requireExit(t, 0, "")
+	cluster.requireContent(changedValues)
+}
+
+func TestImportPartsShareOneStart(t *testing.T) {
+	t.Parallel()
+	for _, parts := range [][]string{{"1/2", "2/2"}, {"2/2", "1/2"}} {
+		cluster := startBulkCluster(t, 1)
+		input := cluster.writeFile("input", formatLines(t, racedValues))
+		cluster.requireRun(0, "", "import", input, "--part", parts[0])
+		cluster.changeKeys()
+		cluster.requireRun(0, "", "import", input, "--part", parts[1])
+		cluster.requireContent(changedValues)
+		for _, part := range parts {
+			cluster.requireRun(0, "", "import", input, "--part", part)
+		}
+		cluster.requireContent(racedValues)
+	}
+}
+
+func TestCheckpointNeverStartsANewImport(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	arguments := []string{
+		"import", cluster.writeFile("input", formatLines(t, racedValues)+"{oops\n"), "--rejected", cluster.getPath("rejected"), "--checkpoint", cluster.getPath("checkpoint"),
+	}
+	cluster.requireRun(1, "1 rejected lines", arguments...)
+	cluster.changeKeys()
+	cluster.requireRun(1, "1 rejected lines", arguments...)
+	cluster.requireContent(changedValues)
+	cluster.writeFile("checkpoint", `{"shiftkv_job":"import of input 0123456789abcdef, part 1/1, into cluster 00","key_counts":{"1":1},"start_versions":{"1":5}}`)
+	cluster.requireRun(1, "from an earlier release", arguments...)
+}
+
+func TestImportRefusesOutputOfFailedExport(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	token := cluster.writeFile("token", cluster.requireRun(0, "", "token", "create", "--role", "metrics"))
+	output := formatLines(t, racedValues) + cluster.requireRun(1, "HTTP 403", "export", "--token-file", token)
+	cluster.requireRun(1, "an export that failed", "import", cluster.writeFile("input", output), "--rejected", cluster.getPath("rejected"))
+	cluster.requireContent(nil)
+}

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// The reasons for which a shard refuses an import run. Each wraps ErrImportRefused.
+var (
+	ErrImportRefused  = errors.New("continuing could undo a later write")
+	ErrImportEnded    = fmt.Errorf("the run was closed, resumed by another process, unused for too long, or ended by a restore or by too many deletions, so %w", ErrImportRefused)
+	ErrImportOutdated = fmt.Errorf("since the import started, a restore has changed keys, or a shard has not retained all deleted keys, so %w", ErrImportRefused)
+	ErrImportRestored = fmt.Errorf("since the import started, a restore has stored another value of one of its keys, so %w", ErrImportRefused)
+)
+
+// ImportRunRequest commits Command in each of Shards.
+type ImportRunRequest struct {
+	Shards    []wire.ShardID
+	Command   wire.ImportCommand
+	TokenHash wire.Digest
+}
+
+// ImportRunResult describes a run in the shards that have it.
+type ImportRunResult struct {
+	StartVersions map[wire.ShardID]wire.Version
+	Counts        wire.ImportCounts
+}

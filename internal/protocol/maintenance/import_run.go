@@ -1,0 +1,51 @@
+package maintenance
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// UpdateImportRun commits the command of request in its shards. One shard's error does not stop the others, so that
+// a failed import is closed wherever that is possible.
+func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	total := api.ImportRunResult{StartVersions: map[wire.ShardID]wire.Version{}}
+	var firstError error
+	rpc.RunParallel(len(request.Shards), importParallelism, func(position int, done func(error)) {
+		shard, command := request.Shards[position], wire.Command{Import: &request.Command, Token: wire.GetTokenTag(request.TokenHash)}
+		m.groups.Propose(shard, wire.ClassMaintenance, command, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
+			if err == nil {
+				err = getImportRunError(result.Status)
+			}
+			if firstError == nil {
+				firstError = err
+			}
+			if result.Version != 0 {
+				total.StartVersions[shard] = result.Version
+			}
+			if result.ImportCounts != nil {
+				total.Counts = total.Counts.Add(*result.ImportCounts)
+			}
+			done(nil)
+		})
+	}, func(error) { done(total, firstError) })
+}
+
+func getImportRunError(status wire.Status) error {
+	switch status {
+	case wire.StatusApplied:
+		return nil
+	case wire.StatusImportEnded:
+		return api.ErrImportEnded
+	case wire.StatusImportOutdated:
+		return api.ErrImportOutdated
+	case wire.StatusIDExpired:
+		return api.ErrWriteIDExpired
+	case wire.StatusFull:
+		return api.ErrShardFull
+	case wire.StatusRestoring:
+		return api.ErrRestoring
+	default:
+		return api.ErrUnavailable
+	}
+}
