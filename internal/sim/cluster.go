@@ -21,12 +21,13 @@ import (
 
 // Config describes a new cluster.
 type Config struct {
-	Seed       uint64
-	NodeCount  int
-	ShardCount int
-	Settings   wire.Settings
-	Tuning     core.Tuning
-	CacheSize  int64
+	Seed        uint64
+	NodeCount   int
+	ShardCount  int
+	Settings    wire.Settings
+	Tuning      core.Tuning
+	CacheSize   int64
+	MemoryLimit int64
 	// GetInitialRecords, unless nil, returns what the disks hold before the first start.
 	GetInitialRecords func(*wire.Genesis) map[wire.NodeID][]env.Mutation
 	// Trace, unless nil, receives the logs of the nodes, the faults and the client operations.
@@ -181,11 +182,12 @@ func (c *Cluster) Start(id wire.NodeID) error {
 	c.Logger.Info("process starts", "node", id)
 	return started.machine.Start(func(environment env.Env) (simenv.Handler, error) {
 		protocol, err := core.New(environment, core.Config{
-			NodeID:    id,
-			Genesis:   c.Genesis,
-			CacheSize: c.Config.CacheSize,
-			Tuning:    c.Config.Tuning,
-			Observer:  c.invariants.createObserver(processID{node: id, startIndex: c.startCount}),
+			NodeID:      id,
+			Genesis:     c.Genesis,
+			CacheSize:   c.Config.CacheSize,
+			MemoryLimit: c.Config.MemoryLimit,
+			Tuning:      c.Config.Tuning,
+			Observer:    c.invariants.createObserver(processID{node: id, startIndex: c.startCount}),
 		})
 		if err != nil {
 			return nil, err

@@ -33,7 +33,7 @@ func drawResults(genesis *wire.Genesis, count int) []wire.WriteRecord {
 }
 
 // newLargeStateConfig returns 24 nodes whose data shard has resultCount results, and pageCount rows with long keys.
-func newLargeStateConfig(t *testing.T, groupSize, resultCount, pageCount int) sim.Config {
+func newLargeStateConfig(t *testing.T, groupSize, resultCount, pageCount int, modifications ...func(*wire.State)) sim.Config {
 	config := newConfig()
 	config.NodeCount, config.Tuning.GroupSize = 24, groupSize
 	config.GetInitialRecords = func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
@@ -42,6 +42,9 @@ func newLargeStateConfig(t *testing.T, groupSize, resultCount, pageCount int) si
 		for page := range pageCount {
 			start := strings.Repeat("z", wire.MaxKeySize-8) + fmt.Sprintf("%08d", page)
 			snapshot.Pages = append(snapshot.Pages, wire.Page{Start: start, RecordCount: 1, MinCopyCount: 3, CountedVersion: 1})
+		}
+		for _, modify := range modifications {
+			modify(snapshot)
 		}
 		state, err := index.LoadState(snapshot)
 		if err != nil {

@@ -62,6 +62,7 @@ var (
 	ErrUnsupportedCoding  = newProblem("unsupported-encoding", http.StatusUnsupportedMediaType, "Content-Encoding is not supported")
 	ErrWrongCluster       = newProblem("wrong-cluster", http.StatusMisdirectedRequest, "The request is for another cluster")
 	ErrWriteIDReused      = newProblem("write-id-reused", http.StatusUnprocessableEntity, "The write ID was used for a different request on this key")
+	ErrWriteIDRequired    = newProblem("write-id-required", http.StatusPreconditionRequired, "The request needs a write ID")
 	ErrRateLimited        = newProblem("rate-limited", http.StatusTooManyRequests, "The token's rate limit is exceeded")
 	ErrHeaderTooLarge     = newProblem("header-too-large", http.StatusRequestHeaderFieldsTooLarge, "The request line and headers are too large")
 	ErrInternal           = newProblem("internal", http.StatusInternalServerError, "The node had an internal error")

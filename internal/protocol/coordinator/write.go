@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -17,6 +15,8 @@ import (
 const (
 	// maxWriteIDLead is how far in the future a write ID's timestamp may be.
 	maxWriteIDLead = 5 * time.Minute
+	// maxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
+	maxCurrentIDAge = 3 * time.Minute
 	// maxWriteRestarts bounds how often a write starts again after a rejection that changed nothing.
 	maxWriteRestarts = 8
 )
@@ -33,7 +33,9 @@ type write struct {
 	restartCount int
 	// isInlineRefused is set once a relay has refused to put the value in the log.
 	isInlineRefused bool
-	done            func(api.WriteResult, error)
+	// needsLookup is set once the shard has asked for the key's version, although the write is unconditional.
+	needsLookup bool
+	done        func(api.WriteResult, error)
 }
 
 // Write implements api.Operations.
@@ -56,6 +58,8 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout - request.Origin.Age)},
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
+			IDScope: wire.ComputeIDScope(request.Key),
+			IsIDOld: request.ID.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimestamp(),
 		},
 	}
 	if err := c.CheckWriteIDs(request.ID); err != nil {
@@ -136,7 +140,7 @@ func (w *write) storeValue() {
 // lookUpVersion gives a conditional write the key's version in its page, which the state machine cannot
 // read. An unconditional write reads no page, so it succeeds while the key's old copies are blocked.
 func (w *write) lookUpVersion() {
-	if w.request.Condition.IsUnconditional() {
+	if w.request.Condition.IsUnconditional() && !w.needsLookup {
 		w.propose()
 		return
 	}
@@ -150,16 +154,12 @@ func (w *write) lookUpVersion() {
 	})
 }
 
-// computeFingerprint hashes what makes two requests for one key the same request.
+// computeFingerprint avoids a second hash of a stored value.
 func (w *write) computeFingerprint() uint64 {
-	var digest wire.Digest
 	if value := w.command.Record.Value; value != nil {
-		digest = value.Digest
-	} else if !w.request.IsDelete {
-		digest = sha256.Sum256(w.request.Value)
+		return wire.ComputeFingerprint(value.Digest, w.request.Condition)
 	}
-	hash := sha256.Sum256(wire.AppendValue(digest[:], &w.request.Condition))
-	return binary.BigEndian.Uint64(hash[:])
+	return w.request.ComputeFingerprint()
 }
 
 func (w *write) propose() {
@@ -182,6 +182,9 @@ func (w *write) propose() {
 		}
 		switch result.Status {
 		case wire.StatusOutdated:
+			w.lookUpVersion()
+		case wire.StatusLookupRequired:
+			w.needsLookup = true
 			w.lookUpVersion()
 		case wire.StatusBelowWatermark:
 			w.command.Record.Value = nil
@@ -206,6 +209,10 @@ func getWriteResult(result wire.Result) (api.WriteResult, error) {
 		return api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrWriteIDReused
 	case wire.StatusIDExpired:
 		return api.WriteResult{Outcome: api.OutcomeExpired}, api.ErrWriteIDExpired
+	case wire.StatusConflictOrCopy:
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrPreconditionFailed
+	case wire.StatusIDRequired:
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrWriteIDRequired
 	case wire.StatusRestoring:
 		return api.WriteResult{Outcome: api.OutcomeUnknown}, api.ErrRestoring
 	case wire.StatusFull:
@@ -231,7 +238,7 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 			done(unknown, err)
 			return
 		}
-		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Cancel: &wire.Cancel{ID: request.ID, Key: request.Key}}
+		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Cancel: &wire.Cancel{ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key)}}
 		c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, command, deadline, func(result wire.Result, err error) {
 			if err != nil {
 				done(unknown, err)

@@ -26,8 +26,10 @@ type Config struct {
 	Genesis wire.Genesis
 	// CacheSize bounds the cache of pages and values, in bytes.
 	CacheSize int64
-	Tuning    Tuning
-	Observer  Observer
+	// MemoryLimit, unless zero, bounds the results of write IDs.
+	MemoryLimit int64
+	Tuning      Tuning
+	Observer    Observer
 }
 
 // Observer lets a test check Raft's invariants across nodes.
@@ -99,6 +101,8 @@ func New(environment env.Env, config Config) (*Node, error) {
 		ResultRetention:  cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
 		WatermarkWindow:  cmp.Or(tuning.WatermarkWindow, defaultWatermarkWindow),
 		StragglerTimeout: stragglerTimeout,
+		MemoryLimit:      config.MemoryLimit,
+		ShardCount:       config.Genesis.ShardCount,
 		Observer:         config.Observer,
 	})
 	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)

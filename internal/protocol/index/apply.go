@@ -38,6 +38,7 @@ func (s *State) Apply(entry wire.Entry) Effect {
 		return Effect{Result: wire.Result{Status: wire.StatusMalformed}}
 	}
 	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.Len(), s.recentSize
+	s.resultLimit = int(command.ResultLimit)
 	s.storeReceipts(command.Receipts...)
 	s.applyPageCopies(command.PageCopies)
 	switch {
@@ -65,8 +66,14 @@ func (s *State) Apply(entry wire.Entry) Effect {
 }
 
 // scopeWriteID mixes the key into id, and keeps the timestamp first so that results sort by age.
-func scopeWriteID(id wire.WriteID, key string) wire.WriteID {
-	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])^uint64(wire.HashKey(key)))
+func scopeWriteID(id wire.WriteID, key string) wire.WriteID { return applyIDScope(id, key, 0) }
+
+// applyIDScope is scopeWriteID with the IDScope of a command.
+func applyIDScope(id wire.WriteID, key string, scope uint64) wire.WriteID {
+	if scope == 0 {
+		scope = uint64(wire.HashKey(key))
+	}
+	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])^scope)
 	return id
 }
 
@@ -89,14 +96,14 @@ func getResult(record wire.WriteRecord) wire.Result {
 }
 
 func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Result {
-	id := scopeWriteID(cancel.ID, cancel.Key)
-	if recorded, isSettled := s.findResult(id); isSettled {
+	id := applyIDScope(cancel.ID, cancel.Key, cancel.IDScope)
+	if recorded, isSettled := s.findWriteResult(cancel.ID, cancel.Key, cancel.IDScope); isSettled {
 		return getResult(recorded)
 	}
 	if !s.hasRoomForResult(token) {
 		return wire.Result{Status: wire.StatusFull}
 	}
-	return s.recordResult(wire.WriteRecord{ID: id, Status: wire.StatusCancelled})
+	return s.recordResult(wire.WriteRecord{ID: id, Status: s.selectCancelStatus(cancel)})
 }
 
 func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {

@@ -58,7 +58,7 @@ func (q quota) addCharge(token wire.TokenTag, oldUsage, newUsage, limit int) quo
 }
 
 func (s *State) hasRoomForResult(token wire.TokenTag) bool {
-	return s.resultQuota.hasRoom(token, s.results.Len(), MaxResultCount)
+	return s.resultQuota.hasRoom(token, s.results.Len(), s.getResultLimit())
 }
 
 // chargeToken charges token, unless it is zero, with the growth from oldResultCount and oldRecentSize.
@@ -66,6 +66,6 @@ func (s *State) chargeToken(token wire.TokenTag, oldResultCount, oldRecentSize i
 	if token == 0 {
 		return
 	}
-	s.resultQuota = s.resultQuota.addCharge(token, oldResultCount, s.results.Len(), MaxResultCount)
+	s.resultQuota = s.resultQuota.addCharge(token, oldResultCount, s.results.Len(), s.getResultLimit())
 	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recentSize, MaxRecentSize)
 }

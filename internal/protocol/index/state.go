@@ -33,6 +33,8 @@ type State struct {
 	resultQuota quota
 	recentQuota quota
 	receipts    []uint64
+	// resultLimit is the ResultLimit of the command that is being applied. It is not part of a snapshot.
+	resultLimit int
 	// imports is immutable. While it is not nil, tombstones gets every deletion.
 	imports       *wire.ImportTable
 	tombstones    *btree.Map[string, *wire.Record]

@@ -7,13 +7,16 @@ import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
 func (s *State) applyWrites(command *wire.Command, effect *Effect) {
 	final := command.Write
 	result, isAdmitted := s.admitWrite(final, command.Token)
+	overwritesKey := false
 	if len(command.Merged) > 0 {
+		_, hasIdentical := s.findIdenticalWrite(final)
+		overwritesKey = isAdmitted && final.Condition.IsUnconditional() && !hasIdentical
 		effect.Result.Merged = make([]wire.MergedResult, len(command.Merged))
 	}
 	applyMerged := func(isOverwritten bool) {
 		for index := range command.Merged {
 			merged := &command.Merged[index]
-			if isOverwritten != (isAdmitted && final.Condition.IsUnconditional() && merged.Write.ID != final.ID) {
+			if isOverwritten != (overwritesKey && !mayBeSameRequest(final, &merged.Write)) {
 				continue
 			}
 			merged.Write.Record.Key = final.Record.Key
@@ -34,7 +37,7 @@ func (s *State) applyWrites(command *wire.Command, effect *Effect) {
 
 // admitWrite returns the recorded result or the rejection of write, or reports that it has neither.
 func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.MergedResult, isAdmitted bool) {
-	recorded, isRecorded := s.findResult(scopeWriteID(write.ID, write.Record.Key))
+	recorded, isRecorded := s.findWriteResult(write.ID, write.Record.Key, write.IDScope)
 	hasFingerprint := isRecorded && (recorded.Status == wire.StatusApplied || recorded.Status == wire.StatusPreconditionFailed)
 	switch {
 	// This precedes the write ID, so that a revoked token cannot read a recorded result.
@@ -50,6 +53,9 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 		result.Status = wire.StatusBelowWatermark
 	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.hasRoomForResult(token):
 		result.Status = wire.StatusFull
+	// Such a result lasts up to twice as long, so it must not displace the others.
+	case write.IsIDOld && s.results.Len() >= s.getResultLimit()/2:
+		result.Status = wire.StatusFull
 	default:
 		isAdmitted = true
 	}
@@ -61,13 +67,24 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore bool, effect *Effect) wire.MergedResult {
 	defer s.chargeToken(token, s.GetResultCount(), s.recentSize)
 	record, current := write.Record, write.PageVersion
+	identical, hasIdentical := s.findIdenticalWrite(write)
 	if recent := s.FindRecent(record.Key); recent != nil {
 		current = recent.GetLiveVersion()
 	} else if !write.Condition.IsUnconditional() && s.FindPage(record.Key).Object.Seed != write.PageSeed {
 		return wire.MergedResult{Status: wire.StatusOutdated}
+	} else if hasIdentical && s.FindPage(record.Key).Object.Seed != write.PageSeed {
+		return wire.MergedResult{Status: wire.StatusLookupRequired}
 	}
-	outcome := wire.WriteRecord{ID: scopeWriteID(write.ID, record.Key), Fingerprint: write.Fingerprint}
+	outcome := wire.WriteRecord{ID: getResultID(write), Fingerprint: write.Fingerprint}
 	switch {
+	case hasIdentical:
+		result := s.decideIdenticalWrite(write, identical, current)
+		// A recorded refusal would prolong the refusal of each retry.
+		if result.Status == wire.StatusConflictOrCopy || result.Status == wire.StatusIDRequired {
+			return result
+		}
+		outcome.Status, outcome.Version = result.Status, result.Version
+		effect.addSuperseded(&record)
 	case !write.Condition.Accepts(current):
 		outcome.Status = wire.StatusPreconditionFailed
 		effect.addSuperseded(&record)

@@ -24,7 +24,8 @@ const (
 	snapshotTimeout      = 2 * time.Second
 	maxSnapshotDoublings = 3
 	// floorStepCount is the number of steps in which the write ID floor crosses one retention period.
-	floorStepCount = 64
+	floorStepCount   = 64
+	minFloorInterval = 500 * time.Millisecond
 )
 
 // leaderState is what only a leader uses. All but floorChangedAt is reset for each term that it leads.
@@ -92,7 +93,8 @@ func (g *group) runLeaderTick() {
 	if !g.isLeader() {
 		return
 	}
-	if now-g.leader.floorChangedAt >= g.store.config.ResultRetention/floorStepCount {
+	// A group that rotates within one step advances the floor only by catching up.
+	if age := now - g.leader.floorChangedAt; age >= g.store.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.state.GetCatchUpFloor() > g.state.Floors.WriteIDTime {
 		g.advanceWriteIDFloor()
 	}
 	g.considerRotation()
@@ -215,8 +217,8 @@ func (g *group) checkEstablished() {
 // advanceWriteIDFloor proposes to expire the write IDs that are older than the retention period.
 //
 // The floor follows a wall time that a majority of the members' clocks have reached, so no minority of
-// wrong clocks can advance it. It also moves at most 1.25 times as fast as monotonic time. At exactly that
-// speed it could never make up for an outage, and the results would grow without bound.
+// wrong clocks can advance it. It also moves at most 1.25 times as fast as monotonic time, unless many
+// recorded write IDs confirm that it lags.
 func (g *group) advanceWriteIDFloor() {
 	now := g.endpoint.Clock.Now()
 	clocks := []wire.Timestamp{g.endpoint.GetLocalTimestamp()}
@@ -230,7 +232,8 @@ func (g *group) advanceWriteIDFloor() {
 	}
 	slices.Sort(clocks)
 	current := g.state.Floors.WriteIDTime
-	floor := min(clocks[len(clocks)-g.majority].Add(-g.store.config.ResultRetention), current.Add((now-g.leader.floorChangedAt)*5/4))
+	maxFloor := max(current.Add((now-g.leader.floorChangedAt)*5/4), g.state.GetCatchUpFloor())
+	floor := min(clocks[len(clocks)-g.majority].Add(-g.store.config.ResultRetention), maxFloor)
 	if floor > current {
 		g.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: floor}}, nil)
 	} else {

@@ -74,6 +74,9 @@ func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
 			return
 		}
 	}
+	if command.Token != 0 {
+		command.ResultLimit = uint32(g.computeResultLimit())
+	}
 	g.proposals.queue = append(g.proposals.queue, &pb.Entry{Data: wire.EncodeCommand(command)})
 	g.proposals.mergedCount += len(command.Merged)
 	g.extendLinger(command.Write != nil || command.Settlement != nil)

@@ -25,6 +25,9 @@ type Config struct {
 	CompactionBytes int
 	// ResultRetention is how long the results of write IDs are kept.
 	ResultRetention time.Duration
+	// MemoryLimit, unless zero, is the node's memory in bytes. It limits the results of the shards that the node leads.
+	MemoryLimit int64
+	ShardCount  int
 	// WatermarkWindow is the number of epochs for which a new object may wait to be referenced.
 	WatermarkWindow int
 	// StragglerTimeout is how long a recovery round waits for every member before a quorum is enough. Past k

@@ -27,6 +27,8 @@ type Command struct {
 	Merged     []MergedWrite
 	Settlement *Settlement
 	Import     *ImportCommand
+	// ResultLimit, unless zero, lowers the limit on the shard's results for this command. The leader sets it.
+	ResultLimit uint32
 }
 
 // Write stores Record, under a version that the state machine assigns.
@@ -41,12 +43,18 @@ type Write struct {
 	PageVersion Version
 	// CatalogVersion is the version of the catalog that authorized the write.
 	CatalogVersion Version
+	// IsIDOld keeps the result for a second retention period, because ID has little of the first one left.
+	IsIDOld bool
+	// IDScope is ComputeIDScope of the key. Zero scopes ID by HashKey.
+	IDScope uint64
 }
 
 // Cancel records that the write of Key with the given ID failed, unless it has a result already.
 type Cancel struct {
 	ID  WriteID
 	Key string
+	// IDScope is that of Write.
+	IDScope uint64
 }
 
 // Swap replaces consecutive pages, and drops the records of their key range from recent up to Version.
@@ -131,6 +139,12 @@ const (
 	StatusImportEnded
 	// StatusImportOutdated rejects an import run that started before ImportTable.MinStartVersion.
 	StatusImportOutdated
+	// StatusLookupRequired rejects an unconditional write with a derived ID that needs PageSeed and PageVersion.
+	StatusLookupRequired
+	// StatusIDRequired rejects a write with a derived ID that would take effect although an identical one has a result.
+	StatusIDRequired
+	// StatusConflictOrCopy rejects a write with a derived ID whose condition is false, if an identical one may be saved.
+	StatusConflictOrCopy
 )
 
 // Result is the result of a command. Version is set for an applied write or catalog change.

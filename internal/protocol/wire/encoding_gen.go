@@ -446,10 +446,11 @@ func (z *Bundle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Cancel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendUint64(o, z.IDScope)
 	return
 }
 
@@ -478,6 +479,14 @@ func (z *Cancel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IDScope, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDScope")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -492,7 +501,7 @@ func (z *Cancel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Cancel) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Key)
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size
 	return
 }
 
@@ -967,8 +976,8 @@ func (z *ClusterID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Nonce)
 	if z.Write == nil {
 		o = msgp.AppendNil(o)
@@ -982,10 +991,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Cancel == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendBytes(o, (z.Cancel.ID)[:])
-		o = msgp.AppendString(o, z.Cancel.Key)
+		o, err = z.Cancel.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cancel")
+			return
+		}
 	}
 	if z.Swap == nil {
 		o = msgp.AppendNil(o)
@@ -1024,32 +1034,32 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PageCopies)))
-	for za0002 := range z.PageCopies {
-		o, err = z.PageCopies[za0002].MarshalMsg(o)
+	for za0001 := range z.PageCopies {
+		o, err = z.PageCopies[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "PageCopies", za0002)
+			err = msgp.WrapError(err, "PageCopies", za0001)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
-	for za0003 := range z.Receipts {
-		o, err = z.Receipts[za0003].MarshalMsg(o)
+	for za0002 := range z.Receipts {
+		o, err = z.Receipts[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts", za0003)
+			err = msgp.WrapError(err, "Receipts", za0002)
 			return
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.Token))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
-	for za0004 := range z.Merged {
+	for za0003 := range z.Merged {
 		// array header, size 2
 		o = append(o, 0x92)
-		o, err = z.Merged[za0004].Write.MarshalMsg(o)
+		o, err = z.Merged[za0003].Write.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Merged", za0004, "Write")
+			err = msgp.WrapError(err, "Merged", za0003, "Write")
 			return
 		}
-		o = msgp.AppendUint64(o, uint64(z.Merged[za0004].Token))
+		o = msgp.AppendUint64(o, uint64(z.Merged[za0003].Token))
 	}
 	if z.Settlement == nil {
 		o = msgp.AppendNil(o)
@@ -1069,6 +1079,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint32(o, z.ResultLimit)
 	return
 }
 
@@ -1118,36 +1129,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Cancel == nil {
 				z.Cancel = new(Cancel)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Cancel.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cancel")
 				return
-			}
-			for zb0002 > 0 {
-				bts, err = msgp.ReadExactBytes(bts, (z.Cancel.ID)[:])
-				if err != nil {
-					err = msgp.WrapError(err, "Cancel", "ID")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Cancel.Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Cancel", "Key")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1229,42 +1214,42 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PageCopies")
 			return
 		}
-		if cap(z.PageCopies) >= int(zb0003) {
-			z.PageCopies = (z.PageCopies)[:zb0003]
+		if cap(z.PageCopies) >= int(zb0002) {
+			z.PageCopies = (z.PageCopies)[:zb0002]
 		} else {
-			z.PageCopies = make([]PageCopies, zb0003)
+			z.PageCopies = make([]PageCopies, zb0002)
 		}
-		for za0002 := range z.PageCopies {
-			bts, err = z.PageCopies[za0002].UnmarshalMsg(bts)
+		for za0001 := range z.PageCopies {
+			bts, err = z.PageCopies[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "PageCopies", za0002)
+				err = msgp.WrapError(err, "PageCopies", za0001)
 				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Receipts")
 			return
 		}
-		if cap(z.Receipts) >= int(zb0004) {
-			z.Receipts = (z.Receipts)[:zb0004]
+		if cap(z.Receipts) >= int(zb0003) {
+			z.Receipts = (z.Receipts)[:zb0003]
 		} else {
-			z.Receipts = make([]Receipt, zb0004)
+			z.Receipts = make([]Receipt, zb0003)
 		}
-		for za0003 := range z.Receipts {
-			bts, err = z.Receipts[za0003].UnmarshalMsg(bts)
+		for za0002 := range z.Receipts {
+			bts, err = z.Receipts[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Receipts", za0003)
+				err = msgp.WrapError(err, "Receipts", za0002)
 				return
 			}
 		}
@@ -1272,57 +1257,57 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Token")
 				return
 			}
-			z.Token = TokenTag(zb0005)
+			z.Token = TokenTag(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Merged")
 			return
 		}
-		if cap(z.Merged) >= int(zb0006) {
-			z.Merged = (z.Merged)[:zb0006]
+		if cap(z.Merged) >= int(zb0005) {
+			z.Merged = (z.Merged)[:zb0005]
 		} else {
-			z.Merged = make([]MergedWrite, zb0006)
+			z.Merged = make([]MergedWrite, zb0005)
 		}
-		for za0004 := range z.Merged {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0003 := range z.Merged {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Merged", za0004)
+				err = msgp.WrapError(err, "Merged", za0003)
 				return
 			}
-			for zb0007 > 0 {
-				bts, err = z.Merged[za0004].Write.UnmarshalMsg(bts)
+			for zb0006 > 0 {
+				bts, err = z.Merged[za0003].Write.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Merged", za0004, "Write")
+					err = msgp.WrapError(err, "Merged", za0003, "Write")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				{
-					var zb0008 uint64
-					zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0007 uint64
+					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Merged", za0004, "Token")
+						err = msgp.WrapError(err, "Merged", za0003, "Token")
 						return
 					}
-					z.Merged[za0004].Token = TokenTag(zb0008)
+					z.Merged[za0003].Token = TokenTag(zb0007)
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1372,6 +1357,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ResultLimit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ResultLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1395,7 +1388,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Cancel == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Cancel.Key)
+		s += z.Cancel.Msgsize()
 	}
 	if z.Swap == nil {
 		s += msgp.NilSize
@@ -1418,16 +1411,16 @@ func (z *Command) Msgsize() (s int) {
 		s += z.Seal.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.PageCopies {
-		s += z.PageCopies[za0002].Msgsize()
+	for za0001 := range z.PageCopies {
+		s += z.PageCopies[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Receipts {
-		s += z.Receipts[za0003].Msgsize()
+	for za0002 := range z.Receipts {
+		s += z.Receipts[za0002].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0004 := range z.Merged {
-		s += 1 + z.Merged[za0004].Write.Msgsize() + msgp.Uint64Size
+	for za0003 := range z.Merged {
+		s += 1 + z.Merged[za0003].Write.Msgsize() + msgp.Uint64Size
 	}
 	if z.Settlement == nil {
 		s += msgp.NilSize
@@ -1439,6 +1432,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Import.Msgsize()
 	}
+	s += msgp.Uint32Size
 	return
 }
 
@@ -10454,8 +10448,8 @@ func (z *WakeNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	o, err = z.Record.MarshalMsg(o)
@@ -10478,6 +10472,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.PageSeed)[:])
 	o = msgp.AppendUint64(o, uint64(z.PageVersion))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendBool(o, z.IsIDOld)
+	o = msgp.AppendUint64(o, z.IDScope)
 	return
 }
 
@@ -10580,6 +10576,22 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsIDOld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIDOld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IDScope, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDScope")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10594,7 +10606,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -36,10 +36,8 @@ func newWrongClusterResponse(request *request, clusterID string) response {
 	if request.method != http.MethodPut && request.method != http.MethodDelete {
 		return newProblemResponse(problem)
 	}
-	if writeID, isPresent := request.getWriteIDText(); isPresent {
-		return newWriteProblemResponse(problem, string(writeID[:min(len(writeID), maxEchoedWriteIDSize)]), api.OutcomeNotAttempted)
-	}
-	return newWriteProblemResponse(problem, publicapi.NewWriteID().String(), api.OutcomeFailed)
+	writeID, _ := request.getWriteIDText()
+	return newWriteProblemResponse(problem, string(writeID[:min(len(writeID), maxEchoedWriteIDSize)]), api.OutcomeNotAttempted)
 }
 
 func moveParametersToHeaders(request *request) {

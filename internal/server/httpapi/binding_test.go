@@ -35,7 +35,7 @@ func TestClientUsesOnlyItsOwnCluster(t *testing.T) {
 		t.Errorf("the other cluster answers %d for the written key, expected 404", status)
 	}
 	refusal := other.send(http.MethodDelete, "/v1/kv/other", "", adminAuthorization, fmt.Sprintf("%s: %x", publicapi.ClusterIDHeader, ownID))
-	if refusal.problem.Type != publicapi.ErrWrongCluster.Type || refusal.problem.Outcome != publicapi.OutcomeFailed {
+	if refusal.problem.Type != publicapi.ErrWrongCluster.Type || refusal.problem.Outcome != publicapi.OutcomeNotAttempted {
 		t.Errorf("a write for another cluster got %+v", refusal.problem)
 	}
 }

@@ -171,7 +171,7 @@ func (r testResponse) expectHeader(name, value string) testResponse {
 
 func (r testResponse) expectProblem(problem *publicapi.Problem, outcome api.Outcome) testResponse {
 	r.Helper()
-	if r.problem.Type != problem.Type || r.problem.Outcome != string(outcome) || (outcome != "" && r.problem.WriteID == "") {
+	if r.problem.Type != problem.Type || r.problem.Outcome != string(outcome) || (outcome != "" && outcome != api.OutcomeNotAttempted && r.problem.WriteID == "") {
 		r.Errorf("expected problem %s with outcome %q, got %.300q", problem.Type, outcome, r.body)
 	}
 	r.expectHeader("Cache-Control", "private, no-cache")

@@ -39,7 +39,7 @@ func TestTruncatedBodyIsNeverStored(t *testing.T) {
 		} {
 			connection := f.dialRaw().write(rawPut + adminAuthorization + "\r\n" + framing)
 			requireNoError(f, connection.socket.CloseWrite())
-			connection.readResponse().expectProblem(problem, api.OutcomeFailed)
+			connection.readResponse().expectProblem(problem, api.OutcomeNotAttempted)
 		}
 		f.send("GET", "/v1/kv/a", "").expectStatus(404)
 	})
@@ -47,8 +47,8 @@ func TestTruncatedBodyIsNeverStored(t *testing.T) {
 
 func TestTokenIsCheckedBeforeTheBody(t *testing.T) {
 	runOnHTTP1Adapters(t, func(f *fixture) {
-		f.dialRaw().write(rawPut+"Content-Length: 1000000\r\n\r\nx").readResponse().expectProblem(publicapi.ErrUnauthenticated, api.OutcomeFailed)
-		f.dialRaw().write(rawPut+"Content-Length: 5\r\nExpect: 100-continue\r\n\r\n").readResponse().expectProblem(publicapi.ErrUnauthenticated, api.OutcomeFailed)
+		f.dialRaw().write(rawPut+"Content-Length: 1000000\r\n\r\nx").readResponse().expectProblem(publicapi.ErrUnauthenticated, api.OutcomeNotAttempted)
+		f.dialRaw().write(rawPut+"Content-Length: 5\r\nExpect: 100-continue\r\n\r\n").readResponse().expectProblem(publicapi.ErrUnauthenticated, api.OutcomeNotAttempted)
 		connection := f.dialRaw().write(rawPut + adminAuthorization + "\r\nContent-Length: 5\r\nExpect: 100-continue\r\n\r\n")
 		connection.readResponse().expectStatus(100)
 		connection.write("hello").readResponse().expectStatus(200)

@@ -119,8 +119,13 @@ func TestRefusalsBeforeTheShard(t *testing.T) {
 			{[]string{adminAuthorization, "Content-Encoding: gzip"}, publicapi.ErrUnsupportedCoding},
 			{[]string{adminAuthorization, "Content-Range: bytes 0-0/2"}, publicapi.ErrMalformedRequest},
 		} {
-			f.send("PUT", "/v1/kv/a", "v", test.headers...).expectProblem(test.problem, api.OutcomeFailed)
-			f.send("PUT", "/v1/kv/a", "v", append(test.headers, newWriteIDHeader())...).expectProblem(test.problem, api.OutcomeNotAttempted)
+			withoutID := f.send("PUT", "/v1/kv/a", "v", test.headers...)
+			withID := f.send("PUT", "/v1/kv/a", "v", append(test.headers, newWriteIDHeader())...).expectProblem(test.problem, api.OutcomeNotAttempted)
+			if test.problem == publicapi.ErrUnsupportedCoding {
+				withoutID.expectProblem(test.problem, api.OutcomeFailed)
+			} else if withoutID.expectProblem(test.problem, api.OutcomeNotAttempted); withoutID.problem.WriteID != "" || withID.problem.WriteID == "" {
+				f.Errorf("expected a write_id only in the second of %s and %s", withoutID.body, withID.body)
+			}
 		}
 		f.send("PUT", "/v1/kv/a", "v", adminAuthorization, "Idempotency-Key: 6ba7b810-9dad-41d1-80b4-00c04fd430c8").
 			expectProblem(publicapi.ErrInvalidWriteID, api.OutcomeFailed)
@@ -130,31 +135,31 @@ func TestRefusalsBeforeTheShard(t *testing.T) {
 		for count := 0; count < 100 && response.status == 200; count++ {
 			response = f.send("PUT", "/v1/kv/newsroom/a", "v", newsroomAuthorization)
 		}
-		response.expectProblem(publicapi.ErrRateLimited, api.OutcomeFailed).expectHeader("Retry-After", "1")
+		response.expectProblem(publicapi.ErrRateLimited, api.OutcomeNotAttempted).expectHeader("Retry-After", "1")
 	})
 }
 
 func TestBackendErrorsKeepTheirOutcomeAndLoseTheirText(t *testing.T) {
 	f := startFixture(t, Config{})
 	for _, test := range []struct {
-		outcome, outcomeWithServerID api.Outcome
-		err                          error
-		problem                      *publicapi.Problem
+		outcome api.Outcome
+		err     error
+		problem *publicapi.Problem
 	}{
-		{api.OutcomeUnknown, api.OutcomeUnknown, api.ErrUnavailable, publicapi.ErrOutcomeUnknown},
-		{api.OutcomeUnknown, api.OutcomeUnknown, api.ErrUnauthenticated, publicapi.ErrOutcomeUnknown},
-		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrUnavailable, publicapi.ErrUnavailable},
-		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrShardFull, publicapi.ErrShardFull},
-		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrDiskFull, publicapi.ErrDiskFull},
-		{api.OutcomeNotAttempted, api.OutcomeFailed, api.ErrWriteIDInFuture, publicapi.ErrInvalidWriteID},
-		{api.OutcomeExpired, api.OutcomeExpired, api.ErrWriteIDExpired, publicapi.ErrWriteIDExpired},
+		{api.OutcomeUnknown, api.ErrUnavailable, publicapi.ErrOutcomeUnknown},
+		{api.OutcomeUnknown, api.ErrUnauthenticated, publicapi.ErrOutcomeUnknown},
+		{api.OutcomeNotAttempted, api.ErrUnavailable, publicapi.ErrUnavailable},
+		{api.OutcomeNotAttempted, api.ErrShardFull, publicapi.ErrShardFull},
+		{api.OutcomeNotAttempted, api.ErrDiskFull, publicapi.ErrDiskFull},
+		{api.OutcomeNotAttempted, api.ErrWriteIDInFuture, publicapi.ErrInvalidWriteID},
+		{api.OutcomeExpired, api.ErrWriteIDExpired, publicapi.ErrWriteIDExpired},
 	} {
 		f.configureBackend(func() {
 			f.backend.OnWrite = func(_ api.WriteRequest, done func(api.WriteResult, error)) {
 				done(api.WriteResult{Outcome: test.outcome}, fmt.Errorf("member 17: %w", test.err))
 			}
 		})
-		f.send("PUT", "/v1/kv/a", "v", adminAuthorization).expectProblem(test.problem, test.outcomeWithServerID)
+		f.send("PUT", "/v1/kv/a", "v", adminAuthorization).expectProblem(test.problem, test.outcome)
 		if body := f.send("PUT", "/v1/kv/a", "v", adminAuthorization, newWriteIDHeader()).expectProblem(test.problem, test.outcome).body; strings.Contains(body, "member") {
 			t.Errorf("response reveals placement: %s", body)
 		}

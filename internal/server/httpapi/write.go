@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net/http"
 	"strings"
@@ -21,37 +22,51 @@ const maxEchoedWriteIDSize = 64
 // serveWrite handles PUT and DELETE of a key.
 func (handler *publicHandler) serveWrite(request *request, pathSuffix, query []byte) response {
 	var id wire.WriteID
-	// Only this attempt can carry an ID that the server made, so refusing it is final.
-	refusalOutcome := api.OutcomeFailed
 	if text, isPresent := request.getWriteIDText(); isPresent {
 		var problem *publicapi.Problem
 		if id, problem = parseWriteID(string(text)); problem != nil {
 			return newWriteProblemResponse(problem, string(text[:min(len(text), maxEchoedWriteIDSize)]), api.OutcomeFailed)
 		}
-		refusalOutcome = api.OutcomeNotAttempted
-	} else {
-		id = wire.WriteID(publicapi.NewWriteID())
 	}
-
 	write, token, problem := handler.checkWrite(request, pathSuffix, query)
 	if problem == nil && request.isBodyWithheld {
 		return response{status: http.StatusContinue}
 	}
 	var result api.WriteResult
-	if problem == nil {
-		write.ID = id
-		result, problem = handler.submitWrite(request, write, token)
+	if write.ID = id; problem == nil {
+		result, problem = handler.submitWrite(request, &write, token)
 	}
-	switch result.Outcome {
-	case api.OutcomeSaved:
-		saved := newOutcomeResponse(id, result)
+	switch {
+	case result.Outcome == api.OutcomeSaved:
+		saved := newOutcomeResponse(write.ID, result)
 		saved.version = result.Version
 		return saved
-	case "", api.OutcomeNotAttempted:
-		return newWriteProblemResponse(problem, formatWriteID(id), refusalOutcome)
+	case write.ID != wire.WriteID{}:
+		return newWriteProblemResponse(problem, formatWriteID(write.ID), cmp.Or(result.Outcome, api.OutcomeNotAttempted))
+	case isRefusedByEveryNode(problem):
+		return newWriteProblemResponse(problem, publicapi.NewWriteID().String(), api.OutcomeFailed)
 	default:
-		return newWriteProblemResponse(problem, formatWriteID(id), result.Outcome)
+		// An ID that is not derived from the body would resolve as failed, even if a copy of the request is saved.
+		return newWriteProblemResponse(problem, "", api.OutcomeNotAttempted)
 	}
+}
+
+// isRefusedByEveryNode reports whether problem depends only on the request, and so applies to each copy of it.
+func isRefusedByEveryNode(problem *publicapi.Problem) bool {
+	switch problem.Type {
+	case publicapi.ErrInvalidKey.Type, publicapi.ErrInvalidCondition.Type, publicapi.ErrBodyTooLarge.Type, publicapi.ErrUnsupportedCoding.Type:
+		return true
+	default:
+		return false
+	}
+}
+
+// deriveWriteID returns the ID of a request that has none.
+func (handler *publicHandler) deriveWriteID(write *api.WriteRequest) wire.WriteID {
+	// After an error, ClockError is zero.
+	status, _ := handler.node.getCachedStatus()
+	source := wire.WriteID(publicapi.NewWriteID()).WithTimestamp(wire.NewTimestamp(time.Now().Add(-status.ClockError)))
+	return wire.DeriveWriteID(source, write.Key, write.ComputeFingerprint())
 }
 
 func (request *request) getWriteIDText() (text []byte, isPresent bool) {
@@ -95,8 +110,8 @@ func checkValueHeaders(request *request) *publicapi.Problem {
 	return request.checkLengthIsDeclared()
 }
 
-// submitWrite admits the write, reads its value and runs it. The outcome is empty if it was not submitted.
-func (handler *publicHandler) submitWrite(request *request, write api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
+// submitWrite admits the write, reads its value, sets a missing ID and runs it. The outcome is empty if it was not submitted.
+func (handler *publicHandler) submitWrite(request *request, write *api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
 	size, bodyLimit := request.contentLength, wire.MaxValueSize
 	if write.IsDelete {
 		size, bodyLimit = 0, maxIgnoredBodySize
@@ -116,15 +131,24 @@ func (handler *publicHandler) submitWrite(request *request, write api.WriteReque
 	if !write.IsDelete && len(body) > 0 {
 		write.Value = body
 	}
+	if write.ID == (wire.WriteID{}) {
+		write.ID = handler.deriveWriteID(write)
+	}
 	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
 		write.Origin = request.getAPIOrigin()
-		operations.Write(write, done)
+		operations.Write(*write, done)
 	})
 	switch result.Outcome {
 	case api.OutcomeSaved:
 		return result, nil
 	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
 		return result, getProblem(err)
+	}
+	for cause, problem := range map[error]*publicapi.Problem{api.ErrPreconditionFailed: publicapi.ErrPreconditionFailed, api.ErrWriteIDRequired: publicapi.ErrWriteIDRequired} {
+		if errors.Is(err, cause) {
+			return api.WriteResult{Outcome: api.OutcomeUnknown}, problem.WithDetail(
+				"%v, and this one may be a proxy's copy of it; give each write a new UUIDv7 as %s", api.ErrWriteIDRequired, publicapi.WriteIDHeader)
+		}
 	}
 	if errors.Is(err, api.ErrShardFull) || errors.Is(err, api.ErrRestoring) {
 		// The outcome stays unknown, because a duplicate of the rejected proposal may still commit.

@@ -160,7 +160,7 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 	// core.New scans the store, and can block forever if Pebble fails in the background meanwhile.
 	go n.loop.Run(func() {
 		var err error
-		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize})
+		n.core, err = core.New(environment, core.Config{NodeID: loaded.self.ID, Genesis: loaded.genesis, CacheSize: n.resources.cacheSize, MemoryLimit: n.resources.memoryLimit})
 		if n.served.Node = n.core; err == nil {
 			n.startsAlone = len(n.core.GetNodeStatus().Nodes) == 1
 			n.core.AddReporter(n.served.reportReadiness)

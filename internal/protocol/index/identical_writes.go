@@ -1,0 +1,82 @@
+package index
+
+import (
+	"bytes"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// findIdenticalResult returns a result, from the newest interval that has one, of a derived ID with the same hash as the scoped id.
+// Any such result stands for all, because decideIdenticalWrite and selectCancelStatus record none that contradicts another.
+func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord, isFound bool) {
+	const window = DefaultResultRetention + wire.DerivedIDInterval
+	newest, hasResults := s.results.Max()
+	if !hasResults {
+		return identical, false
+	}
+	pivot, oldest := id, max(id.GetTimestamp().Add(-window), s.Floors.WriteIDTime)
+	clear(pivot[wire.DerivedIDPrefixSize:])
+	for timestamp := id.GetTimestamp().Add(window); timestamp >= oldest && !isFound; timestamp = timestamp.Add(-wire.DerivedIDInterval) {
+		if pivot = pivot.WithTimestamp(timestamp); timestamp <= newest.ID.GetTimestamp() {
+			s.results.Ascend(wire.WriteRecord{ID: pivot}, func(record wire.WriteRecord) bool {
+				identical, isFound = record, bytes.HasPrefix(record.ID[:], pivot[:wire.DerivedIDPrefixSize])
+				return false
+			})
+		}
+	}
+	return identical, isFound
+}
+
+// findIdenticalWrite returns the result of a request of which write may be a resent copy, or the original.
+func (s *State) findIdenticalWrite(write *wire.Write) (identical wire.WriteRecord, isFound bool) {
+	if !write.ID.IsDerivedFrom(write.Record.Key, write.Fingerprint) {
+		return identical, false
+	}
+	return s.findIdenticalResult(applyIDScope(write.ID, write.Record.Key, write.IDScope))
+}
+
+// mayBeSameRequest reports whether a result of other would decide write.
+func mayBeSameRequest(write, other *wire.Write) bool {
+	return other.ID == write.ID || other.Fingerprint == write.Fingerprint && other.ID.IsDerivedFrom(write.Record.Key, write.Fingerprint)
+}
+
+// decideIdenticalWrite stores nothing, and returns a result that is true whether write is a copy of the identical request or
+// a new request. current is the key's version, or zero if it is absent.
+func (s *State) decideIdenticalWrite(write *wire.Write, identical wire.WriteRecord, current wire.Version) wire.MergedResult {
+	switch {
+	case !write.Condition.Accepts(current) && mayBeSaved(identical):
+		return wire.MergedResult{Status: wire.StatusConflictOrCopy}
+	case !write.Condition.Accepts(current):
+		return wire.MergedResult{Status: wire.StatusPreconditionFailed}
+	// Of two conditional requests only one may succeed. An import that started after identical.Version would overwrite it.
+	case identical.Status == wire.StatusApplied && write.Condition.IsUnconditional() && s.imports == nil && s.isKeyUnchanged(write, identical.Version, current):
+		return wire.MergedResult{Version: identical.Version}
+	default:
+		return wire.MergedResult{Status: wire.StatusIDRequired}
+	}
+}
+
+// isKeyUnchanged reports whether the key still has the record that an identical write stored as version.
+func (s *State) isKeyUnchanged(write *wire.Write, version, current wire.Version) bool {
+	if recent := s.FindRecent(write.Record.Key); recent != nil {
+		return recent.Version == version
+	}
+	// A flush drops tombstones.
+	return current == version || current == 0 && write.Record.IsTombstone
+}
+
+func mayBeSaved(identical wire.WriteRecord) bool {
+	return identical.Status == wire.StatusApplied || identical.Status == wire.StatusIDExpired
+}
+
+// selectCancelStatus ends a derived ID as expired instead of failed if a copy of its request may be saved under another ID.
+func (s *State) selectCancelStatus(cancel *wire.Cancel) wire.Status {
+	if !cancel.ID.MayBeDerived() {
+		return wire.StatusCancelled
+	}
+	identical, isFound := s.findIdenticalResult(applyIDScope(cancel.ID, cancel.Key, cancel.IDScope))
+	if isFound && mayBeSaved(identical) && (identical.Status != wire.StatusApplied || cancel.ID.IsDerivedFrom(cancel.Key, identical.Fingerprint)) {
+		return wire.StatusIDExpired
+	}
+	return wire.StatusCancelled
+}

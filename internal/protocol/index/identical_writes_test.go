@@ -1,0 +1,80 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func newDerivedWrite(nonce byte, sentAt time.Duration, value string, condition wire.Condition) *wire.Write {
+	write := &wire.Write{Record: wire.Record{Key: "a", Inline: []byte(value), IsTombstone: value == "-"}, Condition: condition, PageSeed: wire.Seed{1}}
+	write.Fingerprint = wire.ComputeFingerprint(wire.Digest{value[0]}, condition)
+	write.ID = wire.DeriveWriteID(wire.WriteID{15: nonce}.WithTimestamp(wire.Timestamp(0).Add(sentAt)), "a", write.Fingerprint)
+	return write
+}
+
+func TestIdenticalRequestsWithoutID(t *testing.T) {
+	type step struct {
+		// A value of "-" is a delete.
+		value              string
+		ifAbsent, isCancel bool
+		status             wire.Status
+		version            wire.Version
+	}
+	const required, failed = wire.StatusIDRequired, wire.StatusPreconditionFailed
+	for name, steps := range map[string][]step{
+		"unchanged key": {{value: "x", version: 2}, {value: "x", version: 2}, {value: "-", version: 3}, {value: "-", version: 3}},
+		"changed key":   {{value: "x", version: 2}, {value: "-", version: 3}, {value: "x", status: required}, {value: "y", version: 4}, {value: "-", status: required}},
+		"saved condition": {
+			{value: "x", ifAbsent: true, version: 2}, {value: "x", ifAbsent: true, status: wire.StatusConflictOrCopy},
+			{value: "-", version: 3}, {value: "x", ifAbsent: true, status: required},
+		},
+		"failed condition": {
+			{value: "y", version: 2}, {value: "x", ifAbsent: true, status: failed}, {value: "x", ifAbsent: true, status: failed},
+			{value: "-", version: 3}, {value: "x", ifAbsent: true, status: required},
+		},
+		"resolved before a copy": {{value: "x", isCancel: true, status: wire.StatusCancelled}, {value: "x", status: required}},
+		"resolved after a copy":  {{value: "x", version: 2}, {value: "x", isCancel: true, status: wire.StatusIDExpired}, {value: "x", isCancel: true, status: wire.StatusIDExpired}},
+	} {
+		for _, interval := range []time.Duration{0, 4 * time.Minute, -time.Minute} {
+			state := NewGenesisState(1, nil, 0, 0)
+			for index, step := range steps {
+				write := newDerivedWrite(byte(index), time.Hour+time.Duration(index)*interval, step.value, wire.Condition{IfNoneMatch: wire.VersionSet{IsPresent: step.ifAbsent, IsWildcard: step.ifAbsent}})
+				command := &wire.Command{Write: write}
+				if step.isCancel {
+					command = &wire.Command{Cancel: &wire.Cancel{ID: write.ID, Key: "a"}}
+				}
+				if result := applyCommand(state, command); result.Status != step.status || result.Version != step.version {
+					t.Errorf("%s, interval %v, step %d: got %+v, expected %+v", name, interval, index, result, step)
+				}
+			}
+			reloadState(t, state)
+		}
+	}
+}
+
+func TestMergedCopiesTakeEffectOnce(t *testing.T) {
+	state := NewGenesisState(1, nil, 0, 0)
+	applyMerged := func(nonce byte, mergedValue string) wire.Result {
+		merged := newDerivedWrite(nonce+1, 0, mergedValue, wire.Condition{})
+		merged.Record = wire.Record{}
+		return applyCommand(state, &wire.Command{Write: newDerivedWrite(nonce, 0, "x", wire.Condition{}), Merged: []wire.MergedWrite{{Write: *merged}}})
+	}
+	if result := applyMerged(1, "x"); result.Version != 2 || result.Merged[0].Version != 2 {
+		t.Errorf("two copies in one command got %+v, expected version 2 for both", result)
+	}
+	// The copy stores nothing, so it cannot overwrite a merged write.
+	if result := applyMerged(3, "y"); result.Version != 2 || result.Merged[0].Status != wire.StatusOutdated || string(state.FindRecent("a").Inline) != "x" {
+		t.Errorf("a copy with a merged write got %+v, and stored %+v", result, state.FindRecent("a"))
+	}
+}
+
+func TestIdenticalRequestDuringImportNeedsID(t *testing.T) {
+	state := NewGenesisState(1, nil, 0, 0)
+	applyCommand(state, &wire.Command{Write: newDerivedWrite(1, 0, "x", wire.Condition{})})
+	applyCommand(state, &wire.Command{Import: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
+	if result := applyCommand(state, &wire.Command{Write: newDerivedWrite(2, 0, "x", wire.Condition{})}); result.Status != wire.StatusIDRequired {
+		t.Errorf("got %+v for a write that the import would overwrite", result)
+	}
+}

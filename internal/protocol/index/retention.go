@@ -1,0 +1,69 @@
+package index
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// maxFloorLag is the retention plus the greatest lead of a write ID. No result of a current ID is further above a current floor.
+	maxFloorLag = DefaultResultRetention + 5*time.Minute
+	// catchUpResultCount results more than maxFloorLag above the floor show that the floor lags, and that no clock has jumped briefly.
+	catchUpResultCount = 1 << 14
+	// resultMemorySize is the heap size of one result in a half-full node of the B-tree.
+	resultMemorySize = 96
+)
+
+// getLateResultID returns the ID under which the result of a write with IsIDOld is stored. It expires one retention
+// period after id. The changed nonce separates it from a client's ID that differs from id only in its timestamp.
+func getLateResultID(id wire.WriteID) wire.WriteID {
+	for index := wire.DerivedIDPrefixSize; index < len(id); index++ {
+		id[index] ^= 0xa5
+	}
+	return id.WithTimestamp(id.GetTimestamp().Add(DefaultResultRetention))
+}
+
+func getResultID(write *wire.Write) wire.WriteID {
+	id := applyIDScope(write.ID, write.Record.Key, write.IDScope)
+	if write.IsIDOld {
+		return getLateResultID(id)
+	}
+	return id
+}
+
+// findWriteResult is findResult for the write of key with id. It also finds a result of format 2, which had no scope.
+func (s *State) findWriteResult(id wire.WriteID, key string, scope uint64) (recorded wire.WriteRecord, isSettled bool) {
+	scoped := applyIDScope(id, key, scope)
+	for _, resultID := range [...]wire.WriteID{scoped, getLateResultID(scoped)} {
+		if recorded, isSettled = s.results.Get(wire.WriteRecord{ID: resultID}); isSettled {
+			return recorded, true
+		}
+	}
+	return s.findResult(scopeWriteID(id, key))
+}
+
+// GetCatchUpFloor returns how far the write ID floor may advance at once, if the clocks agree. After an outage, no new
+// result would otherwise expire for 0.8 times the outage's duration.
+func (s *State) GetCatchUpFloor() wire.Timestamp {
+	result, exists := s.results.GetAt(s.results.Len() - catchUpResultCount)
+	if !exists || result.ID.GetTimestamp() <= s.Floors.WriteIDTime.Add(maxFloorLag) {
+		return s.Floors.WriteIDTime
+	}
+	return result.ID.GetTimestamp()
+}
+
+func (s *State) getResultLimit() int {
+	if s.resultLimit == 0 {
+		return MaxResultCount
+	}
+	return min(s.resultLimit, MaxResultCount)
+}
+
+// ComputeResultLimit divides 3/8 of memoryLimit between the results of groupCount shards. A memoryLimit of zero means none.
+func ComputeResultLimit(memoryLimit int64, groupCount int) int {
+	if memoryLimit == 0 {
+		return MaxResultCount
+	}
+	return int(min(max(memoryLimit*3/8/resultMemorySize/int64(groupCount), 2*catchUpResultCount), MaxResultCount))
+}

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+)
+
+// A request without a write ID gets a derived one, by which its shard finds the results of identical requests. It is a
+// UUIDv7 with the last millisecond of the current DerivedIDInterval, 50 bits of a hash of the request, and a 24-bit nonce.
+const (
+	DerivedIDInterval = time.Minute
+	// DerivedIDPrefixSize is the number of bytes before the nonce.
+	DerivedIDPrefixSize = 13
+)
+
+// ComputeFingerprint hashes what makes two requests for one key the same request. valueDigest is zero for a delete.
+func ComputeFingerprint(valueDigest Digest, condition Condition) uint64 {
+	hash := sha256.Sum256(AppendValue(valueDigest[:], &condition))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// ComputeIDScope returns the hash that scopes a write ID to key. Collisions of HashKey are easy to construct.
+func ComputeIDScope(key string) uint64 {
+	hash := sha256.Sum256([]byte(key))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// DeriveWriteID returns the derived ID of a request, with the interval and the nonce of source.
+func DeriveWriteID(source WriteID, key string, fingerprint uint64) WriteID {
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(key), fingerprint))
+	id := source.WithTimestamp(source.getIntervalEnd())
+	copy(id[6:DerivedIDPrefixSize], hash[:])
+	id[6], id[8] = 0x70|id[6]&0x0f, 0x80|id[8]&0x3f
+	return id
+}
+
+// IsDerivedFrom reports whether id is a result of DeriveWriteID for key and fingerprint.
+func (id WriteID) IsDerivedFrom(key string, fingerprint uint64) bool {
+	return id.MayBeDerived() && id == DeriveWriteID(id, key, fingerprint)
+}
+
+// MayBeDerived reports whether id has the timestamp of a derived ID.
+func (id WriteID) MayBeDerived() bool { return id.GetTimestamp() == id.getIntervalEnd() }
+
+func (id WriteID) getIntervalEnd() Timestamp {
+	interval := Timestamp(DerivedIDInterval.Milliseconds())
+	return (id.GetTimestamp()/interval+1)*interval - 1
+}
+
+// WithTimestamp returns id with timestamp in its first 48 bits.
+func (id WriteID) WithTimestamp(timestamp Timestamp) WriteID {
+	binary.BigEndian.PutUint64(id[:], uint64(timestamp)<<16|uint64(binary.BigEndian.Uint16(id[6:])))
+	return id
+}
