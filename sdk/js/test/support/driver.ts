@@ -17,7 +17,9 @@ const client = new Client({ endpoints: process.argv.slice(2), token: process.env
 async function runCall({ method, key, value, ifAbsent, ifVersion }: DriverCall): Promise<DriverResult> {
   if (method === "GET") {
     const item = await client.get(key);
-    return item ? { outcome: "found", version: `${item.version}`, value: Buffer.from(item.value).toString("base64") } : { outcome: "absent" };
+    return item
+      ? { outcome: "found", version: `${item.version}`, value: Buffer.from(item.value).toString("base64") }
+      : { outcome: "absent" };
   }
   const options = { ifAbsent, ifVersion: ifVersion ? BigInt(ifVersion) : undefined };
   const write = method === "PUT" ? client.put(key, Buffer.from(value, "base64"), options) : client.delete(key, options);
