@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -40,4 +41,64 @@ func TestNoZoneGetsAMajorityOfAGroup(t *testing.T) {
 	f.GetMachine(5).Disk.IsOverloaded, f.GetMachine(7).Disk.IsOverloaded = false, false
 	f.rotate(1)
 	f.require(len(excludeNodes(f.getMembers(), 0, 1, 2, 3)) >= 3, "the shard rotated to %v", f.getMembers())
+}
+
+// drainWithFloor drains ids as the administration API does, and does not wait until any node knows it.
+func (f *fixture) drainWithFloor(ids ...wire.NodeID) {
+	var update api.CatalogUpdate
+	for index, id := range ids {
+		update.PutNodes = append(update.PutNodes, f.Genesis.Nodes[id])
+		update.PutNodes[index].IsDraining = true
+	}
+	floors := &wire.Floors{CatalogVersion: f.updateCatalog(update)}
+	f.require(f.propose(wire.Command{Floors: floors}) == wire.StatusApplied, "the floor was not raised")
+}
+
+func TestWriteThatWasPlacedBeforeADrainIsPlacedAgain(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(10))
+	via, drained := f.getNonMembers()[0], f.getNonMembers()[1]
+	proposals := f.holdProposals(via)
+	attempt := f.startAttempt(via, f.NewPut(0, objectSize))
+	f.waitForCommand(proposals)
+	f.drainWithFloor(drained)
+	f.removeRules(proposals)
+	_, err := attempt.wait(f)
+	f.require(err == nil && !slices.Contains(f.getEntry(0).ValueHolders, drained), "the write returned %v, or lists the drained node %d", err, drained)
+}
+
+func TestRelocationThatWasPlacedBeforeADrainIsRejected(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(10))
+	f.putKeys(3, objectSize)
+	worker := f.getNonMembers()[0]
+	proposals := f.holdProposals(worker)
+	f.startRequest(worker, &wire.RewriteRequest{View: *f.getView(), RelocateBefore: wire.NewTimestamp(f.GetWallTime())})
+	command := f.waitForCommand(proposals)
+	f.drainWithFloor(f.getNonMembers()[1])
+	status := f.propose(command)
+	f.require(status == wire.StatusCatalogOutdated, "the swap returned %v", status)
+}
+
+func TestSettlementThatWasPlacedBeforeADrainStoresNothing(t *testing.T) {
+	f := startLargeGroupFixture(t)
+	write := f.save(f.NewPut(0, 1<<10))
+	record, oldVersion := f.getView().Records[0], f.updateCatalog(api.CatalogUpdate{EndAbsences: []wire.NodeID{0}})
+	drained := f.getNonMembers()[0]
+	record.Inline, record.Value = nil, &wire.Reference{Epoch: f.getEpoch(), Holders: wire.NewHolders([]wire.NodeID{drained})}
+	f.drainWithFloor(drained)
+	status := f.propose(wire.Command{Settlement: &wire.Settlement{ID: write.Request.ID, Records: []wire.Record{record}, CatalogVersion: oldVersion}})
+	f.require(status == wire.StatusApplied, "the settlement returned %v", status)
+	f.requireValue(f.getLeader(), 0, write)
+}
+
+func TestImportThatWasPlacedBeforeADrainIsPlacedAgain(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(10))
+	via, drained := f.getNonMembers()[0], f.getNonMembers()[1]
+	swaps := dropMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.Swap != nil })
+	var attempt future[api.ImportResult]
+	f.StartImport(via, []history.KeyIndex{0}, objectSize, attempt.complete)
+	f.waitForCommand(swaps)
+	f.drainWithFloor(drained)
+	f.removeRules(swaps)
+	_, err := attempt.wait(f)
+	f.require(err == nil && !slices.Contains(f.getEntry(0).ValueHolders, drained), "the import returned %v, or lists the drained node %d", err, drained)
 }

@@ -193,7 +193,7 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 		return wire.StatusBelowWatermark
 	}
 	isImport := len(swap.ImportedKeys) > 0
-	if isImport && swap.CatalogVersion < s.Floors.CatalogVersion {
+	if (isImport || swap.CatalogVersion != 0) && swap.CatalogVersion < s.Floors.CatalogVersion {
 		return wire.StatusCatalogOutdated
 	}
 	if isImport && swap.Version.GetGeneration() < s.Floors.RestoringGeneration {

@@ -66,8 +66,9 @@ type Swap struct {
 	Version Version
 	// ImportedKeys lists the keys that NewPages add at Version + 1. If any was written after Version, the
 	// swap is rejected. CatalogVersion authorizes them, and a Cancel of ImportID with an empty key stops them.
-	ImportedKeys   []KeyHash
-	ImportID       WriteID
+	ImportedKeys []KeyHash
+	ImportID     WriteID
+	// CatalogVersion is also at most that of the roster that placed the new objects. Before format version 3, only imports have one.
 	CatalogVersion Version
 	// OldRevisionSum is the sum of the revisions of the old pages. A swap from before a repair would undo it.
 	OldRevisionSum uint32
