@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -211,7 +212,7 @@ func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNode
 	if len(undrained) == 0 {
 		return nil
 	}
-	if limit := getUndrainedLimit(len(selectIDs(roster, isActive))); len(undrained) > limit {
+	if limit := placement.GetUndrainedLimit(len(selectIDs(roster, isActive))); len(undrained) > limit {
 		return fmt.Errorf("%d nodes would lose their disks at once, and the limit in this cluster is %d: replace fewer at a time", len(undrained), limit)
 	}
 	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)

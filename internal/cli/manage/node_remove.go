@@ -21,11 +21,6 @@ func isActive(node adminapi.Node) bool { return !node.IsDraining }
 // getGroupSizeBound is exact below 64 nodes, and a lower bound above.
 func getGroupSizeBound(nodeCount int) int { return placement.GetGroupSize(nodeCount, 1) }
 
-// getUndrainedLimit returns how many nodes may lose their disks at once.
-func getUndrainedLimit(nodeCount int) int {
-	return max(1, placement.GetRollbackLimit(getGroupSizeBound(nodeCount)))
-}
-
 func newNodeRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove ID...",

@@ -82,6 +82,7 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 }
 
 // markUnreachableNodes counts a node as down if it did not report on its copies, even if it has become ready since.
+// A node that reported is running, even if its public URL does not answer this machine.
 func markUnreachableNodes(nodes []probedNode, health []adminapi.NodeHealth) []probedNode {
 	isReachable := map[wire.NodeID]bool{}
 	for _, node := range health {
@@ -89,6 +90,7 @@ func markUnreachableNodes(nodes []probedNode, health []adminapi.NodeHealth) []pr
 	}
 	for index, node := range nodes {
 		nodes[index].IsReady = node.IsReady && isReachable[node.ID]
+		nodes[index].isRunning = node.isRunning || isReachable[node.ID]
 	}
 	return nodes
 }
@@ -96,8 +98,9 @@ func markUnreachableNodes(nodes []probedNode, health []adminapi.NodeHealth) []pr
 // checkDownShare protects the copies. Groups are drawn again from the nodes that answer, so they stay healthy
 // while a rolling restart whose nodes do not come back takes down the holders of an object.
 func checkDownShare(nodes []probedNode, ids []wire.NodeID) error {
-	nodeCount, downCount, stoppedCount := 0, 0, 0
+	nodeCount, downCount, stoppedCount, stopsRunningNode := 0, 0, 0, false
 	for _, node := range nodes {
+		stopsRunningNode = stopsRunningNode || (node.isRunning || node.IsReady) && slices.Contains(ids, node.ID)
 		if isActive(node.Node) {
 			nodeCount++
 		}
@@ -107,7 +110,7 @@ func checkDownShare(nodes []probedNode, ids []wire.NodeID) error {
 			stoppedCount++
 		}
 	}
-	if limit := int(math.Ceil(float64(nodeCount) * placement.DownShare)); stoppedCount > 0 && downCount+stoppedCount > limit {
+	if limit := int(math.Ceil(float64(nodeCount) * placement.DownShare)); stopsRunningNode && downCount+stoppedCount > limit {
 		return fmt.Errorf(`%d of %d nodes would be down, and the limit is %d: see "shiftkv node list"`, downCount+stoppedCount, nodeCount, limit)
 	}
 	return nil

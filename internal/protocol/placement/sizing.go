@@ -133,3 +133,8 @@ func GetMinGroupSize(fullSize int) int {
 func GetRequiredCopyCount(nodeCount, copyCount int) int {
 	return min(copyCount, GetMajority(nodeCount))
 }
+
+// GetUndrainedLimit returns how many nodes may lose their disks at once.
+func GetUndrainedLimit(nodeCount int) int {
+	return max(1, GetRollbackLimit(GetGroupSize(nodeCount, 1)))
+}

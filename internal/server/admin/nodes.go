@@ -102,6 +102,10 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 			return update, adminapi.ErrRefused.WithDetail("%v", err)
 		}
 		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
+		if replaced := listReplacedNodes(catalog, update); err == nil && len(replaced) > 0 {
+			health, err := s.GetClusterHealth(ctx, actor)
+			return update, cmp.Or(err, checkReplacementLimit(catalog, health, replaced))
+		}
 		return update, err
 	})
 	return added, err

@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// listReplacedNodes returns the active nodes whose ID update gives to a new node.
+func listReplacedNodes(catalog api.Catalog, update api.CatalogUpdate) (ids []wire.NodeID) {
+	for _, key := range update.PutInitialKeys {
+		if node, exists := FindNode(catalog.Nodes, key.Node); exists && !node.IsDraining {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+// checkReplacementLimit counts replaced together with the earlier replacements that have not joined or refilled.
+// The update is conditional on catalog, so concurrent requests cannot all pass.
+func checkReplacementLimit(catalog api.Catalog, health adminapi.ClusterHealth, replaced []wire.NodeID) error {
+	pending := adminapi.ClusterStatus{NodeHealth: health.Nodes}.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsRefilling && !node.IsDraining })
+	for _, node := range catalog.Nodes {
+		if !node.IsDraining && node.PendingSteps&wire.StepJoin != 0 {
+			pending = append(pending, node.ID)
+		}
+	}
+	ids := mergeNodeLists([][]wire.NodeID{replaced, pending})
+	if limit := placement.GetUndrainedLimit(countActiveNodes(catalog.Nodes, nil)); len(ids) > limit {
+		return adminapi.ErrRefused.WithDetail("nodes %v would lack their data at once, and the limit in this cluster is %d: wait until the others have joined and refilled", ids, limit)
+	}
+	return nil
+}
