@@ -31,6 +31,7 @@ func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 	addFault("have a stalled disk", func(node adminapi.NodeHealth) bool { return node.IsDiskStalled })
 	addFault("have a full disk", func(node adminapi.NodeHealth) bool { return node.IsDiskFull })
 	addFault("have an expired TLS certificate", func(node adminapi.NodeHealth) bool { return node.IsCertificateExpired })
+	addFault("cannot reach their peers over TCP", func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked })
 	return faults
 }
 

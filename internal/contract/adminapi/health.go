@@ -34,6 +34,8 @@ type NodeHealth struct {
 	IsRefilling bool `json:"is_refilling"`
 	// RefillingShards has the data shards in which the node may lack a listed copy.
 	RefillingShards []wire.ShardID `json:"refilling_shards,omitempty"`
+	// AreStreamsBlocked means that the node reaches its peers over UDP, but not over TCP.
+	AreStreamsBlocked bool `json:"are_streams_blocked"`
 }
 
 // GetClusterHealth describes every node. It needs no shard to be available.

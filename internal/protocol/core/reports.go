@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -22,27 +23,31 @@ type Reporter func(report *wire.NodeReport, done func())
 // AddReporter makes reporter contribute to each report of this node. Reporters start in the order of their addition.
 func (n *Node) AddReporter(reporter Reporter) { n.reporters = append(n.reporters, reporter) }
 
-func (n *Node) handleReportRequest(caller rpc.Caller, _ *wire.NodeReportRequest) {
+func (n *Node) handleReportRequest(caller rpc.Caller, request *wire.NodeReportRequest) {
 	status := n.GetNodeStatus()
 	report := &wire.NodeReport{IsReady: status.IsReady, CatalogVersion: status.CatalogVersion}
-	rpc.RunParallel(len(n.reporters), len(n.reporters), func(index int, done func(error)) {
-		n.reporters[index](report, func() { done(nil) })
+	reporters := n.reporters
+	if request.ChecksStreams {
+		reporters = append(slices.Clip(reporters), n.reportStreams)
+	}
+	rpc.RunParallel(len(reporters), len(reporters), func(index int, done func(error)) {
+		reporters[index](report, func() { done(nil) })
 	}, func(error) { caller.Reply(report) })
 }
 
 // CollectNodeReports implements api.Operations.
 func (n *Node) CollectNodeReports(done func([]api.ReportedNode, error)) {
-	n.collectReports(n.directory.Catalog.Roster.Nodes, done)
+	n.collectReports(n.directory.Catalog.Roster.Nodes, &wire.NodeReportRequest{ChecksStreams: true}, done)
 }
 
-func (n *Node) collectReports(roster []wire.Node, done func([]api.ReportedNode, error)) {
+func (n *Node) collectReports(roster []wire.Node, request *wire.NodeReportRequest, done func([]api.ReportedNode, error)) {
 	nodes := make([]api.ReportedNode, len(roster))
 	rpc.RunParallel(len(roster), maxConcurrentReports, func(index int, done func(error)) {
 		nodes[index].Node = roster[index]
 		race := &rpc.Race{Class: wire.ClassBackground, Delay: reportRetryDelay, Deadline: n.endpoint.Clock.Now() + reportTimeout}
 		race.OnTimeout = func() { done(nil) }
 		race.RunRound = func(int) {
-			race.Call(roster[index].ID, &wire.NodeReportRequest{}, func(reply wire.Value) {
+			race.Call(roster[index].ID, request, func(reply wire.Value) {
 				race.Finish()
 				nodes[index].Report, _ = reply.(*wire.NodeReport)
 				done(nil)

@@ -65,7 +65,13 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
-	Handle(e, func(caller Caller, _ *wire.PingRequest) { caller.Reply(&wire.Acknowledgement{}) })
+	Handle(e, func(caller Caller, request *wire.PingRequest) {
+		if len(request.Padding) > 0 {
+			caller.Reply(request)
+		} else {
+			caller.Reply(&wire.Acknowledgement{})
+		}
+	})
 	return e
 }
 

@@ -3,7 +3,10 @@ package wire
 //msgp:tuple NodeReportRequest NodeReport
 
 // NodeReportRequest asks any node for its NodeReport.
-type NodeReportRequest struct{}
+type NodeReportRequest struct {
+	// ChecksStreams asks for NodeReport.AreStreamsBlocked.
+	ChecksStreams bool
+}
 
 // NodeReport is the health of one node. It must reveal no placement, because a stale catalog may authorize its reader.
 type NodeReport struct {
@@ -20,4 +23,6 @@ type NodeReport struct {
 	IsRefilling bool
 	// RefillingShards has the data shards in which the node may lack a listed copy.
 	RefillingShards []ShardID
+	// AreStreamsBlocked means that peers answered the node's datagrams, but no message that needs a stream.
+	AreStreamsBlocked bool
 }

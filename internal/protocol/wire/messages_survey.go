@@ -2,8 +2,10 @@ package wire
 
 //msgp:tuple PingRequest DemandRequest Demand
 
-// PingRequest asks for an immediate Acknowledgement.
-type PingRequest struct{}
+// PingRequest asks for an immediate Acknowledgement. One with Padding is its own reply.
+type PingRequest struct {
+	Padding []byte
+}
 
 // DemandRequest asks a node for its Demand.
 type DemandRequest struct{}

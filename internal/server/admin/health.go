@@ -30,5 +30,6 @@ func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
 	health.IsDiskStalled, health.IsDiskFull = report.IsDiskStalled, report.IsDiskFull
 	health.IsReady, health.CatalogVersion = report.IsReady, report.CatalogVersion
 	health.IsRefilling, health.RefillingShards = report.IsRefilling, report.RefillingShards
+	health.AreStreamsBlocked = report.AreStreamsBlocked
 	return health
 }
