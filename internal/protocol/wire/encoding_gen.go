@@ -5284,8 +5284,8 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.SoftwareVersion)
 	o = msgp.AppendInt64(o, int64(z.CertificateExpiresAt))
 	o = msgp.AppendBool(o, z.IsDiskStalled)
@@ -5297,6 +5297,7 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.RefillingShards {
 		o = msgp.AppendUint16(o, uint16(z.RefillingShards[za0001]))
 	}
+	o = msgp.AppendBool(o, z.AreStreamsBlocked)
 	return
 }
 
@@ -5308,8 +5309,8 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
@@ -5377,21 +5378,27 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.RefillingShards[za0001] = ShardID(zb0005)
 		}
 	}
+	z.AreStreamsBlocked, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AreStreamsBlocked")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size))
+	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z NodeReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.ChecksStreams)
 	return
 }
 
@@ -5403,8 +5410,13 @@ func (z *NodeReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 0 {
-		err = msgp.ArrayError{Wanted: 0, Got: zb0001}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.ChecksStreams, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ChecksStreams")
 		return
 	}
 	o = bts
@@ -5413,7 +5425,7 @@ func (z *NodeReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z NodeReportRequest) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.BoolSize
 	return
 }
 
@@ -5848,10 +5860,11 @@ func (z *PageRepair) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z PingRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *PingRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, z.Padding)
 	return
 }
 
@@ -5863,8 +5876,13 @@ func (z *PingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 0 {
-		err = msgp.ArrayError{Wanted: 0, Got: zb0001}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Padding, bts, err = msgp.ReadBytesBytes(bts, z.Padding)
+	if err != nil {
+		err = msgp.WrapError(err, "Padding")
 		return
 	}
 	o = bts
@@ -5872,8 +5890,8 @@ func (z *PingRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PingRequest) Msgsize() (s int) {
-	s = 1
+func (z *PingRequest) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Padding)
 	return
 }
 
