@@ -89,7 +89,7 @@ type Disk interface {
 	// IsVerifying reports that the disk has not yet verified its checksums since the start, or has damage to report.
 	IsVerifying() bool
 	// IsOverloaded reports that free space is low or the write queue is full or stalled. The node then
-	// declines new copies and new groups.
+	// declines new copies, and avoids new groups.
 	IsOverloaded() bool
 	// GetSpaceLevel returns the result of a recent measurement of free space.
 	GetSpaceLevel() SpaceLevel
@@ -103,7 +103,9 @@ const (
 	SpaceSufficient SpaceLevel = iota
 	// SpaceLow means that only the reserve is free.
 	SpaceLow
-	// SpaceExhausted means that most of the reserve is used too.
+	// SpaceVeryLow means that most of the reserve is used too. The rest is only for freeing space.
+	SpaceVeryLow
+	// SpaceExhausted means that no space remains even for that.
 	SpaceExhausted
 )
 

@@ -54,6 +54,9 @@ type Maintainer struct {
 	schedules    map[wire.ShardID]*schedule
 	runningCount int
 	refill       refill
+	// unconfirmedSwapCount counts the instances of unconfirmedSwap that are being watched.
+	unconfirmedSwapCount int
+	fullPeers            fullPeerSearch
 	// scrubCounts has the number of key ranges of each shard whose copies remain to be checked.
 	scrubCounts map[wire.ShardID]int
 }
@@ -88,7 +91,7 @@ type rewrite struct {
 	collector wire.NodeID
 	// token is set for an import.
 	token wire.TokenTag
-	// freesSpace reports that the records from recent are smaller than the values that they replace.
+	// freesSpace reports that the swap deletes more than it adds.
 	freesSpace bool
 	// copyFailureCount counts the failed gets and puts of a relocation.
 	copyFailureCount int
@@ -166,12 +169,15 @@ func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteReque
 
 func (r *rewrite) newPutOperation() pstore.Operation {
 	operation := r.maintainer.newOperation(r.view.Shard)
-	operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace && len(r.swap.ImportedKeys) == 0
+	operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace
 	return operation
 }
 
 // commitPages stores the fresh values of the records, and then calls swapPages.
 func (r *rewrite) commitPages(done func(error)) {
+	if len(r.swap.ImportedKeys) > 0 {
+		r.freesSpace = r.importsOnlyDeletions()
+	}
 	r.maintainer.storeInlineValues(r.newPutOperation, r.records, func(stored []*wire.Reference, err error) {
 		if r.relocated = append(r.relocated, stored...); err != nil {
 			r.maintainer.objects.DeleteLater(r.view.Shard, r.relocated...)
@@ -182,8 +188,8 @@ func (r *rewrite) commitPages(done func(error)) {
 	})
 }
 
-// swapPages stores the records as pages and proposes the swap. It deletes nothing unless the swap is
-// known to have committed: after a timeout or a rejection, another attempt of it may have won.
+// swapPages stores the records as pages and proposes the swap. After a timeout or a rejection, another attempt of it
+// may have won, so an unconfirmedSwap finds the garbage.
 func (r *rewrite) swapPages(done func(error)) {
 	m, shard := r.maintainer, r.view.Shard
 	runs := index.SplitRecords(r.records, m.config.PageSize)
@@ -197,7 +203,7 @@ func (r *rewrite) swapPages(done func(error)) {
 		m.storePage(r.newPutOperation(), page, runs[run], done)
 	}, func(err error) {
 		if err != nil {
-			m.objects.DeleteLater(shard, r.relocated...)
+			m.objects.DeleteLater(shard, r.listNewObjects()...)
 			done(err)
 			return
 		}
@@ -214,6 +220,9 @@ func (r *rewrite) swapPages(done func(error)) {
 				err = errSwapRejected
 			default:
 				m.objects.DeleteThrough(r.collector, shard, r.superseded)
+			}
+			if err != nil {
+				r.watchUnconfirmedSwap()
 			}
 			done(err)
 		})

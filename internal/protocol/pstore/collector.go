@@ -21,8 +21,8 @@ const (
 	sweepEpochs = 5
 )
 
-// collector deletes copies. Only committed facts reach it: an object that the state machine superseded,
-// or a watermark. Deletion of superseded objects is best-effort, and the watermark is the backstop.
+// collector deletes copies. Only committed facts reach it: an object that no state will refer to,
+// or a watermark. It repeats a deletion until the holder confirms it, and the watermark is the backstop.
 type collector struct {
 	delay time.Duration
 	// filling collects deletions by holder. They are sent between one and two delays after it closes.
@@ -32,6 +32,10 @@ type collector struct {
 	watermarks []wire.Epoch
 	// storedCount is the number of deletions on the disk.
 	storedCount int
+	// unconfirmed holds, by holder, the deletions to repeat.
+	unconfirmed      map[wire.NodeID][]wire.Deletion
+	unconfirmedCount int
+	isRetryScheduled bool
 }
 
 // DeleteLater deletes the copies of superseded objects after a delay, so that reads in progress finish.
@@ -86,7 +90,7 @@ func (s *Store) scheduleDeletions() {
 		s.endpoint.Clock.RunAfter(c.delay+s.endpoint.DrawDuration(c.delay), func() {
 			for _, holder := range burst {
 				for objects := range slices.Chunk(generation[holder], deletionsPerNotice) {
-					s.endpoint.Notify(holder, wire.ClassMaintenance, &wire.DeleteNotice{Objects: objects})
+					s.sendDeletions(holder, objects)
 				}
 			}
 		})

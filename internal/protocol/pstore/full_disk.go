@@ -10,7 +10,7 @@ import (
 // rewritten, so such a page may use the reserve of a disk that is otherwise full.
 func (s *Store) checkDiskAdmits(request *wire.PutRequest) *wire.Refusal {
 	switch level := s.endpoint.Disk.GetSpaceLevel(); {
-	case level == env.SpaceExhausted || level == env.SpaceLow && !request.FreesSpace:
+	case level == env.SpaceExhausted || level != env.SpaceSufficient && !request.FreesSpace:
 		return &wire.Refusal{Reason: wire.RefusalDiskFull}
 	case level == env.SpaceSufficient && s.endpoint.Disk.IsOverloaded():
 		return &wire.Refusal{Reason: wire.RefusalOverloaded}
@@ -29,25 +29,25 @@ func (p *put) failIfDisksAreFull(from *target, reply wire.Value) bool {
 		return false
 	}
 	p.race.Finish()
-	p.reportFullDisks()
+	p.reportFailure(api.ErrDiskFull)
 	return true
 }
 
 // reportTimeout names full disks as the cause if the put would have succeeded with them.
 func (p *put) reportTimeout() {
 	if p.fullCount > 0 && p.syncedCount+p.fullCount >= p.requiredCount {
-		p.reportFullDisks()
+		p.reportFailure(api.ErrDiskFull)
 	} else {
-		p.done(nil, api.ErrUnavailable)
+		p.reportFailure(api.ErrUnavailable)
 	}
 }
 
-func (p *put) reportFullDisks() {
+func (p *put) reportFailure(err error) {
 	// Retries would otherwise fill the remaining disks with copies that are in no reference.
 	for _, target := range p.targets {
-		if target.isContacted && !target.isFull {
-			p.deleteUnlistedCopy(target)
+		if target.isSynced || target.isContacted && !target.isFull {
+			p.store.queueDeletion(target.node, wire.Deletion{Object: p.request.Object, Size: p.reference.Size})
 		}
 	}
-	p.done(nil, api.ErrDiskFull)
+	p.done(nil, err)
 }

@@ -55,7 +55,7 @@ func (s *Store) handleLookup(caller rpc.Caller, request *wire.LookupRequest) {
 	})
 }
 
-func (s *Store) handleDelete(_ rpc.Caller, notice *wire.DeleteNotice) {
+func (s *Store) handleDelete(caller rpc.Caller, notice *wire.DeleteNotice) {
 	mutations := make([]env.Mutation, 0, len(notice.Objects))
 	for _, deletion := range notice.Objects {
 		// A repair may have listed this holder since the notice was sent. The watermark collects the copy otherwise.
@@ -63,7 +63,7 @@ func (s *Store) handleDelete(_ rpc.Caller, notice *wire.DeleteNotice) {
 			mutations = append(mutations, env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(object), DeletedSize: deletion.Size})
 		}
 	}
-	s.endpoint.Disk.Write(mutations, nil)
+	s.endpoint.WriteWithDeferredSync(mutations, deletionSyncDelay, func() { caller.Reply(&wire.Acknowledgement{}) })
 }
 
 // EncodeCopy returns the disk record of a holder of the object.

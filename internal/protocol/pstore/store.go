@@ -58,7 +58,9 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 		fetches: map[wire.Seed]*fetch{},
 		inbound: link{roundTrip: &endpoint.RoundTrip}, outbound: link{roundTrip: &endpoint.RoundTrip},
 		putLatency: hedging.Latency{Minimum: 40 * time.Millisecond, Maximum: time.Second, DeviationCount: 4},
-		collector:  collector{delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1)},
+		collector: collector{
+			delay: config.DeletionDelay, watermarks: make([]wire.Epoch, shards.GetShardCount()+1), unconfirmed: map[wire.NodeID][]wire.Deletion{},
+		},
 	}
 	rpc.Handle(endpoint, s.handlePut)
 	rpc.Handle(endpoint, s.handleFetchCopy)

@@ -7,8 +7,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// A full cluster neither relocates nor rotates, so no watermark collects what a lost DeleteNotice leaves. A node
-// whose disk is full therefore stores its deletions until a sweep finds free space, and repeats them after a restart.
+// A full cluster does not relocate, so no watermark collects what a lost DeleteNotice leaves. A node whose disk is full
+// therefore stores its deletions until a sweep finds free space and none to repeat, and repeats them after a restart.
 const (
 	deletionDiskPrefix = 'x'
 	maxStoredDeletions = 1 << 16
@@ -24,7 +24,7 @@ func (s *Store) storeDeletionIfFull(shard wire.ShardID, reference *wire.Referenc
 }
 
 func (s *Store) dropStoredDeletionsUnlessFull() {
-	if s.collector.storedCount > 0 && s.endpoint.Disk.GetSpaceLevel() == env.SpaceSufficient {
+	if s.collector.storedCount > 0 && !s.collector.isRetryScheduled && s.endpoint.Disk.GetSpaceLevel() == env.SpaceSufficient {
 		s.collector.storedCount = 0
 		s.endpoint.Disk.Write([]env.Mutation{{Kind: env.MutationDeleteRange, Key: []byte{deletionDiskPrefix}, End: []byte{deletionDiskPrefix + 1}}}, nil)
 	}

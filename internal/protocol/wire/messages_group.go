@@ -123,8 +123,9 @@ type ProbeRequest struct{}
 // ProbeReply accepts a probe.
 type ProbeReply struct {
 	Member Member
-	// IsBusy reports that the node has reached its limit of groups, or is impaired.
-	IsBusy bool
+	// IsBusy reports that the node has reached its limit of groups, is impaired, or has a full disk.
+	IsBusy     bool
+	IsDiskFull bool
 }
 
 // PrecopyRequest asks a node to copy the state of Group from Sources, which it tries in order.

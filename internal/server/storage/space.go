@@ -14,8 +14,10 @@ const (
 	// reservedBytes is the free space that is left to Raft logs and compactions. On a small file system the
 	// reserve is a tenth of its size.
 	reservedBytes = 256 << 20
-	// exhaustedDivisor is the inverse of the share of the reserve below which it is exhausted.
-	exhaustedDivisor  = 4
+	// veryLowDivisor is the inverse of the share of the reserve below which free space is very low.
+	veryLowDivisor = 4
+	// exhaustedBytes, or that share if it is less, is the free space that compactions leave to Raft logs.
+	exhaustedBytes    = 8 << 20
 	freeSpaceInterval = time.Second
 )
 
@@ -54,8 +56,10 @@ func (m *freeSpaceMonitor) computeLevel() env.SpaceLevel {
 	}
 	// A write needs space in a log and in a table.
 	switch reserve, pendingBytes := min(reservedBytes, usage.TotalBytes/10), 2*uint64(max(0, m.pendingBytes.Load())); {
-	case usage.AvailBytes < pendingBytes+reserve/exhaustedDivisor:
+	case usage.AvailBytes < pendingBytes+min(exhaustedBytes, reserve/veryLowDivisor):
 		return env.SpaceExhausted
+	case usage.AvailBytes < pendingBytes+reserve/veryLowDivisor:
+		return env.SpaceVeryLow
 	case usage.AvailBytes < pendingBytes+reserve:
 		return env.SpaceLow
 	default:
@@ -72,7 +76,7 @@ func (m *freeSpaceMonitor) measureLevel() env.SpaceLevel {
 	m.measuredAt.Store(int64(time.Since(m.origin)))
 	level := m.computeLevel()
 	if isLow := level != env.SpaceSufficient; !m.isLow.Swap(isLow) && isLow {
-		m.logger.Warn("free disk space is low: the node declines new copies and groups",
+		m.logger.Warn("free disk space is low: the node declines new copies",
 			"directory", m.directory, "available_bytes", usage.AvailBytes)
 	}
 	return level
