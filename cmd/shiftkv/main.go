@@ -29,14 +29,14 @@ type exitCoder interface {
 func main() {
 	// A write to a closed pipe then returns an error, so a command cleans up and a node keeps running.
 	signals.Discard(syscall.SIGPIPE)
-	err := newRootCommand().Execute()
+	command, err := newRootCommand().ExecuteC()
 	if err == nil {
 		return
 	}
 	if cause, isPathError := errors.AsType[*fs.PathError](err); isPathError && cause.Path == os.Stdout.Name() && errors.Is(cause, syscall.EPIPE) {
 		os.Exit(exitBrokenPipe)
 	}
-	fmt.Fprintln(os.Stderr, "shiftkv:", err)
+	command.PrintErrln("shiftkv:", err)
 	if coder, hasExitCode := errors.AsType[exitCoder](err); hasExitCode {
 		os.Exit(coder.ExitCode())
 	}

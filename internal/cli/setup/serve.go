@@ -1,8 +1,11 @@
 package setup
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +13,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/node"
 )
+
+// closeTimeout is how long a node that has drained its requests may take to close its data directory.
+const closeTimeout = 5 * time.Second
+
+var errStopTimeout = errors.New("the node did not stop in time, and exits without closing its data directory. No acknowledged write is lost. Check whether its disk hangs")
 
 func newServeCommand() *cobra.Command {
 	var configPath string
@@ -36,11 +44,33 @@ func runServe(command *cobra.Command, configPath string) error {
 	if err != nil {
 		return &node.ConfigurationError{Cause: err}
 	}
-	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: configuration.LogLevel}))
+	queue := &logQueue{output: command.ErrOrStderr()}
+	defer queue.flushLines()
+	command.SetErr(flushingWriter{queue})
+	logger := slog.New(slog.NewTextHandler(queue, &slog.HandlerOptions{Level: configuration.LogLevel}))
 	node.LimitProcessors(configuration)
-	running, err := node.Start(configuration, logger)
-	if err != nil {
+	return runWithStopTimeout(ctx, configuration.ShutdownDelay+node.DrainTimeout+closeTimeout, func() error {
+		running, err := node.Start(configuration, logger)
+		if err != nil {
+			return err
+		}
+		return running.Wait(ctx)
+	})
+}
+
+// runWithStopTimeout abandons run if it has not returned within timeout after the end of ctx.
+func runWithStopTimeout(ctx context.Context, timeout time.Duration, run func() error) error {
+	results := make(chan error, 1)
+	go func() { results <- run() }()
+	select {
+	case err := <-results:
 		return err
+	case <-ctx.Done():
 	}
-	return running.Wait(ctx)
+	select {
+	case err := <-results:
+		return err
+	case <-time.After(timeout):
+		return errStopTimeout
+	}
 }
