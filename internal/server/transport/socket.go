@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -55,10 +56,13 @@ type datagramSocket struct {
 	network       string
 	connection    *net.UDPConn
 	rawConnection syscall.RawConn
-	// unresponsiveConnection only sends, and only to unresponsive peers. Where it is nil, unresponsiveRawConnection is rawConnection.
+	// unresponsiveConnection only sends: to unresponsive peers, and while connection is full.
+	// Where it is nil, unresponsiveRawConnection is rawConnection.
 	unresponsiveConnection    *net.UDPConn
 	unresponsiveRawConnection syscall.RawConn
-	isClosed                  atomic.Bool
+	// unresponsiveMutex guards those two fields once the transport has started.
+	unresponsiveMutex sync.Mutex
+	isClosed          atomic.Bool
 }
 
 func listenForDatagrams(network string, address *net.UDPAddr) (*datagramSocket, error) {
@@ -78,10 +82,12 @@ func listenForDatagrams(network string, address *net.UDPAddr) (*datagramSocket, 
 
 func (s *datagramSocket) close() error {
 	s.isClosed.Store(true)
+	s.unresponsiveMutex.Lock()
 	var err error
 	if s.unresponsiveConnection != nil {
 		err = s.unresponsiveConnection.Close()
 	}
+	s.unresponsiveMutex.Unlock()
 	return errors.Join(err, s.connection.Close())
 }
 

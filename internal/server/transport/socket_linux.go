@@ -55,6 +55,8 @@ type messageVector struct {
 	headers   [sendBatchSize]messageHeader
 	buffers   [sendBatchSize]unix.Iovec
 	addresses [sendBatchSize]socketAddress
+	// errno is that of the last system call.
+	errno syscall.Errno
 }
 
 // setBuffer prepares the header at index for buffer, which is not empty.
@@ -73,7 +75,7 @@ func (v *messageVector) setBuffer(index int, buffer []byte) {
 func (v *messageVector) transferDatagrams(systemCall, descriptor uintptr, count int) int {
 	for {
 		result, _, errno := unix.RawSyscall6(systemCall, descriptor, uintptr(unsafe.Pointer(&v.headers)), uintptr(count), unix.MSG_DONTWAIT, 0, 0)
-		if errno == 0 {
+		if v.errno = errno; errno == 0 {
 			return int(result)
 		}
 		if errno != unix.EINTR {
@@ -97,10 +99,7 @@ func (w *datagramWriter) writeDatagrams(socket *datagramSocket, datagrams []addr
 			w.sentCount = w.vector.transferDatagrams(unix.SYS_SENDMMSG, descriptor, w.pendingCount)
 		}
 	}
-	connection, isForUnresponsivePeer := socket.rawConnection, datagrams[0].isForUnresponsivePeer
-	if isForUnresponsivePeer {
-		connection = socket.unresponsiveRawConnection
-	}
+	isForUnresponsivePeer := datagrams[0].isForUnresponsivePeer
 	for index, datagram := range datagrams {
 		if datagram.isForUnresponsivePeer != isForUnresponsivePeer {
 			break
@@ -109,10 +108,23 @@ func (w *datagramWriter) writeDatagrams(socket *datagramSocket, datagrams []addr
 		w.vector.setBuffer(index, datagram.content)
 		w.vector.addresses[index].encodeAddress(datagram.address)
 	}
-	if connection.Control(w.send) != nil {
-		return 0
+	if !isForUnresponsivePeer && !w.sendPending(socket.rawConnection) {
+		return w.sentCount
+	}
+	socket.unresponsiveMutex.Lock()
+	defer socket.unresponsiveMutex.Unlock()
+	// Hosts that are down can fill any buffer, and a new socket has an empty one. If it cannot be opened, the datagram is lost.
+	if full := socket.unresponsiveConnection; w.sendPending(socket.unresponsiveRawConnection) && full != nil && socket.openUnresponsiveConnection() == nil {
+		_ = full.Close() // The kernel still sends what it has queued.
+		w.sendPending(socket.unresponsiveRawConnection)
 	}
 	return w.sentCount
+}
+
+// sendPending sets sentCount, and reports whether the send buffer of connection was full.
+func (w *datagramWriter) sendPending(connection syscall.RawConn) (isFull bool) {
+	w.sentCount = 0
+	return connection.Control(w.send) == nil && w.vector.errno == unix.EAGAIN
 }
 
 // readBatches calls handle for each read until the socket is closed. The buffers are reused afterwards.

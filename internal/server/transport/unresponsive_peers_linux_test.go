@@ -59,17 +59,41 @@ func TestUnresolvedNeighborsDoNotBlockOtherPeers(t *testing.T) {
 		requireNoError(t, netlink.AddrDel(link, address))
 	}
 	time.Sleep(unresponsiveTimeout)
+	initial := sender.getUnresponsiveConnection()
 	for _, node := range unresolved {
-		for range 3 {
+		for range 6 {
 			sender.sendNow(node.nodeID, generatePayload(maxFragmentedSize))
 		}
 	}
-	sender.waitForDrops(t, DropSocketError, 1)
+	waitUntil(t, "a send buffer is full", func() bool { return sender.getUnresponsiveConnection() != initial })
 
 	// The healthy peer is unresponsive too, until the probe reaches it and it answers.
 	requireDelivery(t, sender, healthy, 10)
 	requireDelivery(t, healthy, sender, 10)
 	requireDelivery(t, sender, healthy, maxFragmentedSize)
+
+	// No single datagram is lost either, whichever socket the hosts that are down have filled.
+	receiver, batch := listenUDP(t), new(sendBatch)
+	requireNoError(t, receiver.SetReadDeadline(time.Now().Add(15*time.Second)))
+	for round := range 400 {
+		datagram := addressedDatagram{content: make([]byte, maxDatagramSize), isForUnresponsivePeer: round%2 == 1}
+		for index, node := range unresolved {
+			datagram.address = node.GetAddress()
+			batch.datagrams[index] = datagram
+		}
+		datagram.address = receiver.LocalAddr().(*net.UDPAddr).AddrPort()
+		batch.datagrams[len(unresolved)], batch.count = datagram, len(unresolved)+1
+		sender.socket.writeBatch(batch, new(atomicCounters))
+		if _, err := receiver.Read(datagram.content); err != nil {
+			t.Fatalf("the datagram of round %d did not arrive: %v", round, err)
+		}
+	}
+}
+
+func (n *testNode) getUnresponsiveConnection() *net.UDPConn {
+	n.socket.unresponsiveMutex.Lock()
+	defer n.socket.unresponsiveMutex.Unlock()
+	return n.socket.unresponsiveConnection
 }
 
 func TestMainSocketReceivesEveryDatagram(t *testing.T) {
