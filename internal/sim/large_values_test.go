@@ -86,7 +86,6 @@ func TestLargeValuesDoNotFillALink(t *testing.T) {
 	}
 }
 
-// The copies spread in two steps, so a write fits its timeout only if two consecutive syncs do.
 func TestSlowDisksReceiveFewSpareCopiesOfALargeValue(t *testing.T) {
 	for _, syncLatency := range []time.Duration{1900 * time.Millisecond, 2 * time.Second} {
 		config := newConfig()
@@ -97,9 +96,22 @@ func TestSlowDisksReceiveFewSpareCopiesOfALargeValue(t *testing.T) {
 		}
 		sentBefore := f.sumSentMebibytes(f.ListNodes()...)
 		_, err := f.Attempt(f.getLeader(), f.NewPut(0, wire.MaxValueSize))
-		f.require(err == nil || 2*syncLatency >= api.WriteTimeout, "with syncs of %v: %v", syncLatency, err)
+		f.require(err == nil, "with syncs of %v: %v", syncLatency, err)
 		sentCopies := f.sumSentMebibytes(f.ListNodes()...) - sentBefore
 		t.Logf("the value was sent %.0f times", sentCopies)
 		f.require(sentCopies < 35, "expected at most one round of spares")
 	}
+}
+
+func TestSyncsOfALargeValueOverlap(t *testing.T) {
+	const syncLatency = api.WriteTimeout * 5 / 8
+	config := newConfig()
+	config.NodeCount, config.Tuning.CopyCount = 70, 16
+	runOnSeeds(t, config, 5, func(f *fixture) {
+		for _, node := range f.getNonMembers() {
+			f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: syncLatency, Max: syncLatency}
+		}
+		_, err := f.Attempt(f.getLeader(), f.NewPut(0, wire.MaxValueSize))
+		f.require(err == nil, "with syncs of %v: %v", syncLatency, err)
+	})
 }

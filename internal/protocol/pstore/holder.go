@@ -10,6 +10,9 @@ import (
 )
 
 func (s *Store) handlePut(caller rpc.Caller, request *wire.PutRequest) {
+	if s.joinUnsyncedCopy(caller, request) {
+		return
+	}
 	if refusal := s.checkDiskAdmits(request); refusal != nil {
 		caller.Reply(refusal)
 		return
@@ -23,6 +26,10 @@ func (s *Store) handlePut(caller rpc.Caller, request *wire.PutRequest) {
 func (s *Store) readCopy(caller rpc.Caller, request *wire.GetRequest, serve func(data []byte)) {
 	if data := s.cache.getObject(request.Object.Seed); data != nil {
 		serve(data)
+		return
+	}
+	if unsynced := s.unsyncedCopies[request.Object]; unsynced != nil && hasDigest(unsynced.data, request.Digest) {
+		serve(unsynced.data)
 		return
 	}
 	s.endpoint.Disk.Read(getDiskKey(request.Object), func(data []byte, err error) {
@@ -60,6 +67,7 @@ func (s *Store) handleDelete(caller rpc.Caller, notice *wire.DeleteNotice) {
 	for _, deletion := range notice.Objects {
 		// A repair may have listed this holder since the notice was sent. The watermark collects the copy otherwise.
 		if object := deletion.Object; !deletion.IsUnlisted || s.directory.HasShard(object.Shard) && object.Epoch > s.shards[object.Shard].AddedEpoch {
+			delete(s.unsyncedCopies, object)
 			mutations = append(mutations, env.Mutation{Kind: env.MutationDelete, Key: getDiskKey(object), DeletedSize: deletion.Size})
 		}
 	}

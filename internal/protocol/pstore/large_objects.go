@@ -133,9 +133,27 @@ func (p *put) continueDistribution(from *target) {
 	switch {
 	case from.node == p.store.endpoint.Self || !p.isDistributed():
 	case from.isSynced:
-		p.sources, p.hasNewSource = append(p.sources, slices.Repeat([]wire.NodeID{from.node}, fetchesPerSource)...), true
+		p.addSource(from)
 	case from.isPushed:
 		p.pushCount--
+	}
+	p.startWaitingCopies()
+}
+
+func (p *put) addSource(source *target) {
+	source.isSource = true
+	p.sources, p.hasNewSource = append(p.sources, slices.Repeat([]wire.NodeID{source.node}, fetchesPerSource)...), true
+}
+
+func (s *Store) handleCopyReceived(caller rpc.Caller, notice *wire.CopyReceivedNotice) {
+	p := s.distributions[notice.Seed]
+	if p == nil {
+		return
+	}
+	for _, holder := range p.targets {
+		if holder.node == caller.Node && !holder.isSource {
+			p.addSource(holder)
+		}
 	}
 	p.startWaitingCopies()
 }

@@ -50,6 +50,8 @@ type target struct {
 	isFull      bool
 	// isPushed is set if the node counts in distribution.pushCount.
 	isPushed bool
+	// isSource is set once the node has been added to distribution.sources.
+	isSource bool
 	// isExpected is set until the node answers or misses its round.
 	isExpected bool
 }
@@ -75,7 +77,11 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 		Class: operation.Class, Deadline: operation.Deadline + operation.SyncDelay, RunRound: p.runRound,
 		OnTimeout: p.reportTimeout,
 	}
+	if p.isDistributed() {
+		s.distributions[reference.Seed] = p
+	}
 	p.done = func(reference *wire.Reference, err error) {
+		delete(s.distributions, p.reference.Seed)
 		p.countPendingBytes(-p.pendingByteCount)
 		done(reference, err)
 	}

@@ -136,7 +136,7 @@ func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
 		if delay := getSyncDelay(request); delay > 0 {
 			s.endpoint.WriteWithDeferredSync(mutations, delay, func() { caller.ReplyBundled(reply) })
 		} else {
-			s.endpoint.Disk.Write(mutations, func() { caller.Reply(reply) })
+			s.writeCopy(caller, request, mutations, reply)
 		}
 	}
 }

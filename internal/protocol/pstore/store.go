@@ -32,8 +32,11 @@ type Store struct {
 	cache             *cache
 	inbound, outbound link
 	fetches           map[wire.Seed]*fetch
-	putLatency        hedging.Latency
-	collector         collector
+	// distributions holds the running puts of large objects.
+	distributions  map[wire.Seed]*put
+	unsyncedCopies map[wire.ObjectID]*unsyncedCopy
+	putLatency     hedging.Latency
+	collector      collector
 	// shards is indexed by shard.
 	shards          []shardState
 	waitingPutCount int
@@ -55,7 +58,7 @@ type Operation struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
 		endpoint: endpoint, directory: shards, cache: newCache(config.CacheSize),
-		fetches: map[wire.Seed]*fetch{},
+		fetches: map[wire.Seed]*fetch{}, distributions: map[wire.Seed]*put{}, unsyncedCopies: map[wire.ObjectID]*unsyncedCopy{},
 		inbound: link{roundTrip: &endpoint.RoundTrip}, outbound: link{roundTrip: &endpoint.RoundTrip},
 		putLatency: hedging.Latency{Minimum: 40 * time.Millisecond, Maximum: time.Second, DeviationCount: 4},
 		collector: collector{
@@ -64,6 +67,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	}
 	rpc.Handle(endpoint, s.handlePut)
 	rpc.Handle(endpoint, s.handleFetchCopy)
+	rpc.Handle(endpoint, s.handleCopyReceived)
 	rpc.Handle(endpoint, s.handleGet)
 	rpc.Handle(endpoint, s.handleLookup)
 	rpc.Handle(endpoint, s.handleDelete)

@@ -114,6 +114,7 @@ var messageTypes = []Value{
 	new(RelayWriteRequest), new(SupersededNotice), new(Bundle),
 	new(StateRequest), new(StateReply),
 	new(PrecopyNotice),
+	new(CopyReceivedNotice),
 }
 
 var messageKinds = func() map[reflect.Type]byte {
