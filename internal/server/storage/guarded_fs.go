@@ -34,7 +34,10 @@ func (g guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) (
 		// file system that reorders the two entries would leave a database that does not open after a power loss.
 		err = syncDirectory(g.FS, g.PathDir(name))
 	}
-	return g.guardNewFile(name, file, err)
+	if file, err = g.guardNewFile(name, file, err); category == compactionCategory {
+		file = &compactionOutput{File: file, reclaimer: g.reclaimer}
+	}
+	return file, err
 }
 
 func (g guardedFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -57,7 +60,7 @@ func (g guardedFileSystem) guardNewFile(path string, file vfs.File, err error) (
 		if err != nil {
 			g.failure.failAndBlock(err)
 		}
-		file = linked
+		file = logFile{linked, g.reclaimer.freeSpace}
 		g.inventory.updateFile(name, inventoryEntry{appended: linked})
 	}
 	return guardedFile{file, g.failure}, nil

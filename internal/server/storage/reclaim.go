@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
@@ -26,6 +27,7 @@ const (
 	lowSpaceDivisor = 64
 	// maxSplitKeyCount keeps one flush below the 500 tables at which Pebble compacts all of level 0.
 	maxSplitKeyCount = 256
+	spaceCheckBytes  = 512 << 10
 )
 
 var errNoSpaceToCompact = errors.New("too little free space remains for the output of a compaction")
@@ -56,6 +58,9 @@ func (r *reclaimer) requestPass() {
 
 // recordDeletions takes mutations that have been committed.
 func (r *reclaimer) recordDeletions(mutations []env.Mutation) {
+	if r.freeSpace.needsFlush() {
+		r.requestPass()
+	}
 	for _, mutation := range mutations {
 		if mutation.Kind != env.MutationSet {
 			r.unflushedBytes.Add(uint64(max(1, mutation.DeletedSize)))
@@ -75,6 +80,23 @@ func (r *reclaimer) checkSpace() error {
 		return errNoSpaceToCompact
 	}
 	return nil
+}
+
+// compactionOutput repeats checkSpace within a table, which can be larger than the remaining reserve.
+type compactionOutput struct {
+	vfs.File
+	reclaimer      *reclaimer
+	uncheckedBytes int
+}
+
+func (c *compactionOutput) Write(content []byte) (int, error) {
+	if c.uncheckedBytes += len(content); c.uncheckedBytes >= spaceCheckBytes {
+		c.uncheckedBytes = 0
+		if err := c.reclaimer.checkSpace(); err != nil {
+			return 0, err
+		}
+	}
+	return c.File.Write(content)
 }
 
 func (s *Store) runReclaimer() {
@@ -114,7 +136,7 @@ func (r *reclaimer) runPass(ctx context.Context, database *pebble.DB) error {
 	flushedBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate
 	switch unflushedBytes := r.unflushedBytes.Load(); {
 	// The size of a deleted range is known only after its flush.
-	case unflushedBytes > 0 && flushedBytes < threshold && (isLow || flushedBytes+unflushedBytes >= threshold), unflushedBytes >= threshold:
+	case unflushedBytes > 0 && flushedBytes < threshold && (isLow || flushedBytes+unflushedBytes >= threshold), unflushedBytes >= threshold, r.freeSpace.needsFlush():
 		r.requestPass()
 		return database.Flush()
 	case flushedBytes >= threshold:

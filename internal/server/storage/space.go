@@ -82,6 +82,25 @@ func (m *freeSpaceMonitor) measureLevel() env.SpaceLevel {
 	return level
 }
 
+// needsFlush reports that the reserve is exhausted only because pending writes count twice, and that their table fits.
+func (m *freeSpaceMonitor) needsFlush() bool {
+	pendingBytes := m.pendingBytes.Load()
+	return m.computeLevel() == env.SpaceExhausted && pendingBytes >= flushedTableSize && m.usage.Load().AvailBytes >= uint64(pendingBytes)+exhaustedBytes
+}
+
+// logFile preallocates nothing on a full disk. Pebble asks for the size of a memtable, which may be all that is free.
+type logFile struct {
+	vfs.File
+	freeSpace *freeSpaceMonitor
+}
+
+func (l logFile) Preallocate(offset, length int64) error {
+	if l.freeSpace.computeLevel() != env.SpaceSufficient {
+		return nil
+	}
+	return l.File.Preallocate(offset, length)
+}
+
 // startFlush takes the size of the writes that have not reached a memtable.
 func (m *freeSpaceMonitor) startFlush(queuedBytes int64) {
 	m.flushingBytes.Store(m.pendingBytes.Load() - queuedBytes)

@@ -1,0 +1,49 @@
+package storage
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+)
+
+func TestStoreFreesSpaceWithATenthOfItsReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := openWithDeletions(t, reservedBytes/10, 9)
+		requireTableShare(t, store, 0.1, 0.12)
+		requireNoError(t, store.Close())
+	})
+}
+
+func TestUnflushedWritesDoNotKeepTheReserveExhausted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := &sizedFileSystem{FS: vfs.NewMem()}
+		fileSystem.availableBytes.Store(exhaustedBytes + 2*flushedTableSize)
+		store := mustOpen(t, fileSystem)
+		for range flushedTableSize / reclaimValueSize {
+			mustWrite(t, store, newSet("k", make([]byte, reclaimValueSize)))
+		}
+		time.Sleep(2 * reclaimDelay)
+		if store.GetSpaceLevel() == env.SpaceExhausted {
+			t.Error("the level is still SpaceExhausted")
+		}
+		requireNoError(t, store.Close())
+	})
+}
+
+func TestCompactionStopsWithinATableWhenSpaceIsExhausted(t *testing.T) {
+	fileSystem := &sizedFileSystem{FS: vfs.NewMem()}
+	fileSystem.availableBytes.Store(reservedBytes)
+	store := mustOpen(t, fileSystem)
+	table, err := store.databaseOptions.FS.Create("output", compactionCategory)
+	requireNoError(t, err)
+	fileSystem.availableBytes.Store(exhaustedBytes - 1)
+	if _, err := table.Write(make([]byte, spaceCheckBytes)); !errors.Is(err, errNoSpaceToCompact) {
+		t.Errorf("Write returned %v, expected errNoSpaceToCompact", err)
+	}
+	requireNoError(t, errors.Join(table.Close(), store.Close()))
+}
