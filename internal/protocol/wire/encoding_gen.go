@@ -1498,6 +1498,42 @@ func (z *Condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CopyReceivedNotice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBytes(o, (z.Seed)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyReceivedNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Seed)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Seed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopyReceivedNotice) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CopySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -6153,14 +6189,15 @@ func (z PrefixList) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Member.Node))
-	o = msgp.AppendUint64(o, uint64(z.Member.Incarnation))
-	o = msgp.AppendUint64(o, uint64(z.Member.Disk))
+	o, err = z.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
 	o = msgp.AppendBool(o, z.IsBusy)
+	o = msgp.AppendBool(o, z.IsDiskFull)
 	return
 }
 
@@ -6172,64 +6209,23 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Member.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
 		return
 	}
-	for zb0002 > 0 {
-		{
-			var zb0003 uint16
-			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Member", "Node")
-				return
-			}
-			z.Member.Node = NodeID(zb0003)
-		}
-		if zb0002--; zb0002 == 0 {
-			break
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Member", "Incarnation")
-				return
-			}
-			z.Member.Incarnation = Incarnation(zb0004)
-		}
-		if zb0002--; zb0002 == 0 {
-			break
-		}
-		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Member", "Disk")
-				return
-			}
-			z.Member.Disk = DiskID(zb0005)
-		}
-		if zb0002--; zb0002 == 0 {
-			break
-		}
-		for ; zb0002 > 0; zb0002-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
 	z.IsBusy, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsBusy")
+		return
+	}
+	z.IsDiskFull, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDiskFull")
 		return
 	}
 	o = bts
@@ -6238,7 +6234,7 @@ func (z *ProbeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Member.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
