@@ -45,8 +45,7 @@ type ImportResult struct {
 	StoredCount    int
 	// SkippedCount counts the keys that changed after the import started, or that exist with IfAbsent.
 	SkippedCount int
-	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value. With Run or
-	// RestoreGeneration, both omit the attempts whose response was lost, which an ImportRunStatus includes.
+	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value.
 	CreatedCount, OverwrittenCount int
 }
 
@@ -105,8 +104,7 @@ type importBatch struct {
 	entries []Entry
 	options ImportOptions
 	total   *ImportResult
-	// cancelIDs lists the attempts with an unknown outcome. Every later attempt cancels them, so that none
-	// competes with it for pages.
+	// cancelIDs lists the attempts with an unknown outcome. Every later attempt cancels them, and reports their counts.
 	cancelIDs []string
 }
 

@@ -81,6 +81,21 @@ func TestImportRetryKeepsLaterWritesAndCountsItsFirstAttempt(t *testing.T) {
 	cluster.requireContent(changedValues)
 }
 
+func TestRestoreRetryCountsItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	cluster, values, path := startBackedUpCluster(t)
+	for key := range values {
+		values[key] = "changed"
+	}
+	cluster.requireRun(0, "overwrote 200", "import", cluster.writeFile("input", formatLines(t, values)))
+	cluster.requireRun(0, "", "delete", "k2")
+	proxyURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, forward func() int) {
+		forward()
+		writer.WriteHeader(http.StatusBadGateway)
+	})
+	cluster.requireRun(0, `"created_count":1,"overwritten_count":199`, "backup", "restore", path, "--overwrite", "--json", "--endpoints", proxyURL)
+}
+
 func TestRequestOfFailedImportHasNoLaterEffect(t *testing.T) {
 	t.Parallel()
 	cluster, delayed := startBulkCluster(t, 1), make(chan func() int, 1)

@@ -137,7 +137,7 @@ func describeImportTotals(totals bulk.ImportTotals) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Created %d keys that were absent or deleted, and overwrote %d that had another value.\n", totals.CreatedCount, totals.OverwrittenCount)
 	if totals.SkippedCount > 0 {
-		fmt.Fprintf(&text, "Skipped %d keys that were written during the import, or that exist with --if-absent.\n", totals.SkippedCount)
+		fmt.Fprintf(&text, "Skipped %d keys that were written or deleted during the import, or that exist with --if-absent.\n", totals.SkippedCount)
 	}
 	if totals.RepeatedCount > 0 {
 		fmt.Fprintf(&text, "Skipped %d lines whose key has a later line.\n", totals.RepeatedCount)

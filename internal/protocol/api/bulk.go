@@ -46,7 +46,9 @@ type ImportRequest struct {
 	ID wire.WriteID
 	// CancelIDs lists earlier attempts with the same entries. After a success, none of them can take effect.
 	CancelIDs []wire.WriteID
-	Entries   []ImportEntry
+	// IsShardCancelled has the shards in which an earlier request with ID has cancelled CancelIDs, and taken their counts.
+	IsShardCancelled map[wire.ShardID]bool
+	Entries          []ImportEntry
 	// IfAbsent skips the keys that exist.
 	IfAbsent  bool
 	TokenHash wire.Digest

@@ -58,8 +58,11 @@ func findActiveRun(table *wire.ImportTable, id wire.ImportRunID) *wire.ImportRun
 	return nil
 }
 
-// applyImportCommand returns the run's start version and counts. It changes nothing unless the status is StatusApplied.
+// applyImportCommand returns the run's start version and counts. The table changes only with StatusApplied.
 func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.TokenTag) wire.Result {
+	if command.Action == wire.ImportCancelAttempts {
+		return s.cancelAttempts(command.Run.ID, command.PreviousIDs, token)
+	}
 	table := s.copyImportTable()
 	run, result := findRun(table, command.Run.ID), wire.Result{}
 	if run != nil {
@@ -187,7 +190,7 @@ func (s *State) isSwapOfEndedRun(swap *wire.Swap) bool {
 
 // recordImportSwap updates the table after a swap with imported keys. A restore that changes a key ends every run.
 func (s *State) recordImportSwap(swap *wire.Swap) {
-	if s.imports == nil {
+	if s.addAttemptCounts(swap); s.imports == nil {
 		return
 	}
 	table := s.copyImportTable()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -21,6 +22,8 @@ const (
 	maxSwapEntries = 4096
 	// maxSwapRejections bounds the consecutive rejections of one shard's swaps.
 	maxSwapRejections = 16
+	// importValueTimeout bounds the put of one value. After a timeout, a retry writes all of its copies again.
+	importValueTimeout = 10 * time.Second
 )
 
 // shardImport imports one shard's entries in key order, with one swap for each page that they fall in.
@@ -71,24 +74,22 @@ func (m *Maintainer) Import(request api.ImportRequest, authorize func(isRetry bo
 	}, func(err error) { done(result, err) })
 }
 
-// cancelAttempts stops earlier attempts before this one starts. One that resumed later would take a fresh
-// view, and overwrite writes that were acknowledged after the import.
+// cancelAttempts stops earlier attempts before this one starts, and adds their counts to the result.
 func (t *shardImport) cancelAttempts(ids []wire.WriteID) {
-	m := t.maintainer
-	rpc.RunParallel(len(ids), importParallelism, func(position int, done func(error)) {
-		command := wire.Command{Token: wire.GetTokenTag(t.request.TokenHash), Cancel: &wire.Cancel{ID: ids[position]}}
-		m.groups.Propose(t.shard, wire.ClassMaintenance, command, m.newOperation(t.shard).Deadline, func(result wire.Result, err error) {
-			if err == nil && result.Status != wire.StatusCancelled && result.Status != wire.StatusIDExpired {
-				err = api.ErrUnavailable
-			}
-			done(err)
-		})
-	}, func(err error) {
+	if len(ids) == 0 || t.request.IsShardCancelled[t.shard] {
+		t.importNextPage()
+		return
+	}
+	command := wire.ImportCommand{Action: wire.ImportCancelAttempts, Run: wire.ImportRunID{ID: t.request.ID}, PreviousIDs: ids}
+	request := api.ImportRunRequest{Shards: []wire.ShardID{t.shard}, Command: command, TokenHash: t.request.TokenHash}
+	t.maintainer.UpdateImportRun(request, func(result api.ImportRunResult, err error) {
 		if err != nil {
 			t.done(err)
-		} else {
-			t.importNextPage()
+			return
 		}
+		t.result.CreatedCount += result.Counts.CreatedCount
+		t.result.OverwrittenCount += result.Counts.OverwrittenCount
+		t.importNextPage()
 	})
 }
 
@@ -208,7 +209,9 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 			done(nil)
 			return
 		}
-		m.objects.Put(m.newOperation(t.shard), entry.Key, entry.Value, func(reference *wire.Reference, err error) {
+		operation := m.newOperation(t.shard)
+		operation.Deadline = m.endpoint.Clock.Now() + importValueTimeout
+		m.objects.Put(operation, entry.Key, entry.Value, func(reference *wire.Reference, err error) {
 			entry.reference = reference
 			done(err)
 		})

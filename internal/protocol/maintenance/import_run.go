@@ -39,6 +39,8 @@ func getImportRunError(status wire.Status) error {
 		return api.ErrImportEnded
 	case wire.StatusImportOutdated:
 		return api.ErrImportOutdated
+	case wire.StatusCancelled:
+		return api.ErrWriteCancelled
 	case wire.StatusIDExpired:
 		return api.ErrWriteIDExpired
 	case wire.StatusFull:

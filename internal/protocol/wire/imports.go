@@ -16,6 +16,8 @@ const (
 	ImportComplete
 	// ImportRetainTombstones names no run. It makes the version counter a valid MaxVersion for later runs.
 	ImportRetainTombstones
+	// ImportCancelAttempts cancels the attempts PreviousIDs, and passes their counts to the attempt Run.ID.
+	ImportCancelAttempts
 )
 
 // ImportRunID names a run. Fence is a fencing token, which each resumption raises.

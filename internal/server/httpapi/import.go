@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -147,7 +148,7 @@ func (handler *publicHandler) importEntries(origin origin, entries []entrycodec.
 			}
 			return total, newRateLimitProblem(token)
 		}
-		step.Entries = make([]api.ImportEntry, stepSize)
+		step.Entries, step.IsShardCancelled = make([]api.ImportEntry, stepSize), maps.Clone(isCharged)
 		for index, entry := range entries[:stepSize] {
 			// A cached value would otherwise keep the whole body in memory.
 			step.Entries[index] = api.ImportEntry{Key: entry.Key, Value: bytes.Clone(entry.Value)}

@@ -1,0 +1,55 @@
+package index
+
+import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+
+// The counts of an import attempt are a result of its ID in countsScope. Fingerprint has those of its own swaps and of
+// the attempts that it cancelled, and Version only the latter. Each is CreatedCount<<createdCountShift + OverwrittenCount.
+const (
+	countsScope       = "\x00import counts"
+	createdCountShift = 32
+)
+
+// updateAttemptCounts does nothing if id has expired.
+func (s *State) updateAttemptCounts(id wire.WriteID, update func(*wire.WriteRecord)) {
+	id = scopeWriteID(id, countsScope)
+	record, exists := s.findResult(id)
+	if record.Status == wire.StatusIDExpired {
+		return
+	}
+	updated := record
+	if update(&updated); updated == record {
+		return
+	}
+	if exists {
+		s.itemHashSum -= s.hashItem(&record)
+	}
+	updated.ID, updated.Status = id, wire.StatusCancelled
+	s.recordResult(updated)
+}
+
+func (s *State) addAttemptCounts(swap *wire.Swap) {
+	s.updateAttemptCounts(swap.ImportID, func(record *wire.WriteRecord) {
+		record.Fingerprint += uint64(swap.ImportCounts.CreatedCount)<<createdCountShift + uint64(swap.ImportCounts.OverwrittenCount)
+	})
+}
+
+// cancelAttempts cancels previousIDs and moves their counts to the attempt id, so that exactly one response has them.
+func (s *State) cancelAttempts(id wire.WriteID, previousIDs []wire.WriteID, token wire.TokenTag) (result wire.Result) {
+	if recorded, isSettled := s.findResult(scopeWriteID(id, "")); isSettled {
+		return wire.Result{Status: recorded.Status}
+	}
+	var movedCounts uint64
+	for _, previousID := range previousIDs {
+		if s.applyCancel(&wire.Cancel{ID: previousID}, token).Status == wire.StatusFull {
+			result.Status = wire.StatusFull
+			break
+		}
+		s.updateAttemptCounts(previousID, func(record *wire.WriteRecord) { movedCounts, record.Fingerprint = movedCounts+record.Fingerprint, 0 })
+	}
+	s.updateAttemptCounts(id, func(record *wire.WriteRecord) {
+		record.Fingerprint += movedCounts
+		record.Version += wire.Version(movedCounts)
+		result.ImportCounts = &wire.ImportCounts{CreatedCount: int(record.Version >> createdCountShift), OverwrittenCount: int(uint32(record.Version))}
+	})
+	return result
+}
