@@ -15,6 +15,9 @@ var (
 	ErrImportRestored = fmt.Errorf("since the import started, a restore has stored another value of one of its keys, so %w", ErrImportRefused)
 )
 
+// ErrImportPartUndecided delays a part until it can tell which runs belong to its import.
+var ErrImportPartUndecided = errors.New("another part is still reading its input, or was killed while reading in the last 10 minutes")
+
 // ImportRunRequest commits Command in each of Shards.
 type ImportRunRequest struct {
 	Shards    []wire.ShardID

@@ -9,12 +9,20 @@ import (
 // joinParts gives run the least start version of the divided import that parts identifies. Each part opens its run in
 // every shard. One that is still reading its input counts as a part of this import until it reports its own digest.
 func joinParts(table *wire.ImportTable, run *wire.ImportRun, parts wire.ImportParts) {
-	run.Parts = parts
+	run.Parts, run.IsInputAssumed = parts, false
 	for index := range table.Runs {
 		if other := &table.Runs[index]; other.Parts == parts || other.Parts == (wire.ImportParts{Count: parts.Count, Scope: parts.Scope}) {
+			other.IsInputAssumed = other.IsInputAssumed || other.Parts != parts
 			other.Parts, run.StartVersion = parts, min(run.StartVersion, other.StartVersion)
 		}
 	}
+}
+
+// hasUndecidedPart reports whether a live run that is assumed to have another input may still prove to have that of parts.
+func (s *State) hasUndecidedPart(parts wire.ImportParts) bool {
+	return parts.InputDigest != 0 && slices.ContainsFunc(s.imports.Runs, func(run wire.ImportRun) bool {
+		return run.IsInputAssumed && run.Parts != parts && run.Parts.Count == parts.Count && run.Parts.Scope == parts.Scope && !s.isIdle(run)
+	})
 }
 
 // recordClosedPart keeps the start version of a divided import for its remaining parts. The import is over once all
@@ -39,7 +47,8 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	}
 	for index := range table.Runs {
 		if run := &table.Runs[index]; run.Parts == parts {
-			run.Parts = wire.ImportParts{}
+			// No later part joins this digest.
+			run.Parts.InputDigest = ^parts.InputDigest
 		}
 	}
 }

@@ -58,7 +58,7 @@ func findActiveRun(table *wire.ImportTable, id wire.ImportRunID) *wire.ImportRun
 	return nil
 }
 
-// applyImportCommand returns the run's start version and counts. The table changes only with StatusApplied.
+// applyImportCommand returns the run's start version and counts. After StatusOutdated, a part must be opened again.
 func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.TokenTag) wire.Result {
 	if command.Action == wire.ImportCancelAttempts {
 		return s.cancelAttempts(command.Run.ID, command.PreviousIDs, token)
@@ -87,7 +87,9 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		s.recordClosedPart(table, closed, command)
 	}
 	if result.Status == wire.StatusApplied {
-		s.storeImportTable(table)
+		if s.storeImportTable(table); command.Action == wire.ImportOpen && s.hasUndecidedPart(command.Parts) {
+			result.Status = wire.StatusOutdated
+		}
 	}
 	return result
 }
@@ -161,6 +163,10 @@ func (s *State) closeRun(table *wire.ImportTable, id wire.WriteID) {
 	table.Runs = slices.DeleteFunc(table.Runs, func(run wire.ImportRun) bool { return run.Run.ID == id })
 }
 
+func (s *State) isIdle(run wire.ImportRun) bool {
+	return run.RenewedAt.Add(minEvictionAge) <= s.Floors.WriteIDTime
+}
+
 // evictRun removes the least recently renewed run of the token with the most runs. A token evicts its own only when idle.
 func (s *State) evictRun(table *wire.ImportTable, token wire.TokenTag) (isEvicted bool) {
 	runCounts, evictedIndex := map[wire.TokenTag]int{}, 0
@@ -173,7 +179,7 @@ func (s *State) evictRun(table *wire.ImportTable, token wire.TokenTag) (isEvicte
 		}
 	}
 	switch evicted := table.Runs[evictedIndex]; {
-	case runCounts[evicted.Token] == runCounts[token] && evicted.RenewedAt.Add(minEvictionAge) > s.Floors.WriteIDTime:
+	case runCounts[evicted.Token] == runCounts[token] && !s.isIdle(evicted):
 		return false
 	case evicted.Run == wire.ImportRunID{}:
 		table.Runs = slices.Delete(table.Runs, evictedIndex, evictedIndex+1)

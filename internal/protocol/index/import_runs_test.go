@@ -189,3 +189,20 @@ func TestImportPartsShareTheirStartVersionUntilAllAreComplete(t *testing.T) {
 		t.Errorf("start versions = %d, expected %d", versions, expected)
 	}
 }
+
+func TestImportPartWaitsForASlowerPartThatAnotherImportHasJoined(t *testing.T) {
+	f := newImportFixture(t)
+	openPart := func(expected wire.Status, run wire.ImportRunID, inputDigest uint64) wire.Version {
+		t.Helper()
+		f.deleteKey("key")
+		return f.changeRun(expected, wire.ImportCommand{Run: run, Parts: wire.ImportParts{Count: 2, InputDigest: inputDigest}}).Version
+	}
+	slow, fast := f.newRunID(), f.newRunID()
+	expected := openPart(wire.StatusApplied, slow, 0)
+	openPart(wire.StatusApplied, f.newRunID(), 7)
+	openPart(wire.StatusOutdated, fast, 8)
+	openPart(wire.StatusApplied, slow, 8)
+	if version := openPart(wire.StatusApplied, fast, 8); version != expected {
+		t.Errorf("start version = %d, expected %d", version, expected)
+	}
+}

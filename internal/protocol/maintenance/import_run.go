@@ -39,6 +39,8 @@ func getImportRunError(status wire.Status) error {
 		return api.ErrImportEnded
 	case wire.StatusImportOutdated:
 		return api.ErrImportOutdated
+	case wire.StatusOutdated:
+		return api.ErrImportPartUndecided
 	case wire.StatusCancelled:
 		return api.ErrWriteCancelled
 	case wire.StatusIDExpired:

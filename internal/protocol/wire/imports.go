@@ -71,6 +71,8 @@ type ImportRun struct {
 	Counts        ImportCounts
 	Parts         ImportParts
 	CompleteParts []uint16
+	// IsInputAssumed means that another part has set Parts.InputDigest, because this one is still reading, or was killed.
+	IsInputAssumed bool
 }
 
 // ImportTable exists while a shard retains tombstones for imports.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -53,6 +54,9 @@ func (handler *publicHandler) serveRun(request *request, token wire.Token, query
 	return handler.runAdmittedScan(token, query, func() response {
 		handler.tokenRates.chargeWrites(token, time.Now(), len(shards)/runShardsPerWrite)
 		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: shards, Command: command, TokenHash: token.Hash})
+		if errors.Is(err, api.ErrImportPartUndecided) {
+			return newProblemResponse(publicapi.ErrUnavailable.WithDetail("%v", err))
+		}
 		document := publicapi.RunResponse{
 			StartVersions: map[int]string{},
 			StoredCount:   result.Counts.StoredCount, CreatedCount: result.Counts.CreatedCount, OverwrittenCount: result.Counts.OverwrittenCount,
