@@ -172,6 +172,7 @@ func TestRestoreSuspendsImportRunsAndEndsThemIfItChangesAKey(t *testing.T) {
 func TestImportPartsShareTheirStartVersionUntilAllAreComplete(t *testing.T) {
 	f := newImportFixture(t)
 	runPart := func(number uint16, inputDigest uint64, action wire.ImportAction) wire.Version {
+		f.advanceTime(minEvictionAge)
 		f.deleteKey("key")
 		command := wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2}, PartNumber: number}
 		f.changeRun(wire.StatusApplied, command)
