@@ -21,7 +21,17 @@ type RestoreState struct {
 
 // GetRestoreState needs the role backup or admin.
 func (client *Client) GetRestoreState(ctx context.Context, shard int) (RestoreState, error) {
-	return client.sendGenerationRequest(ctx, http.MethodGet, url.Values{"shard": {strconv.Itoa(shard)}})
+	document, err := client.sendGenerationRequest(ctx, http.MethodGet, url.Values{"shard": {strconv.Itoa(shard)}})
+	if err != nil {
+		return RestoreState{}, err
+	}
+	return RestoreState{Generation: *document.Generation, IsRestoring: document.IsRestoring, IsReset: document.IsReset}, nil
+}
+
+// GetNewestWriteTime returns a time that the ID of no saved write of a shard exceeds. It needs the role backup or admin.
+func (client *Client) GetNewestWriteTime(ctx context.Context, shard int) (time.Time, error) {
+	document, err := client.sendGenerationRequest(ctx, http.MethodGet, url.Values{"shard": {strconv.Itoa(shard)}})
+	return document.NewestWriteTime.ToTime(), err
 }
 
 // GetGeneration returns the Generation of GetRestoreState.
@@ -57,13 +67,36 @@ func (client *Client) postGeneration(ctx context.Context, shard int, generation 
 	return err
 }
 
-func (client *Client) sendGenerationRequest(ctx context.Context, method string, query url.Values) (RestoreState, error) {
-	var document publicapi.GenerationResponse
-	err := client.sendQuery(ctx, method, publicapi.GenerationPath, query, func(body []byte) bool {
+func (client *Client) sendGenerationRequest(ctx context.Context, method string, query url.Values) (document publicapi.GenerationResponse, err error) {
+	err = client.sendQuery(ctx, method, publicapi.GenerationPath, query, func(body []byte) bool {
 		return json.Unmarshal(body, &document) == nil && document.Generation != nil
 	})
-	if err != nil {
-		return RestoreState{}, err
-	}
-	return RestoreState{Generation: *document.Generation, IsRestoring: document.IsRestoring, IsReset: document.IsReset}, nil
+	return document, err
+}
+
+// RestoreRun describes one run of a restore of all shards.
+type RestoreRun = publicapi.RestoreRun
+
+// RestoreRecord holds the cluster's last RestoreRun.
+type RestoreRecord = publicapi.RestoreResponse
+
+// GetRestoreRecord needs the role admin.
+func (client *Client) GetRestoreRecord(ctx context.Context) (RestoreRecord, error) {
+	return client.sendRestoreRequest(ctx, http.MethodGet, nil)
+}
+
+// UpdateRestoreRun starts run, or advances its phase. It needs the roles admin and write.
+func (client *Client) UpdateRestoreRun(ctx context.Context, run RestoreRun) error {
+	_, err := client.sendRestoreRequest(ctx, http.MethodPost, url.Values{
+		"generation": {strconv.FormatUint(run.Generation, 10)}, "time": {strconv.FormatInt(time.Now().UnixMilli(), 10)},
+		"id": {run.ID}, "job": {run.Job}, "phase": {strconv.Itoa(int(run.Phase))},
+	})
+	return err
+}
+
+func (client *Client) sendRestoreRequest(ctx context.Context, method string, query url.Values) (record RestoreRecord, err error) {
+	err = client.sendQuery(ctx, method, publicapi.RestorePath, query, func(body []byte) bool {
+		return json.Unmarshal(body, &record) == nil && record.ClusterTime != 0
+	})
+	return record, err
 }

@@ -19,13 +19,22 @@ func (s resetScript) updateCatalog(update api.CatalogUpdate) {
 	s.require(err == nil, "UpdateCatalog: %v", err)
 }
 
+func (s resetScript) completeFence() error {
+	for {
+		remaining, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(time.Duration, error)) {
+			operations.FenceShard(dataShard, done)
+		})
+		if err != nil || remaining == 0 {
+			return err
+		}
+		s.RunFor(remaining)
+	}
+}
+
 func (s resetScript) waitForFence() {
 	s.t.Helper()
-	remaining, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(time.Duration, error)) {
-		operations.FenceShard(dataShard, done)
-	})
+	err := s.completeFence()
 	s.require(err == nil, "FenceShard: %v", err)
-	s.RunFor(remaining)
 }
 
 func (s resetScript) openShardAndWrite(generation wire.Generation, key string) {

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -42,8 +43,10 @@ func (c *cursor) seekKey(key string) (err error) {
 	return err
 }
 
+var errOtherData = errors.New("the cluster has other data than the backup")
+
 func newOtherDataError(key, difference string) error {
-	return fmt.Errorf("the cluster has other data than the backup (the key %q %s); --overwrite restores over it", key, difference)
+	return fmt.Errorf("%w (the key %q %s); --overwrite restores over it", errOtherData, key, difference)
 }
 
 // comparison describes a shard up to its first difference from the backup.
@@ -55,13 +58,13 @@ type comparison struct {
 }
 
 // checkContent refuses other data without MayOverwrite, and limits the checkpoint to what the closed shards really
-// have. An absent key counts as deleted, except in a closed shard, and in an empty cluster other than the backup's.
-func (job *restorer) checkContent(ctx context.Context, summary Summary, states []client.RestoreState) error {
+// have. An absent key counts as deleted, except in a partly restored shard, and in an empty cluster other than the backup's.
+func (job *restorer) checkContent(ctx context.Context) error {
 	var hasKeys atomic.Bool
 	var absentKey atomic.Pointer[string]
 	checkpoint := job.options.Checkpoint
 	err := job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
-		if !states[shard].IsRestoring {
+		if !job.isPartial[shard] {
 			checkpoint.LimitKeyCount(shard, 0)
 		}
 		if job.options.MayOverwrite && checkpoint.GetKeyCount(shard) == 0 {
@@ -73,12 +76,12 @@ func (job *restorer) checkContent(ctx context.Context, summary Summary, states [
 		}
 		checkpoint.LimitKeyCount(shard, result.equalCount)
 		hasKeys.CompareAndSwap(false, result.hasKeys)
-		if result.absentKey != "" && !states[shard].IsRestoring {
+		if result.absentKey != "" && !job.isPartial[shard] {
 			absentKey.Store(&result.absentKey)
 		}
 		return nil
 	})
-	if key := absentKey.Load(); err == nil && key != nil && (hasKeys.Load() || summary.ClusterID == job.cluster.Sharding.ClusterID) {
+	if key := absentKey.Load(); err == nil && key != nil && (hasKeys.Load() || job.summary.ClusterID == job.cluster.Sharding.ClusterID) {
 		return newOtherDataError(*key, "is absent, and may have been deleted")
 	}
 	return err

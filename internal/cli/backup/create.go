@@ -64,6 +64,9 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 	case 2*output.summary.KeyCount < previousKeyCount:
 		return Summary{}, newReplaceError(path, fmt.Errorf("it has %d keys, and the cluster only %d", previousKeyCount, output.summary.KeyCount))
 	}
+	if output.summary.NewestWriteAt, err = getNewestWriteTime(ctx, cluster); err != nil {
+		return Summary{}, err
+	}
 	output.summary.FinishedAt = time.Now().UTC()
 	if err := output.finish(); err != nil {
 		return Summary{}, err

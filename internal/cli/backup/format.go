@@ -40,6 +40,8 @@ type Summary struct {
 	KeyCount   int64  `json:"key_count"`
 	// ByteCount is the total size of the keys and values.
 	ByteCount int64 `json:"byte_count"`
+	// NewestWriteAt, unless zero, is at least the time in the ID of every write that the backup has.
+	NewestWriteAt time.Time `json:"newest_write_at,omitzero"`
 }
 
 func (summary *Summary) countEntry(entry entrycodec.Entry) {

@@ -2,16 +2,17 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // ErrNothingRestored marks the failure of a restore that has not changed the cluster.
@@ -33,30 +34,75 @@ type RestoreTotals struct {
 	// ExtraKeyCount counts the keys that the cluster had and the backup lacks, DeletedCount included.
 	ExtraKeyCount int64 `json:"extra_key_count"`
 	DeletedCount  int64 `json:"deleted_count"`
+	// WasImported reports that an earlier run had stored every key, so this one only opened the shards.
+	WasImported bool `json:"was_imported,omitempty"`
 }
 
 type restorer struct {
 	cluster bulk.Cluster
+	summary Summary
 	sorter  *shardsort.Sorter
 	options RestoreOptions
+	run     client.RestoreRun
+	// isPartial is indexed by shard, and reports that an earlier run may have imported a part of its keys.
+	isPartial []bool
 }
 
 // Restore stores a verified backup, whose entries are in sorter. It closes every shard before it changes any, and
-// opens them once all are complete. Every run starts a new generation, also one that resumes from a checkpoint.
+// opens them once all are complete. Every run starts a new generation, also one that resumes from a checkpoint,
+// unless the last run of the same job has stored every key.
 func Restore(ctx context.Context, cluster bulk.Cluster, summary Summary, sorter *shardsort.Sorter, options RestoreOptions) (RestoreTotals, error) {
 	options.MayOverwrite = options.MayOverwrite || options.DeleteExtraKeys
-	job := &restorer{cluster: cluster, sorter: sorter, options: options}
-	states, err := getRestorableStates(ctx, cluster)
-	if err == nil {
-		err = job.checkContent(ctx, summary, states)
-	}
-	if err != nil {
+	job := &restorer{cluster: cluster, summary: summary, sorter: sorter, options: options}
+	if err := job.prepareRun(ctx); err != nil {
 		return RestoreTotals{}, fmt.Errorf("%w: %w", ErrNothingRestored, err)
 	}
+	totals := RestoreTotals{Generation: job.run.Generation, WasImported: job.run.Phase == wire.RestoreOpening}
+	var err error
+	if totals.WasImported {
+		_, err = openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation == job.run.Generation })
+	} else {
+		totals, err = job.restoreShards(ctx)
+	}
+	if err != nil {
+		return totals, explainForbidden(err)
+	}
+	// The restore is complete. An error here would cause a repetition, which overwrites later writes if this commit succeeded.
+	_ = commitPhase(context.WithoutCancel(ctx), cluster, job.run, wire.RestoreEnded)
+	return totals, nil
+}
+
+// prepareRun selects job.run, and changes nothing in the cluster.
+func (job *restorer) prepareRun(ctx context.Context) error {
+	record, err := getRestoreRecord(ctx, job.cluster)
+	if err != nil {
+		return err
+	}
+	states, err := getRestorableStates(ctx, job.cluster)
+	if err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%016x-%d-%t", job.sorter.GetDigest(), job.summary.FinishedAt.UnixNano(), job.options.DeleteExtraKeys)
+	if record.Run.Job == name && record.Run.Phase == wire.RestoreOpening {
+		job.run = record.Run
+		return nil
+	}
 	// The clock covers the generations that the source started after the backup.
-	job.options.RestoreGeneration = max(summary.Generation+1, getMaxGeneration(states)+1, publicapi.GetClockGeneration(time.Now()))
-	totals, err := job.restoreShards(ctx)
-	return totals, explainForbidden(err)
+	generation := max(job.summary.Generation+1, record.MaxGeneration+1, getMaxGeneration(states)+1, publicapi.GetClockGeneration(record.ClusterTime.ToTime()))
+	job.run = client.RestoreRun{Generation: generation, ID: rand.Text(), Job: name, Phase: wire.RestoreClosing}
+	for _, state := range states {
+		job.isPartial = append(job.isPartial, state.IsRestoring && record.Run.Phase != wire.RestoreClosing)
+	}
+	if slices.Contains(job.isPartial, true) {
+		job.run.Phase = wire.RestoreImporting
+	}
+	if err := job.checkContent(ctx); err != nil || !job.options.MayOverwrite {
+		return err
+	}
+	// An import needs the old pages, so an unreadable one must not leave every shard closed.
+	return job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+		return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IsForRestore: true}, func([]client.Entry) error { return nil })
+	})
 }
 
 func getRestorableStates(ctx context.Context, cluster bulk.Cluster) ([]client.RestoreState, error) {
@@ -70,12 +116,43 @@ func getRestorableStates(ctx context.Context, cluster bulk.Cluster) ([]client.Re
 	return states, err
 }
 
+// closeShards compares again without MayOverwrite, because clients could write during the first comparison.
+func (job *restorer) closeShards(ctx context.Context) error {
+	cluster := job.cluster
+	if err := commitPhase(ctx, cluster, job.run, job.run.Phase); err != nil {
+		return err
+	}
+	err := cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
+		return cluster.Client.StartRestore(ctx, shard, job.run.Generation)
+	})
+	if err == nil && !job.options.MayOverwrite {
+		err = job.checkContent(ctx)
+	}
+	if !errors.Is(err, errOtherData) || job.run.Phase != wire.RestoreClosing {
+		return err
+	}
+	undoError := job.finishShards(ctx)
+	if undoError == nil {
+		undoError = commitPhase(ctx, cluster, job.run, wire.RestoreEnded)
+	}
+	if undoError != nil {
+		return errors.Join(err, undoError)
+	}
+	return fmt.Errorf("%w: %w", ErrNothingRestored, err)
+}
+
+func (job *restorer) finishShards(ctx context.Context) error {
+	return job.cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
+		return job.cluster.Client.FinishRestore(ctx, shard, job.run.Generation)
+	})
+}
+
 func (job *restorer) restoreShards(ctx context.Context) (totals RestoreTotals, err error) {
 	cluster := job.cluster
-	totals.Generation = job.options.RestoreGeneration
-	err = cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
-		return cluster.Client.StartRestore(ctx, shard, totals.Generation)
-	})
+	totals.Generation, job.options.RestoreGeneration = job.run.Generation, job.run.Generation
+	if err = job.closeShards(ctx); err == nil {
+		err = commitPhase(ctx, cluster, job.run, wire.RestoreImporting)
+	}
 	if err != nil {
 		return totals, err
 	}
@@ -89,9 +166,10 @@ func (job *restorer) restoreShards(ctx context.Context) (totals RestoreTotals, e
 	if totals.ImportTotals, err = cluster.Import(ctx, job.sorter, job.options.ImportOptions); err != nil {
 		return totals, err
 	}
-	return totals, cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
-		return cluster.Client.FinishRestore(ctx, shard, totals.Generation)
-	})
+	if err := commitPhase(ctx, cluster, job.run, wire.RestoreOpening); err != nil {
+		return totals, err
+	}
+	return totals, job.finishShards(ctx)
 }
 
 // processExtraKeys counts the keys that the backup lacks, and with DeleteExtraKeys deletes them.
@@ -120,21 +198,4 @@ func (job *restorer) processExtraKeys(ctx context.Context) (int64, error) {
 		})
 	})
 	return extraKeyCount.Load(), err
-}
-
-// AbortRestore opens the shards that an incomplete restore has closed, and returns their count.
-func AbortRestore(ctx context.Context, cluster bulk.Cluster) (int64, error) {
-	states, err := getRestorableStates(ctx, cluster)
-	if err != nil {
-		return 0, err
-	}
-	var openedCount atomic.Int64
-	err = cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
-		if !states[shard].IsRestoring {
-			return nil
-		}
-		openedCount.Add(1)
-		return cluster.Client.FinishRestore(ctx, shard, states[shard].Generation)
-	})
-	return openedCount.Load(), explainForbidden(err)
 }

@@ -125,6 +125,9 @@ the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writ
 			if err != nil {
 				return err
 			}
+			if totals.WasImported {
+				return printResult(command, flags.isJSON, totals, "Completed the restore in generation %d, which had stored every key. Later writes are kept.\n", totals.Generation)
+			}
 			details := describeImportTotals(totals.ImportTotals)
 			if options.DeleteExtraKeys {
 				details += fmt.Sprintf("Deleted %d of %d keys that the backup lacks.\n", totals.DeletedCount, totals.ExtraKeyCount)
@@ -144,6 +147,10 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 	}
 	defer sorter.Close()
 	summary, err := readBackup(ctx, command, path, func(entry client.Entry) error { return sorter.Add(cluster.Sharding.GetShard(entry.Key), entry) })
+	// The backup's own cluster keeps the results of its writes.
+	if err == nil && summary.ClusterID != cluster.Sharding.ClusterID {
+		err = backup.WaitForWriteIDs(ctx, cluster, summary, command.ErrOrStderr())
+	}
 	if err != nil {
 		return totals, fmt.Errorf("nothing was restored: %w", err)
 	}
@@ -151,7 +158,7 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 		options.ImportOptions = importOptions
 		totals, err = backup.Restore(ctx, cluster, summary, sorter, options)
 		if err != nil && !errors.Is(err, backup.ErrNothingRestored) {
-			fmt.Fprintln(command.ErrOrStderr(), `Any shard that the restore has closed refuses clients until a restore succeeds: see "shiftkv status".`)
+			fmt.Fprintln(command.ErrOrStderr(), `The cluster may refuse clients until a restore succeeds: see "shiftkv status".`)
 		}
 		return totals.ImportTotals, err
 	})

@@ -34,6 +34,9 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	if err := summary.CheckCluster(cluster.Sharding.ClusterID); err != nil && !mayOverwrite {
 		return fmt.Errorf("nothing was restored: %w; --overwrite accepts that", err)
 	}
+	if err := backup.WaitForWriteIDs(ctx, cluster, summary, command.ErrOrStderr()); err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
 	restore := adminapi.ShardRestore{
 		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
 	}

@@ -110,6 +110,8 @@ type GenerationResponse struct {
 	// IsRestoring reports that the shard is closed to clients. IsReset adds that it is being restored alone.
 	IsRestoring bool `json:"is_restoring,omitempty"`
 	IsReset     bool `json:"is_reset,omitempty"`
+	// NewestWriteTime answers a GET with a time that the ID of no saved write exceeds.
+	NewestWriteTime wire.Timestamp `json:"newest_write_time,omitempty"`
 }
 
 // The values of the parameter "restore" of POST /v1/shards/generation.

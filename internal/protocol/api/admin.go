@@ -16,6 +16,7 @@ type Catalog struct {
 	// Tokens decodes the tokens as of Version at each iteration, which any goroutine may start.
 	Tokens   iter.Seq[wire.Token]
 	Settings wire.Settings
+	Restore  wire.Restore
 	// InitialKeys likewise decodes the keys with which nodes entered the roster, in the order of their entry.
 	InitialKeys iter.Seq[InitialKey]
 	// GetAuditLog returns the log as of Version. Any goroutine may call it.
@@ -80,6 +81,8 @@ type CatalogUpdate struct {
 	EndAbsences   []wire.NodeID
 	// ResetGroups replace the groups of their shards. Only Operations.ResetShard may set them.
 	ResetGroups []*wire.Descriptor
+	// Restore, unless nil, replaces Catalog.Restore.
+	Restore *wire.Restore
 	// Settings, unless nil, replaces the settings.
 	Settings *wire.Settings
 	// AuditEntry, unless empty, is appended to the audit log. The protocol does not interpret it.

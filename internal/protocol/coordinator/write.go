@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxWriteIDLead is how far in the future a write ID's timestamp may be.
-	maxWriteIDLead = 5 * time.Minute
 	// maxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
 	maxCurrentIDAge = 3 * time.Minute
 	// maxWriteRestarts bounds how often a write starts again after a rejection that changed nothing.
@@ -76,7 +74,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 // CheckWriteIDs refuses an ID that is too far ahead of the cluster time. Until this node has measured that
 // time, its own clock may be the wrong one, so the error lets the client try another node.
 func (c *Coordinator) CheckWriteIDs(ids ...wire.WriteID) error {
-	limit := c.endpoint.GetTimestamp().Add(maxWriteIDLead)
+	limit := c.endpoint.GetTimestamp().Add(wire.MaxWriteIDLead)
 	switch {
 	case !slices.ContainsFunc(ids, func(id wire.WriteID) bool { return id.GetTimestamp() > limit }):
 		return nil

@@ -71,9 +71,10 @@ type Node struct {
 	isReady    bool
 	contact    peerContact
 	lease      *fence.Lease
-	// fencedAt holds, by reset group, the time from which the group that it replaced cannot answer.
-	fencedAt  map[wire.GroupAddress]time.Duration
-	reporters []Reporter
+	// fences is indexed by reset group.
+	fences             map[wire.GroupAddress]*shardFence
+	getGenerationStart func(wire.Generation) wire.Version
+	reporters          []Reporter
 }
 
 var _ api.Operations = (*Node)(nil)
@@ -118,11 +119,11 @@ func New(environment env.Env, config Config) (*Node, error) {
 	})
 	groups.GetReceipts = objects.GetReceipts
 	readServer.OnPagedRead = n.maintainer.CountPagedRead
-	n.fencedAt = map[wire.GroupAddress]time.Duration{}
+	n.fences, n.getGenerationStart = map[wire.GroupAddress]*shardFence{}, config.Genesis.GetGenerationStart
 	n.lease = fence.NewLease(endpoint, shards.Catalog, fence.Hooks{
 		RefreshCatalog: n.RefreshCatalog, IsSystemLeader: func() bool { return store.GetLedState(wire.SystemShard) != nil },
 	})
-	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: readServer.CountDemand, HoldsLease: n.lease.IsHeld}
+	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, CountDemand: readServer.CountDemand, HoldsLease: n.lease.CoversRoster}
 	if err := store.Start(&config.Genesis); err != nil {
 		return nil, err
 	}
@@ -162,11 +163,18 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 			n.AuthorizeKeys(request.TokenHash, keys, done)
 		}
 	}
-	authorize(false, func(_ wire.Version, err error) {
+	startImport := func(err error) {
 		if err != nil {
 			done(api.ImportResult{}, err)
 		} else {
 			n.maintainer.Import(request, authorize, done)
+		}
+	}
+	authorize(false, func(_ wire.Version, err error) {
+		if err != nil || request.RestoreGeneration != 0 {
+			startImport(err)
+		} else {
+			n.checkRestore(startImport)
 		}
 	})
 }

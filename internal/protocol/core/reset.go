@@ -34,7 +34,7 @@ func (n *Node) prepareReset(request api.ResetRequest, done func(wire.Generation,
 			return
 		}
 		version := n.directory.Catalog.Version
-		n.lease.StopRenewals(n.directory.GetDescriptor(request.Shard).CatalogVersion, func(err error) {
+		n.lease.StopRenewals(n.directory.GetDescriptor(request.Shard).CatalogVersion, func(_ fence.Confirmations, err error) {
 			if err != nil {
 				done(0, err)
 			} else {
@@ -45,13 +45,16 @@ func (n *Node) prepareReset(request api.ResetRequest, done func(wire.Generation,
 }
 
 func (n *Node) commitReset(request api.ResetRequest, version wire.Version, done func(wire.Generation, error)) {
-	generation := max(request.MinGeneration, n.directory.GetDescriptor(request.Shard).Group.Epoch.GetGeneration()+1)
+	restore := n.directory.Catalog.Restore
+	generation := max(request.MinGeneration, restore.MaxGeneration+1, n.directory.GetDescriptor(request.Shard).Group.Epoch.GetGeneration()+1)
+	restore.RaiseGeneration(generation, n.endpoint.GetTimestamp())
 	n.store.DrawResetGroup(request.Shard, generation, func(descriptor *wire.Descriptor) {
 		if descriptor == nil {
 			done(0, api.ErrUnavailable)
 			return
 		}
-		n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: version, ResetGroups: []*wire.Descriptor{descriptor}}, func(_ wire.Version, err error) {
+		descriptor.FirstVersion = n.getGenerationStart(generation)
+		n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: version, ResetGroups: []*wire.Descriptor{descriptor}, Restore: &restore}, func(_ wire.Version, err error) {
 			if err == nil {
 				n.directory.Learn(descriptor, n.endpoint.Self)
 				n.directory.Announce(request.Shard, descriptor.GetNodes()...)
@@ -63,6 +66,13 @@ func (n *Node) commitReset(request api.ResetRequest, version wire.Version, done 
 	})
 }
 
+// shardFence is the progress of FenceShard for one reset group.
+type shardFence struct {
+	confirmations fence.Confirmations
+	expiresAt     time.Duration
+	isComplete    bool
+}
+
 // FenceShard implements api.Operations.
 func (n *Node) FenceShard(shard wire.ShardID, done func(time.Duration, error)) {
 	n.RefreshCatalog(func(err error) {
@@ -71,16 +81,24 @@ func (n *Node) FenceShard(shard wire.ShardID, done func(time.Duration, error)) {
 			done(0, err)
 			return
 		}
-		if fencedAt, exists := n.fencedAt[reset.Group]; exists {
-			done(max(0, fencedAt-n.endpoint.Clock.Now()), nil)
-			return
+		switch progress, now := n.fences[reset.Group], n.endpoint.Clock.Now(); {
+		case progress == nil:
+			n.lease.StopRenewals(reset.CatalogVersion, func(confirmations fence.Confirmations, err error) {
+				if err == nil {
+					n.fences[reset.Group] = &shardFence{confirmations: confirmations, expiresAt: n.endpoint.Clock.Now() + fence.Delay}
+				}
+				done(fence.Delay, err)
+			})
+		case progress.isComplete || now < progress.expiresAt:
+			done(max(0, progress.expiresAt-now), nil)
+		default:
+			n.lease.ConfirmExpiry(reset.CatalogVersion, progress.confirmations, func(err error) {
+				if progress.isComplete = err == nil; err != nil {
+					delete(n.fences, reset.Group)
+				}
+				n.FenceShard(shard, done)
+			})
 		}
-		n.lease.StopRenewals(reset.CatalogVersion, func(err error) {
-			if err == nil {
-				n.fencedAt[reset.Group] = n.endpoint.Clock.Now() + fence.Delay
-			}
-			done(fence.Delay, err)
-		})
 	})
 }
 

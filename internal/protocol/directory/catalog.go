@@ -26,6 +26,7 @@ const (
 	resetKeyPrefix    = "reset/"
 	tokenKeyPrefix    = index.TokenKeyPrefix
 	subjectKeyPrefix  = "subject/"
+	restoreKey        = "restore"
 	settingsKey       = "settings"
 	catalogDiskPrefix = "c"
 )
@@ -45,6 +46,9 @@ type Catalog struct {
 	Roster   *Roster
 	// FenceVersion is the version of the last node removal or shard reset.
 	FenceVersion wire.Version
+	// RosterVersion is the least version from FenceVersion on whose roster has the same nodes.
+	RosterVersion wire.Version
+	Restore       wire.Restore
 
 	endpoint *rpc.Endpoint
 	records  btree.Map[string, wire.Record]
@@ -155,6 +159,9 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	for _, subject := range update.Subjects {
 		addRecord(subjectKeyPrefix+subject, nil) // Only the version of the record matters.
 	}
+	if update.Restore != nil {
+		addRecord(restoreKey, update.Restore)
+	}
 	if update.Settings != nil {
 		addRecord(settingsKey, update.Settings)
 	}
@@ -240,6 +247,9 @@ func (c *Catalog) rebuildRoster() {
 		settings.EpochDuration = min(settings.EpochDuration, maxEpochDuration)
 		c.Settings = settings
 	}
+	if record, _ := c.records.Get(restoreKey); !decodeRecord(record, &c.Restore) {
+		c.Restore = wire.Restore{}
+	}
 	roster := &Roster{Sizes: c.tuning}
 	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
 		if id := record.Key[len(nodeKeyPrefix):]; len(id) == 2 {
@@ -256,6 +266,7 @@ func (c *Catalog) rebuildRoster() {
 	roster.RelayRegion = roster.Order.GetRelayRegion(c.endpoint.Self)
 	c.setHolders(roster)
 	c.Roster, c.FenceVersion = roster, c.computeFenceVersion()
+	c.RosterVersion = c.computeRosterVersion()
 	c.endpoint.SetRoster(roster.Nodes)
 }
 
@@ -292,7 +303,7 @@ func (c *Catalog) GetSnapshot() api.Catalog {
 		})
 	}
 	return api.Catalog{
-		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings,
+		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings, Restore: c.Restore,
 		History:     catalogHistory{records},
 		GetAuditLog: func() api.AuditLog { return getAuditLog(records) },
 		InitialKeys: func(yield func(api.InitialKey) bool) { slices.Values(listInitialKeys(records, c.genesisNodes))(yield) },

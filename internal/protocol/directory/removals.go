@@ -29,6 +29,13 @@ func (c *Catalog) computeFenceVersion() (version wire.Version) {
 	return version
 }
 
+// computeRosterVersion counts a divergence as a change, because it may have undone one.
+func (c *Catalog) computeRosterVersion() wire.Version {
+	version := max(c.FenceVersion, c.Version.GetCatalogEpoch().GetFirstCatalogVersion())
+	c.visitRecords(initialKeyPrefix, func(record wire.Record) { version = max(version, record.Version) })
+	return version
+}
+
 // CompareRoster returns the nodes that have been in the roster since version. totalCount counts the nodes that
 // were in it at any time since then, a replaced node apart from its replacement.
 func (c *Catalog) CompareRoster(version wire.Version) (retained []wire.NodeID, totalCount int) {

@@ -4,6 +4,8 @@
 // reset at some time in the last LeaseDuration. The proof is a read of the system shard, or the agreement of half
 // of the roster. It names no node, so nodes copy it from each other. A reset shard opens only after every lease that
 // lacks the reset has expired. That assumes a bound on clock rates (journal/fencing.md).
+//
+// A reset stops only the rosters from that of the lost group on, so a group uses no lease from an earlier roster.
 package fence
 
 import (
@@ -40,6 +42,8 @@ type Lease struct {
 	// The lease lasts for duration from startedAt.
 	startedAt instant
 	duration  time.Duration
+	// proofVersion is the version of the catalog that created the lease, or zero until this process has held one.
+	proofVersion wire.Version
 
 	isRefreshing, isPolling bool
 }
@@ -57,8 +61,20 @@ func NewLease(endpoint *rpc.Endpoint, catalog *directory.Catalog, hooks Hooks) *
 	return l
 }
 
-// IsHeld reports whether this node may serve a data shard now.
+// IsHeld reports whether this node has a lease now.
 func (l *Lease) IsHeld() bool { return l.getRemaining() > 0 }
+
+// CoversRoster reports whether this node may now serve a group that was drawn from the roster of rosterVersion.
+// It starts a renewal if the lease is from an earlier roster.
+func (l *Lease) CoversRoster(rosterVersion wire.Version) bool {
+	if l.proofVersion < rosterVersion {
+		l.renewFromSystemShard()
+		return false
+	}
+	return l.IsHeld()
+}
+
+func (l *Lease) hasCurrentRoster() bool { return l.proofVersion >= l.catalog.RosterVersion }
 
 func (l *Lease) getInstant() instant {
 	return instant{l.endpoint.Clock.Now(), l.endpoint.GetLocalTimestamp()}
@@ -71,14 +87,18 @@ func (l *Lease) getElapsed(since instant) time.Duration {
 
 func (l *Lease) getRemaining() time.Duration { return max(0, l.duration-l.getElapsed(l.startedAt)) }
 
-func (l *Lease) extend(startedAt instant, duration time.Duration) {
-	if duration-l.getElapsed(startedAt) > l.getRemaining() {
-		l.startedAt, l.duration = startedAt, duration
+func (l *Lease) extend(startedAt instant, duration time.Duration, proofVersion wire.Version) {
+	remaining := duration - l.getElapsed(startedAt)
+	if proofVersion >= l.catalog.RosterVersion && remaining > 0 && (remaining > l.getRemaining() || !l.hasCurrentRoster()) {
+		l.startedAt, l.duration, l.proofVersion = startedAt, duration, proofVersion
 	}
 }
 
 func (l *Lease) handleRequest(caller rpc.Caller, request *wire.LeaseRequest) {
-	reply := &wire.LeaseReply{CatalogVersion: l.catalog.Version, FenceVersion: l.catalog.FenceVersion, Remaining: l.getRemaining()}
+	reply := &wire.LeaseReply{
+		CatalogVersion: l.catalog.Version, FenceVersion: l.catalog.FenceVersion, Remaining: l.getRemaining(),
+		ProofVersion: l.proofVersion, Incarnation: l.endpoint.Incarnation,
+	}
 	if request.NeedsSync {
 		l.endpoint.Disk.Write(nil, func() { caller.Reply(reply) })
 	} else {
@@ -90,6 +110,9 @@ func (l *Lease) handleRequest(caller rpc.Caller, request *wire.LeaseRequest) {
 // does not, about one node of the cluster polls the roster in each urgentRenewalInterval.
 func (l *Lease) StartRenewals() {
 	nodes, remaining, interval := l.catalog.Roster.Nodes, l.getRemaining(), renewalInterval
+	if !l.hasCurrentRoster() {
+		remaining = 0
+	}
 	if remaining < LeaseDuration/4 || l.hooks.IsSystemLeader() {
 		l.renewFromSystemShard()
 	}
@@ -119,7 +142,7 @@ func (l *Lease) renewFromPeer(peer wire.NodeID) {
 			// A node that is in no group has no other samples.
 			l.endpoint.ObservePeriodicRoundTrip(peer, l.endpoint.Clock.Now()-startedAt.monotonic)
 			if reply, isReply := body.(*wire.LeaseReply); isReply && l.isCatalogCurrent(reply) {
-				l.extend(startedAt, min(max(0, reply.Remaining), LeaseDuration))
+				l.extend(startedAt, min(max(0, reply.Remaining), LeaseDuration), reply.ProofVersion)
 			}
 		})
 	}
@@ -134,29 +157,34 @@ func (l *Lease) renewFromSystemShard() {
 	startedAt := l.getInstant()
 	l.hooks.RefreshCatalog(func(err error) {
 		if l.isRefreshing = false; err == nil {
-			l.extend(startedAt, LeaseDuration)
+			l.extend(startedAt, LeaseDuration, l.catalog.Version)
 		}
 	})
 }
 
-// renewFromRoster needs only half of the roster, which shares more than k nodes with the quorum of StopRenewals.
+// renewFromRoster needs half of the roster, which shares a node with the quorum of StopRenewals. A process that has
+// held no lease yet may have lost a reset with its disk, so with such processes it needs two thirds.
 func (l *Lease) renewFromRoster() {
 	if l.isPolling {
 		return
 	}
 	l.isPolling = true
-	startedAt, nodes := l.getInstant(), l.catalog.Roster.Nodes
+	startedAt, nodes, version := l.getInstant(), l.catalog.Roster.Nodes, l.catalog.Version
+	replyCount, provenCount := 0, 0
 	pollNodes(l.endpoint, poll{
-		nodes: nodes, requiredWeight: (len(nodes) + 1) / 2,
-		getWeight: func(_ wire.NodeID, reply *wire.LeaseReply) int {
-			if l.isCatalogCurrent(reply) {
-				return 1
+		nodes: nodes, hasQuorum: func() bool { return 2*provenCount >= len(nodes) || 3*replyCount >= 2*len(nodes) },
+		countReply: func(_ wire.NodeID, reply *wire.LeaseReply) bool {
+			if reply.FenceVersion > version {
+				return false
 			}
-			return 0
+			if replyCount++; reply.ProofVersion != 0 {
+				provenCount++
+			}
+			return true
 		},
 	}, func(hasQuorum bool) {
 		if l.isPolling = false; hasQuorum {
-			l.extend(startedAt, LeaseDuration)
+			l.extend(startedAt, LeaseDuration, version)
 		}
 	})
 }

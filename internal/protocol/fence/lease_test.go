@@ -60,8 +60,18 @@ func TestEveryRunningNodeKeepsItsLease(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			const duration = 3 * time.Minute
-			world, leases := startLeases(t, *nodeCount*test.runningPercent/100, test.isSystemShardUp)
+			runningCount := *nodeCount * test.runningPercent / 100
+			startedCount := runningCount
+			if !test.isSystemShardUp {
+				// The first lease of new processes needs two thirds of the roster.
+				startedCount = max(runningCount, (2**nodeCount+2)/3)
+			}
+			world, leases := startLeases(t, startedCount, test.isSystemShardUp)
 			world.RunFor(LeaseDuration)
+			for id := runningCount; id < startedCount; id++ {
+				world.GetMachine(wire.NodeID(id)).Crash()
+			}
+			leases = leases[:runningCount]
 			minRemaining, sentCount := LeaseDuration, world.Network.Counters.Sent
 			for range duration / time.Second {
 				world.RunFor(time.Second)
@@ -80,6 +90,13 @@ func TestEveryRunningNodeKeepsItsLease(t *testing.T) {
 
 func TestMinorityWithoutSystemShardGetsNoLease(t *testing.T) {
 	world, leases := startLeases(t, *nodeCount/2-1, false)
+	if world.RunUntil(leases[0].IsHeld, 2*LeaseDuration) {
+		t.Errorf("node 0 holds a lease after %v", world.Now())
+	}
+}
+
+func TestNewProcessesGetNoLeaseBelowTwoThirdsOfTheRoster(t *testing.T) {
+	world, leases := startLeases(t, (2**nodeCount-1)/3, false)
 	if world.RunUntil(leases[0].IsHeld, 2*LeaseDuration) {
 		t.Errorf("node 0 holds a lease after %v", world.Now())
 	}

@@ -14,32 +14,31 @@ const (
 	pollTimeout   = 8 * time.Second
 )
 
-// poll collects replies until their weights add up to requiredWeight.
+// poll collects replies until hasQuorum holds.
 type poll struct {
-	nodes          []wire.Node
-	request        wire.LeaseRequest
-	requiredWeight int
-	// getWeight returns zero for a node that must be asked again.
-	getWeight func(wire.NodeID, *wire.LeaseReply) int
+	nodes   []wire.Node
+	request wire.LeaseRequest
+	// countReply returns false for a node that must be asked again.
+	countReply func(wire.NodeID, *wire.LeaseReply) bool
+	hasQuorum  func() bool
 }
 
 func pollNodes(endpoint *rpc.Endpoint, p poll, done func(hasQuorum bool)) {
-	weights, totalWeight, order := make([]int, len(p.nodes)), 0, endpoint.Random.Perm(len(p.nodes))
+	isCounted, order := make([]bool, len(p.nodes)), endpoint.Random.Perm(len(p.nodes))
 	race := &rpc.Race{Class: wire.ClassBackground, Delay: pollInterval, Deadline: endpoint.Clock.Now() + pollTimeout}
 	race.OnTimeout = func() { done(false) }
 	race.RunRound = func(round int) {
 		for offset := range min(pollBatchSize, len(order)) {
 			index := order[(round*pollBatchSize+offset)%len(order)]
-			if weights[index] > 0 {
+			if isCounted[index] {
 				continue
 			}
 			race.Call(p.nodes[index].ID, &p.request, func(body wire.Value) {
 				reply, isReply := body.(*wire.LeaseReply)
-				if !isReply || weights[index] > 0 {
+				if !isReply || isCounted[index] {
 					return
 				}
-				weights[index] = p.getWeight(p.nodes[index].ID, reply)
-				if totalWeight += weights[index]; totalWeight >= p.requiredWeight {
+				if isCounted[index] = p.countReply(p.nodes[index].ID, reply); p.hasQuorum() {
 					race.Finish()
 					done(true)
 				}

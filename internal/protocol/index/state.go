@@ -60,7 +60,7 @@ func NewResetState(descriptor *wire.Descriptor) *State {
 	binary.BigEndian.PutUint64(seed[8:], uint64(epoch))
 	return newState(&wire.State{
 		Shard: descriptor.Group.Shard, Epoch: epoch, Applied: wire.InitialPosition, Watermark: epoch,
-		Floors: wire.Floors{Version: wire.Version(epoch.GetGeneration()) << wire.VersionGenerationShift, WriteIDTime: descriptor.DrawnAt},
+		Floors: wire.Floors{Version: max(descriptor.FirstVersion, wire.Version(epoch.GetGeneration())<<wire.VersionGenerationShift), WriteIDTime: descriptor.DrawnAt},
 		Pages:  []wire.Page{{Object: wire.Reference{Seed: seed}}},
 	})
 }

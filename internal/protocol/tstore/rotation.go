@@ -150,7 +150,7 @@ func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {
 	g.proposals.seal = &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
 		Members: members, DrawnAt: drawnAt, Predecessor: g.address, PredecessorNodes: g.nodes,
-		Watermark: max(epoch, window) - window, RollbackLimit: g.store.getRollbackLimit(), CatalogVersion: g.store.directory.Catalog.Version,
+		Watermark: max(epoch, window) - window, RollbackLimit: g.store.getRollbackLimit(), CatalogVersion: g.store.directory.Catalog.RosterVersion,
 	}
 	g.scheduleReady()
 }

@@ -53,7 +53,7 @@ type Hooks struct {
 	// CountDemand counts weight client reads of a shard, and reports whether the shard is hot.
 	CountDemand func(shard wire.ShardID, weight uint32) bool
 	// HoldsLease reports whether this node may answer for a data shard (see package fence).
-	HoldsLease func() bool
+	HoldsLease func(rosterVersion wire.Version) bool
 }
 
 // Store is one node's part of the t-store: its memberships, and its mirrors of other groups' states.

@@ -89,6 +89,9 @@ func (t Timestamp) Add(duration time.Duration) Timestamp {
 // WriteID is a UUIDv7 that identifies one write of one key across all of its attempts.
 type WriteID [16]byte
 
+// MaxWriteIDLead is how far the time in a WriteID may be ahead of the cluster time.
+const MaxWriteIDLead = 5 * time.Minute
+
 // GetTimestamp returns the creation time in the first 48 bits of the UUID.
 func (id WriteID) GetTimestamp() Timestamp {
 	return Timestamp(binary.BigEndian.Uint64(id[:8]) >> 16)

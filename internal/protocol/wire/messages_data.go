@@ -171,6 +171,8 @@ type ShardStatus struct {
 	Version Version
 	// IsRestoring means that the shard serves no client until its restore is complete.
 	IsRestoring bool
+	// NewestWriteTime is the latest time in the ID of a recorded write, or the present if that is later.
+	NewestWriteTime Timestamp
 	// RollbackLimit is the group's k.
 	RollbackLimit int
 	// DivergedEpoch is Floors.DivergedEpoch, or zero if an administrator has acknowledged it.

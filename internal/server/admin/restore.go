@@ -71,7 +71,7 @@ func (s *Service) StartRestore(ctx context.Context, actor wire.Token, request ad
 func (s *Service) resetShard(
 	ctx context.Context, actor wire.Token, request adminapi.ShardRestore, status adminapi.ClusterStatus, now time.Time,
 ) (wire.Generation, error) {
-	// The lost counter cannot be read. A restore raises all shards alike, and the clock covers one that did not finish.
+	// The catalog lacks the generations of format 2. A restore raises all shards alike, and the clock covers one that did not finish.
 	generation := max(uint64(request.Generation), publicapi.GetClockGeneration(now)+1)
 	for _, shard := range status.Shards {
 		generation = max(generation, uint64(shard.Version)>>publicapi.GenerationShift+1)
@@ -101,7 +101,7 @@ func (s *Service) waitForFence(ctx context.Context, shard wire.ShardID) error {
 	// maxWait leaves the rest of the request's timeout to the other steps.
 	const maxWait = 5 * time.Second
 	remaining, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(time.Duration, error)) { operations.FenceShard(shard, done) })
-	if err != nil {
+	if err != nil || remaining == 0 {
 		return explainFenceError(err)
 	}
 	select {
@@ -112,7 +112,7 @@ func (s *Service) waitForFence(ctx context.Context, shard wire.ShardID) error {
 	if remaining > maxWait {
 		return adminapi.ErrFencePending.WithDetail("repeat the request on this node for %v", (remaining - maxWait).Round(time.Second))
 	}
-	return nil
+	return s.waitForFence(ctx, shard)
 }
 
 // FinishRestore implements adminapi.FinishRestore. It opens the shard to clients, and completes there the

@@ -40,6 +40,15 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	if err != nil {
 		return adminapi.ClusterStatus{}, err
 	}
+	catalog, err := s.GetCatalog(ctx, false)
+	if err == nil && catalog.Restore.RefusesWrites() {
+		if current, err := s.GetCatalog(ctx, true); err == nil {
+			catalog = current
+		}
+	}
+	if err != nil {
+		return adminapi.ClusterStatus{}, err
+	}
 	status := adminapi.ClusterStatus{
 		ClusterID:          hex.EncodeToString(node.ClusterID[:]),
 		NodeCount:          len(node.Nodes),
@@ -56,6 +65,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	defer cancelQueries()
 	visitShards(0, node.ShardCount, func(shard wire.ShardID) { status.Shards[shard] = s.getShardStatus(queryContext, shard) })
 	s.diagnoseUnavailableShards(ctx, &status)
+	markRestoringShards(&status, catalog.Restore)
 	for index, shard := range status.Shards {
 		if !shard.IsAvailable {
 			if index < len(node.Directory) && !shard.HasAnswered() {

@@ -33,7 +33,7 @@ func (handler *publicHandler) getGeneration(shard wire.ShardID) (publicapi.Gener
 	})
 	return publicapi.GenerationResponse{
 		Generation: new(uint64(status.Version.GetGeneration())), IsRestoring: status.IsRestoring,
-		IsReset: status.IsRestoring && admin.IsResetGeneration(status.Epoch, status.Version),
+		IsReset: status.IsRestoring && admin.IsResetGeneration(status.Epoch, status.Version), NewestWriteTime: status.NewestWriteTime,
 	}, err
 }
 
@@ -50,9 +50,15 @@ func (handler *publicHandler) checkGenerationChange(shard wire.ShardID, floors a
 	return nil
 }
 
-// serveStartGeneration handles POST /v1/shards/generation. It needs the write role too, so that a restore
+// generationChange holds the parameters "generation" and "time", and the cluster time with which they were compared.
+type generationChange struct {
+	generation              wire.Generation
+	clientTime, clusterTime wire.Timestamp
+}
+
+// serveGenerationChange calls serve, which must check query.problem. It needs the write role too, so that a restore
 // that could not import fails before it has changed anything.
-func (handler *publicHandler) serveStartGeneration(request *request, token wire.Token, query *queryParameters) response {
+func (handler *publicHandler) serveGenerationChange(request *request, token wire.Token, query *queryParameters, serve func(generationChange) response) response {
 	if problem := admin.CheckRestoreToken(token); problem != nil {
 		return newProblemResponse(problem)
 	}
@@ -70,7 +76,7 @@ func (handler *publicHandler) serveStartGeneration(request *request, token wire.
 	if err != nil {
 		return newProblemResponse(getProblem(err))
 	}
-	shard, now := handler.getShardParameter(query), clusterTime.ToTime()
+	now := clusterTime.ToTime()
 	generation := uint64(query.getPositiveInteger("generation", publicapi.MaxGeneration))
 	if err := publicapi.ValidateGeneration(generation, now); err != nil {
 		query.recordMalformed("%v", err)
@@ -79,28 +85,54 @@ func (handler *publicHandler) serveStartGeneration(request *request, token wire.
 	if now.Sub(clientTime.ToTime()).Abs() > maxRestoreClockSkew {
 		query.recordMalformed("time is %d, more than %v from the cluster's %d; correct the clock", clientTime, maxRestoreClockSkew, now.UnixMilli())
 	}
-	if query.problem != nil {
-		return newProblemResponse(query.problem)
-	}
+	return serve(generationChange{generation: wire.Generation(generation), clientTime: clientTime, clusterTime: clusterTime})
+}
+
+// serveStartGeneration handles POST /v1/shards/generation.
+func (handler *publicHandler) serveStartGeneration(request *request, token wire.Token, query *queryParameters) response {
+	return handler.serveGenerationChange(request, token, query, func(change generationChange) response {
+		shard, step := handler.getShardParameter(query), query.values.Get("restore")
+		if step != "" && step != publicapi.RestoreStart && step != publicapi.RestoreFinish {
+			query.recordMalformed("restore must be %s or %s", publicapi.RestoreStart, publicapi.RestoreFinish)
+		}
+		if query.problem != nil {
+			return newProblemResponse(query.problem)
+		}
+		if err := handler.changeGeneration(token, shard, step, change); err != nil {
+			return newProblemResponse(getAdminProblem(err))
+		}
+		return newJSONResponse(publicapi.GenerationResponse{Generation: new(uint64(change.generation)), IsRestoring: step == publicapi.RestoreStart})
+	})
+}
+
+func (handler *publicHandler) changeGeneration(token wire.Token, shard wire.ShardID, step string, change generationChange) error {
 	// A floor in the future would refuse every write until then, so it takes the earlier of two clocks.
-	floors := api.Floors{Version: handler.node.genesis.GetGenerationStart(wire.Generation(generation)), WriteIDTime: min(clientTime, clusterTime)}
-	switch query.values.Get("restore") {
-	case "":
+	floors := api.Floors{Version: handler.node.genesis.GetGenerationStart(change.generation), WriteIDTime: min(change.clientTime, change.clusterTime)}
+	switch step {
 	case publicapi.RestoreStart:
-		floors.RestoringGeneration = wire.Generation(generation)
+		floors.RestoringGeneration = change.generation
 	case publicapi.RestoreFinish:
-		floors = api.Floors{RestoredGeneration: wire.Generation(generation)}
-	default:
-		return newProblemResponse(publicapi.ErrMalformedRequest.WithDetail("restore must be %s or %s", publicapi.RestoreStart, publicapi.RestoreFinish))
+		floors = api.Floors{RestoredGeneration: change.generation}
 	}
 	if problem := handler.checkGenerationChange(shard, floors); problem != nil {
-		return newProblemResponse(problem)
+		return problem
 	}
-	_, err = callWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
+	if step != publicapi.RestoreFinish {
+		// The reset of a lost shard cannot read its counter, so the catalog must have the generation first.
+		record, err := handler.node.updateRestoreRecord(token, func(record *wire.Restore) error {
+			record.RaiseGeneration(change.generation, change.clusterTime)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		// A slow client clock must not keep an earlier write ID valid.
+		if record.MaxGeneration == change.generation {
+			floors.WriteIDTime = max(floors.WriteIDTime, min(record.RaisedAt, change.clusterTime))
+		}
+	}
+	_, err := callWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
 		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
 	})
-	if err != nil {
-		return newProblemResponse(getProblem(err))
-	}
-	return newJSONResponse(publicapi.GenerationResponse{Generation: &generation, IsRestoring: floors.RestoringGeneration != 0})
+	return err
 }

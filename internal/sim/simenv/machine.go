@@ -105,6 +105,12 @@ func (m *Machine) Pause() {
 	}
 }
 
+// RewindClocks subtracts duration from both clocks of the running process, as if they had stopped for that long.
+func (m *Machine) RewindClocks(duration time.Duration) {
+	m.ClockOffset -= duration
+	m.process.monotonicOffset -= duration
+}
+
 // Resume ends a pause. The events that became ready meanwhile run as one batch.
 func (m *Machine) Resume() {
 	if m.IsPaused() {

@@ -1,0 +1,26 @@
+package publicapi
+
+import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+
+// RestorePath is the route of the cluster's record of its last restore of all shards.
+const RestorePath = "/v1/restore"
+
+// MaxRestoreIDSize limits RestoreRun.ID and RestoreRun.Job.
+const MaxRestoreIDSize = 64
+
+// RestoreRun describes one run of a restore of all shards.
+type RestoreRun struct {
+	Generation uint64 `json:"generation"`
+	// ID is drawn for each run. Job identifies the backup and the options, and is equal in a repetition.
+	ID    string            `json:"id"`
+	Job   string            `json:"job"`
+	Phase wire.RestorePhase `json:"phase"`
+}
+
+// RestoreResponse is the body of a successful GET or POST /v1/restore.
+type RestoreResponse struct {
+	Run RestoreRun `json:"run"`
+	// MaxGeneration is the greatest generation that was started in any shard. A new run needs a greater one.
+	MaxGeneration uint64         `json:"max_generation"`
+	ClusterTime   wire.Timestamp `json:"time"`
+}

@@ -1,0 +1,64 @@
+package httpapi
+
+import (
+	"context"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+)
+
+func (node *nodeAccess) updateRestoreRecord(token wire.Token, change func(*wire.Restore) error) (wire.Restore, error) {
+	ctx, cancel := context.WithTimeout(node.lifetime, backendTimeout)
+	defer cancel()
+	service := admin.Service{Backend: node.backend}
+	return service.UpdateRestoreRecord(ctx, token, change)
+}
+
+func newRestoreResponse(record wire.Restore, clusterTime wire.Timestamp, err error) response {
+	if err != nil {
+		return newProblemResponse(getAdminProblem(err))
+	}
+	return newJSONResponse(publicapi.RestoreResponse{
+		Run:           publicapi.RestoreRun{Generation: uint64(record.Generation), ID: record.RunID, Job: record.Job, Phase: record.Phase},
+		MaxGeneration: uint64(record.MaxGeneration), ClusterTime: clusterTime,
+	})
+}
+
+// serveRestoreRun handles GET /v1/restore.
+func (handler *publicHandler) serveRestoreRun(*request, wire.Token, *queryParameters) response {
+	clusterTime, err := callWithTimeout(handler.node, api.Operations.MeasureClusterTime)
+	if err != nil {
+		return newProblemResponse(getAdminProblem(err))
+	}
+	catalog, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+	return newRestoreResponse(catalog.Restore, clusterTime, err)
+}
+
+// serveUpdateRestoreRun handles POST /v1/restore. A delayed or repeated request never takes a run back.
+func (handler *publicHandler) serveUpdateRestoreRun(request *request, token wire.Token, query *queryParameters) response {
+	return handler.serveGenerationChange(request, token, query, func(change generationChange) response {
+		runID, job := query.values.Get("id"), query.values.Get("job")
+		phase := wire.RestorePhase(query.getPositiveInteger("phase", int64(wire.RestoreEnded)))
+		if runID == "" || max(len(runID), len(job)) > publicapi.MaxRestoreIDSize {
+			query.recordMalformed("id must not be empty, and id and job must have at most %d bytes", publicapi.MaxRestoreIDSize)
+		}
+		if query.problem != nil {
+			return newProblemResponse(query.problem)
+		}
+		record, err := handler.node.updateRestoreRecord(token, func(record *wire.Restore) error {
+			switch {
+			case change.generation > record.MaxGeneration:
+				*record = wire.Restore{Generation: change.generation, RunID: runID, Job: job, Phase: phase}
+				record.RaiseGeneration(change.generation, change.clusterTime)
+			case change.generation == record.Generation && runID == record.RunID && (record.Phase != wire.RestoreEnded || phase == wire.RestoreEnded):
+				record.Phase = max(record.Phase, phase)
+			default:
+				return publicapi.ErrPreconditionFailed.WithDetail("the restore in generation %d has ended, or another restore has started", change.generation)
+			}
+			return nil
+		})
+		return newRestoreResponse(record, change.clusterTime, err)
+	})
+}

@@ -1,0 +1,18 @@
+# More than k old disks gave the old group of a reset shard a lease
+
+Fixed below two thirds of the roster, and open from there on. KB19 and KB24, shown by an independent test of the core: `core/old_disks_renew_lease_after_reset`, also with `--old-disks`.
+
+**Symptom.** 9 removed nodes and 3 that had lost the reset with their disks made half of 23, in one partition. They served stale values.
+
+**Cause.** A poll counted a restarted process, which cannot know what it confirmed before.
+
+**Fix.** Half of the roster suffices only of processes that have held a lease. The reset polls again after its 36 s, and counts only the same processes,
+because one that restarts during the wait can still copy an old lease. With restarted processes, a poll needs two thirds.
+
+**What remains.** The old group serves if two thirds of the roster lack the reset and reach no other node. Never counting a restarted process would
+not close that: at about that share, the system shard's own old group recovers and gives leases. It would also make every shard unreadable for good after a power loss
+that destroys the system shard. With every disk rolled back, the nodes are in a state from before the reset, so no rule can tell.
+
+**Cost.** If the system shard is down, and most nodes have restarted since, the data shards need two thirds of the roster instead of half.
+
+**Tests.** `TestOldDisksBeyondTheLimitGiveTheOldGroupNoLease`, and the expected failure `TestTwoThirdsWithoutTheResetGiveTheOldGroupNoLease`.
