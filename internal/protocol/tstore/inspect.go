@@ -42,6 +42,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			OldestPlacementAt: drawnAt, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
+		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
 		status.RollbackLimit = g.quorums.RollbackLimit
 		if epoch := max(state.Floors.DivergedEpoch, s.divergedEpochs[state.Shard]); epoch > state.Floors.AcknowledgedEpoch {
 			status.DivergedEpoch = epoch

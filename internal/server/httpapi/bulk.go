@@ -35,6 +35,10 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 		http.MethodGet:  {"other", wire.RoleWrite, runParameters, (*publicHandler).serveRun},
 		http.MethodPost: {"other", wire.RoleWrite, append([]string{"action"}, runParameters...), (*publicHandler).serveRun},
 	},
+	publicapi.RestorePath: {
+		http.MethodGet:  {"other", wire.RoleAdmin, nil, (*publicHandler).serveRestoreRun},
+		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase"}, (*publicHandler).serveUpdateRestoreRun},
+	},
 	publicapi.GenerationPath: {
 		http.MethodGet:  {"other", wire.RoleAdmin | wire.RoleBackup, []string{"shard"}, (*publicHandler).serveGeneration},
 		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "generation", "time", "restore"}, (*publicHandler).serveStartGeneration},
