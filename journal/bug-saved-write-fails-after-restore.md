@@ -9,6 +9,6 @@ Fixed. Found by an independent test of the core: `core/saved_write_fails_after_r
 **Fix.** A backup records the newest time in any write's ID. A restore into another cluster or a reset shard waits for that time, and expires IDs by the cluster time at which its generation was committed.
 A floor in the future would refuse every correct writer instead. Carrying the results in the backup fails because a result has only the hash of its key mixed into its ID, so its new shard is unknown.
 
-**Cost.** No wait with correct clocks, and at most 5 minutes, before anything is closed. A backup of an earlier release lacks the time, and waits if it is under 10 minutes old.
+**Cost.** A backup that is only minutes old may wait, at most 5 minutes, before anything is closed. A backup of an earlier release lacks the time, and waits if it is under 10 minutes old.
 
 **Test.** `TestRestoreExpiresTheIDOfEverySavedWrite`.

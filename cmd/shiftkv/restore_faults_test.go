@@ -56,7 +56,9 @@ func TestRepeatedRestoreKeepsWritesAfterTheFailure(t *testing.T) {
 	t.Parallel()
 	for _, step := range []string{publicapi.RestoreStart, publicapi.RestoreFinish} {
 		t.Run(step, func(t *testing.T) {
-			cluster, values, path := startBackedUpCluster(t)
+			_, values, path := startBackedUpCluster(t)
+			cluster := startBulkCluster(t, 3)
+			cluster.requireRun(0, "Restored 200 keys", "backup", "restore", path)
 			generation, err := cluster.client.GetGeneration(t.Context(), 1)
 			requireNoError(t, err)
 			failed := cluster.startCommand("backup", "restore", path, "--overwrite", cluster.startRestoreProxy(func(request *http.Request) bool {

@@ -152,7 +152,13 @@ func TestTwoThirdsWithoutTheResetGiveTheOldGroupNoLease(t *testing.T) {
 
 func TestRestoreReplacesALostPage(t *testing.T) {
 	s, _ := startDisjointGroups(t, 1)
-	s.require(s.importKey([]byte("v"), 0) == nil, "the import failed")
+	restoreKey := func() error {
+		generation := s.getStatus().Version.GetGeneration() + 1
+		s.raiseFloors(api.Floors{Version: s.Genesis.GetGenerationStart(generation), RestoringGeneration: generation})
+		defer s.finishRestore(generation)
+		return s.importKey([]byte("v"), generation)
+	}
+	s.require(restoreKey() == nil, "the first restore failed")
 	scan, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.ScanResult, error)) {
 		operations.Scan(api.ScanRequest{Shard: dataShard, Limit: 1}, done)
 	})
@@ -164,7 +170,5 @@ func TestRestoreReplacesALostPage(t *testing.T) {
 	}
 	s.Restart(holders...)
 	s.rotate(2)
-	generation := s.getStatus().Version.GetGeneration() + 1
-	s.raiseFloors(api.Floors{Version: s.Genesis.GetGenerationStart(generation), RestoringGeneration: generation})
-	knownbug.ExpectFailure(t, "bug-restore-stops-at-lost-page", s.importKey([]byte("v"), generation))
+	knownbug.ExpectFailure(t, "bug-restore-stops-at-lost-page", restoreKey())
 }
