@@ -8322,8 +8322,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -8346,6 +8346,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Watermark))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendBool(o, z.IsRestoring)
+	o = msgp.AppendInt64(o, int64(z.NewestWriteTime))
 	o = msgp.AppendInt(o, z.RollbackLimit)
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o, err = z.Copies.MarshalMsg(o)
@@ -8364,8 +8365,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 19 {
-		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
+	if zb0001 != 20 {
+		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
 		return
 	}
 	{
@@ -8510,19 +8511,28 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsRestoring")
 		return
 	}
+	{
+		var zb0013 int64
+		zb0013, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewestWriteTime")
+			return
+		}
+		z.NewestWriteTime = Timestamp(zb0013)
+	}
 	z.RollbackLimit, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "RollbackLimit")
 		return
 	}
 	{
-		var zb0013 uint64
-		zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0014 uint64
+		zb0014, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DivergedEpoch")
 			return
 		}
-		z.DivergedEpoch = Epoch(zb0013)
+		z.DivergedEpoch = Epoch(zb0014)
 	}
 	bts, err = z.Copies.UnmarshalMsg(bts)
 	if err != nil {
@@ -8535,7 +8545,7 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize()
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize()
 	return
 }
 
