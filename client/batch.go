@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
@@ -29,13 +29,14 @@ type GetResult struct {
 // by itself: the results are no snapshot. Without a deadline in ctx, the timeout is 5 s for each request.
 func (client *Client) GetMany(ctx context.Context, keys []string) []GetResult {
 	results := make([]GetResult, len(keys))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentBatches)
+	var group sync.WaitGroup
+	slots := make(chan struct{}, maxConcurrentBatches)
 	var batch []batchKey
 	querySize := 0
 	sendBatch := func() {
 		if sent := batch; len(sent) > 0 {
-			group.Go(func() error { client.readBatch(ctx, sent); return nil })
+			slots <- struct{}{}
+			group.Go(func() { client.readBatch(ctx, sent, sync.OnceFunc(func() { <-slots })) })
 		}
 		batch, querySize = nil, 0
 	}
@@ -50,7 +51,7 @@ func (client *Client) GetMany(ctx context.Context, keys []string) []GetResult {
 		batch, querySize = append(batch, batchKey{key, &results[index]}), querySize+size
 	}
 	sendBatch()
-	_ = group.Wait() // Each error is in results.
+	group.Wait()
 	return results
 }
 
@@ -60,12 +61,20 @@ type batchKey struct {
 }
 
 // readBatch collects results from any attempts. Each later attempt asks only for the keys that still lack one.
-func (client *Client) readBatch(ctx context.Context, missing []batchKey) {
+// It calls releaseSlot at the first unavailable key, whose retries must not delay other batches.
+func (client *Client) readBatch(ctx context.Context, missing []batchKey, releaseSlot func()) {
+	defer releaseSlot()
+	maxKeyCount := len(missing)
 	call := client.startCall(ctx, newBatchRequest(missing))
 	defer call.stop()
 	_, err := call.awaitAnswer(func(reply *reply) bool {
 		var response publicapi.BatchResponse
 		if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
+			if call.download.getLeadingSize() > MaxValueSize && !errors.Is(reply.networkError, errDuplicateDownload) {
+				// The response may be too large for the transfer timeout.
+				maxKeyCount = (min(maxKeyCount, len(missing)) + 1) / 2
+				call.request = newBatchRequest(missing[:maxKeyCount])
+			}
 			return false
 		}
 		for _, result := range response.Results {
@@ -74,6 +83,7 @@ func (client *Client) readBatch(ctx context.Context, missing []batchKey) {
 				decoded.Err = ErrNotFound
 			} else if result.Status != http.StatusOK {
 				reply.problem = &Problem{Type: result.Problem, Title: result.Problem, Status: result.Status}
+				releaseSlot()
 				continue
 			}
 			missing = slices.DeleteFunc(missing, func(entry batchKey) bool {
@@ -84,7 +94,7 @@ func (client *Client) readBatch(ctx context.Context, missing []batchKey) {
 				return entry.key == result.GetKey()
 			})
 		}
-		call.request = newBatchRequest(missing)
+		call.request = newBatchRequest(missing[:min(maxKeyCount, len(missing))])
 		return len(missing) == 0
 	})
 	for _, entry := range missing {

@@ -59,13 +59,18 @@ type bulkRequest struct {
 
 // sendQuery sends an idempotent request that has no body.
 func (client *Client) sendQuery(ctx context.Context, method, path string, query url.Values, decode func(body []byte) bool) error {
+	return client.sendVaryingQuery(ctx, method, path, query.Encode, decode)
+}
+
+// sendVaryingQuery is sendQuery with a call of encodeQuery for each attempt.
+func (client *Client) sendVaryingQuery(ctx context.Context, method, path string, encodeQuery func() string, decode func(body []byte) bool) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultBulkTimeout)
 		defer cancel()
 	}
 	return client.sendBulk(ctx, bulkRequest{hedgeDelay: bulkHedgeDelay, decode: decode, buildAttempt: func(*reply) (*request, error) {
-		return &request{method: method, target: path + "?" + query.Encode(), needsToken: true}, nil
+		return &request{method: method, target: path + "?" + encodeQuery(), needsToken: true}, nil
 	}})
 }
 

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -72,6 +73,8 @@ type Client struct {
 	lifetime  context.Context
 	cancel    context.CancelFunc
 	cluster   clusterBinding
+	// scanLimit, unless zero, is the length of the next page of Scan.
+	scanLimit atomic.Int64
 
 	// mutex guards the remaining fields, and the policy of each call.
 	mutex         sync.Mutex

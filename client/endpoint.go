@@ -139,15 +139,17 @@ func (endpoint *endpoint) dialNode(timeout time.Duration) (net.Conn, error) {
 }
 
 func exchangeMessages(call *call, connection net.Conn, request *fasthttp.Request, response *fasthttp.Response, maxSize int) error {
-	if err := writeRequest(connection, request); err != nil {
-		return err
+	// A node may have refused the request, and closed the connection before the end of its body.
+	writeErr := writeRequest(connection, request)
+	if writeErr != nil {
+		request.SetConnectionClose()
 	}
 	reader := readerPool.Get().(*bufio.Reader)
 	defer readerPool.Put(reader)
 	reader.Reset(&downloadReader{source: connection, call: call})
 	response.SkipBody = request.Header.IsHead()
 	if err := response.ReadLimitBody(reader, maxSize); err != nil {
-		return err
+		return cmp.Or(writeErr, err)
 	}
 	return checkRequestID(request, response)
 }

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
@@ -54,6 +56,9 @@ func (client *Client) List(ctx context.Context, list ListRequest) (ListPage, err
 	return page, err
 }
 
+// scanPageDuration is the transfer time to which Scan adapts the length of pages. A node ends a response after 15 s.
+const scanPageDuration = 5 * time.Second
+
 // ScanRequest asks for the keys of Shard that start with Prefix and are not less than Start.
 type ScanRequest struct {
 	// Shard is from 1 to Sharding.ShardCount.
@@ -75,13 +80,25 @@ func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, err
 		"restore": {strconv.FormatBool(scan.IsForRestore)},
 	}
 	var page ScanPage
-	err := client.sendQuery(ctx, http.MethodGet, publicapi.ScanPath, query, func(body []byte) bool {
+	startedAt, limit := time.Now(), cmp.Or(client.scanLimit.Load(), publicapi.MaxPageLength)
+	encodeQuery := func() string {
+		if time.Since(startedAt) > 2*scanPageDuration {
+			limit = 1
+		}
+		query.Set("limit", strconv.FormatInt(limit, 10))
+		return query.Encode()
+	}
+	err := client.sendVaryingQuery(ctx, http.MethodGet, publicapi.ScanPath, encodeQuery, func(body []byte) bool {
 		decoded, err := publicapi.DecodeScanResponse(body)
 		if err == nil {
 			page = decoded
 		}
 		return err == nil
 	})
+	if len(page.Entries) > 0 && page.NextStart != "" {
+		entryCount := int64(len(page.Entries)) * int64(scanPageDuration) / int64(max(time.Since(startedAt), time.Millisecond))
+		client.scanLimit.Store(min(max(entryCount, 1), publicapi.MaxPageLength))
+	}
 	return page, err
 }
 

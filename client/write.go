@@ -117,7 +117,12 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 	mayTakeEffect := func() bool { return request.isIDReused || slices.ContainsFunc(attempts, (*reply).mayTakeEffect) }
 	if mayTakeEffect() {
 		call.replaceRequest(newResolveRequest(key, request.writeID))
-		result, _ = awaitResolution(call, request.writeID)
+		var resolveErr error
+		result, resolveErr = awaitResolution(call, request.writeID)
+		// A node that refuses a long upload closes the connection, which can hide its reason.
+		if refusal, isProblem := errors.AsType[*Problem](resolveErr); isProblem && !errors.Is(cause, refusal) {
+			cause = fmt.Errorf("%w; resolving the write: %w", cause, refusal)
+		}
 	}
 	switch {
 	case result.Outcome == OutcomeSaved && request.isIDReused && call.answer.request != request:

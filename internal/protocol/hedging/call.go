@@ -12,6 +12,8 @@ const (
 	retryCapacity = 11
 	// errorReserve retries are withheld from a call that has had an error response, so a lost shard leaves them to the others.
 	errorReserve = 4
+	// A first attempt without a response is replaced outside the limiter at most once in freeRetryInterval.
+	freeRetryInterval = time.Second
 	// lastEarlyRound ends at twice the maximum delay, however long the rounds before it were.
 	lastEarlyRound = 2
 	// backoffDuration, divided by the number of nodes in use, follows a declined hedge, or a refusal after a failure.
@@ -19,6 +21,10 @@ const (
 	freeIntervalGrowth = 2.5
 	// uploadDelayPerByte assumes a link of 16 Mbit/s.
 	uploadDelayPerByte = 500 * time.Nanosecond
+	// minUploadSampleSize is the least body whose latency says something about the link's rate.
+	minUploadSampleSize = 64 << 10
+	// uploadTimeFactor allows for concurrent uploads that share the link unequally.
+	uploadTimeFactor = 4
 )
 
 // Class is what a client knows about all of its reads, or all of its writes.
@@ -32,10 +38,16 @@ type Class struct {
 	attemptTotals []int
 	// uploadSize is the sum of the bodies of the pending attempts of unfinished calls.
 	uploadSize int
+	// lastUpload describes the last answered attempt with at least minUploadSampleSize bytes.
+	lastUpload struct {
+		size                 int
+		duration, answeredAt time.Duration
+	}
 	// busyUntil is the end of each node's Retry-After.
 	busyUntil map[string]time.Duration
 	// No early hedge starts before backoffUntil.
-	backoffUntil time.Duration
+	backoffUntil    time.Duration
+	nextFreeRetryAt time.Duration
 	// unansweredCount is the number of calls that have ended since the last answer, except those with an error response.
 	unansweredCount int
 }
@@ -144,6 +156,9 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	c.class.hedges.RecordCall()
 	c.class.retries.RecordCall()
 	c.class.latency.Observe(now - c.attempts[index].startedAt)
+	if upload := &c.class.lastUpload; c.bodySize >= minUploadSampleSize {
+		upload.size, upload.duration, upload.answeredAt = c.bodySize, now-c.attempts[index].startedAt, now
+	}
 	for earlierIndex := range c.attempts {
 		if c.attempts[earlierIndex].isFailed {
 			c.recordLoss(&c.attempts[earlierIndex])
@@ -178,6 +193,10 @@ func (c *Call) RecordFailure(index int, now, retryAfter time.Duration) {
 func (c *Call) RecordConnectionFailure(index int, now time.Duration) {
 	c.markFailed(index, now)
 	c.selector.removePreferred(c.attempts[index].node)
+	// An outage of the client's own link may have emptied the limiter.
+	if len(c.attempts) == 1 && now >= c.class.nextFreeRetryAt {
+		c.hasFreeAttempt, c.class.nextFreeRetryAt = true, now+freeRetryInterval
+	}
 }
 
 // RestartRound moves the start of the current round to at: to the latest part of a large response, with which a hedge would
@@ -189,6 +208,12 @@ func (c *Call) Finish() {
 	c.class.uploadSize -= c.bodySize * (len(c.attempts) - c.failureCount)
 	if !c.isAnswered && c.reserve == 0 {
 		c.class.unansweredCount++
+	}
+	// A timeout below the hedge delay ends no round, and would otherwise keep the client at an unresponsive node.
+	for _, pending := range c.attempts {
+		if !c.isAnswered && !pending.isFailed && !pending.isScored {
+			c.selector.removePreferred(pending.node)
+		}
 	}
 }
 
@@ -215,7 +240,21 @@ func (c *Call) getRoundEnd() time.Duration {
 	if c.round == lastEarlyRound {
 		delay = 2*schedule.MaxDelay - c.firstDelay - schedule.GetDelay(1, c.firstDelay)
 	}
-	return c.roundStartedAt + delay + time.Duration(c.class.uploadSize)*uploadDelayPerByte
+	return c.roundStartedAt + delay + c.getUploadDelay()
+}
+
+// getUploadDelay is bounded by an upload that has ended recently, because uploadSize also counts the attempts
+// that wait at an unresponsive node.
+func (c *Call) getUploadDelay() time.Duration {
+	delay, upload := time.Duration(c.class.uploadSize)*uploadDelayPerByte, c.class.lastUpload
+	if len(c.attempts) == 0 || upload.answeredAt <= c.attempts[0].startedAt-c.class.schedule.MaxDelay || upload.size == 0 {
+		return delay
+	}
+	// The first of several simultaneous uploads to end says less about the others than one that started later.
+	if upload.answeredAt-upload.duration < c.attempts[0].startedAt+c.firstDelay {
+		upload.duration *= uploadTimeFactor
+	}
+	return min(delay, upload.duration*time.Duration(max(c.bodySize, upload.size))/time.Duration(upload.size))
 }
 
 func (c *Call) getDueCount() int {

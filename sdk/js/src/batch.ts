@@ -1,5 +1,5 @@
 import { Call } from "./call.js";
-import { encodeKey, formatKeyParameter, parseJSONObject, parseVersion } from "./encoding.js";
+import { encodeKey, formatKeyParameter, MAX_VALUE_SIZE, parseJSONObject, parseVersion } from "./encoding.js";
 import { ShiftKVError } from "./errors.js";
 import { awaitRead } from "./read.js";
 import { PROBLEM_TYPE_PREFIX } from "./reply.js";
@@ -10,6 +10,8 @@ const MAX_BATCH_KEYS = 32;
 /** Nodes and common proxies accept 8 KiB of request line and headers. */
 const MAX_BATCH_QUERY_SIZE = 6 << 10;
 const MAX_CONCURRENT_BATCHES = 4;
+/** Separates a download that has exceeded the transfer timeout from an aborted duplicate. */
+const MIN_TRUNCATION_DELAY_MS = 5000;
 
 type BatchResult = { status: number } & Partial<
   Record<"key" | "key_base64" | "value" | "value_base64" | "version" | "problem", string>
@@ -54,9 +56,21 @@ function splitBatches(parameters: Iterable<string>): string[][] {
 
 /** Collects results from any attempts. Each later attempt asks only for the keys that still lack one. */
 async function readBatch(transport: Transport, missing: string[], items: Items, options: CallOptions): Promise<void> {
-  const createRequest = () => createReadRequest(`/v1/batch?${missing.join("&")}`);
+  let [maxKeyCount, requestChangedAt] = [missing.length, performance.now()];
+  const createRequest = () => createReadRequest(`/v1/batch?${missing.slice(0, maxKeyCount).join("&")}`);
   const call = new Call(transport, createRequest(), options);
   await awaitRead(call, (reply) => {
+    if (
+      reply.status === 0 &&
+      call.download.size > MAX_VALUE_SIZE &&
+      performance.now() - requestChangedAt > MIN_TRUNCATION_DELAY_MS
+    ) {
+      // The response may be too large for the transfer timeout.
+      maxKeyCount = Math.ceil(Math.min(maxKeyCount, missing.length) / 2);
+      requestChangedAt = performance.now();
+    } else if (reply.status === 200) {
+      requestChangedAt = performance.now();
+    }
     const { results } = parseJSONObject(reply.body);
     for (const result of reply.status === 200 && Array.isArray(results) ? (results as BatchResult[]) : []) {
       const parameter = formatKeyParameter(decodeBytes(result.key, result.key_base64));

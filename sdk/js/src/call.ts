@@ -7,11 +7,15 @@ import type { Request, Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
 
 const DEFAULT_TIMEOUT_MS = { read: 5000, write: 15_000 };
-/** A response is large from this many bytes on, which is below TCP's initial window. */
-const LARGE_RESPONSE_SIZE = 8 << 10;
+/** A response is large from this many bytes on, which the body in its first full packet exceeds. */
+const LARGE_RESPONSE_SIZE = 800;
 // Beyond this many bytes, a download is aborted if another has received as much within MAX_PROGRESS_AGE_MS.
 const MAX_DUPLICATE_SIZE = 32 << 10;
 const MAX_PROGRESS_AGE_MS = 100;
+/** A call's only download postpones hedges for this long. A second one shows whether the node or the link is slow. */
+const MAX_SOLO_DURATION_MS = 300;
+/** A duplicate continues while it is this many times as fast as the download that has received the most. */
+const MIN_RATE_FACTOR = 2;
 /**
  * How long an attempt may outlive its call. An abort closes an HTTP/1.1 connection, so a slow node gets time to
  * reply. An unresponsive node must not occupy the browser's six connections to it, or keep a Node.js process running.
@@ -30,7 +34,8 @@ export class Call {
   private lastFailure: CompletedAttempt | undefined;
   private readonly trafficClass: TrafficClass;
   /** Describes the attempt that has received the most. */
-  private download = { size: 0, receivedAt: 0 };
+  download = { size: 0, startedAt: 0, receivedAt: 0 };
+  private readonly downloadStarts = new Map<Attempt, number>();
   private resumeWaiter: (() => void) | undefined;
   private readonly notifyWaiter = () => this.resumeWaiter?.();
 
@@ -114,7 +119,7 @@ export class Call {
       this.policy.recordFailure(plan, now, 0);
       this.policy.restartRound(now + reply.retryAfterMs);
     } else if (reply.status === 0 && reply.retryAfterMs === 0) {
-      this.policy.recordConnectionFailure(plan);
+      this.policy.recordConnectionFailure(plan, now);
     } else {
       this.policy.recordFailure(plan, now, reply.retryAfterMs);
     }
@@ -143,10 +148,15 @@ export class Call {
       return;
     }
     const now = performance.now();
+    const startedAt = this.downloadStarts.get(attempt) ?? now;
+    this.downloadStarts.set(attempt, startedAt);
+    const isMuchFaster =
+      size * (now - this.download.startedAt) > MIN_RATE_FACTOR * this.download.size * (now - startedAt);
     if (size > this.download.size || now - this.download.receivedAt > MAX_PROGRESS_AGE_MS) {
-      this.download = { size, receivedAt: now };
-      this.policy?.restartRound(now);
-    } else if (size > MAX_DUPLICATE_SIZE) {
+      this.download = { size, startedAt, receivedAt: now };
+      const needsComparison = this.downloadStarts.size === 1 && size > MAX_DUPLICATE_SIZE;
+      this.policy?.restartRound(needsComparison ? Math.min(now, startedAt + MAX_SOLO_DURATION_MS) : now);
+    } else if (size > MAX_DUPLICATE_SIZE && !isMuchFaster) {
       attempt.abortRequest();
     }
   }

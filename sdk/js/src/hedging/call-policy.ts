@@ -7,6 +7,9 @@ const LAST_EARLY_ROUND = 2;
 const BACKOFF_DURATION_MS = 5000;
 const FREE_INTERVAL_GROWTH = 2.5;
 const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
+const MIN_UPLOAD_SAMPLE_SIZE = 64 << 10;
+const UPLOAD_TIME_FACTOR = 4;
+const FREE_RETRY_INTERVAL_MS = 1000;
 
 export interface PlannedAttempt {
   readonly node: string;
@@ -78,6 +81,9 @@ export class CallPolicy {
     this.trafficClass.hedges.recordAnswer();
     this.trafficClass.retries.recordAnswer();
     this.trafficClass.recordLatency(now - answer.startedAt);
+    if (this.bodySize >= MIN_UPLOAD_SAMPLE_SIZE) {
+      this.trafficClass.lastUpload = { size: this.bodySize, duration: now - answer.startedAt, answeredAt: now };
+    }
     this.recordLosses((attempt) => attempt.isFailed === true);
     this.selector.recordAnswer(answer.node, now);
   }
@@ -87,9 +93,13 @@ export class CallPolicy {
     this.startBackoff(now);
   }
 
-  recordConnectionFailure(failure: PlannedAttempt): void {
+  recordConnectionFailure(failure: PlannedAttempt, now: number): void {
     this.markFailed(failure);
     this.selector.removePreferred(failure.node);
+    if (this.attempts.length === 1 && now >= this.trafficClass.nextFreeRetryAt) {
+      this.hasFreeAttempt = true;
+      this.trafficClass.nextFreeRetryAt = now + FREE_RETRY_INTERVAL_MS;
+    }
   }
 
   recordFailure(failure: PlannedAttempt, now: number, retryAfter: number): void {
@@ -114,6 +124,11 @@ export class CallPolicy {
     if (!this.isAnswered && this.reserve === 0) {
       this.trafficClass.unansweredCount++;
     }
+    for (const { node, isFailed, isScored } of this.attempts) {
+      if (!this.isAnswered && !isFailed && !isScored) {
+        this.selector.removePreferred(node);
+      }
+    }
   }
 
   private markFailed(failure: PlannedAttempt): void {
@@ -123,11 +138,22 @@ export class CallPolicy {
   }
 
   private getRoundEnd(): number {
-    const { schedule, uploadSize } = this.trafficClass;
+    const { schedule } = this.trafficClass;
     const secondDelay = Math.min(3 * this.firstDelay, schedule.maxDelay);
     const earlyDelays = [this.firstDelay, secondDelay, 2 * schedule.maxDelay - this.firstDelay - secondDelay];
     const delay = earlyDelays[this.round] ?? schedule.maxDelay;
-    return this.roundStartedAt + delay + uploadSize * UPLOAD_DELAY_MS_PER_BYTE;
+    return this.roundStartedAt + delay + this.getUploadDelay();
+  }
+
+  private getUploadDelay(): number {
+    const { lastUpload, schedule, uploadSize } = this.trafficClass;
+    const delay = uploadSize * UPLOAD_DELAY_MS_PER_BYTE;
+    if (!lastUpload || !this.attempts[0] || lastUpload.answeredAt <= this.attempts[0].startedAt - schedule.maxDelay) {
+      return delay;
+    }
+    const isOvertaken = lastUpload.answeredAt - lastUpload.duration >= this.attempts[0].startedAt + this.firstDelay;
+    const factor = isOvertaken ? 1 : UPLOAD_TIME_FACTOR;
+    return Math.min(delay, factor * lastUpload.duration * Math.max(this.bodySize / lastUpload.size, 1));
   }
 
   private getDueCount(): number {

@@ -29,6 +29,9 @@ export const WRITE_SCHEDULE: Schedule = {
 export class TrafficClass {
   /** The sum of the bodies of the pending attempts of unfinished calls. */
   uploadSize = 0;
+  /** The last answered attempt with a large body. */
+  lastUpload: { size: number; duration: number; answeredAt: number } | undefined;
+  nextFreeRetryAt = 0;
   /** The end of each node's Retry-After. */
   readonly busyUntil = new Map<string, number>();
   /** No early hedge starts before this time. */

@@ -1,0 +1,13 @@
+# A batch of large values never completed
+
+**Found by** the second independent test of the clients: `clients-large-batch-never-completes`.
+
+**Symptom.** 32 values of 1 MiB at 20 Mbit/s failed with any timeout.
+
+**Cause.** A response ends after 15 s, and each retry asked for the same keys.
+
+**Fix.** After a truncated response of over 1 MiB, attempts ask for half as many keys.
+
+**Cost.** The truncated response is still discarded.
+
+**Tests.** `TestGetManyAnswersEveryAvailableKey`, and `sdk/js/test/slow-network.test.ts`.

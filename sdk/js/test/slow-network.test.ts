@@ -1,0 +1,99 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { MAX_VALUE_SIZE } from "@jorvik-press/shiftkv";
+import {
+  createFakeNetwork,
+  createOutcomeResponse,
+  createValueResponse,
+  listEndpoints,
+  sleepFor,
+  type SentRequest,
+} from "./support/fake-network.js";
+
+type Responder = (request: SentRequest) => Response | Promise<Response> | undefined;
+
+/** Gives `respondFaultily` to the node that the client asks first. */
+function createNetworkWithFaultyNode(
+  t: TestContext,
+  nodeCount: number,
+  respondFaultily: Responder,
+  respond: Responder,
+) {
+  let faultyHost: string | undefined;
+  const handleRequest: Responder = (request) =>
+    ((faultyHost ??= request.url.host) === request.url.host ? respondFaultily : respond)(request);
+  return createFakeNetwork(t, handleRequest, { endpoints: listEndpoints(nodeCount) });
+}
+
+/** Sends `partSize` bytes every 50 ms, until the request is aborted. */
+function createSlowResponse({ init }: SentRequest, body: Uint8Array, partSize: number): Response {
+  let offset = 0;
+  const stream = new ReadableStream({
+    async pull(controller) {
+      await sleepFor(50);
+      init.signal!.throwIfAborted();
+      return offset < body.length
+        ? controller.enqueue(body.subarray(offset, (offset += partSize)))
+        : controller.close();
+    },
+  });
+  return new Response(stream, { headers: { ETag: '"7"', "Shiftkv-Size": `${body.length}` } });
+}
+
+test("a read hedges around a slow download", async (t) => {
+  const respondAtRate =
+    (partSize: number): Responder =>
+    (request) =>
+      createSlowResponse(request, new Uint8Array(MAX_VALUE_SIZE), partSize);
+  const { client, runUntilSettled } = createNetworkWithFaultyNode(t, 10, respondAtRate(10_000), respondAtRate(80_000));
+  assert.equal((await runUntilSettled(client.get("key", { timeoutMs: 2000 })))?.value.length, MAX_VALUE_SIZE);
+});
+
+test("calls with a short timeout leave an unresponsive node", async (t) => {
+  const { client, runUntilSettled } = createNetworkWithFaultyNode(
+    t,
+    1000,
+    () => undefined,
+    () => createValueResponse(""),
+  );
+  let failureCount = 0;
+  for (let index = 0; index < 10; index++) {
+    await runUntilSettled(client.get("key", { timeoutMs: 40 })).catch(() => failureCount++);
+  }
+  assert.ok(failureCount <= 5, `${failureCount} of 10 reads failed`);
+});
+
+test("concurrent uploads hedge around an unresponsive node", async (t) => {
+  const respond = () => sleepFor(400).then(() => createOutcomeResponse("saved", "9"));
+  const { client, runUntilSettled } = createNetworkWithFaultyNode(
+    t,
+    3,
+    () => undefined,
+    (request) => (request.method === "PUT" ? respond() : undefined),
+  );
+  const runWriter = async () => {
+    for (let index = 0; index < 4; index++) {
+      assert.equal((await client.put("key", new Uint8Array(MAX_VALUE_SIZE), { timeoutMs: 6000 })).version, 9n);
+    }
+  };
+  await runUntilSettled(Promise.all(Array.from({ length: 64 }, runWriter)));
+});
+
+test("the first connection failure after an outage is replaced at once", async (t) => {
+  let failureCount = 1000;
+  const { client, runUntilSettled } = createFakeNetwork(t, () =>
+    failureCount-- > 0 ? Promise.reject(new TypeError("fetch failed")) : createValueResponse(""),
+  );
+  await runUntilSettled(Promise.allSettled([1, 2, 3].map(() => client.get("key", { timeoutMs: 2000 }))));
+  failureCount = 1;
+  assert.ok(await runUntilSettled(client.get("key", { timeoutMs: 100 })));
+});
+
+test("getMany divides a batch that exceeds the transfer timeout", async (t) => {
+  const value = "v".repeat(MAX_VALUE_SIZE);
+  const { client, runUntilSettled } = createFakeNetwork(t, (request) => {
+    const results = request.url.searchParams.getAll("key").map((key) => ({ key, status: 200, version: "7", value }));
+    return createSlowResponse(request, Buffer.from(JSON.stringify({ results })), 12_000);
+  });
+  assert.equal((await runUntilSettled(client.getMany(["a", "b", "c", "d"], { timeoutMs: 60_000 }))).length, 4);
+});
