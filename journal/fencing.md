@@ -49,6 +49,8 @@ By calculation, a cluster that has lost 9 members of a group of 17 could reset t
 A read costs two readings of the clock and no message. Of the simulator's 9 schedules, 8 fail without the lease check, 7 with a wait
 of 10 s instead of 36, and 1 without the condition on the catalog.
 
+[Outdated rosters](bug-outdated-roster-renews-lease.md) and [further old disks](bug-old-disks-renew-lease.md) later needed stricter rules.
+
 ## Limits
 
 - If half of the nodes are removed or unreachable, they cannot tell a reset from a lost zone, so no design can both keep them serving
