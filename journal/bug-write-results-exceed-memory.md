@@ -12,3 +12,5 @@ Refusing writes at that limit (KB65) is the purpose of the bound: the alternativ
 **Cost.** At 256 MiB, a shard of a large cluster takes about 300 writes a second over 19 minutes, instead of 920. That rate needs 256 MiB for each group of a node.
 
 **Tests.** `TestMemoryLimitBoundsWriteResults` in the simulator.
+
+**Not addressed.** KB62 also notes that the other memory budgets add up to more than `memory_limit`. No run has exhausted them together.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -129,6 +130,10 @@ func getWarnings(result Plan) (warnings []string) {
 	)
 	if resources := result.Resources; resources.ShardWriteRate > resources.MaxShardWriteRate {
 		warnings = append(warnings, fmt.Sprintf("A shard would get %.0f writes/s, and refuses a sustained rate above %.0f.", resources.ShardWriteRate, resources.MaxShardWriteRate))
+	}
+	groupCount := min(int(math.Ceil(result.Resources.GroupsPerNode))+1, result.Sizes.ShardCount)
+	if rate := float64(index.ComputeResultLimit(256<<20, groupCount)) / index.DefaultResultRetention.Seconds(); rate < min(result.Resources.ShardWriteRate, result.Resources.MaxShardWriteRate) {
+		warnings = append(warnings, fmt.Sprintf("With a memory_limit of 256 MiB, a shard refuses a sustained rate above %.0f writes/s. More memory raises that rate.", rate))
 	}
 	if result.Resources.ShardStateBytes > maxStateSize {
 		warnings = append(warnings, "A shard's state exceeds 16 MiB. Each member keeps it in memory, so a node may exceed 128 MiB.")
