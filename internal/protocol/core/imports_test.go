@@ -49,7 +49,7 @@ var allowedImporters = map[string][]string{
 
 // deterministicImports is what a protocol package may import from outside the module.
 var deterministicImports = []string{
-	"bytes", "cmp", "container", "crypto/sha256", "encoding/binary", "errors", "fmt", "hash/crc32", "iter", "log/slog", "maps",
+	"bytes", "cmp", "container", "crypto/sha256", "encoding/binary", "encoding/hex", "errors", "fmt", "hash/crc32", "iter", "log/slog", "maps",
 	"math", "reflect", "slices", "sort", "strconv", "strings", "time",
 	"github.com/cespare/xxhash/v2", "github.com/hashicorp/golang-lru/v2/simplelru", "github.com/tidwall/btree",
 	"github.com/tinylib/msgp/msgp", "go.etcd.io/raft/v3",
