@@ -8,6 +8,22 @@ import (
 	"testing"
 )
 
+// Node 2 listens for its peers on a wrong port.
+func TestWaitForARunningNodeIsNotEnded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for slot := range 3 {
+		c.nodes[slot].stop(t)
+	}
+	c.writeFile("node-2/config.yaml", c.readFile(c.getNodePath(2, "config.yaml"))+"peer_listen: "+getLoopbackAddress(c.basePort+10)+"\n")
+	for slot := range 3 {
+		c.startNode(slot)
+		c.waitForStatus(c.getURL(slot)+"/livez", http.StatusOK)
+	}
+	startProcess(t, "node", "recover-without", "2", "--accept-data-loss", "--admin-url", c.getAdminURL(0), "--token-file", c.writeFile("token", c.token)).
+		requireExit(t, 2, "nodes 2 are running")
+}
+
 // The system shard waits too, and no running process has read from it.
 func TestAdministratorEndsTheWaitForALostNode(t *testing.T) {
 	t.Parallel()

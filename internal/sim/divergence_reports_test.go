@@ -12,7 +12,7 @@ import (
 
 // loseWrites saves writes and runs onSaved. It then isolates node 0, and rolls all other disks back to before them.
 func loseWrites(t *testing.T, onSaved func(*fixture)) *fixture {
-	f := startSpanningFixture(t, 7)
+	f := startSpanningFixture(t, 11)
 	f.ExceedFaultBound()
 	rollBackDisks := f.saveDisks(f.ListNodes()[1:]...)
 	for range 3 {
@@ -29,8 +29,8 @@ func loseWrites(t *testing.T, onSaved func(*fixture)) *fixture {
 func (f *fixture) requireReportedDivergence() {
 	f.t.Helper()
 	f.RunFor(2 * recoveryTimeout)
+	f.acknowledgeDivergence()
 	f.requireValueOnAllNodes(f.saveVia(1, f.NewPut(0, inlineSize)))
-	f.require(f.getStatus().DivergedEpoch != 0, "status = %+v, expected a DivergedEpoch", f.getStatus())
 }
 
 // The only member with the lost writes returns when their group has long been retired.
@@ -46,6 +46,34 @@ func TestDivergenceOfARetiredGroupIsReported(t *testing.T) {
 			if test.isRestarted {
 				f.Restart(0)
 			}
+			f.Heal()
+			f.requireReportedDivergence()
+		})
+	}
+}
+
+// No other process retains a checkpoint or a group ID from the time of the loss.
+func TestDivergenceIsReportedAfterManyEpochsAndARestartOfAllNodes(t *testing.T) {
+	for _, lostEpochCount := range []wire.Epoch{0, 1, 5} {
+		t.Run(fmt.Sprint(lostEpochCount, " lost epochs"), func(t *testing.T) {
+			f := loseWrites(t, func(f *fixture) { f.rotate(lostEpochCount) })
+			f.rotate(40)
+			f.Restart(f.ListNodes()...)
+			f.Heal()
+			f.requireReportedDivergence()
+		})
+	}
+}
+
+// The old disks are 40 epochs behind node 0, whose group then supersedes the one that has saved a write.
+func TestLossOfWritesOnVeryOldDisksIsReported(t *testing.T) {
+	for _, isLayoutFrozen := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLayoutFrozen=", isLayoutFrozen), func(t *testing.T) {
+			f := loseWrites(t, func(f *fixture) { f.rotate(40) })
+			f.SetLayoutFrozen(isLayoutFrozen)
+			f.RunFor(recoveryTimeout)
+			f.saveVia(1, f.NewPut(1, inlineSize))
+			f.DiscardHistory()
 			f.Heal()
 			f.requireReportedDivergence()
 		})

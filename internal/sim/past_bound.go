@@ -42,6 +42,16 @@ func (c *Cluster) DiagnoseShard(via wire.NodeID, request api.DiagnosisRequest) (
 	})
 }
 
+// AcknowledgeDivergence opens shard again through one node, and runs the cluster until that node answers.
+func (c *Cluster) AcknowledgeDivergence(via wire.NodeID, shard wire.ShardID, epoch wire.Epoch) error {
+	_, err := await(c, func(done func(struct{}, error)) {
+		StartCall(c, via, func(operations api.Operations, done func(struct{}, error)) {
+			operations.AcknowledgeDivergence(shard, epoch, func(err error) { done(struct{}{}, err) })
+		}, done)
+	})
+	return err
+}
+
 // rollBackDisks pauses a minority of the nodes, and restarts the others from the images of one earlier time.
 func (f *faultInjector) rollBackDisks() {
 	f.counts["excess_rollback"]++
@@ -89,6 +99,8 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 			continue
 		case status.DivergedEpoch != 0:
 			r.faults.counts[convergedShardCount]++
+			// A shard that stays closed gives explicit errors, which the checks below accept.
+			_ = r.AcknowledgeDivergence(r.workload.drawNode(), shard, status.DivergedEpoch)
 		case wasFound && r.isRunning(reporter):
 			r.Fail(fmt.Errorf("node %d found a divergence of shard %d, whose status does not report it", reporter.node, shard))
 		case hasConflict:

@@ -14,6 +14,6 @@ func printReplicaProblems(table io.Writer, status adminapi.ClusterStatus) {
 	}
 	if shards := status.ListDivergedShards(); len(shards) > 0 {
 		fmt.Fprintf(table, "Diverged:\tshards %v; their replicas have differed, so acknowledged writes may be lost\n", shards)
-		fmt.Fprintln(table, "\tsee \"shiftkv cluster acknowledge-divergence --help\"")
+		fmt.Fprintln(table, "\ttheir keys return errors: see \"shiftkv cluster acknowledge-divergence --help\"")
 	}
 }

@@ -2,6 +2,7 @@ package manage
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 func newRecoverWithoutCommand() *cobra.Command {
@@ -20,8 +22,9 @@ func newRecoverWithoutCommand() *cobra.Command {
 		Long: `Make the groups that are waiting for these nodes recover without them. "shiftkv status" lists the nodes.
 
 If a running node has an old or empty disk, this loses the acknowledged writes that only these nodes
-have. Start them instead if you can. A group still needs a majority of its members running. The command
-ends only the present waits, and does not need the system shard. If no shard can confirm your token,
+have. Start them instead if you can. A group still needs a majority of its members running, and every
+member that you do not name. The command refuses a running node that may have newer writes. It ends
+only the present waits, and does not need the system shard. If no shard can confirm your token,
 it names a file that you must first create on one node.`,
 		Example: "  shiftkv node recover-without 2 --accept-data-loss",
 		Args:    cobra.MinimumNArgs(1),
@@ -39,7 +42,42 @@ it names a file that you must first create on one node.`,
 	})
 }
 
+// checkWaivedNodes refuses a node that answers this command but not its peers, because no peer can compare its logs.
+func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error {
+	// Unlike the roster, the cluster file does not need the system shard.
+	file, err := callAdmin(ctx, s, (*adminapi.Client).ExportClusterFile)
+	if err != nil {
+		return err
+	}
+	genesis, err := config.ParseGenesis("the exported cluster file", []byte(file.Content))
+	if err != nil {
+		return err
+	}
+	roster := adminapi.Roster{ClusterID: hex.EncodeToString(genesis.ClusterID[:])}
+	for _, node := range config.GetLatestRoster(genesis) {
+		if slices.Contains(ids, node.ID) {
+			roster.Nodes = append(roster.Nodes, adminapi.Node{ID: node.ID, PublicURL: node.PublicURL})
+		}
+	}
+	running := slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool { return !node.isRunning })
+	if len(running) == 0 {
+		return nil
+	}
+	cluster, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
+	disconnected := adminapi.ClusterStatus{NodeHealth: cluster.Nodes}.SelectNodes(func(health adminapi.NodeHealth) bool {
+		return !health.IsReachable && slices.ContainsFunc(running, func(node probedNode) bool { return node.ID == health.ID })
+	})
+	if len(disconnected) > 0 {
+		return notMetError{fmt.Errorf("nodes %s are running, and may have the newest writes, but their peers cannot reach them: repair their peer links, or stop them",
+			formatNodeIDs(disconnected))}
+	}
+	return err
+}
+
 func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) error {
+	if err := s.checkWaivedNodes(ctx, ids); err != nil {
+		return err
+	}
 	selection := adminapi.NodeSelection{IDs: ids}
 	waived, err := sendAction(ctx, s, adminapi.RecoverWithoutNodes, selection)
 	if err != nil {
@@ -67,9 +105,10 @@ func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) er
 func newAcknowledgeDivergenceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "acknowledge-divergence SHARD...",
-		Short: "Clear the report that replicas of these shards differed",
-		Long: `Clear the report of "shiftkv status" that replicas of these shards differed. It restores no write:
-first have the publishers verify their recent writes, and for shard 0 verify the tokens and nodes.`,
+		Short: "Open these shards again after their replicas have differed",
+		Long: `Accept that these shards may have lost acknowledged writes. They serve clients again, and the nodes
+delete the logs that differ. It restores no write: have the publishers verify their recent writes, and
+for shard 0 verify the tokens and nodes.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {

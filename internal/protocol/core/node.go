@@ -98,13 +98,14 @@ func New(environment env.Env, config Config) (*Node, error) {
 		return nil, err
 	}
 	store := tstore.New(endpoint, shards, tstore.Config{
-		CompactionBytes:  cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
-		ResultRetention:  cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
-		WatermarkWindow:  cmp.Or(tuning.WatermarkWindow, defaultWatermarkWindow),
-		StragglerTimeout: stragglerTimeout,
-		MemoryLimit:      config.MemoryLimit,
-		ShardCount:       config.Genesis.ShardCount,
-		Observer:         config.Observer,
+		CompactionBytes:   cmp.Or(tuning.CompactionBytes, defaultCompactionBytes),
+		ResultRetention:   cmp.Or(tuning.ResultRetention, index.DefaultResultRetention),
+		WatermarkWindow:   cmp.Or(tuning.WatermarkWindow, defaultWatermarkWindow),
+		StragglerTimeout:  stragglerTimeout,
+		SmallClusterLimit: tstore.DefaultSmallClusterLimit,
+		MemoryLimit:       config.MemoryLimit,
+		ShardCount:        config.Genesis.ShardCount,
+		Observer:          config.Observer,
 	})
 	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}

@@ -120,7 +120,7 @@ func (d *Directory) Learn(descriptor *wire.Descriptor, source wire.NodeID) {
 	}
 	shard := descriptor.Group.Shard
 	known := d.descriptors[shard]
-	if d.IsFork(descriptor.Group) || d.IsFork(descriptor.Predecessor) {
+	if d.IsFork(descriptor.Group) || d.IsFork(descriptor.Predecessor) || descriptor.ContradictsRecoveries(known) {
 		defer d.OnFork(shard)
 	}
 	// Only a node that has seen the skipped epochs can tell whether descriptor descends from known.

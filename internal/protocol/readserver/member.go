@@ -45,7 +45,7 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 			return
 		}
 		// A member must not report a key as absent that a restore has yet to import.
-		if state.IsRestoring() {
+		if state.IsRestoring() || s.store.IsClosedByDivergence(state) {
 			caller.Refuse(wire.RefusalUnavailable)
 			return
 		}

@@ -30,7 +30,10 @@ func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisReques
 			}
 		}
 	}
-	caller.Reply(&wire.Diagnosis{AwaitedNodes: recovery.awaitedNodes, DivergedEpoch: s.divergedEpochs[g.address.Shard], HasState: g.state != nil})
+	caller.Reply(&wire.Diagnosis{
+		AwaitedNodes: recovery.awaitedNodes, SilentNodes: excludeNodes(recovery.awaitedNodes, recovery.blankNodes...),
+		DivergedEpoch: s.divergedEpochs[g.address.Shard], HasState: g.state != nil, Newest: g.log.last.GetNewer(g.getApplied()),
+	})
 }
 
 // DiagnoseShard sends a wire.DiagnosisRequest to every member of shard, and merges the replies that arrive
@@ -49,6 +52,13 @@ func (s *Store) DiagnoseShard(shard wire.ShardID, waivedNodes []wire.NodeID, tok
 			race.Call(node, request, func(body wire.Value) {
 				if reply, isReply := body.(*wire.Diagnosis); isReply {
 					merged.AwaitedNodes = append(merged.AwaitedNodes, excludeNodes(reply.AwaitedNodes, merged.AwaitedNodes...)...)
+					merged.SilentNodes = append(merged.SilentNodes, excludeNodes(reply.SilentNodes, merged.SilentNodes...)...)
+					if merged.Newest.IsBefore(reply.Newest) {
+						merged.Newest, merged.NewestNodes = reply.Newest, nil
+					}
+					if merged.Newest == reply.Newest {
+						merged.NewestNodes = append(excludeNodes(merged.NewestNodes, node), node)
+					}
 					merged.DivergedEpoch = max(merged.DivergedEpoch, reply.DivergedEpoch)
 					merged.HasState = merged.HasState || reply.HasState
 				}

@@ -33,6 +33,7 @@ func (g *group) contradictsState(other wire.Checkpoint) bool {
 func (g *group) advanceStoredCheckpoint() {
 	if g.detectDivergence(g.log.applied) || g.getApplied().Index > g.log.applied.Position.Index {
 		g.log.applied = g.getCheckpoint()
+		g.scheduleCheckpointWrite()
 	}
 }
 
@@ -40,7 +41,7 @@ func (g *group) advanceStoredCheckpoint() {
 func (g *group) detectDivergence(other wire.Checkpoint) bool {
 	isDiverged := g.contradictsState(other)
 	if isDiverged {
-		g.store.reportDivergence(g.address.Shard)
+		g.reportDivergence()
 	}
 	return isDiverged
 }
@@ -48,7 +49,7 @@ func (g *group) detectDivergence(other wire.Checkpoint) bool {
 // verifySeal reports a state that has reached the seal's index, and is not the one from which successor starts.
 func (g *group) verifySeal(successor *wire.Descriptor) {
 	if g.state != nil && g.state.Applied.Index >= successor.Seal.Index && !g.state.IsSealedFor(successor) {
-		g.store.reportDivergence(g.address.Shard)
+		g.reportDivergence()
 	}
 }
 
@@ -62,6 +63,12 @@ func (g *group) leaveGroup(cause string) {
 	g.rotation.race.Finish()
 	g.postponeRecovery()
 	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
+	g.reportDivergence()
+}
+
+// reportDivergence also keeps this member's log, which may be the only one with an acknowledged write.
+func (g *group) reportDivergence() {
+	g.handover.hasDiverged = true
 	g.store.reportDivergence(g.address.Shard)
 }
 

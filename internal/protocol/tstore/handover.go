@@ -20,8 +20,9 @@ const (
 
 type handoverState struct {
 	// seal is the position of this group's seal, once the successor's descriptor is known.
-	seal      wire.Position
-	isDeleted bool
+	seal        wire.Position
+	isDeleted   bool
+	hasDiverged bool
 }
 
 // handleDescriptor acts on the newest descriptor of a shard: it retires and deletes older groups, and
@@ -36,6 +37,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		if isPredecessor {
 			g.handover.seal = descriptor.Seal
 		}
+		g.verifyRecoveries(descriptor)
 		g.retire()
 		g.applyKnownSeal()
 		if isPredecessor {
@@ -115,7 +117,11 @@ func (g *group) deleteGroup() {
 		return
 	}
 	g.handover.isDeleted = true
-	g.log.deleteRecords()
+	if g.handover.hasDiverged && wire.InitialPosition.IsBefore(g.log.last) {
+		g.deleteAfterAcknowledgement()
+	} else {
+		g.log.deleteRecords()
+	}
 	s := g.store
 	s.endpoint.Clock.RunAfter(min(lingerDuration, s.directory.Catalog.Settings.EpochDuration), func() {
 		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })

@@ -29,7 +29,9 @@ func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 			caller.Refuse(wire.RefusalUnavailable)
 			return
 		}
-		caller.Reply(state.GetRequestedView(request))
+		view := state.GetRequestedView(request)
+		view.IsDiverged = s.getUnacknowledgedEpoch(state) != 0
+		caller.Reply(view)
 	})
 }
 
@@ -44,9 +46,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		}
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
 		status.RollbackLimit = g.quorums.RollbackLimit
-		if epoch := max(state.Floors.DivergedEpoch, s.divergedEpochs[state.Shard]); epoch > state.Floors.AcknowledgedEpoch {
-			status.DivergedEpoch = epoch
-		}
+		status.DivergedEpoch = s.getUnacknowledgedEpoch(state)
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.leaderID-1]
 		}

@@ -48,8 +48,9 @@ type raftLog struct {
 	acknowledged wire.Position
 	// base is the state at the storage's snapshot. It is nil while the log is empty.
 	base *index.State
-	// applied is the newest checkpoint of this or an earlier process. It is stored with the next entries, so it costs no sync.
-	applied wire.Checkpoint
+	// applied is the newest checkpoint of this or an earlier process. A busy group stores it with the next entries, which costs no sync.
+	applied                    wire.Checkpoint
+	isCheckpointWriteScheduled bool
 
 	// The remaining fields include the writes that are not synced yet.
 	hardState        wire.HardState
@@ -180,7 +181,7 @@ func (l *raftLog) writeEntries(message *pb.Message, base *index.State, mutations
 	}
 	if hardState != l.hardState {
 		l.hardState = hardState
-		mutations = append(mutations, env.Mutation{Key: l.getKey(hardStateSuffix), Value: wire.EncodeDiskRecord(&hardState)})
+		mutations = append(mutations, l.getHardStateMutation())
 	}
 	if len(mutations) == 0 {
 		l.runAfterSync(onDurable)
@@ -202,6 +203,10 @@ func (l *raftLog) writeEntries(message *pb.Message, base *index.State, mutations
 			callback()
 		}
 	})
+}
+
+func (l *raftLog) getHardStateMutation() env.Mutation {
+	return env.Mutation{Key: l.getKey(hardStateSuffix), Value: wire.EncodeDiskRecord(&l.hardState)}
 }
 
 func (l *raftLog) isSyncing() bool { return len(l.pendingCallbacks) > 0 || l.isRestoring }

@@ -267,7 +267,7 @@ func (c *Client) SyncReplica(shard wire.ShardID, weight uint32, deadline time.Du
 				return
 			}
 			m.applyReply(address, reply)
-			if reply.NeedsState || reply.HasMore || m.state.IsRestoring() {
+			if reply.NeedsState || reply.HasMore || m.state.IsRestoring() || c.store.IsClosedByDivergence(m.state) {
 				done(nil, false)
 				return
 			}

@@ -53,6 +53,8 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(refusal)
 	case request.Command.Seal != nil || request.Command.Nonce == 0:
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
+	case (request.Command.Write != nil || request.Command.Cancel != nil) && s.IsClosedByDivergence(g.state):
+		caller.Refuse(wire.RefusalUnavailable)
 	case len(g.proposals.callers) >= maxPendingProposals:
 		caller.Refuse(wire.RefusalOverloaded)
 	default:

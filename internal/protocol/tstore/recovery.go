@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,10 @@ type recoveryState struct {
 	fenceSet []wire.Incarnation
 	// awaitedNodes keep the rounds from a quorum. An administrator has ended the wait for waivedNodes.
 	awaitedNodes, waivedNodes []wire.NodeID
+	// blankNodes have replied to the same round from another disk than the descriptor's.
+	blankNodes []wire.NodeID
+	// Every leader from unverifiedTerm on, unless that is zero, has unverifiedMarker from a Raise of this member.
+	unverifiedTerm uint64
 }
 
 func (g *group) initializeRecovery() {
@@ -102,13 +107,22 @@ func (g *group) startRecovery() {
 	if g.state == nil {
 		g.startInstall(g.endpoint.Self)
 	}
-	g.runRecoveryRound(&wire.RecoveryRequest{Group: g.address}, func(highestTerm uint64, _ wire.Position) {
+	g.runRecoveryRound(&wire.RecoveryRequest{Group: g.address, Applied: g.log.applied}, func(query *recoveryTally) {
 		// Each Raise ends a term, so slow syncs must not make a recovering member start again.
 		if g.isRecovering {
 			g.recovery.startAt = g.endpoint.Clock.Now() + roundTimeout
 		}
-		raise := &wire.RecoveryRequest{Group: g.address, Term: highestTerm + 1, Incarnation: g.endpoint.Incarnation}
-		g.runRecoveryRound(raise, g.finishRecovery)
+		raise := &wire.RecoveryRequest{
+			Group: g.address, Term: query.highestTerm + 1, Incarnation: g.endpoint.Incarnation, IsUnverified: !query.isVerified(), Applied: g.log.applied,
+		}
+		g.runRecoveryRound(raise, func(tally *recoveryTally) {
+			if raise.IsUnverified {
+				g.recovery.unverifiedTerm = cmp.Or(g.recovery.unverifiedTerm, tally.highestTerm+1)
+			} else if tally.hasUnverifiedRecovery || !tally.isVerified() {
+				g.mergeFenceSet([]wire.Incarnation{unverifiedMarker})
+			}
+			g.finishRecovery(tally.highestTerm, tally.newest)
+		})
 	})
 }
 
@@ -141,19 +155,19 @@ func (g *group) syncRaft(callback func()) {
 }
 
 // runRecoveryRound handles request locally first, then sends it to the others until it has a quorum.
-func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(highestTerm uint64, newest wire.Position)) {
+func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(*recoveryTally)) {
 	tally, stragglerDeadline := g.newRecoveryTally(), g.endpoint.Clock.Now()+g.store.config.StragglerTimeout
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: g.endpoint.Clock.Now() + roundTimeout}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
 		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || g.endpoint.Clock.Now() >= stragglerDeadline) {
 			race.Finish()
-			done(tally.highestTerm, tally.newest)
+			done(tally)
 		}
 	}
 	race.RunRound = func(round int) {
 		// A waived node that is running has had the time to answer.
 		if round >= awaitedRoundCount && !g.isRecoveringWithLeader() {
-			g.recovery.awaitedNodes = tally.listAwaitedNodes()
+			g.recovery.awaitedNodes, g.recovery.blankNodes = tally.listAwaitedNodes(), tally.blankNodes
 			finishIfQuorum(g.recovery.waivedNodes)
 		} else {
 			finishIfQuorum(nil)
@@ -187,7 +201,11 @@ func (g *group) requestRecoveryReply(race *rpc.Race, node wire.NodeID, request w
 	race.Call(node, request, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.RecoveryReply:
-			done(reply)
+			if reply.IsDiverged {
+				g.reportDivergence()
+			} else {
+				done(reply)
+			}
 		case *wire.Refusal:
 			if g.store.directory.Learn(reply.Descriptor, node); !isMember && reply.Descriptor != nil && !g.isRetired {
 				done(&wire.RecoveryReply{})
@@ -197,6 +215,11 @@ func (g *group) requestRecoveryReply(race *rpc.Race, node wire.NodeID, request w
 }
 
 func (g *group) handleRecoveryRequest(caller rpc.Caller, _ int, request *wire.RecoveryRequest) {
+	// After a recovery, the leader would overwrite the entries that only the sender has.
+	if g.detectDivergence(request.Applied) {
+		caller.Reply(&wire.RecoveryReply{IsDiverged: true})
+		return
+	}
 	g.answerRecovery(request, func(reply *wire.RecoveryReply) { caller.Reply(reply) })
 }
 
@@ -208,8 +231,17 @@ func (g *group) answerRecovery(request *wire.RecoveryRequest, done func(*wire.Re
 		}
 		g.mergeFenceSet([]wire.Incarnation{request.Incarnation})
 	}
+	if request.IsUnverified {
+		g.mergeFenceSet([]wire.Incarnation{unverifiedMarker})
+	}
 	term := g.raft.term
-	g.syncRaft(func() { done(&wire.RecoveryReply{Term: term, Disk: g.endpoint.Disk.GetID(), Last: g.log.last}) })
+	g.syncRaft(func() {
+		done(&wire.RecoveryReply{
+			Term: term, Disk: g.endpoint.Disk.GetID(), Last: g.log.last, Committed: g.log.applied.Position,
+			IsCurrent:             !g.isRecovering && !g.log.last.IsBefore(g.recovery.floor),
+			HasUnverifiedRecovery: slices.Contains(g.recovery.fenceSet, unverifiedMarker),
+		})
+	})
 }
 
 // mergeFenceSet adds incarnations to the fence set. A candidate whose set grows ends its candidacy,

@@ -6,6 +6,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// DefaultSmallClusterLimit is the least roster of which 10% is a node. From there on, a blocked member must not prevent a recovery.
+const DefaultSmallClusterLimit = 10
+
 // recoveryTally counts the replies of one recovery round.
 type recoveryTally struct {
 	group *group
@@ -13,7 +16,11 @@ type recoveryTally struct {
 	missingNodes, blankNodes  []wire.NodeID
 	replyCount, requiredCount int
 	highestTerm               uint64
-	newest                    wire.Position
+	newest, committed         wire.Position
+	// logEnds has RecoveryReply.Last of the members that are not blank. currentCount counts RecoveryReply.IsCurrent.
+	logEnds               []wire.Position
+	currentCount          int
+	hasUnverifiedRecovery bool
 }
 
 // newRecoveryTally expects replies from the members. A group of one expects them from the whole roster: its
@@ -39,15 +46,52 @@ func (t *recoveryTally) addReply(node wire.NodeID, reply *wire.RecoveryReply) {
 	t.missingNodes = excludeNodes(t.missingNodes, node)
 	t.replyCount++
 	t.highestTerm, t.newest = max(t.highestTerm, reply.Term), t.newest.GetNewer(reply.Last)
+	t.committed, t.hasUnverifiedRecovery = t.committed.GetNewer(reply.Committed), t.hasUnverifiedRecovery || reply.HasUnverifiedRecovery
+	if reply.IsCurrent {
+		t.currentCount++
+	}
 	if member := t.group.descriptor.FindMember(node); member >= 0 && reply.Disk != t.group.descriptor.Members[member].Disk {
 		t.blankNodes = append(t.blankNodes, node)
+	} else if member >= 0 {
+		t.logEnds = append(t.logEnds, reply.Last)
 	}
 }
 
+// isVerified reports that every majority has a current member that has replied. No number of old disks can then hide a committed entry.
+func (t *recoveryTally) isVerified() bool {
+	return t.currentCount > len(t.group.nodes)-t.group.majority
+}
+
+// hasOldDisk reports that the replies leave too few members that can have an entry which a quorum is known to have synced.
+func (t *recoveryTally) hasOldDisk() bool {
+	g := t.group
+	countPossibleHolders := func(entry wire.Position) int {
+		return len(g.nodes) - len(slices.DeleteFunc(slices.Clone(t.logEnds), func(end wire.Position) bool { return !end.IsBefore(entry) }))
+	}
+	firstEntry := wire.Position{Term: wire.InitialPosition.Term, Index: wire.InitialPosition.Index + 1}
+	return !t.committed.IsBefore(firstEntry) && countPossibleHolders(t.committed) < g.majority ||
+		g.store.directory.GetDescriptor(g.address.Shard).IsEstablished && countPossibleHolders(firstEntry) < g.quorums.Handover
+}
+
+// needsAllMembers reports that the round relies on disks alone, and that the cluster is small or a disk is old. The
+// first group of a cluster or a reset starts with a recovery, so it is exempt until a reply has an entry.
+func (t *recoveryTally) needsAllMembers() bool {
+	g := t.group
+	isNew := len(g.descriptor.PredecessorNodes) == 0 && !wire.InitialPosition.IsBefore(t.newest)
+	isSmall := len(g.store.directory.Catalog.Roster.Order) < g.store.config.SmallClusterLimit
+	return !t.isVerified() && (isSmall && !isNew || t.hasOldDisk())
+}
+
 // hasQuorum requires majority + k replies, and counts at most k blank ones. Each of waivedNodes counts as an
-// intact reply, provided that a majority has replied.
+// intact reply, provided that a majority and all other members have replied.
 func (t *recoveryTally) hasQuorum(waivedNodes []wire.NodeID) bool {
-	waivedCount := len(t.missingNodes) - len(excludeNodes(t.missingNodes, waivedNodes...))
+	waivedCount := len(t.missingNodes)
+	if len(excludeNodes(t.missingNodes, waivedNodes...)) > 0 {
+		if t.needsAllMembers() {
+			return false
+		}
+		waivedNodes, waivedCount = nil, 0
+	}
 	excessBlankCount := max(0, len(excludeNodes(t.blankNodes, waivedNodes...))-t.group.quorums.RollbackLimit)
 	return t.replyCount >= t.group.majority && t.replyCount+waivedCount-excessBlankCount >= t.requiredCount
 }

@@ -168,6 +168,7 @@ func (g *group) encodeSeal(successor *wire.Descriptor, batch []*pb.Entry) *pb.En
 	}
 	if state.Successor != nil {
 		successor.Watermark, successor.StateDigest = state.Watermark, state.StartSuccessor().GetCheckpoint().Digest
+		successor.Recoveries = g.listRecoveries(successor.Group.ID, state.Applied)
 	}
 	return &pb.Entry{Data: wire.EncodeCommand(command)}
 }

@@ -33,7 +33,9 @@ type Config struct {
 	// StragglerTimeout is how long a recovery round waits for every member before a quorum is enough. Past k
 	// old disks, one intact member that answers within it still saves every write that it has.
 	StragglerTimeout time.Duration
-	Observer         Observer
+	// In a roster of fewer than SmallClusterLimit nodes, a recovery from disks alone waits for every member.
+	SmallClusterLimit int
+	Observer          Observer
 }
 
 // Observer lets a test check Raft's invariants across nodes. Nil fields are skipped.

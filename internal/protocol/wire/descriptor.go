@@ -40,6 +40,8 @@ type Descriptor struct {
 	CatalogVersion Version
 	// FirstVersion starts the version counter of a reset group. Zero means the least version of its generation.
 	FirstVersion Version
+	// Recoveries has the last MaxRecoveryRecordCount records of earlier groups of this generation, oldest first.
+	Recoveries []RecoveryRecord
 }
 
 // GetNodes returns the members' node IDs.

@@ -131,7 +131,9 @@ type View struct {
 	CatalogFloor Version
 	// IsRestoring means that the view may lack keys, so only a restore may use it.
 	IsRestoring bool
-	Import      *ImportView
+	// IsDiverged means that the shard may have lost acknowledged writes, and no administrator has accepted that.
+	IsDiverged bool
+	Import     *ImportView
 }
 
 // RewriteRequest asks a node to merge View into new pages, and to commit the swap.

@@ -108,6 +108,10 @@ type RecoveryRequest struct {
 	Group       GroupAddress
 	Term        uint64
 	Incarnation Incarnation
+	// IsUnverified reports that the current members among the Query's replies did not intersect every majority.
+	IsUnverified bool
+	// Applied is the newest checkpoint of the sender's disk.
+	Applied Checkpoint
 }
 
 // RecoveryReply describes the responder's synced state, never its floor.
@@ -115,6 +119,14 @@ type RecoveryReply struct {
 	Term uint64
 	Disk DiskID
 	Last Position
+	// Committed is the newest entry that the responder knows to be committed.
+	Committed Position
+	// IsCurrent reports that Last needs no trust in the disk: the responder has not restarted, or has recovered and reached its floor.
+	IsCurrent bool
+	// HasUnverifiedRecovery reports that some member has recovered from disks alone.
+	HasUnverifiedRecovery bool
+	// IsDiverged reports that the responder's state contradicts RecoveryRequest.Applied. The other fields are then zero.
+	IsDiverged bool
 }
 
 // ProbeRequest asks a node whether it can join a new group.

@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 //msgp:vartuple Checkpoint
 //msgp:tuple DiagnosisRequest Diagnosis
 
@@ -39,10 +41,22 @@ type DiagnosisRequest struct {
 type Diagnosis struct {
 	// AwaitedNodes are the nodes whose replies, from their original disks, a recovery lacks.
 	AwaitedNodes []NodeID
+	// SilentNodes are those of AwaitedNodes that have not replied to a recovery at all.
+	SilentNodes []NodeID
+	// Newest is the newest entry that a responder has synced or applied, and NewestNodes are the responders that have it.
+	Newest      Position
+	NewestNodes []NodeID
 	// DivergedEpoch, unless zero, is an epoch with different replicas that the shard has not recorded yet.
 	DivergedEpoch Epoch
 	// HasState reports that a responder holds a state of the group.
 	HasState bool
 	// Applied answers DiagnosisRequest.Applied with the responder's last checkpoint, or zero.
 	Applied Checkpoint
+}
+
+// LosesNewestEntry reports that a recovery without waivedNodes would have no reply from any of NewestNodes.
+func (d *Diagnosis) LosesNewestEntry(waivedNodes []NodeID) bool {
+	return len(d.NewestNodes) > 0 && !slices.ContainsFunc(d.NewestNodes, func(node NodeID) bool {
+		return !slices.Contains(waivedNodes, node) || !slices.Contains(d.SilentNodes, node)
+	})
 }

@@ -60,10 +60,19 @@ func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, sel
 	if len(selection.IDs) == 0 || len(selection.LostShards) > 0 {
 		return waived, publicapi.ErrMalformedRequest.WithDetail("expected at least one node ID, and no lost shard")
 	}
-	waivedNodes := make([][]wire.NodeID, s.Genesis.ShardCount+1)
+	waivedNodes, newestNodes := make([][]wire.NodeID, s.Genesis.ShardCount+1), make([][]wire.NodeID, s.Genesis.ShardCount+1)
 	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
-		awaitedNodes := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard}).AwaitedNodes
-		waivedNodes[shard] = slices.DeleteFunc(awaitedNodes, func(id wire.NodeID) bool { return !slices.Contains(selection.IDs, id) })
+		diagnosis := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard})
+		waivedNodes[shard] = slices.DeleteFunc(diagnosis.AwaitedNodes, func(id wire.NodeID) bool { return !slices.Contains(selection.IDs, id) })
+		if diagnosis.LosesNewestEntry(selection.IDs) {
+			newestNodes[shard] = diagnosis.NewestNodes
+		}
+	})
+	if ids := mergeNodeLists(newestNodes); len(ids) > 0 {
+		return waived, adminapi.ErrRefused.WithDetail(
+			"nodes %v are running, and have newer entries than every other node: restore their disks' syncs and their links to all peers", ids)
+	}
+	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
 		if len(waivedNodes[shard]) > 0 {
 			s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard, WaivedNodes: waivedNodes[shard], TokenHash: actor.Hash})
 		}

@@ -7,9 +7,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// DiagnoseShard implements api.Operations. The backend has no group that could wait or diverge.
+// DiagnoseShard implements api.Operations. Node 0 has the newest entry of every shard.
 func (backend *Backend) DiagnoseShard(_ api.DiagnosisRequest, done func(wire.Diagnosis, error)) {
-	done(wire.Diagnosis{AwaitedNodes: slices.Clone(backend.AwaitedNodes)}, nil)
+	done(wire.Diagnosis{AwaitedNodes: slices.Clone(backend.AwaitedNodes), SilentNodes: backend.AwaitedNodes, NewestNodes: []wire.NodeID{0}}, nil)
 }
 
 // AcknowledgeDivergence implements api.Operations.
