@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // Each term is far shorter than the transfer of the state, and the next leader is another member.
@@ -27,4 +29,24 @@ func TestRotationOutlastsElections(t *testing.T) {
 	}
 	f.require(len(leaders) >= 3, "the rotation spanned only %d terms", len(leaders))
 	f.freezeLayout()
+}
+
+// Any leader falls seconds behind, so it is replaced before it can finish a rotation, unless its timeouts grow.
+func TestOverloadedShardRotates(t *testing.T) {
+	const coreShare, readRate, writeRate, step, stepCount = 0.015, 1000, 60, 40 * time.Second, 3
+	config := newConfig()
+	config.NodeCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 48, 17, 5*time.Second
+	f := startFixture(t, config)
+	for _, node := range f.ListNodes() {
+		f.GetMachine(node).Capacity.CoreShare = coreShare
+	}
+	drawKey := func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(5000)) }
+	f.scheduleWrites(writeRate, (stepCount+1)*step, func() *sim.Write { return f.NewPut(drawKey(), 1000) })
+	f.Schedule(3*time.Second, func() { f.SetLayoutFrozen(false) })
+	epoch := f.getEpoch()
+	for range stepCount {
+		f.runReads(f.ListNodes(), readRate, step, drawKey)
+	}
+	t.Logf("%d rotations in %v", f.getEpoch()-epoch, stepCount*step)
+	f.require(f.getEpoch()-epoch >= 3, "the shard rotated fewer than 3 times")
 }

@@ -245,8 +245,10 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
-	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, isLeaderUnresponsive bool) {
-		request := &wire.ProposeRequest{Group: descriptor.Group, Command: command, IsLeaderUnresponsive: isLeaderUnresponsive}
+	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, unansweredCount int) {
+		request := &wire.ProposeRequest{
+			Group: descriptor.Group, Command: command, IsLeaderUnresponsive: unansweredCount > 0, NeedsForwarding: unansweredCount >= forwardingAttemptCount,
+		}
 		race.Call(node, request, func(body wire.Value) {
 			switch reply := body.(type) {
 			case *wire.Result:
@@ -267,17 +269,20 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 			}
 		})
 	}
-	var previous leaderHint
+	previous, unansweredCount := leaderHint{}, 0
 	race.RunRound = func(round int) {
 		descriptor := c.directory.GetDescriptor(shard)
 		leader := leaderHint{descriptor.Group.Epoch, c.guessLeader(descriptor)}
-		sendAttempt(descriptor, leader.node, false)
+		if unansweredCount++; leader != previous {
+			unansweredCount = 0
+		}
+		sendAttempt(descriptor, leader.node, 0)
 		// Another member knows of a new leader, or starts the election of one.
 		if members := c.directory.GetMembers(shard); leader == previous || c.endpoint.IsSuspected(leader.node) {
 			others := slices.DeleteFunc(c.endpoint.OrderCandidates(members, c.endpoint.Random.IntN(len(members))),
 				func(node wire.NodeID) bool { return node == leader.node })
 			if len(others) > 0 {
-				sendAttempt(descriptor, others[0], leader == previous)
+				sendAttempt(descriptor, others[0], unansweredCount)
 			}
 		}
 		if previous = leader; round >= 3 {

@@ -16,6 +16,12 @@ const (
 	minStallTimeout = 250 * time.Millisecond
 	// maxStallFactor caps the growth of that timeout over terms that commit nothing.
 	maxStallFactor = 8
+	// In a group whose rotation is overdue, each further term doubles the time that the next leader gets beyond
+	// both timeouts, from minOverdueGrace and up to maxOverdueDoublings times. See journal/bug-election-discards-rotation.md.
+	minOverdueGrace     = time.Second
+	maxOverdueDoublings = 3
+	// A term of maxShortTerm ends that grace.
+	maxShortTerm = 30 * time.Second
 	// syncPollInterval is how often a member whose campaign is due checks whether its state is synced.
 	syncPollInterval      = 4 * time.Millisecond
 	impairedCampaignDelay = 2 * time.Second
@@ -38,8 +44,13 @@ type electionState struct {
 	committedAt time.Duration
 	// idleTermCount counts the terms since the commit index last advanced.
 	idleTermCount int
-	holdUntil     time.Duration
-	nextWakeAt    time.Duration
+	// overdueTermCount counts the consecutive short terms that ended while the rotation was overdue.
+	overdueTermCount int
+	termStartedAt    time.Duration
+	// isAfterRecovery reports that a recovery has ended the last term.
+	isAfterRecovery bool
+	holdUntil       time.Duration
+	nextWakeAt      time.Duration
 	// isResuming is set on a leader whose term a recovery has ended, until it campaigns or another member leads.
 	isResuming bool
 }
@@ -60,9 +71,22 @@ func (g *group) getStallTimeout() time.Duration {
 func (g *group) getLeaderExpiry() time.Duration {
 	expiry := g.election.leaderContactAt + idleLeaderTimeout
 	if g.election.stallAt != 0 {
-		return min(expiry, g.election.stallAt)
+		expiry = min(expiry, g.election.stallAt)
+	}
+	// In an overload any leader is slow, and none would last long enough to commit a seal.
+	if count := g.election.overdueTermCount; count > 0 && expiry-g.election.termStartedAt < maxShortTerm {
+		expiry += minOverdueGrace << min(count-1, maxOverdueDoublings)
 	}
 	return expiry
+}
+
+// recordNewLeader must be called for each term whose leader this member learns.
+func (g *group) recordNewLeader() {
+	e, now := &g.election, g.endpoint.Clock.Now()
+	if e.overdueTermCount++; !g.isRotationOverdue() || now-e.termStartedAt >= maxShortTerm || e.isAfterRecovery {
+		e.overdueTermCount = 0
+	}
+	e.termStartedAt, e.isAfterRecovery = now, false
 }
 
 func (g *group) getCampaignTime() time.Duration {
@@ -81,7 +105,7 @@ func (g *group) getCampaignTime() time.Duration {
 // expectElection must be called when a recovery has ended the term of a leader. That leader has not failed, so it
 // campaigns at once. The others follow after the stall timeout.
 func (g *group) expectElection(wasLeader bool) {
-	g.election.stallAt = 0
+	g.election.stallAt, g.election.isAfterRecovery = 0, true
 	g.expectCommit(0)
 	if wasLeader {
 		// The other members ignore a pre-vote that overtakes their Raise.
@@ -171,6 +195,7 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 	}
 	// Each term's leader gets one whole timeout to commit, counted from the first contact with it.
 	if wasLeader || g.raft.leaderID != raft.None && g.raft.term != g.election.contactTerm {
+		g.recordNewLeader()
 		g.election.contactTerm, g.election.stallAt = g.raft.term, 0
 		g.expectCommit(0)
 	}

@@ -52,6 +52,9 @@ type group struct {
 	// fetchLimiters paces the replies to each member's blocked barriers.
 	fetchLimiters []repeatLimiter
 
+	// forwardedCount counts the forwarded proposals that wait for the leader.
+	forwardedCount int
+
 	// isRecovering is set from a restart until recovery. isRetired is set once a later epoch is known.
 	isRecovering bool
 	isRetired    bool

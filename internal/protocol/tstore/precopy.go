@@ -29,7 +29,6 @@ type precopy struct {
 	// minIndex is the applied index of the previous round, which every healthy source has reached.
 	minIndex    uint64
 	maxDeadline time.Duration
-	drawnAt     wire.Timestamp
 	// isResumed is set if an earlier leader has already waited for the slower members.
 	isResumed bool
 }
@@ -39,7 +38,7 @@ func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, isRe
 	now := g.endpoint.Clock.Now()
 	p := &precopy{
 		group: g, members: members, hasCopy: make([]bool, len(members)), isAdvancing: make([]bool, len(members)),
-		maxDeadline: now + maxPrecopyDuration, drawnAt: drawnAt, isResumed: isResumed,
+		maxDeadline: now + maxPrecopyDuration, isResumed: isResumed,
 	}
 	p.race = rpc.Race{Class: wire.ClassMaintenance, Delay: precopyInterval, Deadline: now + precopyTimeout, RunRound: p.runRound}
 	p.race.OnTimeout = func() {
@@ -120,11 +119,6 @@ func (p *precopy) recordReply(memberIndex int, body wire.Value) {
 
 func (p *precopy) finish() {
 	p.race.Finish()
-	// A leader that has committed an entry resumes the plan.
-	if g := p.group; !g.isLeader() || g.getApplied().Term != g.raft.term {
-		g.announcePrecopy()
-		return
-	}
 	var ready, others []wire.Member
 	for memberIndex, member := range p.members {
 		if p.hasCopy[memberIndex] {
@@ -133,7 +127,16 @@ func (p *precopy) finish() {
 			others = append(others, member)
 		}
 	}
-	p.group.proposeSeal(append(ready, others...), p.drawnAt)
+	g := p.group
+	g.rotation.plan.Members, g.rotation.plan.IsComplete = append(ready, others...), true
+	// Otherwise the next leader that has committed an entry proposes the seal.
+	canSeal := g.isLeader() && g.getApplied().Term == g.raft.term
+	if !canSeal || p.isResumed {
+		g.announcePrecopy()
+	}
+	if canSeal {
+		g.proposeSeal(g.rotation.plan.Members, g.rotation.plan.DrawnAt)
+	}
 }
 
 // drawPrecopySources returns the members that answer the leader, in random order.

@@ -61,7 +61,11 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		if request.IsLeaderUnresponsive && !g.isLeader() {
 			g.wakeGroup()
 		}
-		g.queueProposal(&request.Command, &caller)
+		if request.NeedsForwarding && g.canForwardProposal() {
+			g.forwardProposal(caller, request)
+		} else {
+			g.queueProposal(&request.Command, &caller)
+		}
 	}
 }
 

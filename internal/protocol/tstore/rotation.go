@@ -19,6 +19,8 @@ const (
 	// rotationRetryDelay separates the attempts of one leader.
 	rotationRetryDelay = 500 * time.Millisecond
 	probeRoundCount    = 4
+	// These bound rotationState.epochShare.
+	minEpochShare, maxEpochShare = 0.75, 1.25
 )
 
 // rotationState outlasts terms, so that an election discards no progress.
@@ -38,7 +40,13 @@ type rotationState struct {
 }
 
 func (g *group) initializeRotation() {
-	g.rotation.epochShare, g.rotation.nextAttemptAt, g.rotation.isSealing = 0.75+g.endpoint.Random.Float64()/2, 0, false
+	g.rotation.epochShare, g.rotation.nextAttemptAt, g.rotation.isSealing = minEpochShare+g.endpoint.Random.Float64()*(maxEpochShare-minEpochShare), 0, false
+}
+
+// isRotationOverdue is false in a group that has not found enough nodes for a successor.
+func (g *group) isRotationOverdue() bool {
+	age := g.endpoint.Clock.Now() - g.openedAt
+	return !g.store.IsLayoutFrozen && g.rotation.plan.Members != nil && float64(age) > maxEpochShare*float64(g.store.directory.Catalog.Settings.EpochDuration)
 }
 
 func (g *group) isRotationDue() bool {
@@ -65,7 +73,11 @@ func (g *group) considerRotation() {
 		return
 	}
 	if now < rotation.planDeadline && !g.store.IsLayoutFrozen {
-		g.precopyState(rotation.plan.Members, rotation.plan.DrawnAt, true)
+		if plan := rotation.plan; plan.IsComplete {
+			g.proposeSeal(plan.Members, plan.DrawnAt)
+		} else {
+			g.precopyState(plan.Members, plan.DrawnAt, true)
+		}
 		return
 	}
 	if !g.isRotationDue() {

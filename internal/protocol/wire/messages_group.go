@@ -76,6 +76,8 @@ type PrecopyNotice struct {
 	DrawnAt Timestamp
 	// Timeout is the time after which the pre-copy has failed, unless it advances.
 	Timeout time.Duration
+	// IsComplete reports that majority + 2k of Members have a copy.
+	IsComplete bool
 }
 
 // WakeNotice tells the members of Group that a request is waiting, so they must expect a commit soon.
@@ -180,4 +182,6 @@ type ProposeRequest struct {
 	Command Command
 	// IsLeaderUnresponsive reports that the leader has not answered an earlier attempt.
 	IsLeaderUnresponsive bool
+	// NeedsForwarding asks a follower to pass Command to its leader, which the sender may be unable to reach.
+	NeedsForwarding bool
 }

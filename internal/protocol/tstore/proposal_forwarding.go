@@ -1,0 +1,45 @@
+package tstore
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// A leader that reaches a majority keeps its term, even if some proposers cannot reach it. A follower then forwards
+// their proposals. See journal/bug-proposer-cannot-reach-leader.md.
+const (
+	// A proposer asks for that once one leader has left forwardingAttemptCount attempts unanswered.
+	forwardingAttemptCount = 3
+	forwardingTimeout      = time.Second
+	maxForwardedCount      = 256
+)
+
+// canForwardProposal reports that this member follows a leader that commits. A forwarded copy would only add to the
+// load of a stalled or congested one.
+func (g *group) canForwardProposal() bool {
+	return !g.isLeader() && g.raft.leaderID != raft.None && g.forwardedCount < maxForwardedCount &&
+		g.endpoint.Clock.Now() < g.election.committedAt+forwardingTimeout && g.endpoint.GetBackoff() == 0
+}
+
+// forwardProposal sends one attempt, because the proposer repeats its own. A proposer that has the wrong leader is
+// redirected by the attempts before forwardingAttemptCount, or gets its result here.
+func (g *group) forwardProposal(caller rpc.Caller, request *wire.ProposeRequest) {
+	race := &rpc.Race{Class: caller.Class, Delay: forwardingTimeout, Deadline: g.endpoint.Clock.Now() + forwardingTimeout}
+	race.OnTimeout = func() { g.forwardedCount-- }
+	race.RunRound = func(round int) {
+		if round > 0 {
+			return
+		}
+		race.Call(g.nodes[g.raft.leaderID-1], &wire.ProposeRequest{Group: g.address, Command: request.Command}, func(reply wire.Value) {
+			race.Finish()
+			g.forwardedCount--
+			caller.Reply(reply)
+		})
+	}
+	g.forwardedCount++
+	g.endpoint.StartRace(race)
+}
