@@ -10,6 +10,17 @@ pre-copy is announced to the members, with its nodes, the time of their draw and
 and seals as soon as majority + 2k have a copy. Only progress extends that timeout, so elections cannot keep a blocked draw alive.
 A chosen node continues its transfer for 5 s without a request, which outlasts the replacement of a silent leader.
 
-**Cost.** One small message to each member every 0.5 s of a long pre-copy.
+That alone did not end the overload's case, in which any leader falls seconds behind, and is replaced before its seal commits. A leader now
+seals a complete pre-copy at once. While a rotation is overdue, each term under 30 s also gives the next leader 1 to 8 s more.
 
-**Test.** `TestRotationOutlastsElections` in `internal/sim`.
+| Simulated overload, epochs of 5 s | Rotations in 2 minutes |
+|---|---|
+| Before | 1 (one seed) |
+| The pre-copy is resumed | 1 to 3 (7 runs) |
+| Also longer timeouts, but only under common congestion. Only the leader was slow, so they rarely applied. | 1 to 3 (6 seeds) |
+| Also the seal at once, and longer timeouts without that condition | 4 to 5 (12 seeds) |
+
+**Cost.** One small message to each member every 0.5 s of a long pre-copy. A group that is overdue and keeps losing its leaders replaces a
+failed one up to 8 s later. An overload still slows rotation.
+
+**Tests.** `TestRotationOutlastsElections` and `TestOverloadedShardRotates` in `internal/sim`.

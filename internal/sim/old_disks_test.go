@@ -79,16 +79,18 @@ func TestLargeClusterWaitsForAllMembersOnceADiskIsOld(t *testing.T) {
 	f.requireValueOnAllNodes(write)
 }
 
-func TestLargeClusterServesNoOldValueWhileEveryIntactHolderIsDown(t *testing.T) {
-	f := startSpanningFixture(t, 11)
-	write := f.saveOnBareMajority(1)
-	f.RunFor(recoveryTimeout)
-	var violation error
-	if result, err := f.Get(1, 0); err == nil && !isResultOf(result, write) {
-		violation = fmt.Errorf("a read returned version %d after version %d was saved", result.Version, write.Result.Version)
+func TestNoOldValueIsServedWhileNoIntactHolderRuns(t *testing.T) {
+	for _, intactCount := range []int{0, 1} {
+		f := startSpanningFixture(t, 11)
+		write := f.saveOnBareMajority(intactCount)
+		f.RunFor(recoveryTimeout)
+		var violation error
+		if result, err := f.Get(1, 0); err == nil && !isResultOf(result, write) {
+			violation = fmt.Errorf("a read returned version %d after version %d was saved", result.Version, write.Result.Version)
+		}
+		f.DiscardHistory()
+		knownbug.ExpectFailure(t, "bug-old-disks-beyond-k", violation)
 	}
-	f.DiscardHistory()
-	knownbug.ExpectFailure(t, "bug-old-disks-beyond-k", violation)
 }
 
 // No entry follows the lost write, and no process remembers the epoch of the loss.

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -11,11 +12,17 @@ func TestWriteSucceedsThroughANodeThatCannotReachTheLeader(t *testing.T) {
 		leader, separated := []wire.NodeID{f.getLeader()}, []wire.NodeID{f.getFollowers()[0], f.getNonMembers()[0]}
 		f.Block(leader, separated)
 		f.Block(separated, leader)
+		// The commits of these writes keep the followers from replacing the leader.
+		for step := range time.Duration(300) {
+			f.Schedule(step*50*time.Millisecond, func() { f.startAttempt(leader[0], f.NewPut(1, inlineSize)) })
+		}
 		for range 5 {
 			for _, via := range separated {
 				_, err := f.Put(via, 0, inlineSize)
 				f.require(err == nil, "write through node %d: %v", via, err)
 			}
 		}
+		f.require(f.getLeader() == leader[0], "the leader has changed")
+		f.RunFor(20 * time.Second)
 	})
 }
