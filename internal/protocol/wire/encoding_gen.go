@@ -1866,8 +1866,8 @@ func (z DemandRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -1901,6 +1901,14 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.StateDigest))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.FirstVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Recoveries)))
+	for za0003 := range z.Recoveries {
+		o, err = z.Recoveries[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recoveries", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -2085,6 +2093,27 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recoveries")
+			return
+		}
+		if cap(z.Recoveries) >= int(zb0011) {
+			z.Recoveries = (z.Recoveries)[:zb0011]
+		} else {
+			z.Recoveries = make([]RecoveryRecord, zb0011)
+		}
+		for za0003 := range z.Recoveries {
+			bts, err = z.Recoveries[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recoveries", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2103,18 +2132,33 @@ func (z *Descriptor) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.Predecessor.Msgsize() + msgp.ArrayHeaderSize + (len(z.PredecessorNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Int64Size + z.Predecessor.Msgsize() + msgp.ArrayHeaderSize + (len(z.PredecessorNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Recoveries {
+		s += z.Recoveries[za0003].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedNodes)))
 	for za0001 := range z.AwaitedNodes {
 		o = msgp.AppendUint16(o, uint16(z.AwaitedNodes[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SilentNodes)))
+	for za0002 := range z.SilentNodes {
+		o = msgp.AppendUint16(o, uint16(z.SilentNodes[za0002]))
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Newest.Term)
+	o = msgp.AppendUint64(o, z.Newest.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NewestNodes)))
+	for za0003 := range z.NewestNodes {
+		o = msgp.AppendUint16(o, uint16(z.NewestNodes[za0003]))
 	}
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o = msgp.AppendBool(o, z.HasState)
@@ -2134,8 +2178,8 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2160,14 +2204,89 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.AwaitedNodes[za0001] = NodeID(zb0003)
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SilentNodes")
+		return
+	}
+	if cap(z.SilentNodes) >= int(zb0004) {
+		z.SilentNodes = (z.SilentNodes)[:zb0004]
+	} else {
+		z.SilentNodes = make([]NodeID, zb0004)
+	}
+	for za0002 := range z.SilentNodes {
+		{
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SilentNodes", za0002)
+				return
+			}
+			z.SilentNodes[za0002] = NodeID(zb0005)
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Newest")
+		return
+	}
+	for zb0006 > 0 {
+		z.Newest.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest", "Term")
+			return
+		}
+		if zb0006--; zb0006 == 0 {
+			break
+		}
+		z.Newest.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest", "Index")
+			return
+		}
+		if zb0006--; zb0006 == 0 {
+			break
+		}
+		for ; zb0006 > 0; zb0006-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NewestNodes")
+		return
+	}
+	if cap(z.NewestNodes) >= int(zb0007) {
+		z.NewestNodes = (z.NewestNodes)[:zb0007]
+	} else {
+		z.NewestNodes = make([]NodeID, zb0007)
+	}
+	for za0003 := range z.NewestNodes {
+		{
+			var zb0008 uint16
+			zb0008, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NewestNodes", za0003)
+				return
+			}
+			z.NewestNodes[za0003] = NodeID(zb0008)
+		}
+	}
 	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0009 uint64
+		zb0009, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DivergedEpoch")
 			return
 		}
-		z.DivergedEpoch = Epoch(zb0004)
+		z.DivergedEpoch = Epoch(zb0009)
 	}
 	z.HasState, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -2185,7 +2304,7 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Diagnosis) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + z.Applied.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.SilentNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NewestNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + z.Applied.Msgsize()
 	return
 }
 
@@ -5996,8 +6115,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrecopyNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -6014,6 +6133,7 @@ func (z *PrecopyNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, int64(z.DrawnAt))
 	o = msgp.AppendDuration(o, z.Timeout)
+	o = msgp.AppendBool(o, z.IsComplete)
 	return
 }
 
@@ -6025,8 +6145,8 @@ func (z *PrecopyNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -6071,6 +6191,11 @@ func (z *PrecopyNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Timeout")
 		return
 	}
+	z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsComplete")
+		return
+	}
 	o = bts
 	return
 }
@@ -6081,7 +6206,7 @@ func (z *PrecopyNotice) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.DurationSize
+	s += msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -6280,8 +6405,8 @@ func (z ProbeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProposeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -6293,6 +6418,7 @@ func (z *ProposeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsLeaderUnresponsive)
+	o = msgp.AppendBool(o, z.NeedsForwarding)
 	return
 }
 
@@ -6304,8 +6430,8 @@ func (z *ProposeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -6323,13 +6449,18 @@ func (z *ProposeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsLeaderUnresponsive")
 		return
 	}
+	z.NeedsForwarding, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NeedsForwarding")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProposeRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Command.Msgsize() + msgp.BoolSize
+	s = 1 + z.Group.Msgsize() + z.Command.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -7094,16 +7225,138 @@ func (z *RecoveringNotice) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *RecoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *RecoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	o = msgp.AppendUint64(o, uint64(z.SuccessorID))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TermEnds)))
+	for za0001 := range z.TermEnds {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.TermEnds[za0001].Term)
+		o = msgp.AppendUint64(o, z.TermEnds[za0001].Index)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SuccessorID")
+				return
+			}
+			z.SuccessorID = GroupID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TermEnds")
+			return
+		}
+		if cap(z.TermEnds) >= int(zb0004) {
+			z.TermEnds = (z.TermEnds)[:zb0004]
+		} else {
+			z.TermEnds = make([]Position, zb0004)
+		}
+		for za0001 := range z.TermEnds {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TermEnds", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				z.TermEnds[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TermEnds", za0001, "Term")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.TermEnds[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TermEnds", za0001, "Index")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RecoveryRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.TermEnds) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RecoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, uint64(z.Disk))
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Last.Term)
 	o = msgp.AppendUint64(o, z.Last.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Committed.Term)
+	o = msgp.AppendUint64(o, z.Committed.Index)
+	o = msgp.AppendBool(o, z.IsCurrent)
+	o = msgp.AppendBool(o, z.HasUnverifiedRecovery)
+	o = msgp.AppendBool(o, z.IsDiverged)
 	return
 }
 
@@ -7115,8 +7368,8 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7164,21 +7417,67 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	for zb0004 > 0 {
+		z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Term")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Index")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		for ; zb0004 > 0; zb0004-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	z.IsCurrent, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsCurrent")
+		return
+	}
+	z.HasUnverifiedRecovery, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasUnverifiedRecovery")
+		return
+	}
+	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDiverged")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -7186,6 +7485,12 @@ func (z *RecoveryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	o = msgp.AppendBool(o, z.IsUnverified)
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	return
 }
 
@@ -7197,8 +7502,8 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -7220,13 +7525,23 @@ func (z *RecoveryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Incarnation = Incarnation(zb0002)
 	}
+	z.IsUnverified, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsUnverified")
+		return
+	}
+	bts, err = z.Applied.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Group.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Applied.Msgsize()
 	return
 }
 
@@ -10136,8 +10451,8 @@ func (z *VersionSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
 	for za0001 := range z.Pages {
@@ -10159,6 +10474,7 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint64(o, uint64(z.CatalogFloor))
 	o = msgp.AppendBool(o, z.IsRestoring)
+	o = msgp.AppendBool(o, z.IsDiverged)
 	if z.Import == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -10179,8 +10495,8 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -10256,6 +10572,11 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsRestoring")
 		return
 	}
+	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsDiverged")
+		return
+	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -10286,7 +10607,7 @@ func (z *View) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	if z.Import == nil {
 		s += msgp.NilSize
 	} else {
