@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -22,8 +23,8 @@ const (
 	maxSwapEntries = 4096
 	// maxSwapRejections bounds the consecutive rejections of one shard's swaps.
 	maxSwapRejections = 16
-	// importValueTimeout bounds the put of one value. After a timeout, a retry writes all of its copies again.
-	importValueTimeout = 10 * time.Second
+	// importStepTimeout bounds each put and swap of an import. After a timeout, a retry writes all copies again.
+	importStepTimeout = 10 * time.Second
 )
 
 // shardImport imports one shard's entries in key order, with one swap for each page that they fall in.
@@ -72,6 +73,12 @@ func (m *Maintainer) Import(request api.ImportRequest, authorize func(isRetry bo
 		task.authorize = func(done func(wire.Version, error)) { authorize(task.rejectionCount > 0, done) }
 		task.cancelAttempts(request.CancelIDs)
 	}, func(err error) { done(result, err) })
+}
+
+func (m *Maintainer) newImportOperation(shard wire.ShardID) pstore.Operation {
+	operation := m.newOperation(shard)
+	operation.Deadline += importStepTimeout - stepTimeout
+	return operation
 }
 
 // cancelAttempts stops earlier attempts before this one starts, and adds their counts to the result.
@@ -202,6 +209,8 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 	}
 	r.swap.ImportRun = t.request.Run
 	r.swap.ImportCounts = wire.ImportCounts{StoredCount: len(selected), CreatedCount: counts.CreatedCount, OverwrittenCount: counts.OverwrittenCount}
+	// unproposed holds the values that no earlier swap refers to.
+	var unproposed []*wire.Reference
 	watermark := m.directory.GetDescriptor(t.shard).Watermark
 	rpc.RunParallel(len(selected), importParallelism, func(position int, done func(error)) {
 		entry := selected[position]
@@ -209,14 +218,15 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 			done(nil)
 			return
 		}
-		operation := m.newOperation(t.shard)
-		operation.Deadline = m.endpoint.Clock.Now() + importValueTimeout
-		m.objects.Put(operation, entry.Key, entry.Value, func(reference *wire.Reference, err error) {
-			entry.reference = reference
+		m.objects.Put(m.newImportOperation(t.shard), entry.Key, entry.Value, func(reference *wire.Reference, err error) {
+			if entry.reference = reference; err == nil {
+				unproposed = append(unproposed, reference)
+			}
 			done(err)
 		})
 	}, func(err error) {
 		if err != nil {
+			m.objects.DeleteLater(t.shard, unproposed...)
 			finish(err)
 			return
 		}

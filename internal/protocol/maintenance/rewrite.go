@@ -169,6 +169,9 @@ func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteReque
 
 func (r *rewrite) newPutOperation() pstore.Operation {
 	operation := r.maintainer.newOperation(r.view.Shard)
+	if len(r.swap.ImportedKeys) > 0 {
+		operation = r.maintainer.newImportOperation(r.view.Shard)
+	}
 	operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace
 	return operation
 }
@@ -207,7 +210,7 @@ func (r *rewrite) swapPages(done func(error)) {
 			done(err)
 			return
 		}
-		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Swap: &r.swap, Token: r.token}, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
+		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Swap: &r.swap, Token: r.token}, r.newPutOperation().Deadline, func(result wire.Result, err error) {
 			switch {
 			case err != nil:
 			case result.Status == wire.StatusCancelled:
