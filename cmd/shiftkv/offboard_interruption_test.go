@@ -127,7 +127,15 @@ func TestRevocationSurvivesALostResponse(t *testing.T) {
 func TestTokenReplacementSurvivesALostResponse(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	c.startCommandAt(c.startLossyAdminProxy(), c.token, "token revoke --new-token-file", c.getPath("new.token")).requireExit(t, 0, "")
+	var isResponseLost atomic.Bool
+	urls := c.startAdminProxy(func(request adminRequest) (int, []byte) {
+		status, body := request.sendTo(c, 0)
+		if request.isChange() && !isResponseLost.Swap(true) {
+			return 0, nil
+		}
+		return status, body
+	})
+	c.startCommandAt(urls, c.token, "token revoke --new-token-file", c.getPath("new.token")).requireExit(t, 0, "")
 	c.requireValidity(true, strings.TrimSpace(c.readFile(c.getPath("new.token"))))
 	c.requireValidity(false, c.token)
 }

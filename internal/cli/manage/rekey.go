@@ -22,8 +22,7 @@ func newRekeyCommand() *cobra.Command {
 		Short: "Replace the keys of all nodes, or of some, without downtime",
 		Long: `Make nodes generate new keys, and wait until peers refuse the old ones. No private key leaves its node.
 
-The exit code is 2 if a node did not replace its key. Give such a node the output of
-"shiftkv cluster export" as its cluster file, and start it. It then replaces its key.`,
+The exit code is 2 if a node did not replace its key. It does so once it runs and reaches its peers.`,
 		Args: cobra.ArbitraryArgs,
 	}
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
@@ -42,7 +41,7 @@ func checkKeysReplaced(pending []wire.NodeID) error {
 	if len(pending) == 0 {
 		return nil
 	}
-	return notMetError{fmt.Errorf(`%w of nodes %s. Copy the output of "shiftkv cluster export" to each and start it, or remove it with "shiftkv node remove"`,
+	return notMetError{fmt.Errorf(`%w of nodes %s. Start or unblock each, which then replaces its key, or remove it with "shiftkv node remove"`,
 		errOldKeys, formatNodeIDs(pending))}
 }
 

@@ -28,7 +28,7 @@ func getUnnamedOrigin(token wire.Token) string {
 // ReviewAccess implements adminapi.ReviewAccess.
 func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request adminapi.ReviewRequest) (review adminapi.Review, err error) {
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		catalog.Tokens = addFirstAncestor(catalog.Tokens, s.Genesis.Tokens)
+		catalog.Tokens = addFirstAncestor(catalog.Tokens, s.Genesis)
 		if review, update, err = planReview(catalog, s.Genesis.Nodes, actor, request); request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
@@ -37,12 +37,19 @@ func (s *Service) ReviewAccess(ctx context.Context, actor wire.Token, request ad
 	return review, err
 }
 
-// addFirstAncestor adds the first token to the ancestors of the tokens whose chain starts under format version 1 or 2.
-func addFirstAncestor(tokens iter.Seq[wire.Token], firstTokens []wire.Token) iter.Seq[wire.Token] {
+// format1AncestorID stands for the unknown creators of a token from format version 1, which recorded no origin.
+const format1AncestorID = "format-1"
+
+// addFirstAncestor completes the ancestors of the tokens whose chain starts under format version 1 or 2.
+func addFirstAncestor(tokens iter.Seq[wire.Token], genesis wire.Genesis) iter.Seq[wire.Token] {
+	firstID := format1AncestorID
+	if genesis.FirstVersion != 0 && len(genesis.Tokens) > 0 {
+		firstID = GetTokenID(genesis.Tokens[0].Hash)
+	}
 	return func(yield func(wire.Token) bool) {
 		for token := range tokens {
-			if len(firstTokens) > 0 && token.Issuer != "" && token.UnnamedOrigin == "" && !token.IsFromFirstToken {
-				token.Ancestors = wire.TokenIDList(GetTokenID(firstTokens[0].Hash)).AppendID(string(token.Ancestors))
+			if token.Issuer != "" && token.UnnamedOrigin == "" && !token.IsFromFirstToken {
+				token.Ancestors = wire.TokenIDList(firstID).AppendID(string(token.Ancestors))
 			}
 			if !yield(token) {
 				return
@@ -56,7 +63,7 @@ func planReview(
 ) (review adminapi.Review, update api.CatalogUpdate, err error) {
 	review, isTrusted := reviewTokens(catalog, actor, request)
 	isKnown := selectRevokedIDs(catalog, request.KeepTokens)
-	isKnown[GetTokenID(actor.Hash)] = true
+	isKnown[GetTokenID(actor.Hash)], isKnown[format1AncestorID] = true, true
 	if index := slices.IndexFunc(request.KeepTokens, func(id string) bool { return !isTrusted[id] && !isKnown[id] }); index >= 0 {
 		return review, update, adminapi.ErrRefused.WithDetail("the ID to keep at position %d matches no remaining token", index+1)
 	}

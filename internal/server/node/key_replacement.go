@@ -32,7 +32,8 @@ func countNodesAtStep(nodes []wire.Node, step wire.NodeSteps) (count int) {
 
 // stepBarrier holds a step of a key replacement until all nodes have completed the earlier ones. So no node
 // signs with a new key before every node has that key on disk, and a node that restarts in between can still
-// authenticate its peers. The timeout keeps a node that stays down from blocking the others.
+// authenticate its peers. The timeout keeps a node that stays down from blocking the others. It later
+// authenticates them by their retired keys.
 type stepBarrier struct {
 	step           wire.NodeSteps
 	stragglerCount int
@@ -76,6 +77,10 @@ func (a *rosterAgent) performKeyStep(catalog api.Catalog, self wire.Node) (wire.
 			return a.publishKey(self)
 		}
 		if step == wire.StepSwitchKey {
+			if err := retireKey(a.configuration.KeyFile, a.privateKey); err != nil {
+				return self, err
+			}
+			a.applyRetiredKeys()
 			if err := os.Rename(nextPath, a.configuration.KeyFile); err != nil {
 				return self, err
 			}

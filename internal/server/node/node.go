@@ -136,6 +136,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		n.isListening.Store(true)
 		n.startAgent(loaded.self.ID, &rosterAgent{
 			service: service, configuration: configuration, logger: n.logger, privateKey: loaded.privateKey, setPrivateKey: n.transport.SetPrivateKey,
+			setRetiredKeys: n.transport.SetRetiredKeys,
 		})
 	}
 	return err

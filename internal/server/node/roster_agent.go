@@ -37,6 +37,8 @@ type rosterAgent struct {
 	logger        *slog.Logger
 	privateKey    ed25519.PrivateKey
 	setPrivateKey func(ed25519.PrivateKey)
+	// setRetiredKeys may be nil.
+	setRetiredKeys func([]ed25519.PrivateKey)
 
 	// savedNodes is the roster in the cluster file, as of savedVersion.
 	savedNodes   []wire.Node
@@ -50,6 +52,7 @@ type rosterAgent struct {
 
 // run returns when ctx ends.
 func (a *rosterAgent) run(ctx context.Context) {
+	a.applyRetiredKeys()
 	a.savedNodes, a.savedVersion = config.GetLatestRoster(a.service.Genesis), max(1, a.service.Genesis.LaterVersion)
 	if status, err := a.service.GetNodeStatus(ctx); err == nil {
 		a.warnAboutEdits(status)

@@ -23,6 +23,7 @@ func (t *Transport) getPendingHandshake(p *peer, now time.Duration) *pendingHand
 			t.counters.addDrops(DropAuthentication, 1)
 			return nil
 		}
+		t.identity.addRetiredCredentials(t.retiredKeys)
 	}
 	if p.handshake == nil || p.handshake.identity != t.identity {
 		p.handshake = &pendingHandshake{identity: t.identity}
@@ -34,18 +35,19 @@ func (t *Transport) getPendingHandshake(p *peer, now time.Duration) *pendingHand
 // addHello requires a free slot in batch. The caller holds mutex.
 func (t *Transport) addHello(batch *sendBatch, p *peer, now time.Duration) {
 	if pending := t.getPendingHandshake(p, now); pending != nil {
-		t.addHandshakePacket(batch, p, packetHello, &handshakeBlock{challenge: pending.challenge}, now)
+		t.addHandshakePacket(batch, p, packetHello, newHelloBlock(p, pending.challenge), now)
 	}
 }
 
 // answerHello has no rate limit: spoofed hellos would exhaust it and block the real peer. It requires a
 // free slot in batch. The caller holds mutex.
 func (t *Transport) answerHello(batch *sendBatch, p *peer, hello *packet, now time.Duration) {
-	peerChallenge := decodeHandshakeBlock(hello.handshake).challenge
+	block := decodeHandshakeBlock(hello.handshake)
+	peerChallenge := block.challenge
 	if p.current.canSend() && isSameChallenge(p.current.peerChallenge, peerChallenge) {
 		t.scheduleReply(p, p.current)
 	} else if pending := t.getPendingHandshake(p, now); pending != nil {
-		offer := handshakeBlock{challenge: pending.challenge, echo: peerChallenge, credential: pending.identity.credential}
+		offer := handshakeBlock{challenge: pending.challenge, echo: peerChallenge, credential: pending.identity.selectCredential(&block, t.privateKey)}
 		t.addHandshakePacket(batch, p, packetOffer, &offer, now)
 	}
 }

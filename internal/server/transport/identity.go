@@ -35,6 +35,7 @@ type identity struct {
 	nodeID       wire.NodeID
 	ephemeralKey *ecdh.PrivateKey
 	credential   credential
+	retired      []retiredCredential
 	createdAt    time.Duration
 }
 
@@ -102,6 +103,9 @@ func (local *identity) deriveSession(peerID wire.NodeID, peerKeys []wire.PublicK
 	}, nil
 }
 
+// appendContribution leaves out the signature, since a node does not record which of its credentials it has offered.
 func appendContribution(transcript []byte, nodeID wire.NodeID, block *handshakeBlock) []byte {
-	return appendHandshakeBlock(binary.BigEndian.AppendUint16(transcript, uint16(nodeID)), block)
+	unsigned := *block
+	clear(unsigned.credential.signature[:])
+	return appendHandshakeBlock(binary.BigEndian.AppendUint16(transcript, uint16(nodeID)), &unsigned)
 }

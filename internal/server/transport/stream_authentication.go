@@ -61,8 +61,12 @@ func newTLSConfig(certificate *tls.Certificate, peerKeys []wire.PublicKey, verif
 // a roster change can close it. The caller later calls unregisterConnection. wrap is tls.Client or tls.Server.
 func (t *Transport) authenticateStream(socket net.Conn, p *peer, s *session, wrap func(net.Conn, *tls.Config) *tls.Conn) (*streamConnection, error) {
 	t.mutex.Lock()
-	privateKey, peerKeys := t.privateKey, p.keys
+	ownKeys, peerKeys := append([]ed25519.PrivateKey{t.privateKey}, t.retiredKeys...), p.keys
 	t.mutex.Unlock()
+	privateKey, err := negotiateStreamKey(socket, ownKeys, peerKeys)
+	if err != nil {
+		return nil, err
+	}
 	certificate, err := newCertificate(privateKey)
 	if err != nil {
 		return nil, err

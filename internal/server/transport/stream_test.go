@@ -30,6 +30,9 @@ func openRawStream(t *testing.T, target *testNode, key ed25519.PrivateKey, secre
 	requireNoError(t, err)
 	certificate, err := newCertificate(key)
 	requireNoError(t, err)
+	if _, err := negotiateStreamKey(socket, []ed25519.PrivateKey{key}, nil); err != nil {
+		return nil, err
+	}
 	connection := tls.Client(socket, newTLSConfig(certificate, target.getRosterEntry().PublicKeys, new(wire.PublicKey)))
 	if err := connection.Handshake(); err != nil {
 		return nil, err

@@ -79,14 +79,15 @@ type Transport struct {
 	hasReadyPeers atomic.Bool
 
 	// mutex guards the fields below, and every peer and session.
-	mutex      sync.Mutex
-	deliver    func(batch []Message)
-	privateKey ed25519.PrivateKey
-	identity   *identity
-	peers      map[wire.NodeID]*peer
-	peerIPs    map[netip.Addr]struct{}
-	sender     senderState
-	streams    streamState
+	mutex       sync.Mutex
+	deliver     func(batch []Message)
+	privateKey  ed25519.PrivateKey
+	retiredKeys []ed25519.PrivateKey
+	identity    *identity
+	peers       map[wire.NodeID]*peer
+	peerIPs     map[netip.Addr]struct{}
+	sender      senderState
+	streams     streamState
 }
 
 var _ env.Network = (*Transport)(nil)
