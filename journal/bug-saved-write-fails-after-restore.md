@@ -9,6 +9,8 @@ Fixed. Found by an independent test of the core: `core/saved_write_fails_after_r
 **Fix.** A backup records the newest time in any write's ID. A restore into another cluster or a reset shard waits for that time, and expires IDs by the cluster time at which its generation was committed.
 A floor in the future would refuse every correct writer instead. Carrying the results in the backup fails because a result has only the hash of its key mixed into its ID, so its new shard is unknown.
 
+The ID that a node derives for a request without one is up to a minute ahead. Waiting for it delayed ordinary restores, so it resolves as `expired` instead.
+
 **Cost.** A backup that is only minutes old may wait, at most 5 minutes, before anything is closed. A backup of an earlier release lacks the time, and waits if it is under 10 minutes old.
 
-**Test.** `TestRestoreExpiresTheIDOfEverySavedWrite`.
+**Tests.** `TestRestoreExpiresTheIDOfEverySavedWrite` and `TestRestoreExpiresADerivedIDWithoutWaiting`.

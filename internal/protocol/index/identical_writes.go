@@ -74,6 +74,10 @@ func (s *State) selectCancelStatus(cancel *wire.Cancel) wire.Status {
 	if !cancel.ID.MayBeDerived() {
 		return wire.StatusCancelled
 	}
+	// A restore within the ID's interval may have dropped its result. A command of format 2 has no scope.
+	if cancel.IDScope != 0 && cancel.ID.GetTimestamp().Add(-wire.DerivedIDInterval) < s.Floors.WriteIDTime {
+		return wire.StatusIDExpired
+	}
 	identical, isFound := s.findIdenticalResult(applyIDScope(cancel.ID, cancel.Key, cancel.IDScope))
 	if isFound && mayBeSaved(identical) && (identical.Status != wire.StatusApplied || cancel.ID.IsDerivedFrom(cancel.Key, identical.Fingerprint)) {
 		return wire.StatusIDExpired
