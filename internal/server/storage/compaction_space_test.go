@@ -47,3 +47,20 @@ func TestCompactionStopsWithinATableWhenSpaceIsExhausted(t *testing.T) {
 	}
 	requireNoError(t, errors.Join(table.Close(), store.Close()))
 }
+
+func TestExhaustedReserveFreesTheLogsThatAreKeptForReuse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, fileSystem := openWithDeletions(t, 2*reservedBytes, 9)
+		fileSystem.availableBytes.Store(exhaustedBytes - 1)
+		time.Sleep(4 * reclaimRetryDelay)
+		names, err := fileSystem.List(store.getDatabasePath())
+		requireNoError(t, err)
+		for _, name := range names {
+			if info, err := fileSystem.Stat(fileSystem.PathJoin(store.getDatabasePath(), name)); err == nil && isLogName(name) && info.Size() > reclaimValueSize {
+				t.Errorf("%s has %d bytes", name, info.Size())
+			}
+		}
+		requireNoError(t, store.Close())
+		requireNoError(t, mustOpen(t, fileSystem).Close())
+	})
+}

@@ -41,6 +41,13 @@ func (g guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) (
 }
 
 func (g guardedFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// The contract of vfs.FS allows a new file instead.
+	if g.reclaimer.isStarved.Load() {
+		if err := g.failure.blockOnError(g.Remove(oldName)); err != nil {
+			return nil, err
+		}
+		return g.Create(newName, category)
+	}
 	g.inventory.removeFile(g.PathBase(oldName))
 	file, err := g.FS.ReuseForWrite(oldName, newName, category)
 	return g.guardNewFile(newName, file, err)

@@ -27,7 +27,9 @@ const (
 	lowSpaceDivisor = 64
 	// maxSplitKeyCount keeps one flush below the 500 tables at which Pebble compacts all of level 0.
 	maxSplitKeyCount = 256
-	spaceCheckBytes  = 512 << 10
+	// maxLogCount is the number of write-ahead logs that Pebble keeps: the current one, and MemTableStopWritesThreshold + 1 for reuse.
+	maxLogCount     = 5
+	spaceCheckBytes = 512 << 10
 )
 
 var errNoSpaceToCompact = errors.New("too little free space remains for the output of a compaction")
@@ -42,6 +44,10 @@ type reclaimer struct {
 	unflushedBytes atomic.Uint64
 	// wasAborted is set from a compaction that had no space until the next one.
 	wasAborted atomic.Bool
+	// isStarved is set from an exhausted reserve until free space is sufficient. Old logs are then deleted, not reused.
+	isStarved atomic.Bool
+	// replacedLogCount counts the logs that runPass has replaced in that time.
+	replacedLogCount int
 	// lifetime ends at Close.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -77,6 +83,8 @@ func (r *reclaimer) checkSpace() error {
 	}
 	if r.freeSpace.measureLevel() == env.SpaceExhausted {
 		r.wasAborted.Store(true)
+		r.isStarved.Store(true)
+		r.requestPass()
 		return errNoSpaceToCompact
 	}
 	return nil
@@ -103,7 +111,7 @@ func (s *Store) runReclaimer() {
 	ctx := s.reclaimer.lifetime
 	for waitForValue(ctx, s.reclaimer.wakeSignal) && waitForValue(ctx, time.After(reclaimDelay)) {
 		err := callRecovering(func() error { return s.reclaimer.runPass(ctx, s.database) })
-		if err != nil && !errors.Is(err, errNoSpaceToCompact) && pebble.ExtractDataCorruptionInfo(err) == nil && ctx.Err() == nil {
+		if err != nil && !isAnyError(err, errNoSpaceToCompact, context.DeadlineExceeded) && pebble.ExtractDataCorruptionInfo(err) == nil && ctx.Err() == nil {
 			s.failure.fail(describeRuntimeError(err))
 			return
 		}
@@ -130,7 +138,16 @@ func (r *reclaimer) runPass(ctx context.Context, database *pebble.DB) error {
 		if err := r.loadSplitKeys(database); err != nil {
 			return err
 		}
+		if err := r.replaceLogsIfStarved(database); err != nil {
+			return err
+		}
+		// A manual compaction waits as long as Pebble retries one of its own, which may need the space of the logs.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, 2*reclaimRetryDelay)
+		defer cancel()
 	} else {
+		r.isStarved.Store(false)
+		r.replacedLogCount = 0
 		r.splitKeys.Store(nil)
 	}
 	flushedBytes := metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate
@@ -144,6 +161,17 @@ func (r *reclaimer) runPass(ctx context.Context, database *pebble.DB) error {
 		return r.compactGarbage(ctx, database, flushedBytes-threshold/2)
 	}
 	return nil
+}
+
+// replaceLogsIfStarved frees the space of the logs that Pebble keeps for reuse, each the size of a memtable. A flush replaces one.
+func (r *reclaimer) replaceLogsIfStarved(database *pebble.DB) (err error) {
+	if r.freeSpace.computeLevel() == env.SpaceExhausted {
+		r.isStarved.Store(true)
+	}
+	for ; err == nil && r.isStarved.Load() && r.replacedLogCount < maxLogCount && r.freeSpace.hasSpaceForFlush(); r.replacedLogCount++ {
+		err = database.Flush()
+	}
+	return err
 }
 
 // loadSplitKeys makes new tables end where existing ones start. One small table of deletions would otherwise span

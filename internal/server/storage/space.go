@@ -88,6 +88,10 @@ func (m *freeSpaceMonitor) needsFlush() bool {
 	return m.computeLevel() == env.SpaceExhausted && pendingBytes >= flushedTableSize && m.usage.Load().AvailBytes >= uint64(pendingBytes)+exhaustedBytes
 }
 
+func (m *freeSpaceMonitor) hasSpaceForFlush() bool {
+	return m.usage.Load().AvailBytes >= uint64(max(0, m.pendingBytes.Load()))+flushedTableSize
+}
+
 // logFile preallocates nothing on a full disk. Pebble asks for the size of a memtable, which may be all that is free.
 type logFile struct {
 	vfs.File
