@@ -10,13 +10,8 @@
 not drop the last holder outside a zone. If every zone has under half of the nodes, no zone gets a majority of a group, so each commit is in two zones.
 `status --check` exits with 2 while only one zone is usable.
 
-Two cases have no fix:
-
-- **Over 63/64 of the nodes in one zone.** With n nodes, a fair share is 16/n of the objects. If each object has a copy on one of m other nodes, one of them has at least
-  1/m. That is n/16m times its share, which exceeds the promised 4 when m < n/64.
-- **Half of the nodes in one zone.** In a small cluster every node is a member, so the other zones have no majority without that one. Losing it loses the shard
-  wherever the copies are. Values in the log can then be committed by that zone alone. A large cluster could draw its majorities from the other zones, but that was
-  not built: it would tell the attacker where to find them.
+A zone with over 63/64 of the nodes has no fix. With n nodes, a fair share is 16/n of the objects. If each object has a copy on one of m other nodes, one of them has at least
+1/m. That is n/16m times its share, which exceeds the promised 4 when m < n/64. [Values in the log](bug-large-zone-commits-alone.md) remain open for a zone with half of the nodes.
 
 **Cost.** While no second zone answers, writes of stored values fail, relocation stops, and small writes fail once their shard is full. An attacker who can block all
 nodes outside the largest zone can cause that. Reads continue.

@@ -1,8 +1,8 @@
 # Parallel `node replace` commands took a cluster's majority
 
-**Found by** the independent test of the operator's tools: `tools-parallel-replacements-lose-majority`.
+**Found by** the independent test of the operator's tools: `tools-parallel-replacements-lose-majority` and `tools-unstarted-replacements-lose-values`.
 
-**Symptom.** Three of five nodes were replaced at their addresses at once, and every shard stayed unavailable.
+**Symptom.** Three of five nodes were replaced at their addresses at once, and every shard stayed unavailable. Sixteen replacements in turn, none of which had started, lost a value.
 
 **Cause.** Only the command line checked the limit, before a separate request.
 

@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -89,4 +91,21 @@ func TestImportThatWasPlacedBeforeADrainIsPlacedAgain(t *testing.T) {
 	f.removeRules(swaps)
 	_, err := attempt.wait(f)
 	f.require(err == nil && !slices.Contains(f.getEntry(0).ValueHolders, drained), "the import returned %v, or lists the drained node %d", err, drained)
+}
+
+func TestLoggedValueIsSyncedInTwoZones(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(5))
+	nodes := slices.Clone(f.Genesis.Nodes)
+	for id, zone := range "aaabc" {
+		nodes[id].Zone = string(zone)
+	}
+	f.updateCatalog(api.CatalogUpdate{PutNodes: nodes})
+	f.RunFor(10 * time.Second)
+	f.Crash(3, 4)
+	f.RunFor(10 * time.Second)
+	var violation error
+	if result, _ := f.Attempt(0, f.NewPut(0, inlineSize)); result.Outcome == api.OutcomeSaved {
+		violation = errors.New("a write was saved while only zone a was running")
+	}
+	knownbug.ExpectFailure(t, "bug-large-zone-commits-alone", violation)
 }
