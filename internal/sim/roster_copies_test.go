@@ -109,3 +109,15 @@ func TestLoggedValueIsSyncedInTwoZones(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "bug-large-zone-commits-alone", violation)
 }
+
+func TestWriteThatWasPlacedBeforeADrainIsPlacedAgain(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(10))
+	via, drained := f.getNonMembers()[0], f.getNonMembers()[1]
+	proposals := f.holdProposals(via)
+	attempt := f.startAttempt(via, f.NewPut(0, objectSize))
+	f.waitForCommand(proposals)
+	f.drainWithFloor(drained)
+	f.removeRules(proposals)
+	_, err := attempt.wait(f)
+	f.require(err == nil && !slices.Contains(f.getEntry(0).ValueHolders, drained), "the write returned %v, or lists the drained node %d", err, drained)
+}

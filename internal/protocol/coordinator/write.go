@@ -119,9 +119,9 @@ func (c *Coordinator) getMaxLoggedValueSize() int {
 func (w *write) storeValue() {
 	c, record := w.coordinator, &w.command.Record
 	switch {
-	case w.request.IsDelete || record.Value != nil:
+	case w.request.IsDelete || record.Value != nil && !c.objects.HasInactiveHolder(record.Value):
 	case !w.isInlineRefused && len(w.request.Value) <= c.getMaxLoggedValueSize():
-		record.Inline = w.request.Value
+		record.Inline, record.Value = w.request.Value, nil
 	default:
 		c.objects.Put(w.operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, err error) {
 			if record.Value = reference; err != nil {
