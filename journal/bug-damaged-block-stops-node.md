@@ -6,18 +6,23 @@
 
 **Cause.** Pebble cannot compact a table that has a block with a wrong checksum, and has no way to skip one.
 
-**Fix.** The store repairs the block in place. If inverting one bit makes its CRC-32C match, that restores it. Otherwise, if the index shows that the block has only
+**Fix.** The store repairs the block in place. If the index shows that the block has only
 copies, it becomes a valid block of the same size with one placeholder. The node then refills the shards in the block's key range. The file `DAMAGED` exists from
-before the repair until that refill is recorded, so that a crash cannot hide the loss.
+before the repair until that refill is recorded, so that a crash cannot hide the loss. A damaged Bloom filter becomes one that matches every key.
+
+The first version handled only wrong bytes. A bad sector gives EIO instead, which then ended the node at every start, because each start reads every block
+(`check-core-unreadable-sector-stops-node`). Such blocks are replaced too, adjacent ones in one write, because a partial write of a bad sector fails.
 
 | Option | Result |
 |---|---|
 | Excise the block's key range | Not built: it removes the range from every level, and a block of level 0 can span most of a shard. Damage on several nodes could then destroy intact copies. |
+| Invert the one bit that makes the CRC-32C match | Built and removed. Larger damage can have the same checksum, and a record's own checksum is the same CRC. The independent check of this fix made all nodes serve an invented value (`check-core-bit-correction-invents-value`). |
 | Move the directory aside and refill | Not built: two such nodes of three exceed k. |
 | Rewrite the table without the block | Not built: the manifest has its size, so the database would have to close. |
 
-A damaged index block, or more than one bit in a block that may hold other records, still gives exit code 78. Such a disk may have lost a vote or a log entry.
+A damaged index block, or a damaged block that may hold other records, still gives exit code 78. Such a disk may have lost a vote or a log entry.
 
 **Cost.** The repair depends on Pebble's block format. The tests fail if an upgrade changes it.
 
-**Tests.** `TestDamagedBlockLosesOnlyItsOwnCopies` and `TestOneFlippedBitInARecordIsCorrected` in `internal/server/storage`.
+**Tests.** `TestDamagedBlockLosesOnlyItsOwnCopies`, `TestUnreadableSectorLosesOnlyItsOwnCopies`, `TestDamagedFilterLosesNoKey` and
+`TestOneFlippedBitInARecordIsNotCorrected` in `internal/server/storage`.

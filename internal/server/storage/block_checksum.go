@@ -14,31 +14,12 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// getSyndrome returns the XOR of the stored and the computed checksum of a block, which is zero if they match.
-// Pebble's own comparison takes quadratic time after a mismatch.
-func getSyndrome(block []byte) uint32 {
-	size := len(block) - crc32.Size
-	stored := bits.RotateLeft32(binary.LittleEndian.Uint32(block[size:])-checksumOffset, checksumRotation)
-	return stored ^ crc32.Checksum(block[:size], castagnoliTable)
+func computeBlockChecksum(content []byte) uint32 {
+	return bits.RotateLeft32(crc32.Checksum(content, castagnoliTable), -checksumRotation) + checksumOffset
 }
 
-// correctFlippedBit inverts the one bit of block that makes its checksum match, and reports whether there is one.
-func correctFlippedBit(block []byte) bool {
-	invertBit := func(index int) { block[index/8] ^= 1 << (index % 8) }
-	contentBitCount := 8 * (len(block) - crc32.Size)
-	for index := contentBitCount; index < 8*len(block); index++ {
-		if invertBit(index); getSyndrome(block) == 0 {
-			return true
-		}
-		invertBit(index)
-	}
-	// A CRC is linear, so the syndrome of a flipped bit depends only on its distance from the end.
-	syndrome, candidate := getSyndrome(block), uint32(1)
-	for index := contentBitCount - 1; index >= 0; index-- {
-		if candidate = candidate>>1 ^ candidate&1*crc32.Castagnoli; candidate == syndrome {
-			invertBit(index)
-			return true
-		}
-	}
-	return false
+// hasValidChecksum takes a block with its trailer. Pebble's own comparison takes quadratic time after a mismatch.
+func hasValidChecksum(block []byte) bool {
+	size := len(block) - crc32.Size
+	return binary.LittleEndian.Uint32(block[size:]) == computeBlockChecksum(block[:size])
 }

@@ -53,13 +53,8 @@ func flipBit(path string, offset int) error {
 
 func flipEarlyBit(path string) error { return flipBit(path, 20) }
 
-// flipTwoBits causes damage that a checksum cannot correct.
-func flipTwoBits(path string, offset int) error {
-	return errors.Join(flipBit(path, offset), flipBit(path, offset+1))
-}
-
 // flipMiddleValue damages the block of k050 in the table of createPopulatedStore.
-func flipMiddleValue(path string) error { return flipTwoBits(path, 26_000) }
+func flipMiddleValue(path string) error { return flipBit(path, 26_000) }
 
 func truncateFile(path string) error { return os.Truncate(path, 10) }
 
@@ -77,7 +72,7 @@ func TestDamageAtOpenOrScanSaysWhatToDo(t *testing.T) {
 		{"truncated manifest", "pebble/MANIFEST-*", truncateFile},
 		{"missing table", "pebble/*.sst", os.Remove},
 		{"truncated table", "pebble/*.sst", truncateFile},
-		{"flipped first block", "pebble/*.sst", func(path string) error { return flipTwoBits(path, 20) }},
+		{"flipped first block", "pebble/*.sst", flipEarlyBit},
 		{"flipped log", "pebble/*.log", flipEarlyBit},
 	} {
 		t.Run(test.name, func(t *testing.T) {

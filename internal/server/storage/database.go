@@ -120,7 +120,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			// Pebble retries a failed flush or compaction at once and without limit.
 			BackgroundError: func(err error) {
-				if pebble.ExtractDataCorruptionInfo(err) != nil && s.GetFailure() == nil {
+				if (pebble.ExtractDataCorruptionInfo(err) != nil || s.checkUnreadableTable(err, true)) && s.GetFailure() == nil {
 					return
 				}
 				if !errors.Is(err, errNoSpaceToCompact) {

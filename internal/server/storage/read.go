@@ -57,7 +57,7 @@ func (s *Store) runReader() {
 			if request.err != nil && !errors.Is(request.err, env.ErrNotFound) {
 				s.counters.failedReads.Add(1)
 			}
-			if pebble.IsCorruptionError(request.err) {
+			if pebble.IsCorruptionError(request.err) || s.checkUnreadableTable(request.err, false) {
 				request.err = errors.Join(env.ErrDamaged, request.err)
 			}
 			if byteCount += len(request.value); byteCount >= maxHeldReadBytes || index == len(requests)-1 {

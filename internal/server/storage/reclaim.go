@@ -111,7 +111,7 @@ func (s *Store) runReclaimer() {
 	ctx := s.reclaimer.lifetime
 	for waitForValue(ctx, s.reclaimer.wakeSignal) && waitForValue(ctx, time.After(reclaimDelay)) {
 		err := callRecovering(func() error { return s.reclaimer.runPass(ctx, s.database) })
-		if err != nil && !isAnyError(err, errNoSpaceToCompact, context.DeadlineExceeded) && pebble.ExtractDataCorruptionInfo(err) == nil && ctx.Err() == nil {
+		if err != nil && !isAnyError(err, errNoSpaceToCompact, context.DeadlineExceeded) && pebble.ExtractDataCorruptionInfo(err) == nil && !s.checkUnreadableTable(err, true) && ctx.Err() == nil {
 			s.failure.fail(describeRuntimeError(err))
 			return
 		}

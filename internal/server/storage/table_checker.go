@@ -43,6 +43,20 @@ func (c *tableChecker) queueCheck(name string, cause error) {
 	sendSignal(c.wakeSignal)
 }
 
+// checkUnreadableTable queues a check if err is an I/O error in reading a table, and reports whether it is. Pebble
+// does not count that as corruption. isRetried means that Pebble repeats the read until it succeeds.
+func (s *Store) checkUnreadableTable(err error, isRetried bool) bool {
+	pathError, isPathError := errors.AsType[*fs.PathError](err)
+	if !isPathError || !isReadError(err) || !errors.Is(err, syscall.EIO) || !isTableName(pathError.Path) {
+		return false
+	}
+	if !isRetried {
+		err = nil
+	}
+	s.checker.queueCheck(s.fileSystem.PathBase(pathError.Path), err)
+	return true
+}
+
 // SetDamageHandler implements env.Disk.
 func (s *Store) SetDamageHandler(onDamage func(firstKey, lastKey []byte)) {
 	s.checker.mutex.Lock()

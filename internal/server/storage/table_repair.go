@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -37,6 +40,8 @@ type tableFile struct {
 type dataBlock struct {
 	block.Handle
 	keys keyBounds
+	// isFilter marks the Bloom filter of the table, which has no keys.
+	isFilter bool
 }
 
 // listTableFiles returns the files of the current tables by name. Several virtual tables can share one.
@@ -69,22 +74,25 @@ func (s *Store) checkTable(table tableFile) (repairCount int, err error) {
 		return 0, err
 	}
 	var content []byte
+	// A bad sector is writable only as a whole, so each run of adjacent damaged blocks is replaced in one write.
+	var runs [][]dataBlock
+	var damageEnd uint64
 	for _, data := range blocks {
-		if content, err = readBlock(file, data.Handle, content); err != nil {
-			return repairCount, err
-		}
-		if getSyndrome(content) == 0 {
+		switch content, err = readBlock(file, data.Handle, content); {
+		case err == nil && hasValidChecksum(content):
 			continue
+		case err != nil && !errors.Is(err, syscall.EIO):
+			return 0, err
+		case len(runs) == 0 || data.Offset != damageEnd:
+			runs = append(runs, nil)
 		}
-		if !correctFlippedBit(content) {
-			if content, err = s.buildPlaceholderBlock(reader, table, data); err != nil {
-				return repairCount, &Error{Kind: KindDamaged, Cause: fmt.Errorf("the block at offset %d of %s is damaged: %w", data.Offset, table.name, err)}
-			}
-		}
-		if err := s.overwriteBlock(table, data, content); err != nil {
+		runs[len(runs)-1], damageEnd = append(runs[len(runs)-1], data), data.Offset+data.Length+block.TrailerLen
+	}
+	for _, run := range runs {
+		if err := s.replaceBlocks(reader, table, run); err != nil {
 			return repairCount, err
 		}
-		repairCount++
+		repairCount += len(run)
 	}
 	return repairCount, reader.ValidateBlockChecksums()
 }
@@ -111,10 +119,6 @@ func listDataBlocks(file vfs.File, reader *sstable.Reader, tableKeys keyBounds) 
 	if err != nil {
 		return nil, err
 	}
-	for _, filter := range layout.Filter {
-		// Without keys, a block can only be corrected.
-		blocks = append(blocks, dataBlock{Handle: filter.Handle})
-	}
 	firstKey := tableKeys.first
 	for _, handle := range layout.Index {
 		content, err := readBlock(file, handle, nil)
@@ -131,9 +135,12 @@ func listDataBlocks(file vfs.File, reader *sstable.Reader, tableKeys keyBounds) 
 				return nil, err
 			}
 			separator := string(index.Separator())
-			blocks = append(blocks, dataBlock{entry.Handle, keyBounds{min(firstKey, separator), min(separator, tableKeys.last)}})
+			blocks = append(blocks, dataBlock{Handle: entry.Handle, keys: keyBounds{min(firstKey, separator), min(separator, tableKeys.last)}})
 			firstKey = max(tableKeys.first, separator+"\x00")
 		}
+	}
+	for _, filter := range layout.Filter {
+		blocks = append(blocks, dataBlock{Handle: filter.Handle, isFilter: true})
 	}
 	return blocks, nil
 }
@@ -142,6 +149,9 @@ func listDataBlocks(file vfs.File, reader *sstable.Reader, tableKeys keyBounds) 
 // Its one value consists of zeros, and is under the lowest key that the block may have.
 func (s *Store) buildPlaceholderBlock(reader *sstable.Reader, table tableFile, damaged dataBlock) ([]byte, error) {
 	const maxAttemptCount = 8
+	if damaged.isFilter {
+		return buildMatchAllFilter(int(damaged.Length))
+	}
 	if !damaged.keys.hasOnlyCopies() {
 		return nil, errors.New("it may have records other than copies")
 	}
@@ -180,14 +190,37 @@ func (s *Store) encodeBlock(format sstable.TableFormat, key pebble.InternalKey, 
 	return table.Data()[:layout.Data[0].Length+block.TrailerLen], nil
 }
 
-func (s *Store) overwriteBlock(table tableFile, damaged dataBlock, content []byte) error {
-	if err := s.recordDamage(damaged.keys); err != nil {
-		return err
+// buildMatchAllFilter returns a Bloom filter of size bytes that excludes no key, and its trailer. A filter consists of
+// lines of bits, the probe count and the line count.
+func buildMatchAllFilter(size int) ([]byte, error) {
+	const lineSize, footerSize, probeCount = 64, 5, 1
+	if size%lineSize != footerSize {
+		return nil, fmt.Errorf("no filter has its size of %d bytes", size)
+	}
+	content := append(bytes.Repeat([]byte{0xff}, size-footerSize), probeCount)
+	content = append(binary.LittleEndian.AppendUint32(content, uint32(size/lineSize)), byte(block.NoCompressionIndicator))
+	return binary.LittleEndian.AppendUint32(content, computeBlockChecksum(content)), nil
+}
+
+// replaceBlocks overwrites a run of adjacent blocks with placeholders.
+func (s *Store) replaceBlocks(reader *sstable.Reader, table tableFile, run []dataBlock) error {
+	var content []byte
+	for _, damaged := range run {
+		placeholder, err := s.buildPlaceholderBlock(reader, table, damaged)
+		if err != nil {
+			return &Error{Kind: KindDamaged, Cause: fmt.Errorf("the block at offset %d of %s is damaged: %w", damaged.Offset, table.name, err)}
+		}
+		if content = append(content, placeholder...); damaged.isFilter {
+			continue
+		}
+		if err := s.recordDamage(damaged.keys); err != nil {
+			return err
+		}
 	}
 	file, err := s.fileSystem.OpenReadWrite(s.fileSystem.PathJoin(s.getDatabasePath(), table.name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(content, int64(damaged.Offset))
+	_, err = file.WriteAt(content, int64(run[0].Offset))
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -4,9 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
@@ -111,14 +116,110 @@ func TestDamagedBlockLosesOnlyItsOwnCopies(t *testing.T) {
 	}
 }
 
-func TestOneFlippedBitInARecordIsCorrected(t *testing.T) {
+// Damage of several bits can have the checksum of one flipped bit, so a correction could invent a record.
+func TestOneFlippedBitInARecordIsNotCorrected(t *testing.T) {
 	store, mutations := createStoreWithCopies(t, 10, 1000)
+	requireNoError(t, store.Close())
 	damageValue(t, store.directory, mutations[0].Value, 0x10)
+	_, err := openAt(nil, store.directory, testOwner)
+	requireStorageError(t, err, ExitCodePermanent, moveAsideAdvice)
+}
+
+func TestDamagedFilterLosesNoKey(t *testing.T) {
+	store, mutations := createStoreWithCopies(t, 500, 1000)
+	damageFiles(t, store.directory, "pebble/*.sst", func(path string) error {
+		file, err := vfs.Default.Open(path)
+		requireNoError(t, err)
+		reader, err := store.openTableReader(file)
+		requireNoError(t, err)
+		layout, err := reader.Layout()
+		requireNoError(t, errors.Join(err, reader.Close()))
+		return overwriteBytes(path, int(layout.Filter[0].Offset), make([]byte, layout.Filter[0].Length))
+	})
 	store = reopenStore(t, store)
-	if scanAll(t, store)["holder"] != string(mutations[0].Value) {
-		t.Error("the record has changed")
+	for _, mutation := range mutations {
+		if value, err := readValue(t, store, string(mutation.Key)); !bytes.Equal(value, mutation.Value) {
+			t.Fatalf("the read of %s returned %v", mutation.Key, err)
+		}
 	}
 	requireNoError(t, store.Close())
+}
+
+// badSectorFileSystem fails the reads and the partial writes of one sector of each table, until a write covers it.
+type badSectorFileSystem struct {
+	vfs.FS
+	isBad *atomic.Bool
+}
+
+type badSectorFile struct {
+	vfs.File
+	path  string
+	isBad *atomic.Bool
+}
+
+const badSectorStart, badSectorEnd = 9 * 4096, 10 * 4096
+
+func (b badSectorFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := b.FS.Open(path, options...)
+	return badSectorFile{file, path, b.isBad}, err
+}
+
+func (b badSectorFileSystem) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := b.FS.OpenReadWrite(path, category, options...)
+	return badSectorFile{file, path, b.isBad}, err
+}
+
+func (b badSectorFile) overlapsBadSector(content []byte, offset int64) bool {
+	return isTableName(b.path) && b.isBad.Load() && offset < badSectorEnd && offset+int64(len(content)) > badSectorStart
+}
+
+func (b badSectorFile) ReadAt(content []byte, offset int64) (int, error) {
+	if b.overlapsBadSector(content, offset) {
+		return 0, &fs.PathError{Op: "read", Path: b.path, Err: syscall.EIO}
+	}
+	return b.File.ReadAt(content, offset)
+}
+
+func (b badSectorFile) WriteAt(content []byte, offset int64) (int, error) {
+	if b.overlapsBadSector(content, offset) {
+		if offset > badSectorStart || offset+int64(len(content)) < badSectorEnd {
+			return 0, syscall.EIO
+		}
+		b.isBad.Store(false)
+	}
+	return b.File.WriteAt(content, offset)
+}
+
+func TestUnreadableSectorLosesOnlyItsOwnCopies(t *testing.T) {
+	for _, detector := range []string{"read", "compaction", "start"} {
+		t.Run(detector, func(t *testing.T) {
+			original, mutations := createStoreWithCopies(t, 50, 8000)
+			requireNoError(t, original.Close())
+			var isBad atomic.Bool
+			isBad.Store(detector == "start")
+			store, err := openAt(badSectorFileSystem{vfs.Default, &isBad}, original.directory, testOwner)
+			requireNoError(t, err)
+			countLostValues := func() (count int) {
+				for _, mutation := range mutations {
+					if value, _ := readValue(t, store, string(mutation.Key)); !bytes.Equal(value, mutation.Value) {
+						count++
+					}
+				}
+				return count
+			}
+			if isBad.Store(detector != "start"); detector == "read" {
+				countLostValues()
+			} else {
+				_ = compactTables(t, store) // It fails if it finds the sector.
+			}
+			receiveValue(t, watchDamage(store))
+			requireNoError(t, compactTables(t, store))
+			if count := countLostValues(); count != 2 {
+				t.Errorf("%d values are lost, expected the 2 that share the sector", count)
+			}
+			requireNoError(t, store.Close())
+		})
+	}
 }
 
 func TestRunningStoreNoticesModifiedFiles(t *testing.T) {
