@@ -37,6 +37,8 @@ type ImportRun struct {
 	PartNumber  int    `json:"-"`
 	PartCount   int    `json:"-"`
 	InputDigest uint64 `json:"input_digest,string"`
+	// HeadDigest, unless zero, covers the first bytes of the input. It tells imports apart until InputDigest is known.
+	HeadDigest uint64 `json:"-"`
 
 	maxVersion uint64
 }
@@ -86,6 +88,7 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, actio
 	if run.PartCount > 1 {
 		query.Set("part", strconv.Itoa(run.PartNumber))
 		query.Set("parts", strconv.Itoa(run.PartCount))
+		query.Set("head", strconv.FormatUint(run.HeadDigest, 10))
 		query.Set("input", strconv.FormatUint(run.InputDigest, 10))
 	}
 	for shards := range slices.Chunk(run.Shards, publicapi.MaxRunShards) {

@@ -28,6 +28,15 @@ Options that were rejected:
 - **Dating the start back to the start of the process.** That needs synchronized clocks, and an error in the safe direction would let a write from just before the import win.
   So an import starts when its run is open, and a write between the call and that commit counts as earlier.
 
+An independent test of the fix found these gaps:
+
+| Script | Cause | Fix and test |
+|---|---|---|
+| `early-failure-deletes-checkpoint` | Any failure while reading discarded the run. | Only a malformed line does (`TestImportKeepsItsStartAfterAFailureToRead`). |
+| `floor-catch-up-restarts-run` | A jump of the write ID floor expired a live run, which was then created again. | A jump ages a run by at most 5 minutes, and expiry cancels its ID (`TestImportRunSurvivesCatchUpOfWriteIDFloor`). |
+| `later-part-forgets-start` | The first refused part ended the whole import, so the next started a new one. | Each part is refused (`TestEveryPartOfAnOutdatedImportIsRefused`). |
+| `refused-import-attempt-overwrites-write` | The earlier documents exempted an attempt with `Retry-After` from `cancel`, but a proxy may have sent it to another node too. | The rule changed. A program without a run that keeps the old rule stays exposed, because no shard saw the refused attempt. |
+
 ## Cost
 
 - A run costs each of its shards three commits from the library, four from the command line and two from a plain request. `GET /v1/shards/version` is now a commit.
@@ -39,7 +48,7 @@ Options that were rejected:
 
 - An import that is killed or cut off cannot end its run. Like a write with an unknown outcome, its last requests may take effect, but never over a later write or delete.
 - Parts are matched by their input. One that is still reading counts for the first divided import with the same N that finishes reading. If two such imports of
-  different files overlap, a part can therefore take the other's earlier start, and skip more keys. In a first version it could also miss the start of its own slower part. It now waits for that part.
+  different files overlap, a part can therefore [take the other's earlier start](bug-import-part-joins-other-input.md), and skip more keys. In a first version it could also miss the start of its own slower part. It now waits for that part.
 
 ## Tests
 

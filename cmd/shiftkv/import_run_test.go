@@ -207,3 +207,14 @@ func TestImportRefusesOutputOfFailedExport(t *testing.T) {
 	cluster.requireRun(1, "an export that failed", "import", cluster.writeFile("input", output), "--rejected", cluster.getPath("rejected"))
 	cluster.requireContent(nil)
 }
+
+func TestImportKeepsItsStartAfterAFailureToRead(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	arguments := []string{"import", cluster.getPath("input"), "--checkpoint", cluster.getPath("checkpoint")}
+	cluster.requireRun(1, "nothing was imported", arguments...)
+	cluster.changeKeys()
+	cluster.writeFile("input", formatLines(t, racedValues))
+	cluster.requireRun(0, "Skipped 2 keys", arguments...)
+	cluster.requireContent(changedValues)
+}

@@ -1,10 +1,14 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/client"
 )
@@ -97,6 +101,20 @@ func (run *Run) explainRefusal(err error) error {
 		return err
 	}
 	return run.Checkpoint.newRefusal(err)
+}
+
+// ReportInputHead keeps other divided imports from joining this part while it reads. It returns the whole input.
+func (run *Run) ReportInputHead(ctx context.Context, input io.Reader) (io.Reader, error) {
+	const headSize = 4 << 10
+	if run.run.PartCount < 2 || run.run.InputDigest != 0 {
+		return input, nil
+	}
+	head, err := io.ReadAll(io.LimitReader(input, headSize))
+	if err != nil {
+		return nil, err
+	}
+	run.run.HeadDigest = xxhash.Sum64(head)
+	return io.MultiReader(bytes.NewReader(head), input), run.openInShards(ctx)
 }
 
 // SetInputDigest checks the whole input against the checkpoint, and joins the other parts that have the same one.

@@ -11,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
@@ -77,13 +76,19 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
 	digest := xxhash.NewWithSeed(xxhash.Sum64String(action))
-	err = readInput(ctx, command.Command, path, func(input io.Reader) error { return sortLines(input, cluster, sorter, rejected, digest) })
+	err = readInput(ctx, command.Command, path, func(input io.Reader) error {
+		input, err := run.ReportInputHead(ctx, input)
+		if err != nil {
+			return err
+		}
+		return sortLines(input, cluster, sorter, rejected, digest)
+	})
 	if err == nil {
 		err = run.SetInputDigest(ctx, digest.Sum64())
 	}
 	document := importDocument{RejectedCount: rejected.count}
 	switch {
-	case err != nil && (ctx.Err() != nil || errors.Is(err, client.ErrUnavailable)):
+	case err != nil && (ctx.Err() != nil || !rejected.isInputRefused):
 		return fmt.Errorf("nothing was imported: %w", run.Finish(ctx, &document.ImportTotals, err, false))
 	case err != nil:
 		return errors.Join(fmt.Errorf("nothing was imported: %w", err), run.Discard(ctx))

@@ -21,6 +21,8 @@ type rejectedLines struct {
 	file    *renameio.PendingFile
 	count   int64
 	reasons []error
+	// isInputRefused is set by a malformed line without --rejected.
+	isInputRefused bool
 }
 
 func newRejectedLines(path, inputPath string) (*rejectedLines, error) {
@@ -44,6 +46,7 @@ func newRejectedLines(path, inputPath string) (*rejectedLines, error) {
 func (rejected *rejectedLines) addLine(reader *jsonlines.Reader, reason error) error {
 	reason = fmt.Errorf("line %d: %w", reader.GetLineNumber(), reason)
 	if rejected.file == nil {
+		rejected.isInputRefused = true
 		return reason
 	}
 	if rejected.count++; rejected.count <= maxReportedLines {

@@ -14,12 +14,14 @@ const (
 	// MaxImportRunCount limits a shard's runs. At the limit, a new run evicts one that has been idle for minEvictionAge.
 	MaxImportRunCount = 256
 	minEvictionAge    = 10 * time.Minute
+	// maxFloorStep is the most that one change of the write ID floor ages a run. A larger one makes up for a lag.
+	maxFloorStep = 5 * time.Minute
 )
 
 // copyImportTable returns a table that the caller may modify. Clones of a state share the stored one.
 func (s *State) copyImportTable() *wire.ImportTable {
 	if s.imports == nil {
-		return &wire.ImportTable{MinStartVersion: s.Floors.Version}
+		return &wire.ImportTable{MinStartVersion: s.Floors.Version, UpdatedAt: s.Floors.WriteIDTime}
 	}
 	table := *s.imports
 	table.Runs = slices.Clone(table.Runs)
@@ -79,7 +81,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		result = s.openRun(table, command, token)
 	case run == nil:
 		return result
-	case command.Action == wire.ImportSuspend:
+	case command.Action == wire.ImportSuspend && !s.isPartOutdated(*run, command.Parts):
 		run.Run, run.IsSuspended = command.Run, true
 	default:
 		closed := *run
@@ -87,7 +89,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		s.recordClosedPart(table, closed, command)
 	}
 	if result.Status == wire.StatusApplied {
-		if s.storeImportTable(table); command.Action == wire.ImportOpen && s.hasUndecidedPart(command.Parts) {
+		if s.storeImportTable(table); command.Action == wire.ImportOpen && s.hasUndecidedPart(command.Parts, command.HeadDigest) {
 			result.Status = wire.StatusOutdated
 		}
 	}
@@ -105,6 +107,11 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 		return wire.Result{Status: wire.StatusImportEnded}
 	}
 	run.Run, run.IsSuspended, run.RenewedAt = command.Run, false, s.Floors.WriteIDTime
+	if command.HeadDigest != 0 {
+		if run.HeadDigest = command.HeadDigest; run.IsInputAssumed {
+			run.Parts.InputDigest, run.IsInputAssumed = 0, false
+		}
+	}
 	if command.Parts.InputDigest != 0 {
 		joinParts(table, run, command.Parts)
 	}
@@ -214,6 +221,17 @@ func (s *State) applyFloorsToImports() {
 		return
 	}
 	table := s.copyImportTable()
+	lag := max(0, s.Floors.WriteIDTime-table.UpdatedAt.Add(maxFloorStep))
+	table.UpdatedAt, table.RetainedUntil = s.Floors.WriteIDTime, min(table.RetainedUntil+lag, max(table.RetainedUntil, s.Floors.WriteIDTime.Add(ImportRunTimeout)))
+	for index := range table.Runs {
+		table.Runs[index].RenewedAt += lag
+	}
+	// The result of its ID keeps an expired run from being created again.
+	for _, run := range slices.Clone(table.Runs) {
+		if run.RenewedAt.Add(ImportRunTimeout) < s.Floors.WriteIDTime {
+			s.closeRun(table, run.Run.ID)
+		}
+	}
 	table.Runs = slices.DeleteFunc(table.Runs, func(run wire.ImportRun) bool { return run.RenewedAt.Add(ImportRunTimeout) < s.Floors.WriteIDTime })
 	for index := range table.Runs {
 		table.Runs[index].IsSuspended = table.Runs[index].IsSuspended || s.IsRestoring()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -65,6 +66,12 @@ func (f *importFixture) importKey(expected wire.Status, run wire.ImportRunID, cr
 }
 
 func (f *importFixture) advanceTime(duration time.Duration) {
+	for ; duration > 0; duration -= maxFloorStep {
+		f.raiseFloor(min(duration, maxFloorStep))
+	}
+}
+
+func (f *importFixture) raiseFloor(duration time.Duration) {
 	f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{WriteIDTime: f.state.Floors.WriteIDTime.Add(duration)}})
 }
 
@@ -206,4 +213,50 @@ func TestImportPartWaitsForASlowerPartThatAnotherImportHasJoined(t *testing.T) {
 	if version := openPart(wire.StatusApplied, fast, 8); version != expected {
 		t.Errorf("start version = %d, expected %d", version, expected)
 	}
+}
+
+func TestImportRunSurvivesCatchUpOfWriteIDFloor(t *testing.T) {
+	f := newImportFixture(t)
+	run := f.openRun()
+	f.raiseFloor(2 * ImportRunTimeout)
+	f.importKey(wire.StatusApplied, run, 1)
+}
+
+func TestEveryPartOfAnOutdatedImportIsRefused(t *testing.T) {
+	f := newImportFixture(t)
+	for index, expected := range []wire.Status{wire.StatusApplied, wire.StatusImportOutdated, wire.StatusImportOutdated, wire.StatusApplied} {
+		command := wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 3}, PartNumber: uint16(index%3 + 1)}
+		f.changeRun(wire.StatusApplied, command)
+		command.Parts.InputDigest = 7
+		f.changeRun(expected, command)
+		if command.Action = wire.ImportSuspend; expected == wire.StatusApplied {
+			command.Action = wire.ImportComplete
+		}
+		if f.changeRun(wire.StatusApplied, command); index == 0 {
+			// A swap without a run is that of a restore.
+			f.importKey(wire.StatusApplied, wire.ImportRunID{}, 1)
+		}
+	}
+}
+
+// checkOwnStart opens a part beside an earlier one of another input, which is still reading.
+func checkOwnStart(t *testing.T, otherHeadDigest uint64) error {
+	f := newImportFixture(t)
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2}, HeadDigest: otherHeadDigest})
+	f.deleteKey("key")
+	result := f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2, InputDigest: 7}, HeadDigest: 1})
+	if result.Version != f.state.Floors.Version {
+		return fmt.Errorf("start version = %d, expected %d", result.Version, f.state.Floors.Version)
+	}
+	return nil
+}
+
+func TestImportPartIgnoresAnInputWithAnotherHead(t *testing.T) {
+	if err := checkOwnStart(t, 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestImportPartIgnoresAnotherInputWithAnEqualHead(t *testing.T) {
+	knownbug.ExpectFailure(t, "bug-import-part-joins-other-input", checkOwnStart(t, 1))
 }

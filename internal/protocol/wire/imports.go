@@ -45,6 +45,8 @@ type ImportCommand struct {
 	PreviousIDs []WriteID
 	Parts       ImportParts
 	PartNumber  uint16
+	// HeadDigest, unless zero, is the hash of the first bytes of a part's input.
+	HeadDigest uint64
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -73,6 +75,7 @@ type ImportRun struct {
 	CompleteParts []uint16
 	// IsInputAssumed means that another part has set Parts.InputDigest, because this one is still reading, or was killed.
 	IsInputAssumed bool
+	HeadDigest     uint64
 }
 
 // ImportTable exists while a shard retains tombstones for imports.
@@ -84,4 +87,6 @@ type ImportTable struct {
 	RestoredVersion Version
 	// RetainedUntil is the Floors.WriteIDTime after which a table without runs is deleted.
 	RetainedUntil Timestamp
+	// UpdatedAt is the latest Floors.WriteIDTime that the table has seen.
+	UpdatedAt Timestamp
 }

@@ -19,13 +19,13 @@ import (
 const runShardsPerWrite = 16
 
 var (
-	runParameters = []string{"run", "fence", "shards", "max_version", "part", "parts", "input"}
+	runParameters = []string{"run", "fence", "shards", "max_version", "part", "parts", "input", "head"}
 	runActions    = map[string]wire.ImportAction{publicapi.RunSuspend: wire.ImportSuspend, publicapi.RunAbort: wire.ImportAbort, publicapi.RunComplete: wire.ImportComplete}
 )
 
 // serveRun handles GET and POST /v1/shards/run.
 func (handler *publicHandler) serveRun(request *request, token wire.Token, query *queryParameters) response {
-	command := wire.ImportCommand{Run: query.getRunID(), MaxVersion: query.getMaxVersion()}
+	command := wire.ImportCommand{Run: query.getRunID(), MaxVersion: query.getMaxVersion(), HeadDigest: query.getUnsignedInteger("head", 64)}
 	if command.Run.ID == (wire.WriteID{}) {
 		query.recordMalformed("run must be a UUIDv7")
 	}
