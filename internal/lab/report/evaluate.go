@@ -37,14 +37,14 @@ func Evaluate(input Input) Report {
 	report.Traffic = e.traffic.summarize()
 	report.Load = e.load.summarize(&input, &schedule, e.traffic)
 	report.Timeline = e.buildTimeline()
-	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates()))
+	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates(), report.Traffic.AllReads))
 	for _, gate := range report.Gates {
 		if gate.Status == StatusNotExercised {
 			report.NotExercised = append(report.NotExercised, gate.ID)
 		}
 	}
 	timingGates := slices.Concat(e.evaluateControlGates(), e.evaluateBurstGates(), e.evaluateDeadlineGates())
-	report.Gates = slices.Concat(report.Gates, report.Validity.applyToGates(timingGates), e.evaluateScenarioGates(), input.ExtraGates)
+	report.Gates = slices.Concat(report.Gates, report.Validity.applyToGates(timingGates, report.Traffic.AllReads), e.evaluateScenarioGates(), input.ExtraGates)
 	report.replaceNonFiniteValues()
 	e.decideStatus()
 	return report

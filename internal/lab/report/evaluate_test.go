@@ -235,6 +235,7 @@ func TestValidityOverridesOnlyTheTimingGates(t *testing.T) {
 		"steal at the limit":   {setSteal(0.1), StatusPassed},
 		"steal over the limit": {setSteal(0.11), StatusInvalid},
 		"lag and a miss":       {combineEdits(setLag(time.Second), editSomeReads(0, 1, 15, 15.1, setError)), StatusInvalid},
+		"lag and a collapse":   {combineEdits(setLag(time.Second), editSomeReads(0, math.MaxInt32, 15, 20, setError)), StatusFailed},
 		"lag and a stale read": {combineEdits(setLag(time.Second), appendRead(history.PreloadedValueID, 1, history.PhaseRetry)), StatusFailed},
 		"lag and safety gates": {combineEdits(setLag(time.Second), requireGates("S3")), StatusPassed},
 	} {

@@ -12,6 +12,9 @@ const (
 	maxStolenShare  = 0.1
 )
 
+// collapseMissShare is the share of missed reads above which a run has collapsed.
+const collapseMissShare = 0.01
+
 // MachineUsage holds shares of one machine's CPU time during the attack phase.
 type MachineUsage struct {
 	Machine        int     `json:"machine"`
@@ -53,9 +56,12 @@ func (v Validity) String() string {
 }
 
 // applyToGates withdraws the verdicts of an invalid run, the passes too. The measured values remain.
-func (v Validity) applyToGates(gates []Gate) []Gate {
+// After a collapse of reads the failures remain too, because its retries can be the cause of the generator's lag.
+func (v Validity) applyToGates(gates []Gate, reads ClassSummary) []Gate {
+	hasCollapsed := float64(reads.MissCount) > collapseMissShare*float64(reads.Count)
 	for index := range gates {
-		if gate := &gates[index]; !v.IsValid && gate.Status != StatusNotExercised {
+		gate := &gates[index]
+		if keepsStatus := v.IsValid || gate.Status == StatusNotExercised || hasCollapsed && gate.Status == StatusFailed; !keepsStatus {
 			gate.Status, gate.IsGoalMet = StatusInvalid, nil
 		}
 	}
