@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestFailuresMoveOnAtOnceAndNeverMeanNotFound(t *testing.T) {
@@ -151,8 +153,13 @@ func TestReadReachesSixteenNodesInTime(t *testing.T) {
 			nodes[request.node] = true
 		}
 		if counters := network.client.GetCounters(); len(latencies) != 1 || latencies[0] != 1600*millisecond || len(nodes) != 16 || counters != (Counters{Reads: 1, Attempts: 16, Hedges: 15}) {
-			t.Errorf("latencies %v after %d distinct nodes, with %+v", latencies, len(nodes), counters)
+			t.Fatalf("latencies %v after %d distinct nodes, with %+v", latencies, len(nodes), counters)
 		}
+		var violation error
+		if stricterLimit := 1480 * millisecond; latencies[0] > stricterLimit {
+			violation = fmt.Errorf("the latency is %v, expected at most %v", latencies[0], stricterLimit)
+		}
+		knownbug.ExpectFailure(t, "bug-slow-hedges-lengthen-tail", violation)
 	})
 }
 

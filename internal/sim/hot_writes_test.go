@@ -55,13 +55,14 @@ func (f *fixture) measurePeerRequests(run func()) (counts []float64, mean float6
 	return counts, mean
 }
 
-// The group size, the groups of each node, each node's client rates and the hot key's rate are those of 4,096 nodes.
+// The group size, each node's client rates and the hot key's rate are those of 4,096 nodes. With 8 shards, so are the groups of each node.
 func TestHotWrittenKeyStaysWithinLoadRatio(t *testing.T) {
 	const readRate, writeRate, hotRate, duration = 9400, 310, 280, 3 * time.Second
-	for _, valueSize := range []int{1 << 10, 8 << 10} {
-		t.Run(fmt.Sprint(valueSize, " bytes"), func(t *testing.T) {
-			config := newConfig()
-			config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 256, 8, 37, 0
+	for _, test := range []struct{ shardCount, valueSize int }{{8, 1 << 10}, {8, 8 << 10}, {16, 1 << 10}, {16, 8 << 10}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			config, valueSize := newConfig(), test.valueSize
+			config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 256, test.shardCount, 37, 0
 			f := startFixture(t, config)
 			// Every node polls a shard that has never rotated.
 			f.SetLayoutFrozen(false)

@@ -12,6 +12,11 @@ import (
 
 // Every object has one copy, so the crash of one holder blocks many more pages than there are relocation jobs.
 func TestBlockedPagesDoNotStarveUrgentRelocation(t *testing.T) {
+	t.Run("holder of key 0", func(t *testing.T) { runUrgentRelocation(t, false) })
+	t.Run("leader", func(t *testing.T) { runUrgentRelocation(t, true) })
+}
+
+func runUrgentRelocation(t *testing.T, blocksLeader bool) {
 	const keyCount = 120
 	config := newConfig()
 	config.NodeCount = 16
@@ -20,9 +25,8 @@ func TestBlockedPagesDoNotStarveUrgentRelocation(t *testing.T) {
 	f.putKeys(keyCount, objectSize)
 	f.RunFor(time.Second)
 	blocked := f.getEntry(0).ValueHolders
-	// The script's requests go through the leader.
-	for key := history.KeyIndex(1); slices.Contains(blocked, f.getLeader()); key++ {
-		blocked = f.getEntry(key).ValueHolders
+	if blocksLeader {
+		blocked = []wire.NodeID{f.getLeader()}
 	}
 	var reachableKeys []history.KeyIndex
 	for key := range history.KeyIndex(keyCount) {
@@ -31,6 +35,8 @@ func TestBlockedPagesDoNotStarveUrgentRelocation(t *testing.T) {
 		}
 	}
 	f.Crash(blocked...)
+	// The script's requests go through the leader.
+	f.waitUntil("a running leader", func() bool { return !slices.Contains(blocked, f.getLeader()) })
 	settings := f.Config.Settings
 	settings.IsRelocationPaused, settings.RelocateBefore = false, wire.NewTimestamp(f.GetWallTime())
 	settings.EpochDuration = time.Hour

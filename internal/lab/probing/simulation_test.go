@@ -2,6 +2,7 @@ package probing
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -47,6 +48,7 @@ type simulation struct {
 	members   []wire.NodeID
 	isBlocked []bool
 	startedAt time.Duration
+	readCount int
 }
 
 func newConfig(nodeCount int) Config {
@@ -81,10 +83,12 @@ func startSimulation(t *testing.T, config Config, seed uint64) *simulation {
 	return s
 }
 
-// startRead reads an absent key, whose lookup needs no holder.
+// startRead reads an absent key, whose lookup needs no holder. Each read has another key, because relays would hide the members from the readers of a hot one.
 func (s *simulation) startRead(via wire.NodeID, done func()) {
+	s.readCount++
+	key := fmt.Sprint("absent-", s.readCount)
 	sim.StartCall(s.Cluster, via, func(operations api.Operations, done func(api.ReadResult, error)) {
-		operations.Read(api.ReadRequest{Key: "absent"}, done)
+		operations.Read(api.ReadRequest{Key: key}, done)
 	}, func(api.ReadResult, error) { done() })
 }
 

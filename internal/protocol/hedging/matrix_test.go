@@ -40,7 +40,7 @@ var matrix = []matrixCase{
 	{"step-1s", model{addedLatency: time.Second, unresponsiveShare: 0.12}, limits{attempts: 4.2}},
 	{"lost-shard", model{clientCount: 256, lostShardShare: 0.125, unresponsiveShare: 0.12}, limits{p999: 500 * millisecond, attempts: 1.5, handshakes: 0.1}},
 	{"surge", model{nodeCount: 64, clientCount: 8192, capacity: 500, readRate: 3200, addedReadRate: 19200}, limits{attempts: 1.1}},
-	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 3.7, missShare: 1}},
+	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 3.5, missShare: 1}},
 	{"overload-2x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 15 * time.Second, readRate: 320, addedReadRate: 6080}, limits{attempts: 1.9, handshakes: 0.5, missShare: 0.75}},
 	{"wide-area", model{unresponsiveShare: 0.12, medianLatency: 270 * millisecond, roundTrip: 80 * millisecond, settlingDuration: 10 * time.Second}, limits{}},
 	{"overload-10x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 3 * time.Second, readRate: 320, addedReadRate: 31680}, limits{attempts: 1.7, missShare: 1}},
@@ -66,10 +66,14 @@ func newNetworkModel(m model) model {
 	return m
 }
 
+func (c *matrixCase) applyDefaults() {
+	c.nodeCount, c.clientCount = cmp.Or(c.nodeCount, 4096), cmp.Or(c.clientCount, 4096)
+	c.readRate, c.medianLatency = cmp.Or(c.readRate, 8000), cmp.Or(c.medianLatency, 6*millisecond)
+}
+
 func TestPolicyMatrix(t *testing.T) {
 	for _, test := range matrix {
-		test.nodeCount, test.clientCount = cmp.Or(test.nodeCount, 4096), cmp.Or(test.clientCount, 4096)
-		test.readRate, test.medianLatency = cmp.Or(test.readRate, 8000), cmp.Or(test.medianLatency, 6*millisecond)
+		test.applyDefaults()
 		for seed := range *seedCount {
 			t.Run(fmt.Sprint(test.name, "/", seed), func(t *testing.T) {
 				t.Parallel()

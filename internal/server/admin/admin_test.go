@@ -136,9 +136,9 @@ func TestRemovalNeedsEveryShardToHaveLeft(t *testing.T) {
 func TestJoinsRelocateDataOnlyIfTheRosterDoublesWithinOnePeriod(t *testing.T) {
 	const shardCount = 8
 	for interval, expected := range map[time.Duration][]int{time.Second: {17, 35, 71, 143, 287, 575}, 5 * time.Hour: nil} {
-		catalog := api.Catalog{Nodes: []wire.Node{{}}, Settings: wire.Settings{RelocationPeriod: 24 * time.Hour}}
+		catalog := api.Catalog{Settings: wire.Settings{RelocationPeriod: 24 * time.Hour}}
 		var relocatedCounts []int
-		for nodeCount := 2; nodeCount <= 600; nodeCount++ {
+		for nodeCount := 1; nodeCount <= 600; nodeCount++ {
 			node, now := wire.Node{ID: wire.NodeID(nodeCount - 1), IsDraining: true, PendingSteps: wire.StepJoin}, testTime.Add(time.Duration(nodeCount)*interval)
 			update, err := PlanJoin(catalog, node, shardCount, func() (wire.Timestamp, error) { return now, nil })
 			if err != nil {

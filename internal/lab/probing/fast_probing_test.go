@@ -1,0 +1,27 @@
+package probing
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+)
+
+func TestFastProbingStaysBelowAMajorityForOneEpoch(t *testing.T) {
+	// minGroupLifetime is 0.75 default epochs.
+	const trialTime, minGroupLifetime = 10 * time.Millisecond, 45 * time.Second
+	config := newConfig(256)
+	s := startSimulation(t, config, 1)
+	count := s.measureCoverage(&memberSearch{config: config, random: s.random, slotPeriod: math.MaxInt}, trialTime, minGroupLifetime)
+	if err := s.GetFailure(); err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if count >= placement.GetMajority(config.GroupSize) {
+		violation = fmt.Errorf("the attacker blocks %d of %d members after %v", count, config.GroupSize, minGroupLifetime)
+	}
+	knownbug.ExpectFailure(t, "bug-probing-finds-group", violation)
+}
