@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	designReadsPerNode = 36.72
+	designReadsPerNode = 36.6
 	readsPerWrite      = 30
 	loadWindowSeconds  = 10
 )

@@ -48,7 +48,7 @@ func (m *Maintainer) searchFullPeer() {
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: stepTimeout, Deadline: now + stepTimeout}
 	race.RunRound = func(int) {
 		for _, position := range m.endpoint.Random.Perm(len(nodes))[:min(sampleSize, len(nodes))] {
-			race.Call(nodes[position], &wire.ProbeRequest{}, func(reply wire.Value) {
+			race.Call(nodes[position], &wire.ProbeRequest{IsForJob: true}, func(reply wire.Value) {
 				accepted, _ := reply.(*wire.ProbeReply)
 				refusal, _ := reply.(*wire.Refusal)
 				if accepted != nil && accepted.IsDiskFull || refusal != nil && refusal.Reason == wire.RefusalDiskFull {

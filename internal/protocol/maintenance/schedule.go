@@ -276,7 +276,7 @@ func (m *Maintainer) findWorker(done func(wire.NodeID)) {
 		if m.endpoint.IsSuspected(node) {
 			node = m.endpoint.Self
 		}
-		race.Call(node, &wire.ProbeRequest{}, func(reply wire.Value) {
+		race.Call(node, &wire.ProbeRequest{IsForJob: true}, func(reply wire.Value) {
 			if _, isAvailable := reply.(*wire.ProbeReply); isAvailable {
 				race.Finish()
 				done(node)

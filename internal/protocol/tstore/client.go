@@ -83,7 +83,7 @@ type MemberCall struct {
 	Route    Route
 	Key      wire.KeyHash
 	Lane     int
-	// SlotWidth, if above 1, is the number of consecutive members that share each time slot.
+	// SlotWidth, if above 1, is the number of members that share each time slot.
 	SlotWidth uint8
 	// BuildRequest returns the request for one attempt, or nil to give up.
 	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
@@ -158,7 +158,11 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 	if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= maxLocalGroupSize {
 		candidates = c.endpoint.OrderCandidates(members, local)
 	} else {
-		candidates = c.endpoint.OrderSharedCandidates(members, c.selectSlotMember(len(members), group.ID, call.SlotWidth))
+		first := 0
+		if call.SlotWidth > 1 {
+			first = c.endpoint.Random.IntN(int(call.SlotWidth))
+		}
+		candidates = c.endpoint.OrderSharedCandidates(orderSlotMembers(members, group.ID, c.getSlot()), first)
 	}
 	return candidates[max(slices.IndexFunc(candidates, func(node wire.NodeID) bool { return !slices.Contains(call.tried, node) }), 0)]
 }

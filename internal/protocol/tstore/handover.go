@@ -53,6 +53,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 	g := s.findGroup(descriptor.Group)
 	if g == nil {
 		g = s.openGroup(newLog(s.endpoint, descriptor))
+		s.reservations = s.reservations[min(1, len(s.reservations)):]
 	}
 	if g.state == nil {
 		g.startInstall(source)
@@ -164,6 +165,20 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 		}
 		s.fetchState(goal, request.Sources, done)
 		m := s.useMirror(request.Group.Shard)
-		m.precopyExpiry = s.endpoint.Clock.RunAfter(precopyIdleTimeout, func() { m.transfer.cancel() })
+		m.precopiedEpoch = request.Group.Epoch
+		m.precopyExpiry = s.endpoint.Clock.RunAfter(precopyIdleTimeout, func() {
+			m.precopiedEpoch = 0
+			m.transfer.cancel()
+		})
 	}
+}
+
+// countPrecopies returns the number of further groups that have chosen this node.
+func (s *Store) countPrecopies() (count int) {
+	for shard, m := range s.mirrors {
+		if m.precopiedEpoch == s.directory.GetDescriptor(shard).Group.Epoch {
+			count++
+		}
+	}
+	return count
 }

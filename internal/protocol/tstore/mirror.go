@@ -35,6 +35,8 @@ type mirror struct {
 	fetchDeadline time.Duration
 	// precopyExpiry ends a pre-copy that its leader has stopped asking for.
 	precopyExpiry env.Timer
+	// precopiedEpoch is the epoch whose successor this node expects to join, or zero after precopyExpiry.
+	precopiedEpoch wire.Epoch
 }
 
 // fetchGoal is a state of group from minIndex on, or if successor is not nil the state from which that starts.

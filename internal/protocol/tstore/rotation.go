@@ -19,6 +19,8 @@ const (
 	// rotationRetryDelay separates the attempts of one leader.
 	rotationRetryDelay = 500 * time.Millisecond
 	probeRoundCount    = 4
+	// reservationDuration lasts until the second round of a pre-copy, in case the first is lost.
+	reservationDuration = 3 * precopyInterval
 	// These bound rotationState.epochShare.
 	minEpochShare, maxEpochShare = 0.75, 1.25
 )
@@ -143,16 +145,27 @@ func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 
 // handleProbe accepts a membership. The incarnation in the reply works as a single-use ticket: a later process
 // is recovering in that group, and this one never opens a group again after it has learned of a later epoch.
-func (s *Store) handleProbe(caller rpc.Caller, _ *wire.ProbeRequest) {
+func (s *Store) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
 	if s.endpoint.Disk.IsOverloaded() {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}
-	roster := s.directory.Catalog.Roster
 	caller.Reply(&wire.ProbeReply{
 		Member: wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
-		IsBusy: s.GetGroupCount() >= placement.GetMembershipLimit(len(roster.Order), s.directory.GetShardCount(), roster.GroupSize) || s.endpoint.IsImpaired(),
+		IsBusy: s.endpoint.IsImpaired() || !request.IsForJob && !s.reserveMembership(),
 	})
+}
+
+// reserveMembership reports whether this node is below its limit of groups, and if so counts one more
+// for reservationDuration. One block makes several shards rotate at once.
+func (s *Store) reserveMembership() bool {
+	now, roster := s.endpoint.Clock.Now(), s.directory.Catalog.Roster
+	s.reservations = slices.DeleteFunc(s.reservations, func(expiry time.Duration) bool { return now >= expiry })
+	if s.GetGroupCount()+max(len(s.reservations), s.countPrecopies()) >= placement.GetMembershipLimit(len(roster.Order), s.directory.GetShardCount(), roster.GroupSize) {
+		return false
+	}
+	s.reservations = append(s.reservations, now+reservationDuration)
+	return true
 }
 
 func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {
@@ -162,7 +175,9 @@ func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {
 	g.proposals.seal = &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
 		Members: members, DrawnAt: drawnAt, Predecessor: g.address, PredecessorNodes: g.nodes,
-		Watermark: max(epoch, window) - window, RollbackLimit: g.store.getRollbackLimit(), CatalogVersion: g.store.directory.Catalog.RosterVersion,
+		Watermark: max(epoch, window) - window, RollbackLimit: g.store.getRollbackLimit(),
+		// A leader with a stale catalog must not lower the version that leases are checked against.
+		CatalogVersion: max(g.store.directory.Catalog.RosterVersion, g.descriptor.CatalogVersion),
 	}
 	g.scheduleReady()
 }

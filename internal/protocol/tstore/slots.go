@@ -2,6 +2,7 @@ package tstore
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -22,13 +23,16 @@ func (c *Client) getSlot() uint64 {
 	return uint64(c.endpoint.GetTimestamp()) / uint64(SlotDuration.Milliseconds())
 }
 
-// selectSlotMember returns the index of one of the slotWidth members of this slot.
-func (c *Client) selectSlotMember(memberCount int, group wire.GroupID, slotWidth uint8) int {
-	member := getSlotMember(memberCount, group, c.getSlot())
-	if slotWidth > 1 {
-		member += c.endpoint.Random.IntN(int(slotWidth))
-	}
-	return member % memberCount
+// orderSlotMembers returns the member of slot, and then the others in an order that all nodes share and that changes
+// with each slot. In a fixed order, one member would inherit all slots of the unresponsive ones before it.
+func orderSlotMembers(members []wire.NodeID, group wire.GroupID, slot uint64) []wire.NodeID {
+	ordered, first := slices.Clone(members), getSlotMember(len(members), group, slot)
+	ordered[0], ordered[first] = ordered[first], ordered[0]
+	others := ordered[1:]
+	rand.New(rand.NewPCG(uint64(group), slot)).Shuffle(len(others), func(first, second int) {
+		others[first], others[second] = others[second], others[first]
+	})
+	return ordered
 }
 
 // getSlotMember returns the index of the member of slot. The secret group ID shuffles the slots of each cycle.

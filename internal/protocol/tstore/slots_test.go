@@ -25,3 +25,19 @@ func TestEachCycleGivesEveryMemberEqualSlotsInAnotherOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestSlotsOfUnresponsiveMembersSpreadOverTheOthers(t *testing.T) {
+	const memberCount, unresponsiveCount, slotCount = 27, 7, 2000
+	members := make([]wire.NodeID, memberCount)
+	for index := range members {
+		members[index] = wire.NodeID(index)
+	}
+	slotCounts := make([]int, memberCount)
+	for slot := range uint64(slotCount) {
+		ordered := orderSlotMembers(members, 1, slot)
+		slotCounts[ordered[slices.IndexFunc(ordered, func(id wire.NodeID) bool { return id >= unresponsiveCount })]]++
+	}
+	if limit := 13 * slotCount / (memberCount - unresponsiveCount) / 10; slices.Max(slotCounts) > limit {
+		t.Errorf("the members served %v slots, expected at most %d each", slotCounts, limit)
+	}
+}

@@ -74,6 +74,8 @@ type Store struct {
 	mirrors     map[wire.ShardID]*mirror
 	syncLatency hedging.Latency
 	requestRate requestRateEstimator
+	// reservations holds the expiry of each accepted probe.
+	reservations []time.Duration
 	// sentResults holds the last results that this node has sent to proposers.
 	sentResults *simplelru.LRU[proposalID, *wire.Result]
 	// retiredLogs holds the checkpoints of the groups that have left groups, newest first.

@@ -131,8 +131,11 @@ type RecoveryReply struct {
 	IsDiverged bool
 }
 
-// ProbeRequest asks a node whether it can join a new group.
-type ProbeRequest struct{}
+// ProbeRequest asks a node whether it can join a new group, or run a maintenance job.
+type ProbeRequest struct {
+	// IsForJob means that the node reserves no membership.
+	IsForJob bool
+}
 
 // ProbeReply accepts a probe.
 type ProbeReply struct {
