@@ -3,29 +3,32 @@ package sim_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func TestLeaderWithStaleCatalogKeepsTheGroupsCatalogVersion(t *testing.T) {
-	s, others := startDisjointGroups(t, 1)
-	removed, staleNodes := others[0], slices.Concat(others[1:], s.getFollowers())
-	dropMessages(s.fixture, func(sent message, _ *wire.CatalogRequest) bool { return slices.Contains(staleNodes, sent.from) })
-	version := s.fixture.updateCatalog(api.CatalogUpdate{DeleteNodes: []wire.NodeID{removed}})
-	s.Crash(removed)
-	s.RunFor(3 * time.Second)
-	s.rotate(1)
-	s.require(s.getDescriptor().CatalogVersion == version, "the group was not drawn from the roster of version %d", version)
+	config := newConfig()
+	config.NodeCount = 100
+	f := startFixture(t, config)
+	staleNodes := excludeNodes(f.getNonMembers(), f.GetNode(0).GetNodeStatus().Directory[wire.SystemShard].Members...)
+	removed := staleNodes[len(staleNodes)-1]
+	dropMessages(f, func(sent message, view *wire.View) bool {
+		return view.Shard == wire.SystemShard && slices.Contains(staleNodes, sent.to)
+	})
+	version := f.updateCatalog(api.CatalogUpdate{DeleteNodes: []wire.NodeID{removed}})
+	f.Crash(removed)
+	isLeaderCurrent := func() bool { return f.GetNode(f.getLeader()).GetNodeStatus().CatalogVersion >= version }
+	f.waitUntil("the leader's new catalog", isLeaderCurrent)
 	staleSealCount := 0
-	for range 10 {
-		if s.GetNode(s.getLeader()).GetNodeStatus().CatalogVersion < version {
+	for range 6 {
+		if !isLeaderCurrent() {
 			staleSealCount++
 		}
-		s.rotate(1)
-		actual := s.getDescriptor().CatalogVersion
-		s.require(actual >= version, "CatalogVersion is %d, expected at least %d", actual, version)
+		f.rotate(1)
+		actual := f.getDescriptor().CatalogVersion
+		f.require(actual >= version, "CatalogVersion is %d after %d seals of stale leaders, expected at least %d", actual, staleSealCount, version)
 	}
-	s.require(staleSealCount > 0, "no leader had a stale catalog")
+	f.require(staleSealCount > 0, "no leader had a stale catalog")
 }
