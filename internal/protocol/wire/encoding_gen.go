@@ -6406,8 +6406,9 @@ func (z *ProbeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.IsForJob)
 	return
 }
 
@@ -6419,8 +6420,13 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 0 {
-		err = msgp.ArrayError{Wanted: 0, Got: zb0001}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.IsForJob, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsForJob")
 		return
 	}
 	o = bts
@@ -6429,7 +6435,7 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ProbeRequest) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.BoolSize
 	return
 }
 
