@@ -11,8 +11,10 @@ The command also remembered a shard as complete after a failed health request, o
 the nodes are unreachable and may hold most copies of an object. The command waits for the same condition, and remembers the target that a shard met.
 `ok-to-stop` and `node replace` of a running node have the same limit on unreachable nodes.
 
+The server also refuses while a previous group has a draining node, from which its successor may still need the state. Only the command line had waited for that.
+
 A node reports the shards that it is refilling. One flag for the node would block `node remove --lost-shard` forever, because a restarted node cannot verify a lost shard.
 
 **Cost.** A removal waits for every refill. A node that cannot refill, such as one with a full disk, must be repaired or removed too.
 
-**Test.** `TestRemovalCountsOnlyVerifiedCopies` in `internal/server/admin`.
+**Test.** `TestRemovalCountsOnlyVerifiedCopies` in `internal/server/admin`, and `TestShardDependsOnADrainedMemberForTwoRotations` in `internal/sim`.

@@ -121,3 +121,12 @@ func TestWriteThatWasPlacedBeforeADrainIsPlacedAgain(t *testing.T) {
 	_, err := attempt.wait(f)
 	f.require(err == nil && !slices.Contains(f.getEntry(0).ValueHolders, drained), "the write returned %v, or lists the drained node %d", err, drained)
 }
+
+func TestShardDependsOnADrainedMemberForTwoRotations(t *testing.T) {
+	f := startFixture(t, newConfig())
+	f.setDraining(true, f.getFollowers()[0])
+	for _, expected := range []bool{true, false} {
+		f.rotate(1)
+		f.require(f.getStatus().HasDrainingPredecessor == expected, "HasDrainingPredecessor = %t in epoch %d", !expected, f.getEpoch())
+	}
+}

@@ -32,3 +32,10 @@ func TestCheckWarnsIfUnreachableNodesMayHoldHalfOfTheCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckIsCriticalWhileAShardIsFull(t *testing.T) {
+	status := adminapi.ClusterStatus{NodeCount: 3, Shards: []adminapi.ShardStatus{{IsAvailable: true, IsFull: true}}}
+	if err, _ := errors.AsType[exitError](checkStatus(status, 0)); err.code != checkCritical {
+		t.Errorf("got exit code %d", err.code)
+	}
+}

@@ -35,8 +35,13 @@ func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 	return faults
 }
 
-// checkNodesCanServe returns an error if the nodes' faults leave no way to write, or no node that clients trust.
+// checkNodesCanServe returns an error if a shard is full, or the nodes' faults leave no way to write, or no node that clients trust.
 func checkNodesCanServe(status adminapi.ClusterStatus) error {
+	for _, shard := range status.Shards {
+		if shard.IsFull {
+			return fmt.Errorf("shard %d is full, and refuses writes", shard.Shard)
+		}
+	}
 	trusted := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsReachable && !node.IsCertificateExpired })
 	if len(status.NodeHealth) > 0 && len(trusted) == 0 {
 		return errors.New("every node that answered has an expired TLS certificate")

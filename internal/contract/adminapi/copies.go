@@ -105,11 +105,14 @@ func (status ClusterStatus) checkUnreachableShare() error {
 	return status.CheckReachableCopies()
 }
 
-// CheckRemainingHolders returns an error if the nodes that are not draining may lack copies that Shards list on them.
+// CheckRemainingHolders returns an error if the nodes that are not draining may lack copies that Shards list on them,
+// or the state of a shard.
 func (status ClusterStatus) CheckRemainingHolders() error {
 	isIncluded := map[wire.ShardID]bool{}
 	for _, shard := range status.Shards {
-		isIncluded[shard.Shard] = true
+		if isIncluded[shard.Shard] = true; shard.HasDrainingPredecessor {
+			return fmt.Errorf("shard %d must rotate once more, because its previous group has a draining node", shard.Shard)
+		}
 	}
 	if ids := status.SelectNodes(func(node NodeHealth) bool {
 		return !node.IsDraining && slices.ContainsFunc(node.RefillingShards, func(shard wire.ShardID) bool { return isIncluded[shard] })

@@ -23,3 +23,9 @@ func TestWritesNeedAUsableNodeInASecondZone(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalWaitsUntilNoPredecessorIsDraining(t *testing.T) {
+	if (ClusterStatus{Shards: []ShardStatus{{IsAvailable: true, HasDrainingPredecessor: true}}}).CheckRemainingHolders() == nil {
+		t.Error("the check passed")
+	}
+}

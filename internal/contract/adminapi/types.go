@@ -117,6 +117,10 @@ type ShardStatus struct {
 	// DivergedEpoch, unless zero, is the newest unacknowledged epoch in which replicas differed.
 	DivergedEpoch wire.Epoch  `json:"diverged_epoch,omitempty"`
 	Copies        CopySummary `json:"copies"`
+	// IsFull means that the shard refuses the writes of at least one token.
+	IsFull bool `json:"is_full,omitempty"`
+	// HasDrainingPredecessor means that the group may still need its state from a draining node.
+	HasDrainingPredecessor bool `json:"has_draining_predecessor,omitempty"`
 }
 
 // IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -31,4 +33,12 @@ func (c *Catalog) setHolders(roster *Roster) {
 // IsRemoved reports whether id was in the roster, and has left it.
 func (r *Roster) IsRemoved(id wire.NodeID) bool {
 	return !r.Holders.HasNode(id) && id < r.NextNodeID && r.FindNode(id) == nil
+}
+
+// HasDrainingNode reports whether one of ids is draining.
+func (r *Roster) HasDrainingNode(ids []wire.NodeID) bool {
+	return slices.ContainsFunc(ids, func(id wire.NodeID) bool {
+		node := r.FindNode(id)
+		return node != nil && node.IsDraining
+	})
 }

@@ -69,3 +69,11 @@ func (s *State) chargeToken(token wire.TokenTag, oldResultCount, oldRecentSize i
 	s.resultQuota = s.resultQuota.addCharge(token, oldResultCount, s.results.Len(), s.getResultLimit())
 	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recentSize, MaxRecentSize)
 }
+
+// IsFull reports whether the shard has no room for a write of some token.
+func (s *State) IsFull() bool {
+	// The zero charge stands for the tokens without one.
+	return s.Shard != wire.SystemShard && slices.ContainsFunc(slices.Concat(s.resultQuota, s.recentQuota, quota{{}}), func(charge wire.Charge) bool {
+		return !s.hasRoomForResult(charge.Token) || !s.recentQuota.hasRoom(charge.Token, s.recentSize, MaxRecentSize)
+	})
+}

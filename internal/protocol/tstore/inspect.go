@@ -58,6 +58,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 				status.PendingRelocationCount++
 			}
 		}
+		status.IsFull, status.HasDrainingPredecessor = state.IsFull(), s.directory.Catalog.Roster.HasDrainingNode(g.descriptor.PredecessorNodes)
 		status.Copies = state.GetCopyShortfall(s.directory.Catalog.Roster.Holders).GetSummary()
 		g.findActiveMembers(func(active []wire.NodeID) {
 			status.ActiveMembers = active

@@ -180,6 +180,10 @@ type ShardStatus struct {
 	// DivergedEpoch is Floors.DivergedEpoch, or zero if an administrator has acknowledged it.
 	DivergedEpoch Epoch
 	Copies        CopySummary
+	// IsFull means that the shard refuses the writes of at least one token with StatusFull.
+	IsFull bool
+	// HasDrainingPredecessor means that the group may still need its state from a draining node.
+	HasDrainingPredecessor bool
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.

@@ -112,6 +112,8 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		ResultCount:            status.ResultCount,
 		RollbackLimit:          status.RollbackLimit,
 		DivergedEpoch:          status.DivergedEpoch,
+		IsFull:                 status.IsFull,
+		HasDrainingPredecessor: status.HasDrainingPredecessor,
 		Copies:                 adminapi.CopySummary(status.Copies),
 		Watermark:              status.Watermark,
 		Version:                status.Version,
