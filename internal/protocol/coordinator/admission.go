@@ -13,6 +13,8 @@ const (
 	// maxImpairedCount bounds the requests in progress on a node that loses requests to many peers. It thus sends
 	// its clients elsewhere at once, and does not multiply their requests by hedges.
 	maxImpairedCount = 4
+	// reductionDuration is how long a window stays reduced after a request that took its class's overloadLatency.
+	reductionDuration = 4 * time.Second
 )
 
 // requestClass is a kind of request whose latency has causes of its own. journal/peer-overload.md has the measurements.
@@ -24,11 +26,13 @@ type requestClass struct {
 	// isWrite also applies the window while successes are slow, because writes queue for disks and for the log. Reads must
 	// not do that: anyone can make them slow, by asking for keys whose copies are blocked.
 	isWrite bool
+	// overloadLatency, unless zero, is the latency from which a request reduces its window.
+	overloadLatency time.Duration
 }
 
 var (
 	readClass       = requestClass{minWindowSize: 4, localLatency: 200 * time.Millisecond, roundTripCount: 4}
-	smallWriteClass = requestClass{minWindowSize: 12, localLatency: time.Second, roundTripCount: 6, isWrite: true}
+	smallWriteClass = requestClass{minWindowSize: 12, localLatency: time.Second, roundTripCount: 6, isWrite: true, overloadLatency: 3 * time.Second}
 	largeWriteClass = requestClass{minWindowSize: 4, localLatency: 2 * time.Second, roundTripCount: 12, isWrite: true}
 )
 
@@ -47,6 +51,7 @@ type window struct {
 	successes      hedging.Rate
 	successLatency hedging.Latency
 	runningCount   int
+	reducedUntil   time.Duration
 }
 
 // slot is an admitted request.
@@ -74,7 +79,13 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 
 func (a *admission) isWindowFull(w *window, now time.Duration) bool {
 	target := a.localLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
-	return w.runningCount >= a.minWindowSize+int(w.successes.Add(now, 0)*target.Seconds()) &&
+	completedCount := int(w.successes.Add(now, 0) * target.Seconds())
+	// The minimum windows of many nodes together keep a leader overloaded, and CheckCongestion ignores a few slow peers.
+	// See journal/bug-overload-collapse.md.
+	if now < w.reducedUntil && a.endpoint.GetRosterSize() >= minSheddingNodeCount {
+		return w.runningCount >= 1+completedCount/2
+	}
+	return w.runningCount >= a.minWindowSize+completedCount &&
 		(a.isWrite && w.successLatency.GetMean() > target || a.endpoint.CheckCongestion())
 }
 
@@ -83,6 +94,9 @@ func (s slot) releaseSlot(isSuccess bool) {
 	if isSuccess {
 		w.successes.Add(now, 1)
 		w.successLatency.Observe(now - s.admittedAt)
+	}
+	if limit := s.admission.overloadLatency; limit > 0 && now-s.admittedAt >= limit {
+		w.reducedUntil = now + reductionDuration
 	}
 	w.runningCount--
 	s.admission.runningCount--

@@ -49,3 +49,29 @@ func TestWindowAppliesOnlyToASlowShardDuringCongestion(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowWriteReducesOnlyItsShardsWindowInALargeCluster(t *testing.T) {
+	const offeredCount = 10
+	for nodeCount, expectedCount := range map[int]int{minSheddingNodeCount - 1: offeredCount, minSheddingNodeCount: 1} {
+		c := newTestCluster(t, nodeCount)
+		limit := newAdmission(c.endpoints[0], 2, smallWriteClass)
+		countFreeSlots := func(shard wire.ShardID) (count int) {
+			for range offeredCount {
+				if acquired, isAdmitted := limit.tryAcquireSlot(shard); isAdmitted {
+					count++
+					defer acquired.releaseSlot(false)
+				}
+			}
+			return count
+		}
+		slow, _ := limit.tryAcquireSlot(1)
+		c.RunFor(WriteTimeout)
+		slow.releaseSlot(false)
+		reducedCount, otherShardCount := countFreeSlots(1), countFreeSlots(2)
+		c.RunFor(reductionDuration)
+		counts, expected := [3]int{reducedCount, otherShardCount, countFreeSlots(1)}, [3]int{expectedCount, offeredCount, offeredCount}
+		if counts != expected {
+			t.Errorf("with %d nodes, the slow shard, another shard and the slow shard later have %v free slots, expected %v", nodeCount, counts, expected)
+		}
+	}
+}

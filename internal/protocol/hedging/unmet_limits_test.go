@@ -35,3 +35,20 @@ func TestPolicyMeetsTheStricterLimits(t *testing.T) {
 		})
 	}
 }
+
+// The first attempts of each model need 65% of the packet rate.
+func TestAttackOnABusyNetworkCausesNoHedgeStorm(t *testing.T) {
+	for name, attack := range map[string]model{
+		"flood":  {utilization: 0.65, poolCount: 16, refusingShare: 0.1, floodRate: 300},
+		"phones": {utilization: 0.65, unresponsiveShare: 0.1, roundTrip: 80 * millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var violation error
+			if result := newNetworkModel(attack).measureReads(0); result.missCount > 0 {
+				violation = fmt.Errorf("%d of %d reads missed", result.missCount, result.readCount)
+			}
+			knownbug.ExpectFailure(t, "bug-overload-collapse", violation)
+		})
+	}
+}

@@ -16,6 +16,9 @@ func (e *Endpoint) SetRoster(nodes []wire.Node) {
 	e.Network.SetRoster(nodes)
 }
 
+// GetRosterSize returns the number of nodes that SetRoster last received.
+func (e *Endpoint) GetRosterSize() int { return e.detector.NodeCount }
+
 // GetSurveySize returns the number of peers that StartSurvey asks.
 func (e *Endpoint) GetSurveySize() int { return min(maxSurveySize, len(e.activePeers)) }
 

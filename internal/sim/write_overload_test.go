@@ -1,0 +1,34 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+)
+
+// The load is constant and near the capacity. In the second phase, each node has under a quarter of its CPU time.
+// Without reduced windows, about 30% of the last phase's writes succeed.
+func TestWritesRecoverWithinTenSecondsAfterAnOverload(t *testing.T) {
+	t.Parallel()
+	const rate, phaseDuration, normalShare, reducedShare = 500, 10 * time.Second, 0.045, 0.01
+	f := startProfileFixture(t, readProfile{nodeCount: 64, shardCount: 4}, 1)
+	f.MaxEventCount *= 4
+	drawKey := func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(2000)) }
+	var loads []*writeLoad
+	for index, coreShare := range []float64{normalShare, reducedShare, normalShare, normalShare} {
+		f.Schedule(time.Duration(index)*phaseDuration, func() {
+			for _, node := range f.ListNodes() {
+				f.GetMachine(node).Capacity.CoreShare = coreShare
+			}
+			loads = append(loads, f.scheduleWrites(rate, phaseDuration, func() *sim.Write { return f.NewPut(drawKey(), 1000) }))
+		})
+	}
+	f.runReads(f.ListNodes(), rate, 4*phaseDuration, drawKey)
+	f.RunFor(5 * time.Second)
+	overloadCount, finalCount, writeCount := len(loads[1].latencies), len(loads[3].latencies), loads[3].writeCount
+	t.Logf("of %d writes, %d succeeded during the overload, and %d from 10 to 20 s after it", writeCount, overloadCount, finalCount)
+	f.require(overloadCount < writeCount/2, "reducedShare caused no overload")
+	f.require(finalCount >= writeCount*9/10, "under 90%% of the last phase's writes succeeded")
+}
