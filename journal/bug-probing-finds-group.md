@@ -14,7 +14,7 @@ is otherwise idle. Each read now has another key: with one key, a fast attacker'
 |---|---|---|---|---|---|---|
 | Unchanged | `within-slot`, 25 ms | 4–6 | 5–8 | 6–10 | 8–13 | **14–15** |
 | | `within-slot`, 10 ms | 7–12 | 10–13 | **11–15** | **17–20** | **21–24** |
-| | `within-slot`, 4 ms, two seeds | **19** | **21–23** | **23–24** | **24** | **23–25** |
+| | `within-slot`, 4 ms | **19–20** | **21–23** | **20–24** | **23–24** | **22–25** |
 | Each read goes to two members at once | `within-slot`, 25 ms | 5–6 | 4–7 | 4–6 | 3–7 | 5–8 |
 | | `within-slot`, 10 ms | 3–4 | 2–6 | 4–6 | 5–7 | 5 |
 | | Random sets, counting the nodes of each slow one, 10 ms | 4–8 | 5–7 | 6–11 | 7–12 | **13–14** |
