@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -63,6 +64,26 @@ func (s *State) isKeyUnchanged(write *wire.Write, version, current wire.Version)
 	}
 	// A flush drops tombstones.
 	return current == version || current == 0 && write.Record.IsTombstone
+}
+
+// minCopyReplacementInterval keeps a stream of identical requests from rejecting every swap of their page.
+const minCopyReplacementInterval = 3 * time.Second
+
+// needsNewCopies reports whether the key of record, which repeats its current value, depends on copies that may be blocked or lost.
+func (s *State) needsNewCopies(record *wire.Record) bool {
+	recent := s.FindRecent(record.Key)
+	if recent == nil {
+		return !record.IsTombstone
+	}
+	return recent.Value != nil && (record.Value == nil || record.Value.PlacedAt.ToTime().Sub(recent.Value.PlacedAt.ToTime()).Abs() >= minCopyReplacementInterval)
+}
+
+// replaceCopies stores record at the key's current version. The new revision rejects a swap with the superseded reference.
+func (s *State) replaceCopies(record *wire.Record, effect *Effect) {
+	page := *s.FindPage(record.Key)
+	page.Revision++
+	s.storePage(&page)
+	effect.addSuperseded(s.storeRecord(record))
 }
 
 func mayBeSaved(identical wire.WriteRecord) bool {

@@ -78,3 +78,18 @@ func TestIdenticalRequestDuringImportNeedsID(t *testing.T) {
 		t.Errorf("got %+v for a write that the import would overwrite", result)
 	}
 }
+
+func TestIdenticalRequestReplacesTheCopiesAtTheSameVersion(t *testing.T) {
+	state := NewGenesisState(1, nil, 0, 0)
+	for nonce := range byte(2) {
+		write := newDerivedWrite(nonce, 0, "x", wire.Condition{})
+		write.Record.Inline, write.Record.Value = nil, &wire.Reference{Seed: wire.Seed{nonce}, PlacedAt: wire.Timestamp(0).Add(time.Duration(nonce) * time.Minute)}
+		if result := applyCommand(state, &wire.Command{Write: write}); result.Version != 2 || *state.FindRecent("a").Value != *write.Record.Value {
+			t.Fatalf("request %d got %+v, and the record has the reference %+v", nonce, result, state.FindRecent("a").Value)
+		}
+	}
+	flush := &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2}
+	if result := applyCommand(state, &wire.Command{Swap: flush}); result.Status != wire.StatusOutdated {
+		t.Errorf("a flush of the superseded reference got %+v", result)
+	}
+}

@@ -84,7 +84,14 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 			return result
 		}
 		outcome.Status, outcome.Version = result.Status, result.Version
-		effect.addSuperseded(&record)
+		switch record.Version = result.Version; {
+		case result.Status != wire.StatusApplied || !s.needsNewCopies(&record):
+			effect.addSuperseded(&record)
+		case !mayStore:
+			return wire.MergedResult{Status: wire.StatusOutdated}
+		default:
+			s.replaceCopies(&record, effect)
+		}
 	case !write.Condition.Accepts(current):
 		outcome.Status = wire.StatusPreconditionFailed
 		effect.addSuperseded(&record)

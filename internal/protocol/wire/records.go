@@ -74,7 +74,7 @@ type Page struct {
 	MinCopyCount   uint8
 	CountedVersion Version
 	Substitutes    Substitutes
-	// Revision counts the PageRepairs of this row.
+	// Revision counts the PageRepairs of this row, and the values in its range that got new copies at the same version.
 	Revision uint32
 }
 
