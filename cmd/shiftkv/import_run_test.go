@@ -218,3 +218,34 @@ func TestImportKeepsItsStartAfterAFailureToRead(t *testing.T) {
 	cluster.requireRun(0, "Skipped 2 keys", arguments...)
 	cluster.requireContent(changedValues)
 }
+
+func TestNewImportTakesNoStartFromAFailedOne(t *testing.T) {
+	t.Parallel()
+	for name, failImport := range map[string]func(cluster *bulkCluster, input string){
+		"missing file": func(cluster *bulkCluster, _ string) {
+			cluster.requireRun(1, "no such file", "import", cluster.getPath("missing"), "--part", "1/2", "--checkpoint", cluster.getPath("checkpoint"))
+		},
+		"restore that changes one shard": func(cluster *bulkCluster, input string) {
+			cluster.requireRun(0, "", "import", input, "--part", "1/2")
+			cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+			cluster.requireRun(0, "", "put", "extra", "v")
+			cluster.requireRun(0, "", "backup", "restore", cluster.getPath("backup"), "--delete-extra-keys")
+			cluster.requireRun(1, "nothing was imported", "import", input, "--part", "2/2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, values := startBulkCluster(t, 3), map[string]string{}
+			for _, key := range "abcdefghij" {
+				values[string(key)] = "imported"
+			}
+			input := cluster.writeFile("input", formatLines(t, values))
+			failImport(cluster, input)
+			for key := range values {
+				requirePut(t, cluster.Nodes[0].URL, cluster.Token, key, "earlier")
+			}
+			cluster.requireRun(0, "", "import", input, "--part", "1/2")
+			cluster.requireRun(0, "", "import", input, "--part", "2/2")
+			cluster.requireContent(values)
+		})
+	}
+}

@@ -89,6 +89,16 @@ func (run *Run) abortInShards(ctx context.Context) error {
 	return run.cluster.Client.CloseImportRun(ctx, run.run, false)
 }
 
+// closeRefusedPart counts the part as final in every shard, if one has closed its run because it can never continue.
+func (run *Run) closeRefusedPart(ctx context.Context) error {
+	status, err := run.cluster.Client.SuspendImportRun(ctx, run.run)
+	isFinal := len(status.StartVersions) < len(run.run.Shards)
+	if err != nil || !isFinal && run.Checkpoint.path != "" {
+		return err
+	}
+	return run.cluster.Client.CloseImportRun(ctx, run.run, isFinal)
+}
+
 // cleanUp calls send with a short timeout, even if ctx has ended.
 func (run *Run) cleanUp(ctx context.Context, send func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.ImportCleanupTimeout)
@@ -157,6 +167,8 @@ func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError er
 	if importError != nil {
 		if err := run.cleanUp(ctx, suspendRun); err != nil && !errors.Is(err, client.ErrWriteCancelled) {
 			importError = errors.Join(importError, client.ErrImportUnsettled)
+		} else if err == nil && run.run.PartCount > 1 && errors.Is(importError, client.ErrWriteCancelled) {
+			importError = errors.Join(importError, run.cleanUp(ctx, run.closeRefusedPart))
 		} else if checkpoint.path == "" {
 			_ = run.cleanUp(ctx, run.abortInShards) // A suspended run accepts no request, and expires.
 		}

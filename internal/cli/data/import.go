@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -70,6 +71,10 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	action := bulk.ImportAction
 	if command.ifAbsent {
 		action += " --if-absent"
+	}
+	// A run without input would lend its start to the parts of any other import.
+	if _, err := os.Stat(path); err != nil && path != "-" && cluster.Part.Count > 1 {
+		return fmt.Errorf("nothing was imported: %w", err)
 	}
 	run, err := cluster.StartRun(ctx, command.flags.checkpointPath, action)
 	if err != nil {
