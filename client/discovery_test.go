@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -33,6 +35,28 @@ func TestClientWithoutClusterIDIgnoresAReusedAddress(t *testing.T) {
 					t.Fatalf("with %d endpoints, got %v, expected %v", endpointCount, err, expected)
 				}
 			}
+		}
+	})
+}
+
+func TestDiscoveryAsksFurtherEndpointsIfMostOfItsSampleIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int32
+		network := startFakeNetwork(t, 50, func(receivedRequest) behaviour {
+			if requestCount.Add(1) <= 5 {
+				return func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+			}
+			return sendValue
+		})
+		reader, err := New(Config{Endpoints: network.client.GetEndpoints(), DialContext: network.dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(reader.Close)
+		ctx, cancel := context.WithTimeout(t.Context(), 2000*millisecond)
+		defer cancel()
+		if _, err := reader.Get(ctx, "key"); err != nil {
+			t.Fatal(err)
 		}
 	})
 }

@@ -33,6 +33,7 @@ would have to discard delayed acknowledgements of the earlier process.
 ## Cost
 
 About one election in each group that does not rotate within 0.2 s. A restarted node is ready up to about 1 s later, or 5 s with an empty disk.
+While a group has fewer than majority + k running members, as with one of three zones down, that node serves but stays unready.
 
 ## Tests
 

@@ -13,8 +13,8 @@ func TestWriteSucceedsThroughANodeThatCannotReachTheLeader(t *testing.T) {
 		f.Block(leader, separated)
 		f.Block(separated, leader)
 		// The commits of these writes keep the followers from replacing the leader.
-		for step := range time.Duration(300) {
-			f.Schedule(step*50*time.Millisecond, func() { f.startAttempt(leader[0], f.NewPut(1, inlineSize)) })
+		for delay := time.Duration(0); delay < 15*time.Second; delay += 50 * time.Millisecond {
+			f.Schedule(delay, func() { f.startAttempt(leader[0], f.NewPut(1, inlineSize)) })
 		}
 		for range 5 {
 			for _, via := range separated {

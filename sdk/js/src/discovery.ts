@@ -1,9 +1,13 @@
 import { ShiftKVError } from "./errors.js";
 
 const MAX_SAMPLE_SIZE = 9;
+const HEDGE_DELAY_MS = 500;
 const DISCOVERY_TIMEOUT_MS = 3000;
 
-/** Returns the cluster ID of a majority of a random sample of `urls`, because any one may belong to another cluster. */
+/**
+ * Returns the cluster ID of a majority of a random sample of `urls`, because any one may belong to another cluster.
+ * Most of the sample may be blocked, so further endpoints can supply the missing answers, if no answer differs.
+ */
 export async function discoverClusterId(
   urls: readonly string[],
   fetchClusterId: (url: string, controller: AbortController) => Promise<string | undefined>,
@@ -11,19 +15,31 @@ export async function discoverClusterId(
   const candidates = [...urls];
   const drawURL = () => candidates.splice(Math.floor(Math.random() * candidates.length), 1)[0]!;
   const sample = Array.from({ length: Math.min(urls.length, MAX_SAMPLE_SIZE) }, drawURL);
+  const spares = Array.from({ length: Math.min(candidates.length, MAX_SAMPLE_SIZE) }, drawURL);
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), DISCOVERY_TIMEOUT_MS);
+  const hedgeDelay = new Promise<void>((resolve) => {
+    const hedgeTimer = setTimeout(resolve, HEDGE_DELAY_MS);
+    controller.signal.addEventListener("abort", () => resolve(clearTimeout(hedgeTimer)));
+  });
   const answers: (string | undefined)[] = [];
-  const findMajority = () => answers.find((id) => answers.filter((other) => other === id).length > sample.length / 2);
+  const findMajority = () => {
+    const votes = new Set(answers.filter(Boolean)).size === 1 ? answers : answers.slice(0, sample.length);
+    return votes.find((id) => id && votes.filter((other) => other === id).length > sample.length / 2);
+  };
   await Promise.all(
-    sample.map(async (url) => {
-      answers.push(await fetchClusterId(url, controller));
+    [...sample, ...spares].map(async (url, index) => {
+      if (index >= sample.length) {
+        await hedgeDelay;
+      }
+      answers[index] = controller.signal.aborted ? undefined : await fetchClusterId(url, controller);
       if (findMajority()) {
         controller.abort();
       }
     }),
   );
   clearTimeout(timer);
+  controller.abort();
   const clusterId = findMajority();
   if (!clusterId) {
     const message = `no majority of ${sample.length} endpoints has answered for one cluster: set clusterId`;

@@ -78,3 +78,13 @@ test("a batch whose length differs from Shiftkv-Size is repeated", async (t) => 
   });
   assert.equal((await runUntilSettled(client.getMany(["key"])))[0]?.version, 2n);
 });
+
+test("a client with no cluster ID asks further endpoints if most of its sample is blocked", async (t) => {
+  let requestCount = 0;
+  const { client, runUntilSettled } = createFakeNetwork(
+    t,
+    () => (++requestCount <= 5 ? undefined : createValueResponse("")),
+    { clusterId: undefined, endpoints: listEndpoints(50) },
+  );
+  assert.equal((await runUntilSettled(client.get("key", { timeoutMs: 2000 })))?.version, 7n);
+});
