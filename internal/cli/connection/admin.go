@@ -13,7 +13,7 @@ import (
 
 const (
 	// adminProbeTimeout covers a node that first waits for an unavailable system shard.
-	adminProbeTimeout = 4 * time.Second
+	adminProbeTimeout = 6 * time.Second
 	// adminProbeInterval is the delay before the next node is probed too.
 	adminProbeInterval = 50 * time.Millisecond
 	// maxAdminProbes is the number of probes after which an answer, or a refusal of the token, ends the search.

@@ -57,6 +57,9 @@ undo it with --cancel.`,
 }
 
 func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
+	if err := s.checkAdminNodeRemains(ctx, ids); err != nil {
+		return err
+	}
 	if err := s.checkRemainingNodes(ctx, ids); err != nil {
 		return err
 	}
@@ -79,6 +82,25 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 		}
 		s.reportf("Not drained yet: %v", err)
 	}
+}
+
+// checkAdminNodeRemains refuses to remove the node behind every administration URL. Its peers would drop it before it
+// learns the outcome.
+func (s *session) checkAdminNodeRemains(ctx context.Context, ids []wire.NodeID) error {
+	clients, err := s.settings.NewAdminClients()
+	if err != nil || len(clients) > len(ids) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if slices.ContainsFunc(clients, func(client *adminapi.Client) bool {
+		defer client.Close()
+		status, err := client.GetNodeStatus(ctx)
+		return err != nil || !slices.Contains(ids, status.ID)
+	}) {
+		return nil
+	}
+	return notMetError{errors.New("a node cannot serve its own removal, so nothing has changed: add a node that remains to --admin-url")}
 }
 
 // checkRemainingNodes refuses a drain after which too few nodes would be up to store a value or form a group.

@@ -32,6 +32,8 @@ type NodeHealth struct {
 	IsDiskFull           bool      `json:"is_disk_full"`
 	// IsRefilling is set until the node has verified or refilled its copies since its start.
 	IsRefilling bool `json:"is_refilling"`
+	// HasNewDisk means that the process started with a replacement disk that had not been refilled.
+	HasNewDisk bool `json:"has_new_disk,omitempty"`
 	// RefillingShards has the data shards in which the node may lack a listed copy.
 	RefillingShards []wire.ShardID `json:"refilling_shards,omitempty"`
 	// AreStreamsBlocked means that the node reaches its peers over UDP, but not over TCP.

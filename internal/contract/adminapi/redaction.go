@@ -32,3 +32,12 @@ func (status *NodeStatus) OmitPlacement() {
 	status.IsPlacementOmitted = true
 	status.Directory, status.GroupCount, status.ClientRequestCount, status.Counters = []GroupSummary{}, 0, 0, api.Counters{}
 }
+
+// OmitPlacement removes what differs between members and other nodes: the system shard's members have a catalog version
+// first, and only a member with a new disk is refilling after it has its copies.
+func (health *ClusterHealth) OmitPlacement() {
+	for index := range health.Nodes {
+		node := &health.Nodes[index]
+		node.CatalogVersion, node.IsRefilling = 0, len(node.RefillingShards) > 0
+	}
+}

@@ -30,6 +30,8 @@ type CatalogHistory interface {
 	VisitRevokedTokens(yield func(wire.Digest) bool)
 	// GetSubjectVersion returns the version of the last update with subject among its Subjects, or zero.
 	GetSubjectVersion(subject string) wire.Version
+	// GetKeyReleaseVersion returns the version of the update with key among its DeleteInitialKeys, or zero.
+	GetKeyReleaseVersion(key wire.PublicKey) wire.Version
 }
 
 // AuditLog holds the latest values of CatalogUpdate.AuditEntry, oldest first, and counts the earlier ones.
@@ -164,6 +166,11 @@ type Counters struct {
 	Flushes       uint64
 	Relocations   uint64
 	DamagedCopies uint64
+	// These count rotations that too few nodes copied, invalid states from peers, and groups that this node left because
+	// its state was inconsistent. They are logged only at the debug level, because they reveal membership.
+	FailedPrecopies    uint64
+	InvalidStates      uint64
+	InconsistentGroups uint64
 	// BudgetRefusals counts the reads above the forwarding budget, and CongestionRefusals the requests that were refused
 	// because peers answer slowly or not at all.
 	BudgetRefusals     uint64

@@ -40,9 +40,11 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 			n.markRefilled()
 		}
 	}
+	startedWithNewDisk := n.hasNewDisk
 	n.maintainer.OnRefilled = n.markRefilled
 	n.maintainer.StartVerification()
 	n.AddReporter(func(report *wire.NodeReport, done func()) {
+		report.HasNewDisk = startedWithNewDisk
 		report.RefillingShards = n.maintainer.ListRefillingShards()
 		report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
 		done()

@@ -26,3 +26,10 @@ func (history catalogHistory) GetSubjectVersion(subject string) wire.Version {
 	record, _ := history.records.Get(subjectKeyPrefix + subject)
 	return record.Version
 }
+
+func (history catalogHistory) GetKeyReleaseVersion(key wire.PublicKey) wire.Version {
+	if record, _ := history.records.Get(getInitialKeyName(key)); record.IsTombstone {
+		return record.Version
+	}
+	return 0
+}

@@ -58,7 +58,8 @@ func (g *group) leaveGroup(cause string) {
 	if g.raft.hasFailed {
 		return
 	}
-	g.endpoint.Logger.Error("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
+	g.endpoint.Counters.InconsistentGroups++
+	g.endpoint.Logger.Debug("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
 	g.raft.hasFailed, g.raft.role, g.raft.leaderID, g.isRecovering = true, raft.StateFollower, raft.None, true
 	g.rotation.race.Finish()
 	g.postponeRecovery()
@@ -79,7 +80,7 @@ func (s *Store) reportDivergence(shard wire.ShardID) {
 	}
 	_, isPending := s.divergedEpochs[shard]
 	if s.divergedEpochs[shard] = s.directory.GetDescriptor(shard).Group.Epoch; !isPending {
-		s.endpoint.Logger.Error("replicas of a shard differ, so acknowledged writes may be lost", "shard", shard)
+		s.endpoint.Logger.Debug("replicas of a shard differ, so acknowledged writes may be lost", "shard", shard)
 		record := wire.EncodeDiskRecord(&wire.GroupAddress{Shard: shard})
 		s.endpoint.Disk.Write([]env.Mutation{{Key: getPendingReportKey(shard), Value: record}}, func() {})
 		s.endpoint.Clock.RunAfter(0, func() { s.proposeDivergence(shard) })

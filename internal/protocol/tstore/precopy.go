@@ -42,7 +42,8 @@ func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, isRe
 	}
 	p.race = rpc.Race{Class: wire.ClassMaintenance, Delay: precopyInterval, Deadline: now + precopyTimeout, RunRound: p.runRound}
 	p.race.OnTimeout = func() {
-		g.endpoint.Logger.Warn("too few nodes copied a shard's state, so its rotation starts again", "copy_count", countTrue(p.hasCopy), "member_count", len(members))
+		g.endpoint.Counters.FailedPrecopies++
+		g.endpoint.Logger.Debug("too few nodes copied a shard's state, so its rotation starts again", "copy_count", countTrue(p.hasCopy), "member_count", len(members))
 	}
 	// Elections must not prolong a pre-copy that does not advance.
 	if !isResumed {

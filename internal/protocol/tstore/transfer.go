@@ -143,7 +143,8 @@ func (t *transfer) cancel() {
 
 func (t *transfer) finish(state *index.State, err error) {
 	if err != nil {
-		t.endpoint.Logger.Error("discarded an invalid state from a peer", "error", err)
+		t.endpoint.Counters.InvalidStates++
+		t.endpoint.Logger.Debug("discarded an invalid state from a peer", "error", err)
 	}
 	done := t.done
 	t.cancel()

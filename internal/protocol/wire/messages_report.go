@@ -21,6 +21,8 @@ type NodeReport struct {
 	CatalogVersion Version
 	// IsRefilling is set until the process has verified its copies, and restored those that its disk lacks.
 	IsRefilling bool
+	// HasNewDisk means that the process started with a replacement disk that had not been refilled.
+	HasNewDisk bool
 	// RefillingShards has the data shards in which the node may lack a listed copy.
 	RefillingShards []ShardID
 	// AreStreamsBlocked means that peers answered the node's datagrams, but no message that needs a stream.

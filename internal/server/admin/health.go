@@ -29,6 +29,7 @@ func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
 	health.IsCertificateExpired = report.CertificateExpiresAt != 0 && time.Now().After(health.CertificateExpiresAt)
 	health.IsDiskStalled, health.IsDiskFull = report.IsDiskStalled, report.IsDiskFull
 	health.IsReady, health.CatalogVersion = report.IsReady, report.CatalogVersion
+	health.HasNewDisk = report.HasNewDisk
 	health.IsRefilling, health.RefillingShards = report.IsRefilling, report.RefillingShards
 	health.AreStreamsBlocked = report.AreStreamsBlocked
 	return health

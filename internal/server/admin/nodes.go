@@ -101,6 +101,9 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		if err := config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)); err != nil {
 			return update, adminapi.ErrRefused.WithDetail("%v", err)
 		}
+		if err := checkReleasedKeys(catalog, nodes); err != nil {
+			return update, err
+		}
 		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
 		if replaced := listReplacedNodes(catalog, update); err == nil && len(replaced) > 0 {
 			health, err := s.GetClusterHealth(ctx, actor)
@@ -218,7 +221,9 @@ func planNodeChange(catalog api.Catalog, selection adminapi.NodeSelection, chang
 // ReplaceNodeKeys implements adminapi.ReplaceNodeKeys. Each node performs the steps by itself.
 func (s *Service) ReplaceNodeKeys(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
 	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
-		return planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.KeyReplacementSteps })
+		update, err := planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.KeyReplacementSteps })
+		update.Subjects = getRekeySubjects(catalog, selection)
+		return update, err
 	})
 	return selection, err
 }

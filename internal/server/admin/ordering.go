@@ -133,7 +133,7 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 	if !exists {
 		return nil
 	}
-	update.Subjects = slices.Clone(action.subjects)
+	update.Subjects = append(update.Subjects, action.subjects...)
 	for _, node := range update.PutNodes {
 		update.Subjects = append(update.Subjects, formatSubjects("node", node.ID)...)
 	}

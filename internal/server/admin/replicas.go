@@ -39,7 +39,8 @@ func (s *Service) diagnoseUnavailableShards(ctx context.Context, status *adminap
 }
 
 // OmitPlacement prepares status for a token that has a prefix or is unconfirmed. The awaited nodes are members, but
-// an administrator needs them to end an outage of the system shard, so all unreachable nodes are listed with them.
+// an administrator needs them to end an outage of the system shard, so all nodes that are unreachable or have a new disk
+// are listed with them.
 func (s *Service) OmitPlacement(ctx context.Context, actor wire.Token, status *adminapi.ClusterStatus) {
 	awaitedNodes := status.AwaitedNodes
 	status.OmitPlacement()
@@ -47,7 +48,7 @@ func (s *Service) OmitPlacement(ctx context.Context, actor wire.Token, status *a
 		return
 	}
 	if health, err := s.GetClusterHealth(ctx, actor); err == nil {
-		unreachableNodes := adminapi.ClusterStatus{NodeHealth: health.Nodes}.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable })
+		unreachableNodes := adminapi.ClusterStatus{NodeHealth: health.Nodes}.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable || node.HasNewDisk })
 		status.AwaitedNodes = mergeNodeLists([][]wire.NodeID{awaitedNodes, unreachableNodes})
 	}
 }

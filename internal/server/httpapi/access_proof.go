@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -49,12 +50,17 @@ func (handler *adminHandler) confirmActor(token wire.Token, source api.TokenSour
 	if err := handler.node.confirmToken(token, source); err != nil {
 		return err
 	}
-	path, err := filepath.Abs(handler.accessProof.getPath(token.Hash, time.Now()))
+	return handler.accessProof.verify(token.Hash, adminapi.ErrAccessProofRequired)
+}
+
+// verify returns refusal, with the name of the file, unless that file exists.
+func (proof *accessProof) verify(tokenHash wire.Digest, refusal *publicapi.Problem) error {
+	path, err := filepath.Abs(proof.getPath(tokenHash, time.Now()))
 	if err != nil {
 		return err
 	}
 	if _, err := os.Stat(path); err != nil {
-		return adminapi.ErrAccessProofRequired.WithDetail("create the empty file %s on this node's machine", path)
+		return refusal.WithDetail("create the empty file %s on this node's machine", path)
 	}
 	return nil
 }

@@ -64,6 +64,13 @@ func newAdminHandler(node *nodeAccess, config Config, metrics *requestMetrics) *
 		adminapi.StatusPath:  {http.MethodGet, wire.RoleAdmin, handler.serveClusterStatus},
 	}
 	handler.addOperationRoutes()
+	for _, path := range []string{
+		adminapi.MetricsPath, adminapi.NodePath, adminapi.StatusPath, adminapi.HealthPath, adminapi.ClusterFilePath, adminapi.TicketPath,
+	} {
+		route := handler.routes[path]
+		route.serve = handler.requireReader(route.serve)
+		handler.routes[path] = route
+	}
 	return handler
 }
 

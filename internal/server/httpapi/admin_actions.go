@@ -24,7 +24,7 @@ const (
 
 func (handler *adminHandler) addOperationRoutes() {
 	service := handler.service
-	addHealthQuery(handler, adminapi.HealthPath, service.GetClusterHealth)
+	handler.routes[adminapi.HealthPath] = adminRoute{http.MethodGet, wire.RoleAdmin, handler.serveClusterHealth}
 	addHealthQuery(handler, adminapi.TicketPath, handler.issueTicket)
 	addQuery(handler, adminapi.TokensPath, service.ListTokens)
 	addQuery(handler, adminapi.RosterPath, service.ListNodes)

@@ -16,8 +16,42 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
-// The routes in this file are needed most during an outage. If they cannot confirm a token, they answer on the
-// authority of the node's own catalog, and omit whatever reveals placement.
+// The routes in this file are needed most during an outage. If no shard confirms a token, they answer on the
+// authority of half of the nodes or of an accessProof, and omit whatever reveals placement.
+
+var errUnconfirmedToken = &publicapi.Problem{
+	Type: publicapi.ErrUnavailable.Type, Status: http.StatusServiceUnavailable,
+	Title: "This node reaches no shard and under half of the nodes, so the token needs proof of access to it",
+}
+
+// requireReader withholds the response of serve from a token that may have been revoked without this node's knowledge.
+func (handler *adminHandler) requireReader(serve adminRouteFunc) adminRouteFunc {
+	return func(request *request, token wire.Token) response {
+		confirmation := make(chan error, 1)
+		go func() { confirmation <- handler.node.confirmToken(token, api.SourceShardOrPeers) }()
+		result := serve(request, token)
+		err := <-confirmation
+		if errors.Is(err, api.ErrUnavailable) {
+			err = handler.accessProof.verify(token.Hash, errUnconfirmedToken)
+		}
+		if err != nil && result.status != http.StatusUnauthorized {
+			return newResultResponse(nil, err)
+		}
+		return result
+	}
+}
+
+func (handler *adminHandler) serveClusterHealth(_ *request, token wire.Token) response {
+	isConfirmed, err := handler.node.tryConfirmToken(token, api.SourceAnyShard)
+	if err != nil {
+		return newResultResponse(nil, err)
+	}
+	health, err := runQuery(handler, token, handler.service.GetClusterHealth)
+	if !isConfirmed || token.Prefix != "" {
+		health.OmitPlacement()
+	}
+	return newResultResponse(health, err)
+}
 
 // tryConfirmToken returns an error only if token is known to be invalid, or the node has failed.
 func (node *nodeAccess) tryConfirmToken(token wire.Token, source api.TokenSource) (isConfirmed bool, _ error) {

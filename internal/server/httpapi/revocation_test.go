@@ -151,7 +151,7 @@ func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 	errs := map[api.TokenSource]error{}
 	check := func(route tokenRoute, response testResponse) {
 		isConfirmed := errs[route.source] == nil
-		if (response.status != http.StatusServiceUnavailable) != (isConfirmed || route.isHealth) {
+		if (response.status != http.StatusServiceUnavailable) != (isConfirmed || route.isHealth && errs[api.SourceShardOrPeers] == nil) {
 			t.Errorf("with %d unavailable sources, %s returned %d: %.200q", len(errs), route.getName(), response.status, response.body)
 		}
 		route.expectPlacement(response, isConfirmed)

@@ -48,6 +48,8 @@ type Backend struct {
 	ConfirmationErrors map[api.TokenSource]error
 	// Every shard waits for AwaitedNodes, and UnreachableNodes give no report.
 	AwaitedNodes, UnreachableNodes []wire.NodeID
+	// NewDiskNodes report a new disk. Those among AwaitedNodes are members, and so report IsRefilling.
+	NewDiskNodes []wire.NodeID
 	// AuditEntries is the replicated audit log. UpdateError, unless nil, fails every update of the catalog.
 	AuditEntries [][]byte
 	UpdateError  error
@@ -245,7 +247,8 @@ func (backend *Backend) CollectNodeReports(done func([]api.ReportedNode, error))
 	for _, node := range backend.Status.Nodes {
 		reported := api.ReportedNode{Node: node}
 		if !slices.Contains(backend.UnreachableNodes, node.ID) {
-			reported.Report = &wire.NodeReport{IsReady: backend.Status.IsReady}
+			reported.Report = &wire.NodeReport{IsReady: backend.Status.IsReady, HasNewDisk: slices.Contains(backend.NewDiskNodes, node.ID)}
+			reported.Report.IsRefilling = reported.Report.HasNewDisk && slices.Contains(backend.AwaitedNodes, node.ID)
 		}
 		nodes = append(nodes, reported)
 	}

@@ -36,3 +36,5 @@ type emptyHistory struct{}
 func (emptyHistory) VisitRevokedTokens(func(wire.Digest) bool) {}
 
 func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
+
+func (emptyHistory) GetKeyReleaseVersion(wire.PublicKey) wire.Version { return 0 }
