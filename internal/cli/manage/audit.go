@@ -59,7 +59,9 @@ the replicated log has evicted a part of the requested period, and 1 if it could
 // reportAuditCoverage says where log starts, unless that is before the period since, and fails if it has evicted entries.
 func (s *session) reportAuditCoverage(log adminapi.ClusterAuditLog, since time.Duration) error {
 	start := time.Now()
-	if len(log.Entries) > 0 {
+	if !log.CompleteSince.IsZero() {
+		start = log.CompleteSince
+	} else if len(log.Entries) > 0 {
 		start = log.Entries[0].Time
 	}
 	switch {

@@ -2,6 +2,7 @@ package manage
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 // createdToken is the only document that has a secret.
@@ -91,9 +93,20 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 	if err != nil {
 		return err
 	}
-	secrets := make([]string, len(specifications))
+	checkpointPath := ""
+	if options.inputPath != "" && options.outputPath != "" {
+		checkpointPath = options.outputPath + tokenCheckpointSuffix
+	}
+	checkpoint, err := loadTokenCheckpoint(checkpointPath, specifications)
+	if err != nil {
+		return err
+	}
+	isResumed := checkpoint.Secrets != nil
 	for index := range specifications {
-		secrets[index], specifications[index].SHA256 = s.newSecret()
+		if !isResumed {
+			checkpoint.Secrets = append(checkpoint.Secrets, auth.NewSecret(s.settings.ClusterID))
+		}
+		specifications[index].SHA256 = fmt.Sprintf("%x", [sha256.Size]byte(auth.HashSecret(checkpoint.Secrets[index])))
 	}
 	// The node checks every token before the first is created, and before the output file is.
 	if options.isDryRun || options.inputPath != "" || options.outputPath != "" {
@@ -106,15 +119,44 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 	if options.isDryRun {
 		return printSpecifications(s.output, specifications)
 	}
-	if options.outputPath != "" {
-		file, openErr := os.OpenFile(options.outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if openErr != nil {
-			return openErr
-		}
-		defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
-		s.output = file
+	create := func() error {
+		return s.createTokens(ctx, specifications, checkpoint.Secrets, options.isJSON || options.inputPath != "")
 	}
-	return s.createTokens(ctx, specifications, secrets, options.isJSON || options.inputPath != "")
+	switch {
+	case options.outputPath == "":
+		return create()
+	case checkpointPath == "":
+		return s.redirectOutput(options.outputPath, create)
+	case isResumed:
+		if err := os.Remove(options.outputPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	err = s.redirectOutput(options.outputPath, func() error {
+		if !isResumed {
+			if err := checkpoint.save(checkpointPath); err != nil {
+				return err
+			}
+		}
+		if err := create(); err != nil {
+			return fmt.Errorf("%w. Repeat the command to continue", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return os.Remove(checkpointPath)
+}
+
+// redirectOutput runs write with a new private file as the output of the session.
+func (s *session) redirectOutput(path string, write func() error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	s.output = file
+	return errors.Join(write(), file.Sync(), file.Close(), config.SyncParentDirectory(path))
 }
 
 func (s *session) createTokens(ctx context.Context, specifications []adminapi.TokenSpecification, secrets []string, isJSON bool) error {

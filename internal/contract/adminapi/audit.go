@@ -12,10 +12,12 @@ const ClusterAuditPath = "/v1/audit/cluster"
 
 // ClusterAuditLog is the replicated audit log.
 type ClusterAuditLog struct {
-	// Entries is in the order of commitment.
+	// Entries is in the order of commitment, with those of tokens with a prefix last.
 	Entries []AuditEntry `json:"entries"`
 	// EvictedEntryCount counts the older entries, which remain only in the files of the nodes that served them.
 	EvictedEntryCount uint64 `json:"evicted_entry_count"`
+	// CompleteSince is the time before which entries were evicted.
+	CompleteSince time.Time `json:"complete_since,omitzero"`
 }
 
 // GetClusterAuditLog returns the latest actions, whichever nodes served them.
@@ -30,6 +32,8 @@ const (
 	AuditSucceeded = "succeeded"
 	AuditRefused   = "refused"
 	AuditUnknown   = "unknown"
+	// AuditAccepted stands for a series of requests, whose outcomes are not recorded.
+	AuditAccepted = "accepted"
 )
 
 // AuditEntry is one line of a node's audit log.
@@ -43,6 +47,8 @@ type AuditEntry struct {
 	Action  string      `json:"action"`
 	Detail  string      `json:"detail"`
 	Outcome string      `json:"outcome"`
+	// IsRestricted means that the token has a prefix.
+	IsRestricted bool `json:"is_restricted,omitzero"`
 	// Result summarizes the result or the error.
 	Result string `json:"result,omitempty"`
 }

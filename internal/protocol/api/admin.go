@@ -38,6 +38,8 @@ type CatalogHistory interface {
 type AuditLog struct {
 	Entries      [][]byte
 	EvictedCount uint64
+	// Restricted is the log that CatalogUpdate.IsAuditEntryRestricted selects, or nil.
+	Restricted *AuditLog
 }
 
 // TokenSource says who confirms that a token has not been revoked.
@@ -89,6 +91,8 @@ type CatalogUpdate struct {
 	Settings *wire.Settings
 	// AuditEntry, unless empty, is appended to the audit log. The protocol does not interpret it.
 	AuditEntry []byte
+	// IsAuditEntryRestricted selects the audit log of the tokens with a prefix.
+	IsAuditEntryRestricted bool
 }
 
 // ResetRequest asks to replace the lost state of a data shard by an empty one.

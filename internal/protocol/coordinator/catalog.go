@@ -23,6 +23,7 @@ func (c *Coordinator) GetCatalog(isLinearizable bool, done func(api.Catalog, err
 // that replaces a revoked one may use the reserve of the catalog.
 func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
 	change := &wire.CatalogChange{ExpectedVersion: update.ExpectedVersion, Records: directory.EncodeUpdate(update), AuditEntry: update.AuditEntry}
+	change.IsAuditEntryRestricted = update.IsAuditEntryRestricted
 	if len(update.RequiredTokens) > 0 {
 		change.ExpectedVersion, change.PlannedVersion, change.RequiredTokens = 0, update.ExpectedVersion, update.RequiredTokens
 		change.RevokedLineages = wire.TokenIDList(strings.Join(update.RevokedLineages, " "))

@@ -9,11 +9,17 @@ import (
 )
 
 func getAuditLog(records *btree.Map[string, wire.Record]) api.AuditLog {
-	counter, _ := records.Get(index.AuditKeyPrefix)
+	log := readAuditRing(records, index.GetAuditRing(false))
+	log.Restricted = new(readAuditRing(records, index.GetAuditRing(true)))
+	return log
+}
+
+func readAuditRing(records *btree.Map[string, wire.Record], ring index.AuditRing) api.AuditLog {
+	counter, _ := records.Get(ring.KeyPrefix)
 	count := index.DecodeAuditCount(&counter)
-	log := api.AuditLog{EvictedCount: count - min(count, index.AuditCapacity)}
+	log := api.AuditLog{EvictedCount: count - min(count, ring.Capacity)}
 	for sequence := log.EvictedCount; sequence < count; sequence++ {
-		record, _ := records.Get(index.GetAuditKey(sequence))
+		record, _ := records.Get(ring.GetKey(sequence))
 		log.Entries = append(log.Entries, record.Inline)
 	}
 	return log

@@ -113,7 +113,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version || !s.hasTokens(change.RequiredTokens) {
 		return s.recordResult(wire.WriteRecord{ID: change.ID, Status: wire.StatusPreconditionFailed})
 	}
-	addedSize, records := 0, slices.Concat(change.Records, s.getLineageTombstones(change), s.getAuditRecords(change.AuditEntry))
+	addedSize, records := 0, slices.Concat(change.Records, s.getLineageTombstones(change), s.getAuditRecords(change.AuditEntry, GetAuditRing(change.IsAuditEntryRestricted)))
 	for index := range records {
 		if record := &records[index]; !record.IsTombstone && s.FindRecent(record.Key) == nil {
 			addedSize += GetRecordSize(record)

@@ -15,9 +15,23 @@ const (
 	MaxAuditEntrySize = 1024
 )
 
-// GetAuditKey returns the key of the entry with the given sequence number, which starts at zero.
-func GetAuditKey(sequence uint64) string {
-	return string(binary.BigEndian.AppendUint16([]byte(AuditKeyPrefix), uint16(sequence%AuditCapacity)))
+// AuditRing is the key prefix and the capacity of one ring.
+type AuditRing struct {
+	KeyPrefix string
+	Capacity  uint64
+}
+
+// GetAuditRing keeps the entries of tokens with a prefix apart, so that they cannot evict the others.
+func GetAuditRing(isRestricted bool) AuditRing {
+	if isRestricted {
+		return AuditRing{AuditKeyPrefix + "restricted/", AuditCapacity / 4}
+	}
+	return AuditRing{AuditKeyPrefix, AuditCapacity}
+}
+
+// GetKey returns the key of the entry with the given sequence number, which starts at zero.
+func (ring AuditRing) GetKey(sequence uint64) string {
+	return string(binary.BigEndian.AppendUint16([]byte(ring.KeyPrefix), uint16(sequence%ring.Capacity)))
 }
 
 // DecodeAuditCount decodes the record at AuditKeyPrefix, which is nil or empty before the first entry.
@@ -29,10 +43,10 @@ func DecodeAuditCount(record *wire.Record) (count uint64) {
 }
 
 // getAuditRecords returns the records that append entry, or none if it is empty.
-func (s *State) getAuditRecords(entry []byte) []wire.Record {
+func (s *State) getAuditRecords(entry []byte, ring AuditRing) []wire.Record {
 	if len(entry) == 0 {
 		return nil
 	}
-	count := DecodeAuditCount(s.FindRecent(AuditKeyPrefix))
-	return []wire.Record{{Key: GetAuditKey(count), Inline: entry}, {Key: AuditKeyPrefix, Inline: binary.AppendUvarint(nil, count+1)}}
+	count := DecodeAuditCount(s.FindRecent(ring.KeyPrefix))
+	return []wire.Record{{Key: ring.GetKey(count), Inline: entry}, {Key: ring.KeyPrefix, Inline: binary.AppendUvarint(nil, count+1)}}
 }

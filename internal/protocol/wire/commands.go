@@ -114,6 +114,8 @@ type CatalogChange struct {
 	PlannedVersion  Version
 	// SparedLineages exempts these descendants, and theirs.
 	SparedLineages TokenIDList
+	// IsAuditEntryRestricted selects the audit log of the tokens with a prefix.
+	IsAuditEntryRestricted bool
 }
 
 // Status is the result of a command.

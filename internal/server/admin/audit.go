@@ -18,7 +18,7 @@ import (
 func (s *Service) ReplicateAuditEntry(ctx context.Context, entry adminapi.AuditEntry) error {
 	encoded, err := encodeAuditEntry(entry)
 	if err == nil {
-		_, err = s.CommitUpdate(ctx, 0, api.CatalogUpdate{AuditEntry: encoded})
+		_, err = s.CommitUpdate(ctx, 0, api.CatalogUpdate{AuditEntry: encoded, IsAuditEntryRestricted: entry.IsRestricted})
 	}
 	return err
 }
@@ -47,11 +47,18 @@ func (s *Service) GetClusterAuditLog(ctx context.Context, actor wire.Token) (adm
 	if err != nil {
 		return adminapi.ClusterAuditLog{}, err
 	}
-	stored := catalog.GetAuditLog()
-	log := adminapi.ClusterAuditLog{Entries: make([]adminapi.AuditEntry, len(stored.Entries)), EvictedEntryCount: stored.EvictedCount}
-	for position, encoded := range stored.Entries {
-		if err := json.Unmarshal(encoded, &log.Entries[position]); err != nil {
-			return log, publicapi.ErrInternal.WithDetail("decode audit entry %d: %v", position, err)
+	log := adminapi.ClusterAuditLog{Entries: []adminapi.AuditEntry{}}
+	for stored := new(catalog.GetAuditLog()); stored != nil; stored = stored.Restricted {
+		log.EvictedEntryCount += stored.EvictedCount
+		for position, encoded := range stored.Entries {
+			var entry adminapi.AuditEntry
+			if err := json.Unmarshal(encoded, &entry); err != nil {
+				return log, publicapi.ErrInternal.WithDetail("decode audit entry %d: %v", position, err)
+			}
+			if position == 0 && stored.EvictedCount > 0 && entry.Time.After(log.CompleteSince) {
+				log.CompleteSince = entry.Time
+			}
+			log.Entries = append(log.Entries, entry)
 		}
 	}
 	return log, nil

@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -31,8 +32,9 @@ type adminHandler struct {
 	service    *admin.Service
 	logger     *slog.Logger
 	auditLog   *audit.Log
-	// layoutReaders holds the time of each token's last audit entry for a read of the layout.
+	// layoutReaders holds the time of the last entry of each series of auditRequestSeries.
 	layoutReaders *lru.Cache[wire.Digest, time.Time]
+	auditedSeries singleflight.Group
 	// pendingOutcomeCount counts the audit entries that wait for the system shard.
 	pendingOutcomeCount atomic.Int32
 	accessProof         accessProof

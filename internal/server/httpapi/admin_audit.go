@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -22,6 +23,7 @@ const (
 	layoutAuditInterval = time.Minute
 	maxLayoutReaders    = 256
 	layoutReadAction    = "layout.read"
+	restoreAction       = "backup.restore"
 	// A response waits up to outcomeTimeout for the replication of its outcome, which then continues in the background.
 	outcomeTimeout     = 2 * time.Second
 	outcomeRetryDelay  = time.Second
@@ -46,6 +48,7 @@ func (handler *adminHandler) logAuditEntry(request *request, token wire.Token, s
 		return err
 	}
 	entry.ID, entry.Time, entry.Node = rand.Text(), time.Now().Add(-status.ClockError).UTC(), status.ID
+	entry.IsRestricted = token.Prefix != ""
 	entry.Holder, entry.TokenID, entry.Address = token.Holder, admin.GetTokenID(token.Hash), request.connection.RemoteAddr().String()
 	if err := handler.appendAuditEntry(*entry); err != nil {
 		return publicapi.ErrInternal.WithDetail("this node cannot write its audit log, so it has done nothing: %v", err)
@@ -93,24 +96,46 @@ func (handler *adminHandler) replicateOutcome(entry adminapi.AuditEntry) (isRepl
 	return true
 }
 
-// auditLayoutRead records that token reads placements. One scan has too many requests to record each, and may
-// use every node, so the replicated log gets an entry only if it has no recent one.
+// auditLayoutRead records that token reads placements.
 func (handler *adminHandler) auditLayoutRead(ctx context.Context, request *request, token wire.Token) error {
-	if auditedAt, _ := handler.layoutReaders.Get(token.Hash); time.Since(auditedAt) < layoutAuditInterval {
+	return handler.auditRequestSeries(ctx, request, token, adminapi.AuditEntry{Action: layoutReadAction, Outcome: adminapi.AuditSucceeded})
+}
+
+// auditRestore records a step of the restore of all shards before the public listener performs it.
+func (handler *adminHandler) auditRestore(request *request, token wire.Token, detail string) error {
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	return handler.auditRequestSeries(ctx, request, token, adminapi.AuditEntry{Action: restoreAction, Detail: describeInput(detail), Outcome: adminapi.AuditAccepted})
+}
+
+// auditRequestSeries records entry for a series that has too many requests to record each. It may use every node, so
+// the replicated log gets an entry only if it has no recent one.
+func (handler *adminHandler) auditRequestSeries(ctx context.Context, request *request, token wire.Token, entry adminapi.AuditEntry) error {
+	seriesID := wire.Digest(sha256.Sum256(fmt.Append(token.Hash[:], entry.Action, entry.Detail)))
+	if auditedAt, _ := handler.layoutReaders.Get(seriesID); time.Since(auditedAt) < layoutAuditInterval {
 		return nil
 	}
-	entry := adminapi.AuditEntry{Action: layoutReadAction, Outcome: adminapi.AuditSucceeded}
+	// Concurrent requests of one series wait for the entry of the first.
+	_, err, _ := handler.auditedSeries.Do(string(seriesID[:]), func() (any, error) {
+		err := handler.recordSeriesEntry(ctx, request, token, entry)
+		if err == nil {
+			handler.layoutReaders.Add(seriesID, time.Now())
+		}
+		return nil, err
+	})
+	return err
+}
+
+func (handler *adminHandler) recordSeriesEntry(ctx context.Context, request *request, token wire.Token, entry adminapi.AuditEntry) error {
 	if err := handler.logAuditEntry(request, token, api.SourceSystemShard, &entry); err != nil {
 		return err
 	}
 	log, err := handler.service.GetClusterAuditLog(ctx, token)
 	if err == nil && !slices.ContainsFunc(log.Entries, func(other adminapi.AuditEntry) bool {
-		return other.Action == entry.Action && other.TokenID == entry.TokenID && entry.Time.Sub(other.Time).Abs() < layoutAuditInterval
+		return other.Action == entry.Action && other.Detail == entry.Detail && other.TokenID == entry.TokenID &&
+			entry.Time.Sub(other.Time).Abs() < layoutAuditInterval
 	}) {
 		err = handler.service.ReplicateAuditEntry(ctx, entry)
-	}
-	if err == nil {
-		handler.layoutReaders.Add(token.Hash, time.Now())
 	}
 	return err
 }

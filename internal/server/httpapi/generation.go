@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"math"
 	"net/http"
 	"time"
@@ -84,6 +85,12 @@ func (handler *publicHandler) serveGenerationChange(request *request, token wire
 	clientTime := wire.Timestamp(query.getPositiveInteger("time", math.MaxInt64))
 	if now.Sub(clientTime.ToTime()).Abs() > maxRestoreClockSkew {
 		query.recordMalformed("time is %d, more than %v from the cluster's %d; correct the clock", clientTime, maxRestoreClockSkew, now.UnixMilli())
+	}
+	if query.problem == nil {
+		detail := fmt.Sprintf("generation=%d shard_step=%.20s phase=%.20s", generation, query.values.Get("restore"), query.values.Get("phase"))
+		if err := handler.auditRestore(request, token, detail); err != nil {
+			return newProblemResponse(getAdminProblem(err))
+		}
 	}
 	return serve(generationChange{generation: wire.Generation(generation), clientTime: clientTime, clusterTime: clusterTime})
 }

@@ -22,6 +22,7 @@ type publicHandler struct {
 	smallWrites, largeWrites *admission.Pool[wire.Digest, wire.ShardID]
 	imports, scans           *admission.Limiter[wire.Digest]
 	tokenRates               *tokenRates
+	auditRestore             func(request *request, token wire.Token, detail string) error
 	endpointCache            endpointCache
 }
 

@@ -93,17 +93,18 @@ func (server *Server) bindListeners(lifetime context.Context, config Config) err
 	node := &nodeAccess{lifetime: lifetime, backend: config.Backend, allowPlaintextTokens: config.AllowPlaintextTokens}
 	node.genesis, node.clusterID = &config.Genesis, fmt.Sprintf("%x", config.Genesis.ClusterID)
 	var err error
+	publicHandler, adminHandler := newPublicHandler(node, config, server.metrics), newAdminHandler(node, config, server.metrics)
+	publicHandler.auditRestore = adminHandler.auditRestore
 	server.public, err = bindListener(lifetime, listenerConfig{
 		address: config.PublicListen, tlsFiles: config.PublicTLS, logger: config.Logger, useNetHTTP: config.UseNetHTTP,
 		maxConnections: cmp.Or(config.MaxConnections, GetDefaultMaxConnections(config.MemoryLimit)),
 		readRefusal:    newReadRefusal(node.clusterID, server.metrics),
 		memoryLimit:    config.MemoryLimit,
-		handler:        newPublicHandler(node, config, server.metrics),
+		handler:        publicHandler,
 	})
 	if err != nil {
 		return fmt.Errorf("public listener: %w", err)
 	}
-	adminHandler := newAdminHandler(node, config, server.metrics)
 	go adminHandler.stalls.run(node)
 	server.admin, err = bindListener(lifetime, listenerConfig{
 		address: config.AdminListen, tlsFiles: config.AdminTLS, logger: config.Logger, useNetHTTP: true,

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+)
+
+func getViolation(isViolated bool, description string) error {
+	if isViolated {
+		return errors.New(description)
+	}
+	return nil
+}
+
+func TestOffboardingEndsAccessThroughAColleaguesToken(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.createToken(c.token, "contractor")
+	child := c.createToken(c.createToken(c.token, "colleague"), "deploy-bot")
+	c.runCommand("offboard --holder contractor")
+	knownbug.ExpectFailure(t, "bug-copied-token-survives-offboard", getViolation(c.isTokenValid(child), "the child of the copied token is valid"))
+}
+
+func TestAdministratorEvictsNoAuditEntryOfAnother(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	log := c.floodAuditLog(c.createToken(c.token, "contractor"))
+	knownbug.ExpectFailure(t, "bug-audit-log-eviction", getViolation(!strings.Contains(log, "token.create"), "the replicated log lacks the token's creation"))
+}
+
+func TestKeyOfAStoppedNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.nodes[2].stop(t)
+	waitUntil(t, "the replacement is requested", func() bool {
+		status, _ := sendRequest(http.MethodPost, c.getAdminURL(0)+"/v1/nodes/rekey", c.token, `{"ids":[2]}`)
+		return status == http.StatusOK
+	})
+	rekey := c.startCommand(c.token, "node rekey 2 --wait-timeout 5s")
+	<-rekey.exited
+	knownbug.ExpectFailure(t, "bug-stopped-node-keeps-key", getViolation(!rekey.command.ProcessState.Success(), "peers still accept the old key of node 2"))
+}
