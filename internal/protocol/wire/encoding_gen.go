@@ -508,8 +508,8 @@ func (z *Cancel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.ExpectedVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
@@ -528,6 +528,7 @@ func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.RevokedLineages))
 	o = msgp.AppendUint64(o, uint64(z.PlannedVersion))
 	o = msgp.AppendString(o, string(z.SparedLineages))
+	o = msgp.AppendBool(o, z.IsAuditEntryRestricted)
 	return
 }
 
@@ -646,6 +647,14 @@ func (z *CatalogChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsAuditEntryRestricted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAuditEntryRestricted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -664,7 +673,7 @@ func (z *CatalogChange) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.AuditEntry) + msgp.ArrayHeaderSize + (len(z.RequiredTokens) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(string(z.RevokedLineages)) + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.SparedLineages))
+	s += msgp.BytesPrefixSize + len(z.AuditEntry) + msgp.ArrayHeaderSize + (len(z.RequiredTokens) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(string(z.RevokedLineages)) + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.SparedLineages)) + msgp.BoolSize
 	return
 }
 
@@ -5479,8 +5488,8 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.SoftwareVersion)
 	o = msgp.AppendInt64(o, int64(z.CertificateExpiresAt))
 	o = msgp.AppendBool(o, z.IsDiskStalled)
@@ -5488,6 +5497,7 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsReady)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendBool(o, z.IsRefilling)
+	o = msgp.AppendBool(o, z.HasNewDisk)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.RefillingShards)))
 	for za0001 := range z.RefillingShards {
 		o = msgp.AppendUint16(o, uint16(z.RefillingShards[za0001]))
@@ -5504,8 +5514,8 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
@@ -5551,6 +5561,11 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsRefilling")
 		return
 	}
+	z.HasNewDisk, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasNewDisk")
+		return
+	}
 	var zb0004 uint32
 	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -5584,7 +5599,7 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize
 	return
 }
 
