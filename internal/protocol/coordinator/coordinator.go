@@ -45,6 +45,7 @@ type Coordinator struct {
 	refresher                       refresher
 	relay                           writeRelay
 	storedKeys                      storedKeyCache
+	values                          valueTracker
 }
 
 // New returns the coordinator of a node.
@@ -58,6 +59,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
 	c.initializeRefresher()
+	c.values.checkAdmissionUntil = make([]time.Duration, shards.GetShardCount()+1)
 	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: make([]inlineBudget, c.directory.GetShardCount()+1)}
 	rpc.Handle(endpoint, c.handleRelayWrite)
 	return c

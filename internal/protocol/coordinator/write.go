@@ -29,8 +29,10 @@ type write struct {
 	// because a duplicate of a rejected proposal may still commit.
 	hasProposed  bool
 	restartCount int
-	// isInlineRefused is set once a relay has refused to put the value in the log.
+	// isInlineRefused is set once a relay or the leader has refused to put the value in the log.
 	isInlineRefused bool
+	// storedValues holds the result of each putValue.
+	storedValues []*wire.Reference
 	// needsLookup is set once the shard has asked for the key's version, although the write is unconditional.
 	needsLookup bool
 	done        func(api.WriteResult, error)
@@ -47,10 +49,12 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrOverloaded)
 		return
 	}
-	w := &write{
+	var w *write
+	w = &write{
 		coordinator: c, request: request,
 		done: func(result api.WriteResult, err error) {
 			acquired.releaseSlot(result.Outcome == api.OutcomeSaved || result.Outcome == api.OutcomeFailed)
+			w.releaseValues(result, err)
 			done(result, err)
 		},
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout - request.Origin.Age)},
@@ -110,7 +114,10 @@ func (c *Coordinator) hasLargeGroups() bool {
 // getMaxLoggedValueSize returns the size of the largest value that a write stores in its record. The log accepts values
 // on full disks, so a node that is short of space leaves the decision to the holders.
 func (c *Coordinator) getMaxLoggedValueSize() int {
-	if c.hasLargeGroups() && c.endpoint.Disk.GetSpaceLevel() == env.SpaceSufficient {
+	if c.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient {
+		return -1
+	}
+	if c.hasLargeGroups() {
 		return c.config.FreshValueSize
 	}
 	return c.config.InlineValueSize
@@ -123,7 +130,7 @@ func (w *write) storeValue() {
 	case !w.isInlineRefused && len(w.request.Value) <= c.getMaxLoggedValueSize():
 		record.Inline, record.Value = w.request.Value, nil
 	default:
-		c.objects.Put(w.operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, err error) {
+		w.putValue(func(reference *wire.Reference, err error) {
 			if record.Value = reference; err != nil {
 				w.abort(err)
 			} else {
@@ -169,7 +176,7 @@ func (w *write) propose() {
 		propose = c.proposeThroughRelay
 	}
 	propose(w.operation.Shard, wire.ClassWrite, proposal, w.operation.Deadline, func(result wire.Result, err error) {
-		if errors.Is(err, errInlineBudget) && !w.isInlineRefused {
+		if (errors.Is(err, errInlineBudget) || result.Status == wire.StatusDiskFull) && !w.isInlineRefused {
 			w.isInlineRefused, w.command.Record.Inline = true, nil
 			w.storeValue()
 			return

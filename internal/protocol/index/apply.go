@@ -24,6 +24,8 @@ type Effect struct {
 	Result wire.Result
 	// Superseded holds the values that no state from now on refers to as current.
 	Superseded []*wire.Reference
+	// Unstored holds values that neither this entry nor a later one stores. An earlier one may have.
+	Unstored []wire.Record
 }
 
 // Apply applies the committed entry after s.Applied. It is deterministic, and total: an entry that it
@@ -44,6 +46,7 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	switch {
 	case command.Write != nil:
 		s.applyWrites(command, &effect)
+		s.findUnstoredValues(command, &effect)
 		return effect
 	case command.Settlement != nil:
 		effect.Result = s.applySettlement(command.Settlement, &effect)

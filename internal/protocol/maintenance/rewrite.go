@@ -70,6 +70,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 	rpc.Handle(endpoint, m.handleRewrite)
 	rpc.Handle(endpoint, m.handleRepair)
 	rpc.Handle(endpoint, m.handleInventory)
+	rpc.Handle(endpoint, m.handleAdmission)
+	rpc.Handle(endpoint, m.handleReleaseValue)
 	objects.OnUnverifiedPut = func(shard wire.ShardID) { m.verifyShard(shard, func(bool) {}) }
 	return m
 }
@@ -129,7 +131,9 @@ func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire
 	}
 	m.runningCount++
 	finish := func(err error) {
-		if m.runningCount--; err != nil {
+		if m.runningCount--; errors.Is(err, api.ErrDiskFull) {
+			caller.Refuse(wire.RefusalDiskFull)
+		} else if err != nil {
 			caller.Refuse(wire.RefusalUnavailable)
 		} else {
 			caller.Reply(reply)

@@ -243,6 +243,9 @@ func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, 
 		m.scheduleIfLeader(request.View.Shard)
 	}
 	m.callWorker(request, timeout, func(reply wire.Value) {
+		if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalDiskFull {
+			m.store.ReportFullDisks(request.View.Shard)
+		}
 		_, isRewritten := reply.(*wire.Acknowledgement)
 		finishJob(isRewritten)
 	})

@@ -2,9 +2,11 @@ package maintenance
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -49,6 +51,9 @@ func (m *Maintainer) scheduleSettlement(s *schedule, state *index.State) {
 		if err == nil {
 			m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Settlement: settlement}, m.newOperation(shard).Deadline, finish)
 			return
+		}
+		if errors.Is(err, api.ErrDiskFull) {
+			m.store.ReportFullDisks(shard)
 		}
 		m.objects.DeleteLater(shard, stored...)
 		finish(wire.Result{}, err)

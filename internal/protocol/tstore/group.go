@@ -25,6 +25,9 @@ const (
 // The state machine may run ahead of Raft's commit index: a member also applies entries that it has learned
 // to be committed from a barrier, a descriptor or a peer. Those never change Raft's log or commit index.
 type group struct {
+	// disksFullUntil is set by ReportFullDisks.
+	disksFullUntil time.Duration
+
 	store      *Store
 	endpoint   *rpc.Endpoint
 	descriptor *wire.Descriptor
@@ -147,6 +150,9 @@ func (g *group) applyEntry(entry wire.Entry) {
 	g.completeProposal(effect)
 	if effect.Superseded != nil && g.isLeader() {
 		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
+	}
+	if effect.Unstored != nil && g.isLeader() {
+		g.store.Hooks.OnUnstored(g.state, effect.Unstored)
 	}
 }
 

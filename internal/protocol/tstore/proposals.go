@@ -55,6 +55,8 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
 	case (request.Command.Write != nil || request.Command.Cancel != nil) && s.IsClosedByDivergence(g.state):
 		caller.Refuse(wire.RefusalUnavailable)
+	case g.refusesInlineValue(&request.Command):
+		caller.Reply(&wire.Result{Status: wire.StatusDiskFull})
 	case len(g.proposals.callers) >= maxPendingProposals:
 		caller.Refuse(wire.RefusalOverloaded)
 	default:

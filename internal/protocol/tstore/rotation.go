@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -145,14 +146,22 @@ func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 
 // handleProbe accepts a membership. The incarnation in the reply works as a single-use ticket: a later process
 // is recovering in that group, and this one never opens a group again after it has learned of a later epoch.
+// A node with a full disk comes last. It must not decline, because only a rotation raises the watermark that frees its space.
 func (s *Store) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
-	if s.endpoint.Disk.IsOverloaded() {
+	level := s.endpoint.Disk.GetSpaceLevel()
+	if level > env.SpaceLow {
+		caller.Refuse(wire.RefusalDiskFull)
+		return
+	}
+	isDiskFull := level == env.SpaceLow
+	if !isDiskFull && s.endpoint.Disk.IsOverloaded() {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}
 	caller.Reply(&wire.ProbeReply{
-		Member: wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
-		IsBusy: s.endpoint.IsImpaired() || !request.IsForJob && !s.reserveMembership(),
+		Member:     wire.Member{Node: s.endpoint.Self, Incarnation: s.endpoint.Incarnation, Disk: s.endpoint.Disk.GetID()},
+		IsDiskFull: isDiskFull,
+		IsBusy:     isDiskFull || s.endpoint.IsImpaired() || !request.IsForJob && !s.reserveMembership(),
 	})
 }
 

@@ -52,6 +52,8 @@ type Hooks struct {
 	OnLeaderProgress func(state *index.State)
 	// OnSuperseded runs on a leader for the values that the state machine reports as superseded.
 	OnSuperseded func(shard wire.ShardID, values ...*wire.Reference)
+	// OnUnstored runs on a leader for index.Effect.Unstored.
+	OnUnstored func(*index.State, []wire.Record)
 	// CountDemand counts weight client reads of a shard, and reports whether the shard is hot.
 	CountDemand func(shard wire.ShardID, weight uint32) bool
 	// HoldsLease reports whether this node may answer for a data shard (see package fence).

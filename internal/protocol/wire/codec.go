@@ -115,6 +115,7 @@ var messageTypes = []Value{
 	new(StateRequest), new(StateReply),
 	new(PrecopyNotice),
 	new(CopyReceivedNotice),
+	new(AdmissionRequest), new(ReleaseValueRequest),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -148,6 +148,8 @@ const (
 	StatusIDRequired
 	// StatusConflictOrCopy rejects a write with a derived ID whose condition is false, if an identical one may be saved.
 	StatusConflictOrCopy
+	// StatusDiskFull is a leader's answer to a write with an inline value, which it has not appended.
+	StatusDiskFull
 )
 
 // Result is the result of a command. Version is set for an applied write or catalog change.

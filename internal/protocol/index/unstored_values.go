@@ -1,0 +1,42 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// findUnstoredValues follows applyWrites. Each attempt of a write stores its own copies, and at most one is referred to.
+func (s *State) findUnstoredValues(command *wire.Command, effect *Effect) {
+	key := command.Write.Record.Key
+	inspectWrite := func(write *wire.Write) {
+		value := write.Record.Value
+		if value == nil || slices.Contains(effect.Superseded, value) {
+			return
+		}
+		if recent := s.FindRecent(key); (recent == nil || !RefersTo(recent, value)) && s.IsWriteSettled(write.ID, key, write.IDScope) {
+			effect.Unstored = append(effect.Unstored, wire.Record{Key: key, Value: value})
+		}
+	}
+	inspectWrite(command.Write)
+	for index := range command.Merged {
+		inspectWrite(&command.Merged[index].Write)
+	}
+}
+
+// RefersTo reports whether value is the object of record.
+func RefersTo(record *wire.Record, value *wire.Reference) bool {
+	return record.Value != nil && record.Value.Seed == value.Seed
+}
+
+// IsWriteSettled reports that id has a result or has expired, so that no later entry stores a write of key under it.
+func (s *State) IsWriteSettled(id wire.WriteID, key string, scope uint64) bool {
+	_, isSettled := s.findWriteResult(id, key, scope)
+	return isSettled
+}
+
+// GetAdmissionStatus returns the recorded result or the rejection that write would get, or else wire.StatusApplied.
+func (s *State) GetAdmissionStatus(write *wire.Write, token wire.TokenTag) wire.Status {
+	result, _ := s.admitWrite(write, token)
+	return result.Status
+}
