@@ -20,9 +20,14 @@ The first version handled only wrong bytes. A bad sector gives EIO instead, whic
 | Move the directory aside and refill | Not built: two such nodes of three exceed k. |
 | Rewrite the table without the block | Not built: the manifest has its size, so the database would have to close. |
 
+New tables end where the copies start and end, so that no copy shares a block with another record, and a placeholder's key is padded if no value gives the block's size
+(`check-core-damaged-copy-has-no-placeholder`). Reads of one key run one at a time: Pebble takes over 10 s to report a damaged block of 1 MiB, and four retries
+occupied every reader (`check-core-damaged-large-value-blocks-reads`).
+
 A damaged index block, or a damaged block that may hold other records, still gives exit code 78. Such a disk may have lost a vote or a log entry.
 
-**Cost.** The repair depends on Pebble's block format. The tests fail if an upgrade changes it.
+**Cost.** The repair depends on Pebble's block format. The tests fail if an upgrade changes it. Each flush writes up to two more tables.
 
-**Tests.** `TestDamagedBlockLosesOnlyItsOwnCopies`, `TestUnreadableSectorLosesOnlyItsOwnCopies`, `TestDamagedFilterLosesNoKey` and
+**Tests.** `TestDamagedBlockLosesOnlyItsOwnCopies`, `TestUnreadableSectorLosesOnlyItsOwnCopies`, `TestEveryCopyOfATableCanBeReplaced`,
+`TestSlowReadOfOneKeyOccupiesOneReader`, `TestDamagedFilterLosesNoKey` and
 `TestOneFlippedBitInARecordIsNotCorrected` in `internal/server/storage`.

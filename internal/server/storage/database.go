@@ -142,7 +142,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		},
 	}
 	options.Experimental.CompactionScheduler = &serialScheduler{}
-	options.Experimental.SpanPolicyFunc = s.reclaimer.getSpanPolicy
+	options.Experimental.SpanPolicyFunc = s.getSpanPolicy
 	options.Experimental.FileCacheShards = 1
 	options.TargetFileSizes[0] = flushedTableSize
 	// The other levels inherit from level 0. Every level has a filter, because reads of missing copies are common.

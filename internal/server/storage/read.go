@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -50,15 +51,10 @@ func (s *Store) runReader() {
 		deliveredCount, byteCount := 0, 0
 		for index := range requests {
 			request := &requests[index]
-			request.err = callRecovering(func() (err error) {
-				request.value, err = s.getValue(request.key)
-				return err
-			})
-			if request.err != nil && !errors.Is(request.err, env.ErrNotFound) {
-				s.counters.failedReads.Add(1)
-			}
-			if pebble.IsCorruptionError(request.err) || s.checkUnreadableTable(request.err, false) {
-				request.err = errors.Join(env.ErrDamaged, request.err)
+			if s.activeReads.tryStartRead(*request) {
+				s.executeRead(request)
+			} else {
+				request.done = nil
 			}
 			if byteCount += len(request.value); byteCount >= maxHeldReadBytes || index == len(requests)-1 {
 				s.deliverReads(requests[deliveredCount:index+1], byteCount)
@@ -68,7 +64,26 @@ func (s *Store) runReader() {
 	}
 }
 
+func (s *Store) executeRead(request *readRequest) {
+	request.err = callRecovering(func() (err error) {
+		request.value, err = s.getValue(request.key)
+		return err
+	})
+	if request.err != nil && !errors.Is(request.err, env.ErrNotFound) {
+		s.counters.failedReads.Add(1)
+	}
+	if pebble.IsCorruptionError(request.err) || s.checkUnreadableTable(request.err, false) {
+		request.err = errors.Join(env.ErrDamaged, request.err)
+	}
+	for _, deferred := range s.activeReads.finishRead(request.key) {
+		s.reads.add(deferred)
+		s.reads.wakeWorker()
+	}
+}
+
+// deliverReads skips the requests that were deferred, which have no done.
 func (s *Store) deliverReads(requests []readRequest, byteCount int) {
+	requests = slices.DeleteFunc(requests, func(request readRequest) bool { return request.done == nil })
 	s.counters.reads.Add(uint64(len(requests)))
 	s.loop.RunWithSize(byteCount, func() {
 		s.pendingReadCount.Add(-int64(len(requests)))

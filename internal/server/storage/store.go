@@ -59,9 +59,10 @@ type Store struct {
 	cacheSize       int64
 	fileLimit       int
 
-	writes  *workQueue[writeRequest]
-	reads   *workQueue[readRequest]
-	workers sync.WaitGroup
+	writes      *workQueue[writeRequest]
+	reads       *workQueue[readRequest]
+	activeReads activeReads
+	workers     sync.WaitGroup
 	// queuedWriteBytes and pendingReadCount include the requests that a worker is processing.
 	queuedWriteBytes    atomic.Int64
 	pendingReadCount    atomic.Int64
@@ -143,17 +144,18 @@ func newStore(options Options) *Store {
 		options.FileSystem = vfs.Default
 	}
 	store := &Store{
-		directory:  options.Directory,
-		fileSystem: options.FileSystem,
-		loop:       options.Loop,
-		logger:     options.Logger,
-		cacheSize:  options.CacheSize,
-		fileLimit:  options.MaxOpenFiles,
-		writes:     newWorkQueue[writeRequest](),
-		reads:      newWorkQueue[readRequest](),
-		failure:    newFailureState(options.Directory),
-		inventory:  fileInventory{files: map[string]inventoryEntry{}},
-		checker:    tableChecker{queued: map[string]error{}, intactCheckCounts: map[string]int{}, wakeSignal: make(chan struct{}, 1)},
+		directory:   options.Directory,
+		fileSystem:  options.FileSystem,
+		loop:        options.Loop,
+		logger:      options.Logger,
+		cacheSize:   options.CacheSize,
+		fileLimit:   options.MaxOpenFiles,
+		writes:      newWorkQueue[writeRequest](),
+		reads:       newWorkQueue[readRequest](),
+		activeReads: activeReads{deferred: map[string][]readRequest{}},
+		failure:     newFailureState(options.Directory),
+		inventory:   fileInventory{files: map[string]inventoryEntry{}},
+		checker:     tableChecker{queued: map[string]error{}, intactCheckCounts: map[string]int{}, wakeSignal: make(chan struct{}, 1)},
 		freeSpace: freeSpaceMonitor{
 			fileSystem: options.FileSystem, directory: options.Directory, logger: options.Logger, origin: time.Now(),
 		},

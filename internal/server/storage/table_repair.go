@@ -29,6 +29,18 @@ func (b keyBounds) hasOnlyCopies() bool {
 	return b.first >= copyBounds.first && b.last <= copyBounds.last
 }
 
+// getSpanPolicy is a pebble.SpanPolicyFunc that also ends tables at copyBounds, so that no block has both a copy and
+// another record.
+func (s *Store) getSpanPolicy(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+	policy, endKey, err := s.reclaimer.getSpanPolicy(startKey)
+	for _, bound := range []string{copyBounds.first, copyBounds.last} {
+		if string(startKey) < bound && (endKey == nil || bound < string(endKey)) {
+			endKey = []byte(bound)
+		}
+	}
+	return policy, endKey, err
+}
+
 // tableFile describes the live keys of one file of the database.
 type tableFile struct {
 	name          string
@@ -148,7 +160,7 @@ func listDataBlocks(file vfs.File, reader *sstable.Reader, tableKeys keyBounds) 
 // buildPlaceholderBlock returns a valid block of the size of damaged, so that the rest of the table stays usable.
 // Its one value consists of zeros, and is under the lowest key that the block may have.
 func (s *Store) buildPlaceholderBlock(reader *sstable.Reader, table tableFile, damaged dataBlock) ([]byte, error) {
-	const maxAttemptCount = 8
+	const maxAttemptCount, maxPaddingSize = 4, 32
 	if damaged.isFilter {
 		return buildMatchAllFilter(int(damaged.Length))
 	}
@@ -159,15 +171,16 @@ func (s *Store) buildPlaceholderBlock(reader *sstable.Reader, table tableFile, d
 	if err != nil {
 		return nil, err
 	}
-	key := pebble.MakeInternalKey([]byte(damaged.keys.first), table.firstSequence, pebble.InternalKeyKindSet)
-	// The width of a block's offsets depends on valueSize.
-	for attempt, valueSize := 0, int(damaged.Length); attempt < maxAttemptCount && valueSize >= 0; attempt++ {
-		content, err := s.encodeBlock(format, key, make([]byte, valueSize))
-		excessSize := len(content) - block.TrailerLen - int(damaged.Length)
-		if err != nil || excessSize == 0 {
-			return content, err
+	// The width of a block's offsets depends on valueSize, so some sizes need a longer key.
+	for key := damaged.keys.first; len(key) <= len(damaged.keys.first)+maxPaddingSize && key <= max(damaged.keys.first, damaged.keys.last); key += "\x00" {
+		for attempt, valueSize := 0, int(damaged.Length); attempt < maxAttemptCount && valueSize >= 0; attempt++ {
+			content, err := s.encodeBlock(format, pebble.MakeInternalKey([]byte(key), table.firstSequence, pebble.InternalKeyKindSet), make([]byte, valueSize))
+			excessSize := len(content) - block.TrailerLen - int(damaged.Length)
+			if err != nil || excessSize == 0 {
+				return content, err
+			}
+			valueSize -= excessSize
 		}
-		valueSize -= excessSize
 	}
 	return nil, fmt.Errorf("no placeholder has its size of %d bytes", damaged.Length)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
@@ -207,7 +208,10 @@ func TestUnreadableSectorLosesOnlyItsOwnCopies(t *testing.T) {
 				}
 				return count
 			}
-			if isBad.Store(detector != "start"); detector == "read" {
+			if detector != "start" {
+				isBad.Store(true)
+			}
+			if detector == "read" {
 				countLostValues()
 			} else {
 				_ = compactTables(t, store) // It fails if it finds the sector.
@@ -244,4 +248,56 @@ func TestRunningStoreNoticesModifiedFiles(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The sizes surround the one at which a block's offsets widen, and the index shortens the keys.
+func TestEveryCopyOfATableCanBeReplaced(t *testing.T) {
+	store, mutations := createStoreWithCopies(t, 0, 10)
+	generator := newWorkload(2)
+	for size := 65_520; size < 65_540; size++ {
+		mutations = append(mutations, newSet(env.CopyKeyPrefix+string(generator.newValue(26)), generator.newValue(size)))
+	}
+	mustWrite(t, store, mutations...)
+	requireNoError(t, store.database.Flush())
+	for _, mutation := range mutations[2:] {
+		damageValue(t, store.directory, mutation.Value, 0xff)
+	}
+	store = reopenStore(t, store)
+	select {
+	case <-watchDamage(store):
+	case <-store.Failed():
+		t.Fatal(store.GetFailure())
+	}
+	requireNoError(t, errors.Join(compactTables(t, store), store.Close()))
+}
+
+func TestSlowReadOfOneKeyOccupiesOneReader(t *testing.T) {
+	original, mutations := createStoreWithCopies(t, 50, 8000)
+	requireNoError(t, original.Close())
+	var isArmed atomic.Bool
+	blocked, released := make(chan struct{}), make(chan struct{})
+	store, err := openAt(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 && isArmed.CompareAndSwap(true, false) {
+			close(blocked)
+			<-released
+		}
+		return nil
+	})), original.directory, testOwner)
+	requireNoError(t, err)
+	for store.IsVerifying() || !store.database.Metrics().Table.InitialStatsCollectionComplete {
+		time.Sleep(time.Millisecond)
+	}
+	isArmed.Store(true)
+	results := make(chan error, readerCount*readBatchSize)
+	for range cap(results) {
+		store.loop.Run(func() { store.Read(mutations[1].Key, func(_ []byte, err error) { results <- err }) })
+		receiveValue(t, blocked)
+	}
+	_, err = readValue(t, store, string(mutations[30].Key))
+	requireNoError(t, err)
+	close(released)
+	for range cap(results) {
+		requireNoError(t, receiveValue(t, results))
+	}
+	requireNoError(t, store.Close())
 }
