@@ -68,6 +68,15 @@ func reopenStore(t *testing.T, store *Store) *Store {
 	return store
 }
 
+// waitForStartupReads waits until the store has verified its tables, and Pebble has loaded their statistics.
+func waitForStartupReads(t *testing.T, store *Store) {
+	for deadline := time.Now().Add(testTimeout); store.IsVerifying() || !store.database.Metrics().Table.InitialStatsCollectionComplete; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the store still reads its tables after %v; its failure is %v", testTimeout, store.GetFailure())
+		}
+	}
+}
+
 // compactTables writes keys on both sides of every copy, so that the compaction cannot just move the tables.
 func compactTables(t *testing.T, store *Store) error {
 	mustWrite(t, store, newSet("a", nil), newSet("z", nil))
@@ -138,6 +147,7 @@ func TestDamagedFilterLosesNoKey(t *testing.T) {
 		return overwriteBytes(path, int(layout.Filter[0].Offset), make([]byte, layout.Filter[0].Length))
 	})
 	store = reopenStore(t, store)
+	waitForStartupReads(t, store)
 	for _, mutation := range mutations {
 		if value, err := readValue(t, store, string(mutation.Key)); !bytes.Equal(value, mutation.Value) {
 			t.Fatalf("the read of %s returned %v", mutation.Key, err)
@@ -209,6 +219,7 @@ func TestUnreadableSectorLosesOnlyItsOwnCopies(t *testing.T) {
 				return count
 			}
 			if detector != "start" {
+				waitForStartupReads(t, store)
 				isBad.Store(true)
 			}
 			if detector == "read" {
@@ -284,9 +295,7 @@ func TestSlowReadOfOneKeyOccupiesOneReader(t *testing.T) {
 		return nil
 	})), original.directory, testOwner)
 	requireNoError(t, err)
-	for store.IsVerifying() || !store.database.Metrics().Table.InitialStatsCollectionComplete {
-		time.Sleep(time.Millisecond)
-	}
+	waitForStartupReads(t, store)
 	isArmed.Store(true)
 	results := make(chan error, readerCount*readBatchSize)
 	for range cap(results) {
