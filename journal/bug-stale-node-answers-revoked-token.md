@@ -4,6 +4,6 @@
 
 **Cause.** These routes fell back on the node's own catalog.
 
-**Fix.** Without a shard, half of the nodes must have no newer catalog, or the caller must create a file on the node. The cost: a node in a minority without shards exports no metrics and no status until then, and each such request reads one more floor.
+**Fix.** Without a shard, half of the nodes must have no newer catalog, or the caller must create a file on the node. The cost: a node in a minority without shards exports no metrics and no status until then, and each such request reads one more floor. The first version made `status --check` exit with 3 there, and it now exits with 2 again.
 
 **Test.** `TestUnconfirmedTokenGetsOnlyHealth`.

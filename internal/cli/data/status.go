@@ -41,6 +41,8 @@ cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		status, err := fetchStatus(command.Context(), flags)
 		switch {
+		case errors.Is(err, adminapi.ErrNodeIsolated) && *isCheck:
+			return exitError{err, checkCritical}
 		case err != nil && *isCheck:
 			return exitError{err, checkUnknown}
 		case err != nil:

@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -19,11 +20,6 @@ import (
 // The routes in this file are needed most during an outage. If no shard confirms a token, they answer on the
 // authority of half of the nodes or of an accessProof, and omit whatever reveals placement.
 
-var errUnconfirmedToken = &publicapi.Problem{
-	Type: publicapi.ErrUnavailable.Type, Status: http.StatusServiceUnavailable,
-	Title: "This node reaches no shard and under half of the nodes, so the token needs proof of access to it",
-}
-
 // requireReader withholds the response of serve from a token that may have been revoked without this node's knowledge.
 func (handler *adminHandler) requireReader(serve adminRouteFunc) adminRouteFunc {
 	return func(request *request, token wire.Token) response {
@@ -32,7 +28,7 @@ func (handler *adminHandler) requireReader(serve adminRouteFunc) adminRouteFunc 
 		result := serve(request, token)
 		err := <-confirmation
 		if errors.Is(err, api.ErrUnavailable) {
-			err = handler.accessProof.verify(token.Hash, errUnconfirmedToken)
+			err = handler.accessProof.verify(token.Hash, adminapi.ErrNodeIsolated)
 		}
 		if err != nil && result.status != http.StatusUnauthorized {
 			return newResultResponse(nil, err)
