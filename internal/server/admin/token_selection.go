@@ -33,6 +33,9 @@ func selectTokens(
 		}
 		if isNamed && token.Roles&wire.RoleAdmin != 0 {
 			selection.revokedLineages = append(selection.revokedLineages, token.GetLineageID())
+			if !isHeld && (request.KeepsCreated || isFirstToken(token)) {
+				selection.sparedLineages = append(selection.sparedLineages, token.GetLineageID())
+			}
 		}
 	}
 	isRevoked := newIDSet(selection.revokedLineages)
