@@ -132,12 +132,13 @@ func (client *Client) importInOwnRun(ctx context.Context, entries []Entry, optio
 	if isOpen {
 		total, err = client.sendEntries(ctx, entries, options)
 	}
-	if err != nil || ctx.Err() != nil {
-		ctx, timeout = context.WithoutCancel(ctx), min(timeout, ImportCleanupTimeout)
+	if err != nil {
+		timeout = min(timeout, ImportCleanupTimeout)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
-	if closeError := client.closeOwnRun(ctx, run, &total, err == nil); closeError != nil && isOpen {
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(ImportCleanupTimeout, cancel) })()
+	if closeError := client.closeOwnRun(closeContext, run, &total, err == nil); closeError != nil && isOpen {
 		err = errors.Join(err, fmt.Errorf("%w: %w", ErrImportUnsettled, closeError))
 	}
 	return total, err

@@ -22,12 +22,9 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 	if err := errors.Join(checkTokenPrefix(cluster), checkReplaceable(path)); err != nil {
 		return Summary{}, err
 	}
-	var previousKeyCount int64
-	if !mayReplaceAny {
-		var err error
-		if previousKeyCount, err = countPreviousKeys(path, cluster.Sharding.ClusterID); err != nil {
-			return Summary{}, newReplaceError(path, err)
-		}
+	initial, err := readPreviousSummary(path, cluster.Sharding.ClusterID)
+	if err != nil && !mayReplaceAny {
+		return Summary{}, newReplaceError(path, err)
 	}
 	states, err := getRestoreStates(ctx, cluster)
 	if err == nil && slices.ContainsFunc(states, isRestoring) {
@@ -61,14 +58,20 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 		return Summary{}, err
 	case !slices.Equal(finalStates, states):
 		return Summary{}, errors.New("a restore started during the backup")
-	case 2*output.summary.KeyCount < previousKeyCount:
-		return Summary{}, newReplaceError(path, fmt.Errorf("it has %d keys, and the cluster only %d", previousKeyCount, output.summary.KeyCount))
 	}
 	if output.summary.NewestWriteAt, err = getNewestWriteTime(ctx, cluster); err != nil {
 		return Summary{}, err
 	}
 	output.summary.FinishedAt = time.Now().UTC()
 	if err := output.finish(); err != nil {
+		return Summary{}, err
+	}
+	unlock, err := lockReplacement(path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer unlock()
+	if err := checkReplacement(path, initial, output.summary, mayReplaceAny); err != nil {
 		return Summary{}, err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {

@@ -8,6 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxSummarySize covers the last frame and its checksum.
@@ -40,30 +44,30 @@ func newReplaceError(path string, reason error) error {
 	return fmt.Errorf("refusing to replace %q without --overwrite: %w", path, reason)
 }
 
-// countPreviousKeys returns the key count of the backup of clusterID at path, or zero if there is no file. It
+// readPreviousSummary returns the summary of the backup of clusterID at path, or zero if there is no file. It
 // reads only the summary, because a backup may have hundreds of gigabytes.
-func countPreviousKeys(path, clusterID string) (int64, error) {
+func readPreviousSummary(path, clusterID string) (Summary, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return Summary{}, nil
 	} else if err != nil {
-		return 0, err
+		return Summary{}, err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
 	size, err := file.Seek(0, io.SeekEnd)
 	if err != nil || size == 0 {
-		return 0, err
+		return Summary{}, err
 	}
 	tail := make([]byte, min(size, maxSummarySize))
 	if _, err := file.ReadAt(tail, size-int64(len(tail))); err != nil {
-		return 0, err
+		return Summary{}, err
 	}
 	var summary Summary
 	start := bytes.LastIndex(tail, []byte(`{"cluster_id":`))
 	if start < 0 || json.NewDecoder(bytes.NewReader(tail[start:])).Decode(&summary) != nil {
-		return 0, errors.New("it has no readable summary")
+		return Summary{}, errors.New("it has no readable summary")
 	}
-	return summary.KeyCount, summary.CheckCluster(clusterID)
+	return summary, summary.CheckCluster(clusterID)
 }
 
 // CheckCluster returns an error for the backup of another cluster.
@@ -72,4 +76,40 @@ func (summary *Summary) CheckCluster(clusterID string) error {
 		return fmt.Errorf("the backup is of cluster %q, and this is cluster %q", summary.ClusterID, clusterID)
 	}
 	return nil
+}
+
+// checkReplacement compares created with the file at path, which another run may have replaced since it had the summary initial.
+func checkReplacement(path string, initial, created Summary, mayReplaceAny bool) error {
+	if err := checkReplaceable(path); err != nil {
+		return err
+	}
+	switch current, err := readPreviousSummary(path, created.ClusterID); {
+	case !current.StartedAt.Equal(initial.StartedAt) && current.StartedAt.After(created.StartedAt):
+		return fmt.Errorf("refusing to replace %q: another run has saved a newer backup there, which started at %s", path, current.StartedAt.Format(time.RFC3339))
+	case mayReplaceAny:
+	case err != nil:
+		return newReplaceError(path, err)
+	case 2*created.KeyCount < current.KeyCount:
+		return newReplaceError(path, fmt.Errorf("it has %d keys, and the cluster only %d", current.KeyCount, created.KeyCount))
+	}
+	return nil
+}
+
+// lockReplacement waits until no other run is replacing path. unlock deletes the lock file.
+func lockReplacement(path string) (unlock func(), err error) {
+	lockPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".replacing")
+	for {
+		file, err := os.OpenFile(lockPath, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		locked, err := file.Stat()
+		if err = errors.Join(err, unix.Flock(int(file.Fd()), unix.LOCK_EX)); err != nil {
+			return nil, errors.Join(fmt.Errorf("lock %q: %w", lockPath, err), file.Close())
+		}
+		if current, err := os.Stat(lockPath); err == nil && os.SameFile(locked, current) {
+			return func() { _, _ = os.Remove(lockPath), file.Close() }, nil // The next run reuses a remaining file.
+		}
+		_ = file.Close() // The previous holder has deleted it.
+	}
 }

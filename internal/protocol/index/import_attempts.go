@@ -1,6 +1,11 @@
 package index
 
-import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
 
 // The counts of an import attempt are a result of its ID in countsScope. Fingerprint has those of its own swaps and of
 // the attempts that it cancelled, and Version only the latter. Each is CreatedCount<<createdCountShift + OverwrittenCount.
@@ -52,4 +57,30 @@ func (s *State) cancelAttempts(id wire.WriteID, previousIDs []wire.WriteID, toke
 		result.ImportCounts = &wire.ImportCounts{CreatedCount: int(record.Version >> createdCountShift), OverwrittenCount: int(uint32(record.Version))}
 	})
 	return result
+}
+
+// getAttemptMarkerID names the result whose Version is the latest ID timestamp, in the minute of timestamp, of the attempts with digest.
+func getAttemptMarkerID(digest uint64, timestamp wire.Timestamp) (id wire.WriteID) {
+	minute := wire.Timestamp(0).Add(time.Minute)
+	binary.BigEndian.PutUint64(id[8:], digest)
+	return id.WithTimestamp(timestamp - timestamp%minute + minute)
+}
+
+// hasLaterAttempt reports whether the client has repeated the attempt of command under a later ID. The client may not
+// have cancelled it, because it saw the refusal of a copy that a proxy had sent to another node.
+func (s *State) hasLaterAttempt(command *wire.ImportCommand) bool {
+	newest, _ := s.results.Max()
+	timestamp := command.Run.ID.GetTimestamp()
+	for minute := timestamp; command.AttemptDigest != 0 && minute <= newest.ID.GetTimestamp(); minute = minute.Add(time.Minute) {
+		if marker, _ := s.findResult(scopeWriteID(getAttemptMarkerID(command.AttemptDigest, minute), countsScope)); marker.Version > wire.Version(timestamp) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) recordAttempt(command *wire.ImportCommand) {
+	if timestamp := command.Run.ID.GetTimestamp(); command.AttemptDigest != 0 {
+		s.updateAttemptCounts(getAttemptMarkerID(command.AttemptDigest, timestamp), func(marker *wire.WriteRecord) { marker.Version = wire.Version(timestamp) })
+	}
 }

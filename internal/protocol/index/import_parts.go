@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -65,4 +66,50 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 			run.Parts.InputDigest = ^parts.InputDigest
 		}
 	}
+}
+
+// maxDividedImportCount limits the unfinished divided imports of one token.
+const maxDividedImportCount = MaxImportRunCount / 4
+
+// selectStartRecords marks, by index in table.Runs, the records that hold the start of each token's oldest divided imports.
+func selectStartRecords(table *wire.ImportTable) []bool {
+	type importKey struct {
+		parts      wire.ImportParts
+		headDigest uint64
+	}
+	var order []int
+	for index, run := range table.Runs {
+		if run.Parts.Count != 0 {
+			order = append(order, index)
+		}
+	}
+	// Of equal versions, the shared record is first, because its ID is zero.
+	slices.SortStableFunc(order, func(firstIndex, secondIndex int) int {
+		first, second := &table.Runs[firstIndex], &table.Runs[secondIndex]
+		return cmp.Or(cmp.Compare(first.StartVersion, second.StartVersion), cmp.Compare(first.Run.ID.GetTimestamp(), second.Run.ID.GetTimestamp()))
+	})
+	isSelected, isRetained, importCounts := make([]bool, len(table.Runs)), map[importKey]bool{}, map[wire.TokenTag]int{}
+	for _, index := range order {
+		run := &table.Runs[index]
+		key := importKey{parts: run.Parts}
+		if run.Parts.InputDigest == 0 || run.IsInputAssumed {
+			key.headDigest = run.HeadDigest
+		}
+		_, isKnown := isRetained[key]
+		if !isKnown {
+			importCounts[run.Token]++
+			isRetained[key] = importCounts[run.Token] <= maxDividedImportCount
+		}
+		isSelected[index] = isRetained[key] && (!isKnown || run.Run == wire.ImportRunID{})
+	}
+	return isSelected
+}
+
+func hasStartRecord(table *wire.ImportTable, parts wire.ImportParts) bool {
+	for index, isSelected := range selectStartRecords(table) {
+		if isSelected && table.Runs[index].Parts == parts {
+			return true
+		}
+	}
+	return false
 }

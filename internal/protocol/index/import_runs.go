@@ -122,6 +122,9 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 	for _, id := range command.PreviousIDs {
 		s.closeRun(table, id)
 	}
+	if command.Parts.InputDigest != 0 && !hasStartRecord(table, command.Parts) {
+		return wire.Result{Status: wire.StatusFull}
+	}
 	if len(table.Runs) > MaxImportRunCount && !s.evictRun(table, token) {
 		return wire.Result{Status: wire.StatusFull}
 	}
@@ -133,7 +136,7 @@ func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, 
 	switch recorded, isSettled := s.findResult(scopeWriteID(command.Run.ID, "")); {
 	case command.Run.Fence == 0 && recorded.Status == wire.StatusIDExpired:
 		return wire.StatusIDExpired
-	case command.Run.Fence != 0 || isSettled:
+	case command.Run.Fence != 0 || isSettled || s.hasLaterAttempt(command):
 		return wire.StatusImportEnded
 	case !s.hasRoomForResult(token):
 		return wire.StatusFull
@@ -153,6 +156,7 @@ func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, 
 			startVersion = min(startVersion, recorded.Version)
 		}
 	}
+	s.recordAttempt(command)
 	table.Runs = append(table.Runs, wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts})
 	return wire.StatusApplied
 }
@@ -175,18 +179,23 @@ func (s *State) isIdle(run wire.ImportRun) bool {
 }
 
 // evictRun removes the least recently renewed run of the token with the most runs. A token evicts its own only when idle.
+// The start of a divided import stays, because its next part could not detect the loss.
 func (s *State) evictRun(table *wire.ImportTable, token wire.TokenTag) (isEvicted bool) {
-	runCounts, evictedIndex := map[wire.TokenTag]int{}, 0
+	isStartRecord := selectStartRecords(table)
+	runCounts, evictedIndex := map[wire.TokenTag]int{}, slices.Index(isStartRecord, false)
+	if evictedIndex < 0 {
+		return false
+	}
 	for _, run := range table.Runs {
 		runCounts[run.Token]++
 	}
 	for index, run := range table.Runs {
-		if evicted := table.Runs[evictedIndex]; cmp.Or(runCounts[evicted.Token]-runCounts[run.Token], cmp.Compare(run.RenewedAt, evicted.RenewedAt)) < 0 {
+		if evicted := table.Runs[evictedIndex]; !isStartRecord[index] && cmp.Or(runCounts[evicted.Token]-runCounts[run.Token], cmp.Compare(run.RenewedAt, evicted.RenewedAt)) < 0 {
 			evictedIndex = index
 		}
 	}
 	switch evicted := table.Runs[evictedIndex]; {
-	case runCounts[evicted.Token] == runCounts[token] && !s.isIdle(evicted):
+	case runCounts[evicted.Token] <= runCounts[token] && !s.isIdle(evicted):
 		return false
 	case evicted.Run == wire.ImportRunID{}:
 		table.Runs = slices.Delete(table.Runs, evictedIndex, evictedIndex+1)

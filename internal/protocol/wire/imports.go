@@ -47,6 +47,8 @@ type ImportCommand struct {
 	PartNumber  uint16
 	// HeadDigest, unless zero, is the hash of the first bytes of a part's input.
 	HeadDigest uint64
+	// AttemptDigest, unless zero, is equal in all attempts of a request that is its own run.
+	AttemptDigest uint64
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -81,9 +83,11 @@ func newAttemptRun(attempt api.ImportRequest, maxVersion wire.Version, entries [
 		shards[index] = wire.GetShard(entry.Key, shardCount)
 	}
 	slices.Sort(shards)
+	// A retry starts with the same entry, also if it has fewer or more.
+	digest := xxhash.Sum64(entrycodec.Append(attempt.TokenHash[:], entries[0]))
 	return api.ImportRunRequest{
 		Shards: slices.Compact(shards), TokenHash: attempt.TokenHash,
-		Command: wire.ImportCommand{Run: wire.ImportRunID{ID: attempt.ID}, MaxVersion: maxVersion, PreviousIDs: attempt.CancelIDs},
+		Command: wire.ImportCommand{Run: wire.ImportRunID{ID: attempt.ID}, MaxVersion: maxVersion, PreviousIDs: attempt.CancelIDs, AttemptDigest: digest},
 	}
 }
 

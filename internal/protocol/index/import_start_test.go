@@ -1,0 +1,85 @@
+package index
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestImportAttemptIsRefusedAfterALaterOneOfTheSameRequest(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, time.Minute, 18 * time.Minute} {
+		f := newImportFixture(t)
+		delayed, unrelated := f.newRunID(), f.newRunID()
+		f.advanceTime(delay)
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), AttemptDigest: 7})
+		f.transferState()
+		f.changeRun(wire.StatusImportEnded, wire.ImportCommand{Run: delayed, AttemptDigest: 7})
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: unrelated, AttemptDigest: 8})
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), AttemptDigest: 7})
+	}
+}
+
+func (f *importFixture) newPartCommand(number uint16, inputDigest uint64) wire.ImportCommand {
+	return wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2, InputDigest: inputDigest}, PartNumber: number}
+}
+
+func (f *importFixture) completePart(number uint16, inputDigest uint64) (startVersion wire.Version) {
+	command := f.newPartCommand(number, inputDigest)
+	startVersion = f.changeRun(wire.StatusApplied, command).Version
+	command.Action = wire.ImportComplete
+	f.changeRun(wire.StatusApplied, command)
+	return startVersion
+}
+
+func TestEvictionKeepsTheStartOfADividedImport(t *testing.T) {
+	f := newImportFixture(t)
+	expected := f.completePart(1, 1)
+	f.deleteKey("key")
+	for index := range uint64(maxDividedImportCount - 1) {
+		f.completePart(1, 2+index)
+	}
+	f.changeRun(wire.StatusFull, f.newPartCommand(1, 1000))
+	for range MaxImportRunCount {
+		f.advanceTime(time.Minute)
+		f.openRun()
+	}
+	if version := f.completePart(2, 1); version != expected {
+		t.Errorf("start version = %d, expected %d", version, expected)
+	}
+	f.completePart(1, 1000)
+}
+
+// resetShard replaces the state with an empty one of a later generation, in which the IDs of correct clocks have expired.
+func (f *importFixture) resetShard() {
+	floors := wire.Floors{Version: 1 << wire.VersionGenerationShift, WriteIDTime: f.newRunID().ID.GetTimestamp().Add(time.Second)}
+	f.state = NewGenesisState(1, nil, 0, 0)
+	f.requireStatus(wire.StatusApplied, wire.Command{Floors: &floors})
+}
+
+func TestResetEndsTheImportsWhoseTombstonesItLoses(t *testing.T) {
+	f := newImportFixture(t)
+	run := f.openRun()
+	maxVersion := f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRetainTombstones}).Version
+	f.deleteKey("key")
+	f.resetShard()
+	f.importKey(wire.StatusImportEnded, run, 1)
+	f.changeRun(wire.StatusIDExpired, wire.ImportCommand{Run: run})
+	f.changeRun(wire.StatusImportEnded, wire.ImportCommand{Run: wire.ImportRunID{ID: run.ID, Fence: 1}})
+	f.changeRun(wire.StatusIDExpired, wire.ImportCommand{Run: f.newRunID(), PreviousIDs: []wire.WriteID{run.ID}})
+	f.changeRun(wire.StatusImportOutdated, wire.ImportCommand{Run: f.newRunID(), MaxVersion: maxVersion})
+}
+
+func TestPartAfterAResetKeepsTheStartOfItsImport(t *testing.T) {
+	f := newImportFixture(t)
+	expected := f.completePart(1, 7)
+	f.resetShard()
+	f.deleteKey("key")
+	var violation error
+	if result := f.state.applyImportCommand(new(f.newPartCommand(2, 7)), 1); result.Status == wire.StatusApplied && result.Version == f.state.Floors.Version {
+		violation = fmt.Errorf("start version = %d, expected %d or a refusal", result.Version, expected)
+	}
+	knownbug.ExpectFailure(t, "bug-reset-forgets-earlier-requests", violation)
+}
