@@ -35,7 +35,7 @@ An independent test of the fix found these gaps:
 | `early-failure-deletes-checkpoint` | Any failure while reading discarded the run. | Only a malformed line does (`TestImportKeepsItsStartAfterAFailureToRead`). |
 | `floor-catch-up-restarts-run` | A jump of the write ID floor expired a live run, which was then created again. | A jump ages a run by at most 5 minutes, and expiry cancels its ID (`TestImportRunSurvivesCatchUpOfWriteIDFloor`). |
 | `later-part-forgets-start` | The first refused part ended the whole import, so the next started a new one. | Each part is refused (`TestEveryPartOfAnOutdatedImportIsRefused`). |
-| `refused-import-attempt-overwrites-write` | The earlier documents exempted an attempt with `Retry-After` from `cancel`, but a proxy may have sent it to another node too. | The rule changed. A program without a run that keeps the old rule stays exposed, because no shard saw the refused attempt. |
+| `refused-import-attempt-overwrites-write` | The earlier documents exempted an attempt with `Retry-After` from `cancel`, but a proxy may have sent it to another node too. | The rule changed, and [a retry stops such an attempt](bug-uncancelled-import-attempt.md). |
 
 ## Cost
 
@@ -54,3 +54,4 @@ An independent test of the fix found these gaps:
 
 `TestLaterWritesWinOverImportsUnderFaults` in the simulator fails in 39 of 40 seeds without retained tombstones, and in 16 without the check of a swap's run.
 Every test in `cmd/shiftkv/import_run_test.go` fails without the fix. `index/import_runs_test.go` covers the bounds, restores and parts.
+`TestRestoresOrderWritesAndImportsUnderFaults` races the shard commands of restores, with failed runs and duplicates, against writes, deletes and imports.

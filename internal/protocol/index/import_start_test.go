@@ -83,3 +83,16 @@ func TestPartAfterAResetKeepsTheStartOfItsImport(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "bug-reset-forgets-earlier-requests", violation)
 }
+
+func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
+	f := newImportFixture(t)
+	f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(1, DefaultResultRetention, "x", wire.Condition{})})
+	f.resetShard()
+	f.deleteKey("a")
+	applyCommand(f.state, &wire.Command{Write: newDerivedWrite(2, DefaultResultRetention+2*time.Minute, "x", wire.Condition{})})
+	var violation error
+	if !f.state.FindRecent("a").IsTombstone {
+		violation = fmt.Errorf("the copy undid a later delete at version %d", f.state.Floors.Version)
+	}
+	knownbug.ExpectFailure(t, "bug-reset-forgets-earlier-requests", violation)
+}

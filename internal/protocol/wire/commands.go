@@ -53,8 +53,9 @@ type Write struct {
 type Cancel struct {
 	ID  WriteID
 	Key string
-	// IDScope is that of Write.
+	// IDScope and IsIDOld are those of Write.
 	IDScope uint64
+	IsIDOld bool
 }
 
 // Swap replaces consecutive pages, and drops the records of their key range from recent up to Version.

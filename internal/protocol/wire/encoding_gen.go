@@ -552,11 +552,12 @@ func (z *Bundle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Cancel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.IDScope)
+	o = msgp.AppendBool(o, z.IsIDOld)
 	return
 }
 
@@ -593,6 +594,14 @@ func (z *Cancel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsIDOld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsIDOld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -607,7 +616,7 @@ func (z *Cancel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Cancel) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -3864,8 +3873,8 @@ func (z ImportAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -3883,6 +3892,7 @@ func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint16(o, z.PartNumber)
 	o = msgp.AppendUint64(o, z.HeadDigest)
+	o = msgp.AppendUint64(o, z.AttemptDigest)
 	return
 }
 
@@ -3998,6 +4008,14 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AttemptDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AttemptDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4012,7 +4030,7 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
