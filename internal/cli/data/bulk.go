@@ -134,6 +134,7 @@ func (progress progressBar) stopDrawing() {
 type inputFile struct {
 	ctx      context.Context
 	reader   io.Reader
+	scratch  []byte
 	progress progressBar
 }
 
@@ -141,16 +142,36 @@ func (input inputFile) Read(buffer []byte) (int, error) {
 	if err := input.ctx.Err(); err != nil {
 		return 0, err
 	}
-	count, err := input.reader.Read(buffer)
+	// An abandoned read must not write to the caller's buffer.
+	scratch := input.scratch[:min(len(buffer), len(input.scratch))]
+	count, err := callUntilCancelled(input.ctx, func() (int, error) { return input.reader.Read(scratch) })
 	input.progress.addCount(count)
-	return count, err
+	return copy(buffer, scratch[:count]), err
+}
+
+// callUntilCancelled abandons call once ctx ends, because nothing interrupts a blocked open or read of a pipe or terminal.
+func callUntilCancelled[Result any](ctx context.Context, call func() (Result, error)) (Result, error) {
+	var result, zero Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
 }
 
 // readInput passes the file at path to read. The path "-" is standard input.
 func readInput(ctx context.Context, command *cobra.Command, path string, read func(io.Reader) error) error {
-	input, size := inputFile{ctx: ctx, reader: command.InOrStdin()}, int64(-1)
+	const bufferSize = 1 << 20
+	input, size := inputFile{ctx: ctx, reader: command.InOrStdin(), scratch: make([]byte, bufferSize)}, int64(-1)
 	if path != "-" {
-		file, err := os.Open(path)
+		file, err := callUntilCancelled(ctx, func() (*os.File, error) { return os.Open(path) })
 		if err != nil {
 			return err
 		}
@@ -163,7 +184,7 @@ func readInput(ctx context.Context, command *cobra.Command, path string, read fu
 	input.progress = newProgressBar(command, "reading", size, progressbar.OptionShowBytes(true))
 	defer input.progress.stopDrawing()
 	// A text decoder asks for 4 KiB at a time.
-	buffered := bufio.NewReaderSize(input, 1<<20)
+	buffered := bufio.NewReaderSize(input, bufferSize)
 	if err := checkUncompressed(buffered); err != nil {
 		return err
 	}
