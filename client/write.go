@@ -131,6 +131,8 @@ func (client *Client) write(ctx context.Context, key string, request *request, o
 		return result, nil
 	case result.Outcome == OutcomeFailed && call.answer.problem != nil:
 		return result, call.answer.problem
+	case result.Outcome == OutcomeFailed && call.answer.isResolvedConflict():
+		return result, ErrConflict
 	case !mayTakeEffect():
 		return WriteResult{Outcome: OutcomeFailed, WriteID: request.writeID}, cause
 	default:
@@ -226,6 +228,11 @@ func (reply *reply) getWriteResult(writeID string) (WriteResult, bool) {
 	default:
 		return WriteResult{}, false
 	}
+}
+
+func (reply *reply) isResolvedConflict() bool {
+	var response publicapi.WriteResponse
+	return json.Unmarshal(reply.body, &response) == nil && response.IsConflict
 }
 
 var errOtherWriteID = errors.New("the node used another write ID, so this one cannot be resolved: a proxy has removed " + publicapi.WriteIDCopyHeader)

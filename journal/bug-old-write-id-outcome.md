@@ -8,7 +8,8 @@
 
 **Fix.** The coordinator marks an ID that is over 3 minutes old, and the shard stores its result 19 minutes later. Refusing such IDs would have shortened the time for repeating a write that never arrived.
 A client that is away for over 15 minutes can still get `expired`, which is true: bounded memory cannot keep every result.
+The same holds for an ID that is resolved as `failed`, which the first fix missed (`check-writes-failed-old-id-expires-at-once`).
 
 **Cost.** Such a result lasts up to twice as long, so it is refused with `shard-full` once the shard is at half of its limit.
 
-**Tests.** `TestResultOfOldWriteIDLastsFifteenMinutes` in the simulator.
+**Tests.** `TestResultOfOldWriteIDLastsFifteenMinutes` and `TestOldWriteIDStaysFailedForFifteenMinutesAfterItsResolution` in the simulator.

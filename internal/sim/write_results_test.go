@@ -104,3 +104,16 @@ func TestCollidingKeysHaveSeparateWriteIDs(t *testing.T) {
 	}
 	f.require(len(versions) == 2 && !versions[0], "the writes got the versions %v, expected two", versions)
 }
+
+func TestOldWriteIDStaysFailedForFifteenMinutesAfterItsResolution(t *testing.T) {
+	config := newConfig()
+	config.NodeCount, config.Tuning.GroupSize = 3, 3
+	f := startFixture(t, config)
+	write := f.NewPut(0, inlineSize)
+	write.Request.ID = write.Request.ID.WithTimestamp(write.Request.ID.GetTimestamp().Add(-1130 * time.Second))
+	f.requireResolution(0, write, api.OutcomeFailed)
+	f.RunFor(15 * time.Minute)
+	f.requireResolution(0, write, api.OutcomeFailed)
+	result, _ := f.Attempt(0, write)
+	f.require(result.Outcome == api.OutcomeFailed, "a delayed attempt returned %+v", result)
+}

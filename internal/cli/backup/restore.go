@@ -96,6 +96,11 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	if slices.Contains(job.isPartial, true) {
 		job.run.Phase = wire.RestoreImporting
 	}
+	if record.IsDiskFull && !slices.ContainsFunc(states, isRestoring) {
+		if err := job.checkFreedSpace(ctx); err != nil {
+			return err
+		}
+	}
 	if err := job.checkContent(ctx); err != nil || !job.options.MayOverwrite {
 		return err
 	}
@@ -176,12 +181,40 @@ func (job *restorer) restoreShards(ctx context.Context) (totals RestoreTotals, e
 func (job *restorer) processExtraKeys(ctx context.Context) (int64, error) {
 	var extraKeyCount atomic.Int64
 	deletion := client.ImportOptions{IsDelete: true, RestoreGeneration: job.options.RestoreGeneration, RequestTimeout: job.cluster.RequestTimeout}
-	err := job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+	err := job.visitExtraEntries(ctx, false, func(ctx context.Context, extra []client.Entry) (err error) {
+		if extraKeyCount.Add(int64(len(extra))); job.options.DeleteExtraKeys {
+			_, err = job.cluster.Client.Import(ctx, extra, deletion)
+		}
+		return err
+	})
+	return extraKeyCount.Load(), err
+}
+
+// checkFreedSpace refuses a restore onto full disks, unless it first deletes at least as many bytes as it stores.
+func (job *restorer) checkFreedSpace(ctx context.Context) (err error) {
+	var freedSize atomic.Int64
+	if job.options.DeleteExtraKeys {
+		err = job.visitExtraEntries(ctx, true, func(_ context.Context, extra []client.Entry) error {
+			for _, entry := range extra {
+				freedSize.Add(int64(entry.GetSize()))
+			}
+			return nil
+		})
+	}
+	if err == nil && freedSize.Load() < job.summary.ByteCount {
+		return publicapi.ErrDiskFull.WithDetail("the restore would store %d bytes and delete %d; add space or delete keys first", job.summary.ByteCount, freedSize.Load())
+	}
+	return err
+}
+
+// visitExtraEntries passes the entries whose keys the backup lacks to visit, concurrently.
+func (job *restorer) visitExtraEntries(ctx context.Context, includeValues bool, visit func(context.Context, []client.Entry) error) error {
+	return job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
 		saved, err := job.newCursor(shard)
 		if err != nil {
 			return err
 		}
-		return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IsForRestore: true}, func(entries []client.Entry) (err error) {
+		return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IncludeValues: includeValues, IsForRestore: true}, func(entries []client.Entry) error {
 			var extra []client.Entry
 			for _, entry := range entries {
 				if err := saved.seekKey(entry.Key); err != nil {
@@ -191,11 +224,7 @@ func (job *restorer) processExtraKeys(ctx context.Context) (int64, error) {
 					extra = append(extra, entry)
 				}
 			}
-			if extraKeyCount.Add(int64(len(extra))); job.options.DeleteExtraKeys {
-				_, err = job.cluster.Client.Import(ctx, extra, deletion)
-			}
-			return err
+			return visit(ctx, extra)
 		})
 	})
-	return extraKeyCount.Load(), err
 }

@@ -75,6 +75,8 @@ type WriteResponse struct {
 	Outcome string `json:"outcome"`
 	Version uint64 `json:"version,string,omitempty"`
 	WriteID string `json:"write_id"`
+	// IsConflict reports that the precondition of a resolved write was false.
+	IsConflict bool `json:"is_conflict,omitempty"`
 }
 
 // EndpointsResponse is the body of GET /v1/endpoints.

@@ -23,4 +23,6 @@ type RestoreResponse struct {
 	// MaxGeneration is the greatest generation that was started in any shard. A new run needs a greater one.
 	MaxGeneration uint64         `json:"max_generation"`
 	ClusterTime   wire.Timestamp `json:"time"`
+	// IsDiskFull, in the response to a GET, reports that too few disks have space for an import.
+	IsDiskFull bool `json:"is_disk_full"`
 }

@@ -40,6 +40,8 @@ type Operations interface {
 	Import(request ImportRequest, done func(ImportResult, error))
 	// UpdateImportRun opens, suspends or closes the run that an Import names. The caller authorizes it.
 	UpdateImportRun(request ImportRunRequest, done func(ImportRunResult, error))
+	// ProbeDiskSpace stores and deletes one object, and reports whether too few disks had space for it.
+	ProbeDiskSpace(done func(isFull bool, err error))
 	// GetShardStatus asks a member of the shard's group, behind a read barrier.
 	GetShardStatus(shard wire.ShardID, done func(ShardStatus, error))
 	// GetCatalog returns this node's copy of the catalog. With isLinearizable, it first catches up with
@@ -155,4 +157,6 @@ const (
 type WriteResult struct {
 	Outcome Outcome
 	Version wire.Version
+	// IsConflict is set by Resolve for a write whose precondition was false.
+	IsConflict bool
 }

@@ -61,7 +61,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
 			IDScope: wire.ComputeIDScope(request.Key),
-			IsIDOld: request.ID.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimestamp(),
+			IsIDOld: c.isIDOld(request.ID),
 		},
 	}
 	if err := c.CheckWriteIDs(request.ID); err != nil {
@@ -202,6 +202,10 @@ func (w *write) propose() {
 	})
 }
 
+func (c *Coordinator) isIDOld(id wire.WriteID) bool {
+	return id.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimestamp()
+}
+
 func getWriteResult(result wire.Result) (api.WriteResult, error) {
 	switch result.Status {
 	case wire.StatusApplied:
@@ -243,13 +247,15 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 			done(unknown, err)
 			return
 		}
-		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Cancel: &wire.Cancel{ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key)}}
+		cancel := &wire.Cancel{ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key), IsIDOld: c.isIDOld(request.ID)}
+		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Cancel: cancel}
 		c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, command, deadline, func(result wire.Result, err error) {
 			if err != nil {
 				done(unknown, err)
 			} else if settled, err := getWriteResult(result); settled.Outcome == api.OutcomeUnknown {
 				done(unknown, err)
 			} else {
+				settled.IsConflict = result.Status == wire.StatusPreconditionFailed
 				done(settled, nil)
 			}
 		})

@@ -27,3 +27,6 @@ func (n *Node) Write(request api.WriteRequest, done func(api.WriteResult, error)
 		}
 	})
 }
+
+// ProbeDiskSpace implements api.Operations.
+func (n *Node) ProbeDiskSpace(done func(bool, error)) { n.maintainer.ProbeDiskSpace(done) }

@@ -100,10 +100,13 @@ func getResult(record wire.WriteRecord) wire.Result {
 
 func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Result {
 	id := applyIDScope(cancel.ID, cancel.Key, cancel.IDScope)
+	if cancel.IsIDOld {
+		id = getLateResultID(id)
+	}
 	if recorded, isSettled := s.findWriteResult(cancel.ID, cancel.Key, cancel.IDScope); isSettled {
 		return getResult(recorded)
 	}
-	if !s.hasRoomForResult(token) {
+	if !s.hasRoomForResult(token) || cancel.IsIDOld && !s.hasRoomForLateResult() {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	return s.recordResult(wire.WriteRecord{ID: id, Status: s.selectCancelStatus(cancel)})

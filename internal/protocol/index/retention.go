@@ -24,6 +24,9 @@ func getLateResultID(id wire.WriteID) wire.WriteID {
 	return id.WithTimestamp(id.GetTimestamp().Add(DefaultResultRetention))
 }
 
+// hasRoomForLateResult keeps results that last up to twice as long from displacing the others.
+func (s *State) hasRoomForLateResult() bool { return s.results.Len() < s.getResultLimit()/2 }
+
 func getResultID(write *wire.Write) wire.WriteID {
 	id := applyIDScope(write.ID, write.Record.Key, write.IDScope)
 	if write.IsIDOld {

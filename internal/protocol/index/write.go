@@ -53,8 +53,7 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 		result.Status = wire.StatusBelowWatermark
 	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.hasRoomForResult(token):
 		result.Status = wire.StatusFull
-	// Such a result lasts up to twice as long, so it must not displace the others.
-	case write.IsIDOld && s.results.Len() >= s.getResultLimit()/2:
+	case write.IsIDOld && !s.hasRoomForLateResult():
 		result.Status = wire.StatusFull
 	default:
 		isAdmitted = true

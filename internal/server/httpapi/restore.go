@@ -16,13 +16,13 @@ func (node *nodeAccess) updateRestoreRecord(token wire.Token, change func(*wire.
 	return service.UpdateRestoreRecord(ctx, token, change)
 }
 
-func newRestoreResponse(record wire.Restore, clusterTime wire.Timestamp, err error) response {
+func newRestoreResponse(record wire.Restore, clusterTime wire.Timestamp, isDiskFull bool, err error) response {
 	if err != nil {
 		return newProblemResponse(getAdminProblem(err))
 	}
 	return newJSONResponse(publicapi.RestoreResponse{
 		Run:           publicapi.RestoreRun{Generation: uint64(record.Generation), ID: record.RunID, Job: record.Job, Phase: record.Phase},
-		MaxGeneration: uint64(record.MaxGeneration), ClusterTime: clusterTime,
+		MaxGeneration: uint64(record.MaxGeneration), ClusterTime: clusterTime, IsDiskFull: isDiskFull,
 	})
 }
 
@@ -32,8 +32,9 @@ func (handler *publicHandler) serveRestoreRun(*request, wire.Token, *queryParame
 	if err != nil {
 		return newProblemResponse(getAdminProblem(err))
 	}
+	isDiskFull, _ := callWithTimeout(handler.node, api.Operations.ProbeDiskSpace) // Aborting a restore must work without holders.
 	catalog, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
-	return newRestoreResponse(catalog.Restore, clusterTime, err)
+	return newRestoreResponse(catalog.Restore, clusterTime, isDiskFull, err)
 }
 
 // serveUpdateRestoreRun handles POST /v1/restore. A delayed or repeated request never takes a run back.
@@ -59,6 +60,6 @@ func (handler *publicHandler) serveUpdateRestoreRun(request *request, token wire
 			}
 			return nil
 		})
-		return newRestoreResponse(record, change.clusterTime, err)
+		return newRestoreResponse(record, change.clusterTime, false, err)
 	})
 }

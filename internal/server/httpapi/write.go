@@ -232,7 +232,7 @@ func (handler *publicHandler) submitResolve(request *request, resolve api.Resolv
 }
 
 func newOutcomeResponse(id wire.WriteID, result api.WriteResult) response {
-	return newJSONResponse(publicapi.WriteResponse{Outcome: string(result.Outcome), Version: uint64(result.Version), WriteID: formatWriteID(id)})
+	return newJSONResponse(publicapi.WriteResponse{Outcome: string(result.Outcome), Version: uint64(result.Version), WriteID: formatWriteID(id), IsConflict: result.IsConflict})
 }
 
 func newWriteProblemResponse(problem *publicapi.Problem, writeID string, outcome api.Outcome) response {

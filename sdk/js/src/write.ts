@@ -13,7 +13,7 @@ const MAX_RESOLVE_DURATION_MS = 2000;
 /** Overrides Idempotency-Key, which a proxy may remove or replace. */
 const WRITE_ID_HEADER = "Shiftkv-Write-Id";
 
-/** A `failed` result has no `error` if it is the answer to a resolve request. */
+/** A `failed` result has no `error` if it is the answer to a resolve request, unless its precondition was false. */
 type Result =
   | { outcome: "saved"; version: bigint }
   | { outcome: "failed"; error: ShiftKVError | undefined }
@@ -169,6 +169,9 @@ function decodeResult({ request, reply }: CompletedAttempt): Result | undefined 
   // The other request may be saved under this ID, and resolving the ID would report that as the outcome of this one.
   if (reply.error?.code === "write-id-reused") {
     return { outcome: "unknown", error: reply.error };
+  }
+  if (fields.outcome === "failed" && fields.is_conflict === true) {
+    return { outcome: "failed", error: new ShiftKVError("precondition-failed", "the precondition was false") };
   }
   if (fields.outcome === "failed") {
     return { outcome: "failed", error: reply.error };

@@ -39,6 +39,12 @@ const outcomeCases: OutcomeCase[] = [
     expected: { outcome: "failed", code: "timeout" },
   },
   {
+    name: "resolving finds a false precondition",
+    writes: [dropRequest],
+    resolve: () => Response.json({ outcome: "failed", is_conflict: true }, createOutcomeResponse("failed")),
+    expected: { outcome: "failed", code: "precondition-failed" },
+  },
+  {
     name: "a proxy answers 200",
     writes: [() => new Response("ok")],
     expected: { outcome: "unknown", code: "timeout" },

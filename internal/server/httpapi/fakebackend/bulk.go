@@ -39,3 +39,6 @@ func (backend *Backend) RaiseFloors(_ wire.ShardID, floors api.Floors, done func
 	backend.RaisedFloors = append(backend.RaisedFloors, floors)
 	done(nil)
 }
+
+// ProbeDiskSpace implements api.Operations.
+func (backend *Backend) ProbeDiskSpace(done func(bool, error)) { done(false, nil) }

@@ -3,10 +3,16 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -78,4 +84,39 @@ func TestOlderBackupDoesNotReplaceANewerOne(t *testing.T) {
 		older.requireExit(t, 1, "a newer backup")
 		cluster.requireRun(0, "intact: 1 keys", "backup", "verify", path)
 	}
+}
+
+func TestImportStopsOnASignalWhileItsInputIsIdle(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	requireNoError(t, syscall.Mkfifo(cluster.getPath("pipe"), 0o600))
+	importer := cluster.startCommand("import", cluster.getPath("pipe"))
+	pipe, err := os.OpenFile(cluster.getPath("pipe"), os.O_WRONLY, 0)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, pipe.Close()) }()
+	requireNoError(t, importer.command.Process.Signal(syscall.SIGTERM))
+	waitUntil(t, "the import exits", importer.hasExited)
+	cluster.requireContent(nil)
+}
+
+func TestRestoreOntoFullDisksClosesNoShard(t *testing.T) {
+	t.Parallel()
+	cluster, values, path := startBackedUpCluster(t)
+	nodeURL, err := url.Parse(cluster.Nodes[0].URL)
+	requireNoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(nodeURL)
+	forwarder.ModifyResponse = func(response *http.Response) error {
+		body, err := io.ReadAll(response.Body)
+		response.Body = io.NopCloser(strings.NewReader(strings.Replace(string(body), `"is_disk_full":false`, `"is_disk_full": true`, 1)))
+		return err
+	}
+	proxy := httptest.NewServer(forwarder)
+	defer proxy.Close()
+	for _, flag := range []string{"--overwrite", "--delete-extra-keys"} {
+		cluster.requireRun(1, "nothing was restored", "backup", "restore", path, flag, "--endpoints", proxy.URL)
+	}
+	cluster.requireContent(values)
+	_, err = cluster.client.Put(t.Context(), "extra", make([]byte, client.MaxValueSize))
+	requireNoError(t, err)
+	cluster.requireRun(0, "Deleted 1 of 1", "backup", "restore", path, "--delete-extra-keys", "--endpoints", proxy.URL)
 }

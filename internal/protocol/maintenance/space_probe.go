@@ -1,0 +1,23 @@
+package maintenance
+
+import (
+	"errors"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// ProbeDiskSpace puts an object as an import does, and deletes it.
+func (m *Maintainer) ProbeDiskSpace(done func(isFull bool, err error)) {
+	const shard, name = wire.SystemShard + 1, "disk space probe"
+	m.objects.Put(m.newOperation(shard), name, []byte(name), func(reference *wire.Reference, err error) {
+		if errors.Is(err, api.ErrDiskFull) {
+			done(true, nil)
+			return
+		}
+		if err == nil {
+			m.objects.DeleteLater(shard, reference)
+		}
+		done(false, err)
+	})
+}
