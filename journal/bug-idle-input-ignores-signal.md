@@ -6,4 +6,4 @@
 
 **Fix.** The command abandons a blocked open or read when the context ends. It costs one more copy of the input in a buffer of 1 MiB.
 
-**Test.** `TestImportStopsOnASignalWhileItsInputIsIdle`.
+**Tests.** `TestReadOfIdleInputEndsWithItsContext` forces the schedule. `TestImportStopsOnASignalWhileItsInputIsIdle` sends the signal.
