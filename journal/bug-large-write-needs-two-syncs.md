@@ -12,3 +12,6 @@ Any write still fails if its copies and its commit together take over 4 s.
 **Cost.** One more datagram for each slow copy.
 
 **Tests.** `TestSyncsOfALargeValueOverlap`. `TestSlowDisksReceiveFewSpareCopiesOfALargeValue` in `internal/sim` requires a saved write at 2 s again, now in one attempt.
+
+**Open.** With `--delay-ms=1500`, every write of 8 or 100 KB and half of the small ones end as `outcome-unknown`.
+`TestWriteIsSavedWhileEverySyncIsVerySlow` is expected to fail.
