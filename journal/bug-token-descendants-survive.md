@@ -8,3 +8,5 @@
 The first token is the exception: every token descends from it, so retiring it would stop all newsrooms. `offboard` lists every token whose creator is revoked or replaced, except the write tokens from the caller's own. It costs 34 bytes for each ancestor of a token.
 
 **Test.** `TestRevocationByIDReachesReplacementsAndDescendants`, `TestChildrenOfTheRevokedFirstTokenNeedADecision`, `TestChildrenOfATwiceReplacedTokenNeedNoDecision`.
+
+An independent check of the fix found that `--keep-created` revoked concurrent creations, that a concurrent replacement of the first token survived, and that indirect descendants of format version 2 were missed (`TestKeepCreatedSparesConcurrentCreations`, `TestIndirectDescendantsOfFormat2AreListedAndRevoked`).

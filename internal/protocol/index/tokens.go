@@ -1,6 +1,7 @@
 package index
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,7 +21,8 @@ func (s *State) hasTokens(hashes []wire.Digest) bool {
 	})
 }
 
-// getLineageTombstones returns the deletions that change.RevokedLineages selects.
+// getLineageTombstones returns the deletions that change.RevokedLineages selects. Of a lineage that is also spared,
+// only the replacements are deleted.
 func (s *State) getLineageTombstones(change *wire.CatalogChange) (tombstones []wire.Record) {
 	if change.RevokedLineages == "" {
 		return nil
@@ -29,6 +31,7 @@ func (s *State) getLineageTombstones(change *wire.CatalogChange) (tombstones []w
 	for _, id := range change.RevokedLineages.GetIDs() {
 		isRevoked[id] = true
 	}
+	isReplacementRevoked := maps.Clone(isRevoked)
 	for _, id := range change.SparedLineages.GetIDs() {
 		isRevoked[id] = false
 	}
@@ -40,7 +43,7 @@ func (s *State) getLineageTombstones(change *wire.CatalogChange) (tombstones []w
 		if record.Version <= change.PlannedVersion || record.IsTombstone || wire.DecodeValue(record.Inline, &token) != nil {
 			return true
 		}
-		if isLineageRevoked(&token, isRevoked) {
+		if isLineageRevoked(&token, isRevoked) || slices.ContainsFunc(token.EarlierIDs.GetIDs(), func(id string) bool { return isReplacementRevoked[id] }) {
 			tombstones = append(tombstones, wire.Record{Key: key, IsTombstone: true})
 		}
 		return true

@@ -30,6 +30,8 @@ func TestRevocationCommitsDespiteConcurrentCreationsAndCoversThem(t *testing.T) 
 	}
 	child, spared := storeToken(3, stolen), storeToken(4, operator)
 	grandchild := storeToken(5, child)
+	replacement := &wire.Token{Hash: wire.Digest{6}, EarlierIDs: wire.TokenIDList(wire.GetTokenID(wire.Digest{6})).AppendID(stolen.GetLineageID())}
+	apply(wire.CatalogChange{Records: []wire.Record{{Key: GetTokenKey(replacement.Hash), Inline: wire.AppendValue(nil, replacement)}}})
 	if result := apply(revocation); result.Status != wire.StatusApplied {
 		t.Fatalf("the revocation has the status %d", result.Status)
 	}
@@ -37,7 +39,7 @@ func TestRevocationCommitsDespiteConcurrentCreationsAndCoversThem(t *testing.T) 
 	if result := apply(opposite); result.Status != wire.StatusPreconditionFailed {
 		t.Errorf("the revocation by the revoked token has the status %d", result.Status)
 	}
-	for token, expected := range map[*wire.Token]bool{stolen: false, child: false, grandchild: false, operator: true, spared: true} {
+	for token, expected := range map[*wire.Token]bool{stolen: false, replacement: false, child: false, grandchild: false, operator: true, spared: true} {
 		if state.hasTokens([]wire.Digest{token.Hash}) != expected {
 			t.Errorf("the existence of token %d is not %t", token.Hash[0], expected)
 		}

@@ -49,7 +49,11 @@ func addFirstAncestor(tokens iter.Seq[wire.Token], genesis wire.Genesis) iter.Se
 	return func(yield func(wire.Token) bool) {
 		for token := range tokens {
 			if token.Issuer != "" && token.UnnamedOrigin == "" && !token.IsFromFirstToken {
-				token.Ancestors = wire.TokenIDList(firstID).AppendID(string(token.Ancestors))
+				ancestors := wire.TokenIDList(firstID)
+				if token.Roles != wire.RoleWrite && len(getIssuers(token)) > len(token.Ancestors.GetIDs())+1 {
+					ancestors = format1AncestorID // An unknown token lies between the first one and this one.
+				}
+				token.Ancestors = ancestors.AppendID(string(token.Ancestors))
 			}
 			if !yield(token) {
 				return

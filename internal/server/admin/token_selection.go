@@ -71,9 +71,12 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 			return mayHaveCreated(parent, token) && (!mayHaveCreated(parent, actor) || !mayHaveCreated(actor, token))
 		})
 	}
-	for _, token := range stored {
-		if isInferred(token) {
-			isParent[token.GetLineageID()] = true
+	for parentCount := 0; parentCount < len(parents); {
+		parentCount = len(parents)
+		for _, token := range stored {
+			if token.Roles&wire.RoleAdmin != 0 && !isParent[token.GetLineageID()] && isInferred(token) {
+				parents, isParent[token.GetLineageID()] = append(parents, token), true
+			}
 		}
 	}
 	return func(token wire.Token) bool {
