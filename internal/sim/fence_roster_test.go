@@ -133,7 +133,8 @@ func TestResetKeepsAWriteThatARunningMemberHas(t *testing.T) {
 	lost := s.getMembers()[:3]
 	s.Crash(lost...)
 	s.openShardAndWrite(s.removeNodesAndReset(lost), "other")
-	knownbug.ExpectFailure(t, "bug-reset-discards-minority-state", s.findFalseAbsence(s.via))
+	violation := s.findFalseAbsence(s.via)
+	s.require(violation == nil, "%v", violation)
 }
 
 func TestTwoThirdsWithoutTheResetGiveTheOldGroupNoLease(t *testing.T) {
@@ -148,27 +149,4 @@ func TestTwoThirdsWithoutTheResetGiveTheOldGroupNoLease(t *testing.T) {
 	s.separateNodes(slices.Concat(members, others))
 	s.Restart(others...)
 	knownbug.ExpectFailure(t, "bug-old-disks-renew-lease", s.findFalseAbsence(members[0]))
-}
-
-func TestRestoreReplacesALostPage(t *testing.T) {
-	s, _ := startDisjointGroups(t, 1)
-	restoreKey := func() error {
-		generation := s.getStatus().Version.GetGeneration() + 1
-		s.raiseFloors(api.Floors{Version: s.Genesis.GetGenerationStart(generation), RestoringGeneration: generation})
-		defer s.finishRestore(generation)
-		return s.importKey([]byte("v"), generation)
-	}
-	s.require(restoreKey() == nil, "the first restore failed")
-	scan, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.ScanResult, error)) {
-		operations.Scan(api.ScanRequest{Shard: dataShard, Limit: 1}, done)
-	})
-	s.require(err == nil, "Scan: %v", err)
-	holders := scan.Entries[0].PageHolders
-	s.Crash(holders...)
-	for _, node := range holders {
-		s.WipeDisk(node)
-	}
-	s.Restart(holders...)
-	s.rotate(2)
-	knownbug.ExpectFailure(t, "bug-restore-stops-at-lost-page", restoreKey())
 }

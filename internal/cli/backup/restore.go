@@ -25,6 +25,8 @@ type RestoreOptions struct {
 	MayOverwrite bool
 	// DeleteExtraKeys implies MayOverwrite, and deletes the keys that the backup lacks.
 	DeleteExtraKeys bool
+	// MayDropLostPages accepts that the keys of a lost page become absent if the backup lacks them. DeleteExtraKeys implies it.
+	MayDropLostPages bool
 }
 
 // RestoreTotals describes a restore.
@@ -35,7 +37,11 @@ type RestoreTotals struct {
 	ExtraKeyCount int64 `json:"extra_key_count"`
 	DeletedCount  int64 `json:"deleted_count"`
 	// WasImported reports that an earlier run had stored every key, so this one only opened the shards.
-	WasImported bool `json:"was_imported,omitempty"`
+	WasImported bool       `json:"was_imported,omitempty"`
+	LostRanges  LostRanges `json:"lost_ranges,omitempty"`
+	// IsStateKept and UndecidedCount are set by the restore of one shard, from its wire.Salvage.
+	IsStateKept    bool   `json:"is_state_kept,omitempty"`
+	UndecidedCount uint64 `json:"undecided_count,omitempty"`
 }
 
 type restorer struct {
@@ -45,7 +51,8 @@ type restorer struct {
 	options RestoreOptions
 	run     client.RestoreRun
 	// isPartial is indexed by shard, and reports that an earlier run may have imported a part of its keys.
-	isPartial []bool
+	isPartial  []bool
+	lostRanges LostRanges
 }
 
 // Restore stores a verified backup, whose entries are in sorter. It closes every shard before it changes any, and
@@ -104,10 +111,7 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	if err := job.checkContent(ctx); err != nil || !job.options.MayOverwrite {
 		return err
 	}
-	// An import needs the old pages, so an unreadable one must not leave every shard closed.
-	return job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
-		return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IsForRestore: true}, func([]client.Entry) error { return nil })
-	})
+	return job.checkPages(ctx)
 }
 
 func getRestorableStates(ctx context.Context, cluster bulk.Cluster) ([]client.RestoreState, error) {
@@ -157,6 +161,9 @@ func (job *restorer) restoreShards(ctx context.Context) (totals RestoreTotals, e
 	totals.Generation, job.options.RestoreGeneration = job.run.Generation, job.run.Generation
 	if err = job.closeShards(ctx); err == nil {
 		err = commitPhase(ctx, cluster, job.run, wire.RestoreImporting)
+	}
+	if err == nil {
+		totals.LostRanges, err = job.lostRanges, job.dropLostPages(ctx)
 	}
 	if err != nil {
 		return totals, err

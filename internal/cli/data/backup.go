@@ -100,10 +100,11 @@ func newBackupRestoreCommand() *cobra.Command {
 
 The whole file is verified before anything changes. A cluster with other data than the backup's needs
 --overwrite, or --delete-extra-keys. Clients get "unavailable" until the restore is complete: after a failure,
-run the command again.
+run the command again. If every copy of an index page is lost, --overwrite also needs --accept-data-loss.
 
 With --shard and --accept-data-loss, it restores only a shard that has lost its majority permanently. Remove
-the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writes since the backup are lost.`,
+the lost nodes first, with "shiftkv node remove --lost-shard". The newest state of the remaining members is kept,
+and the backup fills in what is unreadable. Writes that only the lost nodes had are lost.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addImportFlags(command)
@@ -111,14 +112,18 @@ the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writ
 	command.Flags().BoolVar(&options.MayOverwrite, "overwrite", false, "restore over other data: changed keys get their old values, and deleted keys return")
 	command.Flags().BoolVar(&options.DeleteExtraKeys, "delete-extra-keys", false, "like --overwrite, and delete the cluster's keys that the backup lacks")
 	shard := command.Flags().Uint16("shard", 0, "restore only this lost data `SHARD`; needs the administration API")
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --shard discards what is left of that shard")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes since the backup may be lost, with --shard or in lost index pages")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if command.Flags().Changed("shard") != *acceptsDataLoss {
-			return errors.New("--shard and --accept-data-loss need each other: the shard's writes since the backup are lost")
+		hasShard := command.Flags().Changed("shard")
+		if hasShard && !*acceptsDataLoss {
+			return errors.New("--shard needs --accept-data-loss: the shard's writes since the backup may be lost")
+		}
+		if options.MayDropLostPages = *acceptsDataLoss; *acceptsDataLoss && !hasShard && !options.MayOverwrite && !options.DeleteExtraKeys {
+			return errors.New("--accept-data-loss needs --shard, --overwrite or --delete-extra-keys")
 		}
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
-			if *acceptsDataLoss {
+			if hasShard {
 				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard), options.MayOverwrite)
 			}
 			totals, err := restoreBackup(ctx, command, flags, cluster, arguments[0], options)
@@ -128,7 +133,7 @@ the lost nodes first, with "shiftkv node remove --lost-shard". That shard's writ
 			if totals.WasImported {
 				return printResult(command, flags.isJSON, totals, "Completed the restore in generation %d, which had stored every key. Later writes are kept.\n", totals.Generation)
 			}
-			details := describeImportTotals(totals.ImportTotals)
+			details := describeImportTotals(totals.ImportTotals) + describeLostRanges(totals.LostRanges)
 			if options.DeleteExtraKeys {
 				details += fmt.Sprintf("Deleted %d of %d keys that the backup lacks.\n", totals.DeletedCount, totals.ExtraKeyCount)
 			} else if totals.ExtraKeyCount > 0 {

@@ -15,7 +15,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// restoreShard resets a lost shard, imports its keys from the backup at path, and then opens it to clients.
+// restoreShard resets a lost shard, imports the keys that no member has kept from the backup at path, and then opens it to clients.
 func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, shard wire.ShardID, mayOverwrite bool) error {
 	sorter, err := flags.newSorter(cluster)
 	if err != nil {
@@ -40,6 +40,9 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	restore := adminapi.ShardRestore{
 		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
 	}
+	if summary.ClusterID == cluster.Sharding.ClusterID {
+		restore.BackupVersion = wire.Version(summary.ShardVersions[int(shard)])
+	}
 	admin, err := connectAdmin(ctx, flags, cluster)
 	if err != nil {
 		return err
@@ -56,6 +59,14 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	totals := backup.RestoreTotals{Generation: uint64(restore.Generation)}
 	// A checkpoint of an earlier reset lists keys that the new state lacks, so the action names the generation.
 	err = flags.runImport(command, cluster, sorter, fmt.Sprintf("restore in generation %d", restore.Generation), func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
+		salvage, err := backup.SalvageShard(ctx, cluster, int(shard), totals.Generation)
+		if err != nil {
+			return totals.ImportTotals, err
+		}
+		if totals.IsStateKept, totals.UndecidedCount = salvage.KeepsRecords, salvage.UndecidedCount; len(salvage.LostRanges) > 0 {
+			totals.LostRanges = backup.LostRanges{int(shard): salvage.LostRanges}
+			options.Checkpoint.LimitKeyCount(int(shard), 0)
+		}
 		options.RestoreGeneration = totals.Generation
 		totals.ImportTotals, err = cluster.Import(ctx, sorter, options)
 		return totals.ImportTotals, err
@@ -68,7 +79,25 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		return fmt.Errorf("shard %d refuses clients until this command succeeds: %w", shard, err)
 	}
 	return printResult(command, flags.isJSON, totals, "Restored %d keys of shard %d in generation %d.\n%s",
-		totals.StoredCount, shard, totals.Generation, describeImportTotals(totals.ImportTotals))
+		totals.StoredCount, shard, totals.Generation, describeShardRestore(totals)+describeLostRanges(totals.LostRanges))
+}
+
+func describeShardRestore(totals backup.RestoreTotals) string {
+	if !totals.IsStateKept {
+		return describeImportTotals(totals.ImportTotals) + "No member had a complete state as new as the backup, so the backup's values replace all later writes and deletions.\n"
+	}
+	text := "Kept the newest committed state of the remaining members. The backup supplied only unreadable keys.\nWrites that only the lost nodes had are lost.\n"
+	if totals.UndecidedCount > 0 {
+		text += fmt.Sprintf("Discarded the last %d log entries, which no remaining member knew to be committed. They may include saved writes.\n", totals.UndecidedCount)
+	}
+	return text
+}
+
+func describeLostRanges(ranges backup.LostRanges) string {
+	if len(ranges) == 0 {
+		return ""
+	}
+	return "These pages or values had no copy left. Their unreadable keys now have the backup's values, or are absent if it lacks them:\n" + ranges.FormatLines()
 }
 
 func connectAdmin(ctx context.Context, flags *importFlags, cluster bulk.Cluster) (admin *adminapi.Client, err error) {

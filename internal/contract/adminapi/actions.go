@@ -149,6 +149,8 @@ type ShardRestore struct {
 	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
 	// Time is the importer's clock, which both actions check. FinishRestore expires the write IDs before it.
 	Time wire.Timestamp `json:"time,omitempty"`
+	// BackupVersion is the shard's version counter at the start of the backup. StartRestore keeps no older state.
+	BackupVersion wire.Version `json:"backup_version,omitempty"`
 }
 
 // MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.

@@ -102,6 +102,10 @@ type ResetRequest struct {
 	MinGeneration wire.Generation
 	// TokenHash names a token with the admin role.
 	TokenHash wire.Digest
+	// BackupVersion is the shard's version counter at the start of the backup. An older state is not kept.
+	BackupVersion wire.Version
+	// RequiresAllSurvivors fails with ErrSurvivorsSilent unless every member in the roster answers.
+	RequiresAllSurvivors bool
 }
 
 // Floors are lower bounds in a shard's state. A zero field has no effect.

@@ -51,10 +51,13 @@ type Operations interface {
 	UpdateCatalog(update CatalogUpdate, done func(wire.Version, error))
 	// RaiseFloors commits floors in one data shard.
 	RaiseFloors(shard wire.ShardID, floors Floors, done func(error))
-	// ResetShard discards a data shard's state, and starts an empty one on a new group. It fails with
+	// ResetShard starts a new group from the newest surviving state of a data shard, or an empty one. It fails with
 	// ErrMembersRemain while the roster has a majority of the old group. The shard then accepts only an
 	// administrator's imports, until RaiseFloors commits the returned generation as RestoredGeneration.
 	ResetShard(request ResetRequest, done func(wire.Generation, error))
+	// SalvagePage runs one step that prepares a page for the imports of a restore. It drops a page that has no copy left.
+	// In a state that a reset has kept, it also drops such values, and renews the others. The caller authorizes it.
+	SalvagePage(request SalvageRequest, done func(SalvageResult, error))
 	// FenceShard returns the time until no group from before the last reset of shard can answer. The shard must
 	// not be opened earlier. It fails with ErrNoFenceQuorum, as does ResetShard.
 	FenceShard(shard wire.ShardID, done func(remaining time.Duration, err error))

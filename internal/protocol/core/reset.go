@@ -37,18 +37,24 @@ func (n *Node) prepareReset(request api.ResetRequest, done func(wire.Generation,
 		n.lease.StopRenewals(n.directory.GetDescriptor(request.Shard).CatalogVersion, func(_ fence.Confirmations, err error) {
 			if err != nil {
 				done(0, err)
-			} else {
-				n.commitReset(request, version, done)
+				return
 			}
+			n.findResetSource(request, func(source *wire.ResetSource, err error) {
+				if err != nil {
+					done(0, err)
+				} else {
+					n.commitReset(request, version, source, done)
+				}
+			})
 		})
 	})
 }
 
-func (n *Node) commitReset(request api.ResetRequest, version wire.Version, done func(wire.Generation, error)) {
+func (n *Node) commitReset(request api.ResetRequest, version wire.Version, source *wire.ResetSource, done func(wire.Generation, error)) {
 	restore := n.directory.Catalog.Restore
 	generation := max(request.MinGeneration, restore.MaxGeneration+1, n.directory.GetDescriptor(request.Shard).Group.Epoch.GetGeneration()+1)
 	restore.RaiseGeneration(generation, n.endpoint.GetTimestamp())
-	n.store.DrawResetGroup(request.Shard, generation, func(descriptor *wire.Descriptor) {
+	n.store.DrawResetGroup(request.Shard, generation, source, func(descriptor *wire.Descriptor) {
 		if descriptor == nil {
 			done(0, api.ErrUnavailable)
 			return
@@ -110,10 +116,14 @@ func (n *Node) checkReset(request api.ResetRequest) error {
 	if request.Shard == wire.SystemShard || !n.directory.HasShard(request.Shard) {
 		return api.ErrUnknownShard
 	}
-	members := n.directory.GetMembers(request.Shard)
-	remaining := slices.DeleteFunc(slices.Clone(members), func(id wire.NodeID) bool { return catalog.Roster.FindNode(id) == nil })
-	if len(remaining) >= placement.GetMajority(len(members)) {
+	if n.hasMajorityInRoster(request.Shard) && !isAwaitingSource(n.directory.GetDescriptor(request.Shard)) {
 		return api.ErrMembersRemain
 	}
 	return nil
+}
+
+func (n *Node) hasMajorityInRoster(shard wire.ShardID) bool {
+	catalog, members := n.directory.Catalog, n.directory.GetMembers(shard)
+	remaining := slices.DeleteFunc(slices.Clone(members), func(id wire.NodeID) bool { return catalog.Roster.FindNode(id) == nil })
+	return len(remaining) >= placement.GetMajority(len(members))
 }

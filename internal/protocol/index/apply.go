@@ -141,6 +141,9 @@ func (s *State) applyFloors(floors *wire.Floors) {
 	s.Floors.Version = max(s.Floors.Version, floors.Version)
 	s.Floors.RestoringGeneration = max(s.Floors.RestoringGeneration, floors.RestoringGeneration)
 	s.Floors.RestoredGeneration = max(s.Floors.RestoredGeneration, floors.RestoredGeneration)
+	if !s.IsRestoring() {
+		s.salvage = nil
+	}
 	s.Floors.DivergedEpoch = max(s.Floors.DivergedEpoch, min(floors.DivergedEpoch, s.Epoch))
 	if s.Shard == wire.SystemShard {
 		s.Floors.Version = max(s.Floors.Version, s.Floors.DivergedEpoch.GetFirstCatalogVersion())
@@ -215,6 +218,10 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 		}
 	})
 	if hasConflict {
+		return wire.StatusOutdated
+	}
+	merged, isAccepted := s.applySwapToSalvage(swap, merged)
+	if !isAccepted {
 		return wire.StatusOutdated
 	}
 	for _, record := range merged {

@@ -39,6 +39,7 @@ type State struct {
 	imports       *wire.ImportTable
 	tombstones    *btree.Map[string, *wire.Record]
 	tombstoneSize int
+	salvage       *wire.Salvage
 	// itemHashSum is the sum of hashItem over pages, recent, results, receipts, imports and tombstones.
 	itemHashSum    uint64
 	encodingBuffer []byte
@@ -79,6 +80,7 @@ func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Floors: snapshot.Floors,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, resultQuota: snapshot.ResultCharges, recentQuota: snapshot.RecentCharges,
+		salvage:    snapshot.Salvage,
 		pages:      new(btree.Map[string, *wire.Page]),
 		tombstones: new(btree.Map[string, *wire.Record]),
 		recent:     new(btree.Map[string, *wire.Record]),
@@ -120,7 +122,7 @@ func (s *State) newResultLoader() func(wire.WriteRecord) {
 func (s *State) GetHeader() *wire.State {
 	return &wire.State{
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark,
-		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota, Imports: s.imports,
+		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota, Imports: s.imports, Salvage: s.salvage,
 	}
 }
 
@@ -242,7 +244,7 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // GetView returns the view of up to pageCount pages, from the one that covers key. It omits the records
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
-	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, CatalogFloor: s.Floors.CatalogVersion, IsRestoring: s.IsRestoring()}
+	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, CatalogFloor: s.Floors.CatalogVersion, IsRestoring: s.IsRestoring(), Salvage: s.salvage}
 	if s.Shard == wire.SystemShard && view.Version.ReplacesCatalog(afterVersion) {
 		afterVersion = 0
 	}

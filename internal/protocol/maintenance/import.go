@@ -163,13 +163,14 @@ func hasValue(record *wire.Record, value []byte) bool {
 	return bytes.Equal(record.Inline, value)
 }
 
-// selectEntries returns the entries to store over records, and what storing them does. run is nil in a restore.
-func (t *shardImport) selectEntries(records []wire.Record, run *wire.ImportView, entries []importEntry) (selected []*importEntry, counts api.ImportResult, err error) {
+// selectEntries returns the entries to store over records, and what storing them does. view.Import is nil in a restore.
+func (t *shardImport) selectEntries(records []wire.Record, view *wire.View, entries []importEntry) (selected []*importEntry, counts api.ImportResult, err error) {
+	run := view.Import
 	for position := range entries {
 		entry := &entries[position]
 		current, exists := slices.BinarySearchFunc(records, entry.Key, func(record wire.Record, key string) int { return strings.Compare(record.Key, key) })
 		switch {
-		case !exists && isDeletedDuringRun(run, entry.Key):
+		case !exists && isDeletedDuringRun(run, entry.Key), isKeyKept(view, entry.Key, exists):
 			continue
 		case !exists:
 			counts.CreatedCount++
@@ -201,7 +202,7 @@ func isDeletedDuringRun(run *wire.ImportView, key string) (isDeleted bool) {
 
 func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 	m := t.maintainer
-	selected, counts, err := t.selectEntries(r.records, r.view.Import, entries)
+	selected, counts, err := t.selectEntries(r.records, r.view, entries)
 	finish := func(err error) { t.finishSwap(len(entries), counts, err) }
 	if len(selected) == 0 {
 		finish(err)

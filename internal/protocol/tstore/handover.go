@@ -23,6 +23,8 @@ type handoverState struct {
 	seal        wire.Position
 	isDeleted   bool
 	hasDiverged bool
+	// hasRequestedSource is set once fetchResetSource has started.
+	hasRequestedSource bool
 }
 
 // handleDescriptor acts on the newest descriptor of a shard: it retires and deletes older groups, and
@@ -43,7 +45,11 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		if isPredecessor {
 			g.verifySeal(descriptor)
 		}
-		if !isPredecessor || descriptor.IsEstablished {
+		isSource := descriptor.Source != nil && g.address == descriptor.Source.Group
+		if isSource {
+			g.applyThrough(descriptor.Source.Checkpoint.Position)
+		}
+		if !isPredecessor && !isSource || descriptor.IsEstablished {
 			g.deleteGroup()
 		}
 	}

@@ -7,12 +7,15 @@ import (
 
 // DrawResetGroup probes a group that can replace the lost one of shard. done receives nil if too few nodes
 // answer. The descriptor names no incarnation, so its members start by recovering, as in a new cluster.
-func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, done func(*wire.Descriptor)) {
+func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, source *wire.ResetSource, done func(*wire.Descriptor)) {
 	epoch := generation.GetFirstEpoch()
 	descriptor := &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: shard, Epoch: epoch, ID: wire.GroupID(s.endpoint.Random.Uint64())},
 		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch, RollbackLimit: s.getRollbackLimit(),
 		CatalogVersion: s.directory.GetDescriptor(shard).CatalogVersion,
+	}
+	if source != nil {
+		descriptor.Source, descriptor.Watermark = source, source.Watermark
 	}
 	s.endpoint.StartRace(s.newProbeRace(func(members []wire.Member) {
 		if members == nil {
@@ -26,11 +29,16 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, d
 	}))
 }
 
-// installResetState installs the empty state of a reset group, only on the disk that its descriptor names.
+// installResetState installs the first state of a reset group, only on the disk that its descriptor names.
 // Any other disk may replace one that held restored keys.
 func (g *group) installResetState() {
-	if g.descriptor.Members[g.selfIndex].Disk == g.endpoint.Disk.GetID() {
+	switch source := g.descriptor.Source; {
+	case g.descriptor.Members[g.selfIndex].Disk != g.endpoint.Disk.GetID():
+	case source == nil:
 		g.installState(index.NewResetState(g.descriptor))
+	case len(source.Nodes) > 0 && !g.handover.hasRequestedSource:
+		g.handover.hasRequestedSource = true
+		g.fetchResetSource()
 	}
 }
 

@@ -151,6 +151,7 @@ func (s *Store) registerHandlers() {
 	rpc.Handle(s.endpoint, s.handleStatus)
 	rpc.Handle(s.endpoint, s.handleView)
 	rpc.Handle(s.endpoint, s.handleDiagnosis)
+	rpc.Handle(s.endpoint, s.handleSurvivorRequest)
 }
 
 // handleFromMember registers a handler for a message that only the members of a current group exchange.

@@ -116,6 +116,7 @@ var messageTypes = []Value{
 	new(PrecopyNotice),
 	new(CopyReceivedNotice),
 	new(AdmissionRequest), new(ReleaseValueRequest),
+	new(SurvivorRequest), new(SurvivorReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

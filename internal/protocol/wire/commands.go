@@ -78,6 +78,9 @@ type Swap struct {
 	// ImportRun, unless zero, must be open. It is zero in a restore. ImportCounts describes ImportedKeys.
 	ImportRun    ImportRunID
 	ImportCounts ImportCounts
+	// IsSalvage restricts the swap to the restore in the generation of Version. NewPages lack the unreadable keys of LostRanges.
+	IsSalvage  bool
+	LostRanges []KeyRange
 }
 
 // Floors are lower bounds in a shard's state. They never decrease.

@@ -42,6 +42,8 @@ type Descriptor struct {
 	FirstVersion Version
 	// Recoveries has the last MaxRecoveryRecordCount records of earlier groups of this generation, oldest first.
 	Recoveries []RecoveryRecord
+	// Source is the state from which a reset group starts. Nil means the empty state.
+	Source *ResetSource
 }
 
 // GetNodes returns the members' node IDs.
@@ -58,7 +60,7 @@ func (d *Descriptor) FindMember(node NodeID) int {
 	return slices.IndexFunc(d.Members, func(member Member) bool { return member.Node == node })
 }
 
-// IsReset reports whether the group starts from an empty state, in place of one that was lost.
+// IsReset reports whether the group starts without a seal, in place of one that was lost.
 func (d *Descriptor) IsReset() bool {
 	return len(d.PredecessorNodes) == 0 && d.Group.Epoch.GetGeneration() > 0
 }

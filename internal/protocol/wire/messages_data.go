@@ -134,6 +134,7 @@ type View struct {
 	// IsDiverged means that the shard may have lost acknowledged writes, and no administrator has accepted that.
 	IsDiverged bool
 	Import     *ImportView
+	Salvage    *Salvage
 }
 
 // RewriteRequest asks a node to merge View into new pages, and to commit the swap.

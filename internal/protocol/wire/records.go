@@ -145,4 +145,6 @@ type State struct {
 	// Imports is nil unless the shard retains Tombstones for imports.
 	Imports    *ImportTable
 	Tombstones []Record
+	// Salvage is nil unless a restore has kept or dropped a part of the state.
+	Salvage *Salvage
 }

@@ -80,9 +80,16 @@ func (s *Service) resetShard(
 		return 0, adminapi.ErrRefused.WithDetail("%v", err)
 	}
 	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
-		operations.ResetShard(api.ResetRequest{Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash}, done)
+		operations.ResetShard(api.ResetRequest{
+			Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash, BackupVersion: request.BackupVersion, RequiresAllSurvivors: true,
+		}, done)
 	})
-	if errors.Is(err, api.ErrMembersRemain) {
+	switch {
+	case errors.Is(err, api.ErrResetInProgress):
+		err = adminapi.ErrRefused.WithDetail("%v; repeat the command when the shard is restoring", err)
+	case errors.Is(err, api.ErrSurvivorsSilent):
+		err = adminapi.ErrRefused.WithDetail(`%v; start them, or remove them with "shiftkv node remove --lost-shard %d --accept-data-loss"`, err, request.Shard)
+	case errors.Is(err, api.ErrMembersRemain):
 		err = adminapi.ErrRefused.WithDetail(`%v; remove the lost ones of nodes %v with "shiftkv node remove --lost-shard %d --accept-data-loss"`,
 			err, status.Shards[request.Shard].Members, request.Shard)
 	}

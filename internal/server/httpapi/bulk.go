@@ -39,6 +39,10 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 		http.MethodGet:  {"other", wire.RoleAdmin, nil, (*publicHandler).serveRestoreRun},
 		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase"}, (*publicHandler).serveUpdateRestoreRun},
 	},
+	publicapi.SalvagePath: {
+		http.MethodGet:  {"other", wire.RoleAdmin, []string{"shard", "start"}, (*publicHandler).serveLossCheck},
+		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "start", "generation", "time"}, (*publicHandler).serveSalvage},
+	},
 	publicapi.GenerationPath: {
 		http.MethodGet:  {"other", wire.RoleAdmin | wire.RoleBackup, []string{"shard"}, (*publicHandler).serveGeneration},
 		http.MethodPost: {"other", wire.RoleAdmin, []string{"shard", "generation", "time", "restore"}, (*publicHandler).serveStartGeneration},

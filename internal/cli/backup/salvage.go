@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// LostRanges is indexed by shard, and has the keys whose page or value had no copy left.
+type LostRanges map[int][]wire.KeyRange
+
+// FormatLines returns one line for each range.
+func (ranges LostRanges) FormatLines() string {
+	var text strings.Builder
+	for _, shard := range slices.Sorted(maps.Keys(ranges)) {
+		for _, lost := range ranges[shard] {
+			switch {
+			case lost == wire.NewSingleKeyRange(lost.Start):
+				fmt.Fprintf(&text, "  shard %d: the key %q\n", shard, lost.Start)
+			case lost.End == "":
+				fmt.Fprintf(&text, "  shard %d: the keys from %q to the end\n", shard, lost.Start)
+			default:
+				fmt.Fprintf(&text, "  shard %d: the keys from %q up to %q\n", shard, lost.Start, lost.End)
+			}
+		}
+	}
+	return text.String()
+}
+
+// SalvageShard calls client.SalvagePage for every page of shard.
+func SalvageShard(ctx context.Context, cluster bulk.Cluster, shard int, generation uint64) (wire.Salvage, error) {
+	var lostRanges []wire.KeyRange
+	var step client.SalvageStep
+	for !step.IsComplete {
+		start := string(step.NextStart)
+		err := cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
+			step, err = cluster.Client.SalvagePage(ctx, shard, start, generation)
+			return err
+		})
+		if err != nil {
+			return wire.Salvage{}, fmt.Errorf("check the copies of shard %d from key %q (a copy counts as lost only if its node answers or is removed): %w", shard, start, err)
+		}
+		lostRanges = append(lostRanges, step.Salvage.LostRanges...)
+	}
+	step.Salvage.LostRanges = lostRanges
+	return *step.Salvage, nil
+}
+
+// checkPages sets job.lostRanges. An import needs the old pages, so an unreadable one must not leave every shard closed.
+func (job *restorer) checkPages(ctx context.Context) error {
+	var mutex sync.Mutex
+	job.lostRanges = LostRanges{}
+	err := job.cluster.VisitShards(ctx, func(ctx context.Context, shard int) error {
+		salvage, err := SalvageShard(ctx, job.cluster, shard, 0)
+		if err != nil {
+			return err
+		}
+		if len(salvage.LostRanges) == 0 {
+			return job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IsForRestore: true}, func([]client.Entry) error { return nil })
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		job.lostRanges[shard] = salvage.LostRanges
+		return nil
+	})
+	if err == nil && len(job.lostRanges) > 0 && !job.options.MayDropLostPages && !job.options.DeleteExtraKeys {
+		err = fmt.Errorf("every copy of these index pages is lost:\n%s--accept-data-loss replaces them from the backup, and their keys that it lacks become absent", job.lostRanges.FormatLines())
+	}
+	return err
+}
+
+func (job *restorer) dropLostPages(ctx context.Context) error {
+	for shard := range job.lostRanges {
+		salvage, err := SalvageShard(ctx, job.cluster, shard, job.run.Generation)
+		if err != nil {
+			return err
+		}
+		job.lostRanges[shard] = salvage.LostRanges
+		// The lost pages may have had keys that an earlier run imported.
+		job.options.Checkpoint.LimitKeyCount(shard, 0)
+	}
+	return nil
+}
+
+// getShardVersions returns the version counter of each shard.
+func getShardVersions(ctx context.Context, cluster bulk.Cluster) (map[int]uint64, error) {
+	var mutex sync.Mutex
+	versions := map[int]uint64{}
+	err := cluster.RunShardRequests(ctx, func(ctx context.Context, shard int) error {
+		version, err := cluster.Client.GetShardVersion(ctx, shard)
+		mutex.Lock()
+		defer mutex.Unlock()
+		versions[shard] = version
+		return err
+	})
+	return versions, err
+}

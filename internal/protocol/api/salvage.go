@@ -1,0 +1,31 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// ErrSurvivorsSilent refuses a reset that could discard a newer state than it keeps.
+var ErrSurvivorsSilent = errors.New("nodes of the roster that may have the shard's newest state do not answer")
+
+// ErrResetInProgress refuses a reset while the group of the last one is fetching its state.
+var ErrResetInProgress = fmt.Errorf("%w, and is starting after a reset", ErrMembersRemain)
+
+// SalvageRequest names the page of Shard that covers Start.
+type SalvageRequest struct {
+	Shard wire.ShardID
+	Start string
+	// RestoreGeneration names the shard's restore. If it is zero, the request only reports a lost page.
+	RestoreGeneration wire.Generation
+}
+
+// SalvageResult is the result of one step.
+type SalvageResult struct {
+	// NextStart is the Start of the next step, unless IsComplete is set.
+	NextStart  string
+	IsComplete bool
+	// Salvage has the shard's record in the last step. Without a RestoreGeneration, it also lists this step's page if that is lost.
+	Salvage wire.Salvage
+}

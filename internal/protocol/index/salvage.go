@@ -1,0 +1,54 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// StartReset returns the state from which the reset group of descriptor starts. s is the state of descriptor.Source.
+func (s *State) StartReset(descriptor *wire.Descriptor) *State {
+	next, empty, salvage := s.Clone(), NewResetState(descriptor), s.copySalvage()
+	// A restore that was overwriting s has left it without some of the backup's keys.
+	salvage.KeepsRecords = salvage.KeepsRecords || !s.IsRestoring()
+	salvage.HasResetSource = true
+	salvage.UndecidedCount += descriptor.Source.UndecidedCount
+	next.Epoch, next.Applied, next.Successor, next.salvage = empty.Epoch, empty.Applied, nil, &salvage
+	next.storeImportTable(nil)
+	next.applyFloors(&empty.Floors)
+	return next
+}
+
+func (s *State) copySalvage() wire.Salvage {
+	if s.salvage == nil {
+		return wire.Salvage{}
+	}
+	return *s.salvage
+}
+
+// IsKeyLost reports whether key is in one of salvage.LostRanges.
+func IsKeyLost(salvage wire.Salvage, key string) bool {
+	return slices.ContainsFunc(salvage.LostRanges, func(lost wire.KeyRange) bool { return lost.ContainsKey(key) })
+}
+
+// applySwapToSalvage is the last check of swap, and records its lost ranges. It returns the records of merged that may
+// leave recent: the tombstones of a lost range stay, because they keep the backup from recreating their keys.
+func (s *State) applySwapToSalvage(swap *wire.Swap, merged []*wire.Record) (removable []*wire.Record, isAccepted bool) {
+	salvage, isOfGeneration := s.copySalvage(), swap.Version.GetGeneration() == s.Floors.Version.GetGeneration()
+	if (swap.IsSalvage || salvage.KeepsRecords) && (!isOfGeneration || !s.IsRestoring()) {
+		return nil, false
+	}
+	if swap.IsSalvage && len(swap.LostRanges) > 0 {
+		salvage.LostRanges = slices.Concat(salvage.LostRanges, swap.LostRanges)
+		if s.salvage = new(salvage); s.imports != nil {
+			table := s.copyImportTable()
+			table.MinStartVersion = s.Floors.Version
+			s.storeImportTable(table)
+		}
+	}
+	if !salvage.KeepsRecords {
+		return merged, true
+	}
+	removable = slices.DeleteFunc(merged, func(record *wire.Record) bool { return record.IsTombstone && IsKeyLost(salvage, record.Key) })
+	return removable, len(removable) == len(merged) || swap.IsSalvage || len(swap.ImportedKeys) > 0
+}

@@ -1,0 +1,77 @@
+package wire
+
+import "encoding/json"
+
+//msgp:vartuple KeyRange Salvage ResetSource
+//msgp:tuple SurvivorRequest SurvivorReply
+
+// KeyRange has the keys from Start up to End. An empty End means no upper bound.
+type KeyRange struct {
+	Start string
+	End   string
+}
+
+// keyRangeDocument encodes keys in Base64, because they need not be UTF-8.
+type keyRangeDocument struct {
+	Start []byte `json:"start_base64"`
+	End   []byte `json:"end_base64"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (r KeyRange) MarshalJSON() ([]byte, error) {
+	return json.Marshal(keyRangeDocument{Start: []byte(r.Start), End: []byte(r.End)})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *KeyRange) UnmarshalJSON(data []byte) error {
+	var document keyRangeDocument
+	err := json.Unmarshal(data, &document)
+	r.Start, r.End = string(document.Start), string(document.End)
+	return err
+}
+
+// NewSingleKeyRange returns the range that has only key.
+func NewSingleKeyRange(key string) KeyRange { return KeyRange{Start: key, End: key + "\x00"} }
+
+// ContainsKey reports whether key is in the range.
+func (r KeyRange) ContainsKey(key string) bool { return key >= r.Start && (r.End == "" || key < r.End) }
+
+// Salvage records what a restoring shard has kept and lost. It is immutable, and is deleted when the shard opens.
+type Salvage struct {
+	// HasResetSource means that the state descends from a ResetSource.
+	HasResetSource bool `json:"-"`
+	// KeepsRecords means that the state is newer than the backup, which may therefore fill only LostRanges.
+	KeepsRecords bool `json:"keeps_records"`
+	// UndecidedCount is that of the ResetSource.
+	UndecidedCount uint64 `json:"undecided_count"`
+	// LostRanges covers the pages and values that were dropped, because no holder had a copy.
+	LostRanges []KeyRange `json:"lost_ranges,omitempty"`
+}
+
+// ResetSource names the committed state of a lost group from which a reset group starts.
+type ResetSource struct {
+	Group      GroupAddress
+	Checkpoint Checkpoint
+	Nodes      []NodeID
+	Version    Version
+	Watermark  Epoch
+	// UndecidedCount counts the later log entries, which no surviving member knows to be committed.
+	UndecidedCount uint64
+}
+
+// SurvivorRequest asks a node for its newest committed state of Group.Shard.
+type SurvivorRequest struct {
+	Group GroupAddress
+	// Committed, unless zero, is a position that another member of Group has applied.
+	Committed Position
+}
+
+// SurvivorReply answers a SurvivorRequest.
+type SurvivorReply struct {
+	// Descriptor is the newest that the responder knows.
+	Descriptor *Descriptor
+	// Source has no Nodes if the responder has no state.
+	Source ResetSource
+	// Committed is the newest position that the responder has ever applied, and Last the end of its log.
+	Committed, Last Position
+}
