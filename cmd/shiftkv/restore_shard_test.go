@@ -71,6 +71,14 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	restore := fmt.Sprintf("backup restore %s --shard %d --accept-data-loss", backupPath, shard)
 	start("%s", restore).requireExit(t, 1, "is not lost")
 	start("backup restore %s --shard 0 --accept-data-loss", backupPath).requireExit(t, 1, "system shard")
+	changedIndex := 0
+	for wire.GetShard(fmt.Sprint("k", changedIndex), status.ShardCount) != shard {
+		changedIndex++
+	}
+	start("delete k%d", changedIndex).requireExit(t, 0, "")
+	expected := strings.Replace(input.String(), fmt.Sprintf(`{"key":"k%d","value":"%0200d"}`+"\n", changedIndex, changedIndex), "", 1)
+	// The entry of this second command tells a majority that the deletion is committed.
+	start("delete k%d", changedIndex).requireExit(t, 0, "")
 	for _, id := range lost {
 		requireNoError(t, syscall.Kill(cluster.Nodes[id].PID, syscall.SIGKILL))
 	}
@@ -95,12 +103,12 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 		t.Fatalf("a read during the restore returned %d: %s", code, body)
 	}
 	interruptedID := uuid.Must(uuid.NewV7())
-	start("%s", restore).requireExit(t, 0, "")
+	requireContains(t, start("%s", restore).requireExit(t, 0, ""), "Kept the newest committed state")
 	// A request that the interrupted run left in the network must not take effect in the open shard.
 	start("put k%d late --write-id %s", lastIndex, interruptedID).requireExit(t, 6, "HTTP 410")
 	start("status --check").requireExit(t, 0, "")
 	exported := start("export").requireExit(t, 0, "")
-	if !slices.Equal(slices.Sorted(strings.Lines(exported)), slices.Sorted(strings.Lines(input.String()))) {
+	if !slices.Equal(slices.Sorted(strings.Lines(exported)), slices.Sorted(strings.Lines(expected))) {
 		t.Fatalf("the export has %d lines, and differs from the %d of the input", strings.Count(exported, "\n"), keyCount)
 	}
 	start("get k%d", lastIndex).requireExit(t, 0, "")

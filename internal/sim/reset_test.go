@@ -22,13 +22,14 @@ func callNode[Result any](f *fixture, via wire.NodeID, start func(api.Operations
 
 type resetScript struct {
 	*fixture
-	via       wire.NodeID
-	survivors []wire.NodeID
+	via           wire.NodeID
+	survivors     []wire.NodeID
+	backupVersion wire.Version
 }
 
 func (s resetScript) reset(shard wire.ShardID) (wire.Generation, error) {
 	return callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
-		operations.ResetShard(api.ResetRequest{Shard: shard, MinGeneration: 7, TokenHash: s.Genesis.Tokens[0].Hash}, done)
+		operations.ResetShard(api.ResetRequest{Shard: shard, MinGeneration: 7, BackupVersion: s.backupVersion, TokenHash: s.Genesis.Tokens[0].Hash}, done)
 	})
 }
 
@@ -117,6 +118,8 @@ func runResetScript(f *fixture) {
 	oldWrite := s.newWrite("lost")
 	_, err := s.write(oldWrite)
 	f.require(err == nil, "write: %v", err)
+	// No member has a state as new as the backup, so the group starts empty.
+	s.backupVersion = f.getStatus().Version + 1
 	f.Crash(lost...)
 	_, err = s.reset(dataShard)
 	f.require(errors.Is(err, api.ErrMembersRemain), "a reset before the removal returned %v", err)

@@ -26,6 +26,18 @@ func (s *State) copySalvage() wire.Salvage {
 	return *s.salvage
 }
 
+// NeedsSalvage reports that a page, a value or a record in recent is still that of the reset's source.
+func (s *State) NeedsSalvage() bool {
+	generation := s.Epoch.GetGeneration()
+	isOldPage := func(page *wire.Page) bool {
+		return page.RecordCount > 0 && page.OldestEpoch.GetGeneration() < generation
+	}
+	isOldRecord := func(record *wire.Record) bool {
+		return !record.IsTombstone && record.Version.GetGeneration() < generation
+	}
+	return s.copySalvage().HasResetSource && (slices.ContainsFunc(s.pages.Values(), isOldPage) || slices.ContainsFunc(s.recent.Values(), isOldRecord))
+}
+
 // IsKeyLost reports whether key is in one of salvage.LostRanges.
 func IsKeyLost(salvage wire.Salvage, key string) bool {
 	return slices.ContainsFunc(salvage.LostRanges, func(lost wire.KeyRange) bool { return lost.ContainsKey(key) })

@@ -45,7 +45,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
-		status.RollbackLimit = g.quorums.RollbackLimit
+		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.getUnacknowledgedEpoch(state)
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.leaderID-1]

@@ -185,6 +185,8 @@ type ShardStatus struct {
 	IsFull bool
 	// HasDrainingPredecessor means that the group may still need its state from a draining node.
 	HasDrainingPredecessor bool
+	// NeedsSalvage means that the state still has records or objects from before its reset.
+	NeedsSalvage bool
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.

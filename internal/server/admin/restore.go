@@ -103,6 +103,16 @@ func explainFenceError(err error) error {
 	return err
 }
 
+func (s *Service) checkSalvaged(ctx context.Context, shard wire.ShardID) error {
+	status, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(api.ShardStatus, error)) {
+		operations.GetShardStatus(shard, done)
+	})
+	if err == nil && status.NeedsSalvage {
+		return adminapi.ErrRefused.WithDetail("shard %d has kept a state from before its reset; complete POST %s, and then import the backup", shard, publicapi.SalvagePath)
+	}
+	return err
+}
+
 // waitForFence returns nil once the lost group of shard cannot answer any more.
 func (s *Service) waitForFence(ctx context.Context, shard wire.ShardID) error {
 	// maxWait leaves the rest of the request's timeout to the other steps.
@@ -140,6 +150,9 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 	case status.Epoch.GetGeneration() != request.Generation:
 		return request, adminapi.ErrRefused.WithDetail("shard %d was reset in generation %d, not %d", request.Shard, status.Epoch.GetGeneration(), request.Generation)
 	case status.IsRestoring:
+		if err := s.checkSalvaged(ctx, request.Shard); err != nil {
+			return request, err
+		}
 		if err := s.waitForFence(ctx, request.Shard); err != nil {
 			return request, err
 		}
