@@ -1,14 +1,22 @@
-# The reset of a shard discards the state that a minority still has
+# The reset of a shard discarded the state that a minority still had
 
-Open, with a fix left to try. KB16 and KB55, shown by an independent test of the storage: `disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority`.
+Fixed for the committed state of a data shard. KB16 and KB55, shown by an independent test of the storage.
+[Undecided entries](bug-reset-discards-undecided-entries.md) and [the system shard](bug-lost-system-shard-has-no-reset.md) remain.
 
-**Symptom.** A group loses its majority for good. The only way out is `backup restore --shard`, or a new cluster if the system shard or half of the nodes are lost.
-Both lose the writes since the backup, although a running member has them.
+**Symptom.** `backup restore --shard` lost the writes since the backup, although a running member had them.
 
-**Cause.** A reset group starts from the empty state.
+**Cause.** A reset group started from the empty state.
 
-**Options.** Refusing the reset while any member has a state would leave no way out, since a minority nearly always survives. The fix is to start the reset group from the
-newest surviving log. That state may refer to objects that a later commit has deleted, so the backup must fill in unreadable pages, which
-[no restore can do yet](bug-restore-stops-at-lost-page.md). It has not been built.
+**Fix.** The reset asks every remaining member for its committed state, and refuses while one is silent. Its descriptor names the newest, which stays on disk until the new group is established.
 
-**Test.** The expected failure `TestResetKeepsAWriteThatARunningMemberHas`.
+- Lost commits may have used greater versions, and their deletions may arrive at any later time. So the restore gives each kept record a new version and new copies before the shard can open.
+- What those commits have already deleted is [dropped](bug-restore-stops-at-lost-page.md), and the state records its key range. The backup fills only those ranges, except for keys with a tombstone.
+  A write since the backup that was only in such a page is lost, and the output lists the range.
+- A member may be older than the backup. A backup now records each shard's version counter, and an older state is not kept. With a backup that lacks the counters, any state is kept.
+- A state that another restore had closed may lack keys, so the backup overwrites it.
+
+Read replicas and pre-copies are not sources: they are only in memory, and expire.
+
+**Cost.** The restore reads and rewrites the whole shard. Every silent member must be started or removed first.
+
+**Tests.** `TestResetKeepsAWriteThatARunningMemberHas`, those in `internal/sim/salvage_test.go`, and `TestLostShardIsRestoredAlone` in `cmd/shiftkv`.

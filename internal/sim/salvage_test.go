@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -39,6 +40,7 @@ func (s resetScript) restoreKeys(generation wire.Generation, keys ...string) wir
 		_, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.ImportResult, error)) { operations.Import(request, done) })
 		s.require(err == nil, "Import of %q: %v", key, err)
 	}
+	s.require(!s.getStatus().NeedsSalvage, "NeedsSalvage is still set")
 	s.waitForFence()
 	s.finishRestore(generation)
 	return salvage
@@ -147,6 +149,8 @@ func TestResetKeepsWritesAndDeletionsSinceTheBackup(t *testing.T) {
 			_, err := s.reset(dataShard)
 			s.require(errors.Is(err, api.ErrResetInProgress), "a second reset returned %v", err)
 			s.removeRules(transfers)
+			s.RunFor(10 * time.Second)
+			s.require(s.getStatus().NeedsSalvage, "NeedsSalvage is not set")
 			salvage := s.restoreKeys(generation, "changed", "deleted", "flushed", "unchanged")
 			s.require(salvage.KeepsRecords && len(salvage.LostRanges) == 0, "the restore reported %+v", salvage)
 			s.SetLayoutFrozen(false)
@@ -254,4 +258,46 @@ func TestResetCanBeRepeatedAfterItsSourceIsLost(t *testing.T) {
 	s.require(err == nil, "the second reset returned %v", err)
 	s.restoreKeys(generation, "key")
 	s.requireValue("key", backupValue)
+}
+
+// The survivor's log is like that in TestResetDoesNotApplyAFailedWrite, but its last entry was committed.
+func TestResetKeepsAWriteWhoseCommitNoSurvivorLearned(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	members, survivor, hasEntry := s.getMembers(), s.getFollowers()[0], false
+	notices := dropMessages(s.fixture, func(sent message, _ wire.Value) bool {
+		if sent.to != survivor || !slices.Contains(members, sent.from) {
+			return false
+		}
+		isDropped := hasEntry
+		hasEntry = hasEntry || bytes.Contains(wire.EncodeMessage(sent.Envelope), []byte("undecided"))
+		return isDropped
+	})
+	s.saveValue("undecided", []byte("u"))
+	s.Crash(excludeNodes(members, survivor)...)
+	s.RunFor(time.Second)
+	s.removeRules(notices)
+	salvage := s.restoreKeys(s.removeNodesAndReset(excludeNodes(members, survivor)))
+	result, violation := s.read(s.via, "undecided")
+	if s.require(violation == nil, "read: %v", violation); result.Version == 0 {
+		s.require(salvage.UndecidedCount > 0, "the restore reported no discarded entry")
+		violation = errors.New("a saved write in the survivor's log is absent")
+	}
+	knownbug.ExpectFailure(t, "bug-reset-discards-undecided-entries", violation)
+}
+
+func TestDataIsReadableAfterTheSystemShardAndHalfOfTheNodesAreLost(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 3
+	s := resetScript{fixture: startFixture(t, config)}
+	s.saveValue("key", []byte("v"))
+	s.Crash(1, 2)
+	_, removalError := callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Version, error)) {
+		operations.UpdateCatalog(api.CatalogUpdate{DeleteNodes: []wire.NodeID{1, 2}}, done)
+	})
+	generation, resetError := s.reset(dataShard)
+	if resetError == nil {
+		s.restoreKeys(generation)
+		s.requireValue("key", []byte("v"))
+	}
+	knownbug.ExpectFailure(t, "bug-lost-system-shard-has-no-reset", errors.Join(removalError, resetError))
 }

@@ -10,11 +10,11 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // LostRanges is indexed by shard, and has the keys whose page or value had no copy left.
-type LostRanges map[int][]wire.KeyRange
+type LostRanges map[int][]publicapi.KeyRange
 
 // FormatLines returns one line for each range.
 func (ranges LostRanges) FormatLines() string {
@@ -22,9 +22,9 @@ func (ranges LostRanges) FormatLines() string {
 	for _, shard := range slices.Sorted(maps.Keys(ranges)) {
 		for _, lost := range ranges[shard] {
 			switch {
-			case lost == wire.NewSingleKeyRange(lost.Start):
+			case string(lost.End) == string(lost.Start)+"\x00":
 				fmt.Fprintf(&text, "  shard %d: the key %q\n", shard, lost.Start)
-			case lost.End == "":
+			case len(lost.End) == 0:
 				fmt.Fprintf(&text, "  shard %d: the keys from %q to the end\n", shard, lost.Start)
 			default:
 				fmt.Fprintf(&text, "  shard %d: the keys from %q up to %q\n", shard, lost.Start, lost.End)
@@ -35,8 +35,8 @@ func (ranges LostRanges) FormatLines() string {
 }
 
 // SalvageShard calls client.SalvagePage for every page of shard.
-func SalvageShard(ctx context.Context, cluster bulk.Cluster, shard int, generation uint64) (wire.Salvage, error) {
-	var lostRanges []wire.KeyRange
+func SalvageShard(ctx context.Context, cluster bulk.Cluster, shard int, generation uint64) (publicapi.Salvage, error) {
+	var lostRanges []publicapi.KeyRange
 	var step client.SalvageStep
 	for !step.IsComplete {
 		start := string(step.NextStart)
@@ -45,7 +45,7 @@ func SalvageShard(ctx context.Context, cluster bulk.Cluster, shard int, generati
 			return err
 		})
 		if err != nil {
-			return wire.Salvage{}, fmt.Errorf("check the copies of shard %d from key %q (a copy counts as lost only if its node answers or is removed): %w", shard, start, err)
+			return publicapi.Salvage{}, fmt.Errorf("check the copies of shard %d from key %q (a copy counts as lost only if its node answers or is removed): %w", shard, start, err)
 		}
 		lostRanges = append(lostRanges, step.Salvage.LostRanges...)
 	}

@@ -1,7 +1,5 @@
 package wire
 
-import "encoding/json"
-
 //msgp:vartuple KeyRange Salvage ResetSource
 //msgp:tuple SurvivorRequest SurvivorReply
 
@@ -9,25 +7,6 @@ import "encoding/json"
 type KeyRange struct {
 	Start string
 	End   string
-}
-
-// keyRangeDocument encodes keys in Base64, because they need not be UTF-8.
-type keyRangeDocument struct {
-	Start []byte `json:"start_base64"`
-	End   []byte `json:"end_base64"`
-}
-
-// MarshalJSON implements json.Marshaler.
-func (r KeyRange) MarshalJSON() ([]byte, error) {
-	return json.Marshal(keyRangeDocument{Start: []byte(r.Start), End: []byte(r.End)})
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (r *KeyRange) UnmarshalJSON(data []byte) error {
-	var document keyRangeDocument
-	err := json.Unmarshal(data, &document)
-	r.Start, r.End = string(document.Start), string(document.End)
-	return err
 }
 
 // NewSingleKeyRange returns the range that has only key.
@@ -39,13 +18,13 @@ func (r KeyRange) ContainsKey(key string) bool { return key >= r.Start && (r.End
 // Salvage records what a restoring shard has kept and lost. It is immutable, and is deleted when the shard opens.
 type Salvage struct {
 	// HasResetSource means that the state descends from a ResetSource.
-	HasResetSource bool `json:"-"`
+	HasResetSource bool
 	// KeepsRecords means that the state is newer than the backup, which may therefore fill only LostRanges.
-	KeepsRecords bool `json:"keeps_records"`
+	KeepsRecords bool
 	// UndecidedCount is that of the ResetSource.
-	UndecidedCount uint64 `json:"undecided_count"`
+	UndecidedCount uint64
 	// LostRanges covers the pages and values that were dropped, because no holder had a copy.
-	LostRanges []KeyRange `json:"lost_ranges,omitempty"`
+	LostRanges []KeyRange
 }
 
 // ResetSource names the committed state of a lost group from which a reset group starts.

@@ -35,5 +35,9 @@ func (handler *publicHandler) salvagePage(query *queryParameters, generation wir
 	if err != nil {
 		return newProblemResponse(getProblem(err))
 	}
-	return newJSONResponse(publicapi.SalvageResponse{NextStart: []byte(result.NextStart), IsComplete: result.IsComplete, Salvage: &result.Salvage})
+	salvage := &publicapi.Salvage{KeepsRecords: result.Salvage.KeepsRecords, UndecidedCount: result.Salvage.UndecidedCount}
+	for _, lost := range result.Salvage.LostRanges {
+		salvage.LostRanges = append(salvage.LostRanges, publicapi.KeyRange{Start: []byte(lost.Start), End: []byte(lost.End)})
+	}
+	return newJSONResponse(publicapi.SalvageResponse{NextStart: []byte(result.NextStart), IsComplete: result.IsComplete, Salvage: salvage})
 }
