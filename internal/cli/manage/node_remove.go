@@ -34,7 +34,7 @@ undo it with --cancel.`,
 	}
 	isCancel := command.Flags().Bool("cancel", false, "return draining nodes to service")
 	lostShards := command.Flags().UintSlice("lost-shard", nil, "do not wait for these unavailable data `SHARDS`, which must then be restored from a backup")
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --lost-shard loses the writes since the last backup")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --lost-shard may lose the writes since the last backup")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := parseNodeIDs(arguments)
 		if err != nil {

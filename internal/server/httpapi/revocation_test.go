@@ -42,6 +42,8 @@ var publicTokenRoutes = []tokenRoute{
 	{method: "GET", target: "/v1/shards/run?shards=1&run=" + publicapi.NewWriteID().String(), source: api.SourceAnyShard},
 	{method: "POST", target: "/v1/shards/run?shards=1&action=abort&run=" + publicapi.NewWriteID().String(), source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/generation?shard=1", source: api.SourceAnyShard},
+	{method: "GET", target: "/v1/shards/salvage?shard=1"},
+	{method: "POST", target: fmt.Sprint("/v1/shards/salvage?shard=1&generation=7&time=", time.Now().UnixMilli())},
 	{method: "GET", target: "/v1/restore"},
 	{method: "POST", target: "/v1/restore"},
 	{method: "POST", target: fmt.Sprint("/v1/shards/generation?shard=1&generation=7&time=", time.Now().UnixMilli())},
