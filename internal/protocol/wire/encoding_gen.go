@@ -1990,8 +1990,8 @@ func (z DemandRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -2030,6 +2030,15 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Recoveries[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Recoveries", za0003)
+			return
+		}
+	}
+	if z.Source == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Source.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
 			return
 		}
 	}
@@ -2238,6 +2247,25 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Source = nil
+		} else {
+			if z.Source == nil {
+				z.Source = new(ResetSource)
+			}
+			bts, err = z.Source.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2259,6 +2287,11 @@ func (z *Descriptor) Msgsize() (s int) {
 	s += msgp.Int64Size + z.Predecessor.Msgsize() + msgp.ArrayHeaderSize + (len(z.PredecessorNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0003 := range z.Recoveries {
 		s += z.Recoveries[za0003].Msgsize()
+	}
+	if z.Source == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Source.Msgsize()
 	}
 	return
 }
@@ -4998,6 +5031,59 @@ func (z *KeyHash) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z KeyHash) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z KeyRange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Start)
+	o = msgp.AppendString(o, z.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeyRange) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End)
 	return
 }
 
@@ -8193,6 +8279,131 @@ func (z *RepairRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o, err = z.Checkpoint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Checkpoint")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+	for za0001 := range z.Nodes {
+		o = msgp.AppendUint16(o, uint16(z.Nodes[za0001]))
+	}
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendUint64(o, uint64(z.Watermark))
+	o = msgp.AppendUint64(o, z.UndecidedCount)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ResetSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Checkpoint.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checkpoint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nodes")
+			return
+		}
+		if cap(z.Nodes) >= int(zb0002) {
+			z.Nodes = (z.Nodes)[:zb0002]
+		} else {
+			z.Nodes = make([]NodeID, zb0002)
+		}
+		for za0001 := range z.Nodes {
+			{
+				var zb0003 uint16
+				zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0001)
+					return
+				}
+				z.Nodes[za0001] = NodeID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watermark")
+				return
+			}
+			z.Watermark = Epoch(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UndecidedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ResetSource) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -8564,6 +8775,125 @@ func (z Roles) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Salvage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendBool(o, z.HasResetSource)
+	o = msgp.AppendBool(o, z.KeepsRecords)
+	o = msgp.AppendUint64(o, z.UndecidedCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostRanges)))
+	for za0001 := range z.LostRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.LostRanges[za0001].Start)
+		o = msgp.AppendString(o, z.LostRanges[za0001].End)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Salvage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.HasResetSource, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasResetSource")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepsRecords, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsRecords")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UndecidedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostRanges")
+			return
+		}
+		if cap(z.LostRanges) >= int(zb0002) {
+			z.LostRanges = (z.LostRanges)[:zb0002]
+		} else {
+			z.LostRanges = make([]KeyRange, zb0002)
+		}
+		for za0001 := range z.LostRanges {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostRanges", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.LostRanges[za0001].Start, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostRanges", za0001, "Start")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.LostRanges[za0001].End, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostRanges", za0001, "End")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Salvage) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.LostRanges {
+		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0001].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0001].End)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Scope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -8881,8 +9211,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -8915,6 +9245,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsFull)
 	o = msgp.AppendBool(o, z.HasDrainingPredecessor)
+	o = msgp.AppendBool(o, z.NeedsSalvage)
 	return
 }
 
@@ -8926,8 +9257,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 22 {
-		err = msgp.ArrayError{Wanted: 22, Got: zb0001}
+	if zb0001 != 23 {
+		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
 		return
 	}
 	{
@@ -9110,21 +9441,26 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasDrainingPredecessor")
 		return
 	}
+	z.NeedsSalvage, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NeedsSalvage")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -9203,6 +9539,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Tombstones[za0007].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Tombstones", za0007)
+			return
+		}
+	}
+	if z.Salvage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Salvage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvage")
 			return
 		}
 	}
@@ -9549,6 +9894,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Salvage = nil
+		} else {
+			if z.Salvage == nil {
+				z.Salvage = new(Salvage)
+			}
+			bts, err = z.Salvage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Salvage")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9563,7 +9927,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floors.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floors.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Pages {
 		s += z.Pages[za0001].Msgsize()
 	}
@@ -9589,6 +9953,11 @@ func (z *State) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0007 := range z.Tombstones {
 		s += z.Tombstones[za0007].Msgsize()
+	}
+	if z.Salvage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Salvage.Msgsize()
 	}
 	return
 }
@@ -10055,10 +10424,272 @@ func (z *SupersededNotice) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SurvivorReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	if z.Descriptor == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Descriptor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Descriptor")
+			return
+		}
+	}
+	o, err = z.Source.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Source")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Committed.Term)
+	o = msgp.AppendUint64(o, z.Committed.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Last.Term)
+	o = msgp.AppendUint64(o, z.Last.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SurvivorReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Descriptor = nil
+	} else {
+		if z.Descriptor == nil {
+			z.Descriptor = new(Descriptor)
+		}
+		bts, err = z.Descriptor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Descriptor")
+			return
+		}
+	}
+	bts, err = z.Source.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Source")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	for zb0002 > 0 {
+		z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Term")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Index")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	for zb0003 > 0 {
+		z.Last.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last", "Term")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		z.Last.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last", "Index")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		for ; zb0003 > 0; zb0003-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SurvivorReply) Msgsize() (s int) {
+	s = 1
+	if z.Descriptor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Descriptor.Msgsize()
+	}
+	s += z.Source.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SurvivorRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Group.Shard))
+	o = msgp.AppendUint64(o, uint64(z.Group.Epoch))
+	o = msgp.AppendUint64(o, uint64(z.Group.ID))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Committed.Term)
+	o = msgp.AppendUint64(o, z.Committed.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SurvivorRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	for zb0006 > 0 {
+		z.Committed.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Term")
+			return
+		}
+		if zb0006--; zb0006 == 0 {
+			break
+		}
+		z.Committed.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Committed", "Index")
+			return
+		}
+		if zb0006--; zb0006 == 0 {
+			break
+		}
+		for ; zb0006 > 0; zb0006-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SurvivorRequest) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -10092,6 +10723,14 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.ImportCounts.StoredCount)
 	o = msgp.AppendInt(o, z.ImportCounts.CreatedCount)
 	o = msgp.AppendInt(o, z.ImportCounts.OverwrittenCount)
+	o = msgp.AppendBool(o, z.IsSalvage)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LostRanges)))
+	for za0008 := range z.LostRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.LostRanges[za0008].Start)
+		o = msgp.AppendString(o, z.LostRanges[za0008].End)
+	}
 	return
 }
 
@@ -10312,6 +10951,61 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsSalvage, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsSalvage")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostRanges")
+			return
+		}
+		if cap(z.LostRanges) >= int(zb0012) {
+			z.LostRanges = (z.LostRanges)[:zb0012]
+		} else {
+			z.LostRanges = make([]KeyRange, zb0012)
+		}
+		for za0008 := range z.LostRanges {
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostRanges", za0008)
+				return
+			}
+			for zb0013 > 0 {
+				z.LostRanges[za0008].Start, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostRanges", za0008, "Start")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				z.LostRanges[za0008].End, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LostRanges", za0008, "End")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				for ; zb0013 > 0; zb0013-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10330,7 +11024,10 @@ func (z *Swap) Msgsize() (s int) {
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0008 := range z.LostRanges {
+		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0008].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0008].End)
+	}
 	return
 }
 
@@ -10707,8 +11404,8 @@ func (z *VersionSet) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
 	for za0001 := range z.Pages {
@@ -10740,6 +11437,15 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Salvage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Salvage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvage")
+			return
+		}
+	}
 	return
 }
 
@@ -10751,8 +11457,8 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	{
@@ -10849,6 +11555,22 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Salvage = nil
+	} else {
+		if z.Salvage == nil {
+			z.Salvage = new(Salvage)
+		}
+		bts, err = z.Salvage.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salvage")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -10868,6 +11590,11 @@ func (z *View) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Import.Msgsize()
+	}
+	if z.Salvage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Salvage.Msgsize()
 	}
 	return
 }
