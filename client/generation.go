@@ -89,7 +89,7 @@ func (client *Client) GetRestoreRecord(ctx context.Context) (RestoreRecord, erro
 func (client *Client) UpdateRestoreRun(ctx context.Context, run RestoreRun) error {
 	_, err := client.sendRestoreRequest(ctx, http.MethodPost, url.Values{
 		"generation": {strconv.FormatUint(run.Generation, 10)}, "time": {strconv.FormatInt(time.Now().UnixMilli(), 10)},
-		"id": {run.ID}, "job": {run.Job}, "phase": {strconv.Itoa(int(run.Phase))},
+		"id": {run.ID}, "previous": {run.Previous}, "job": {run.Job}, "phase": {strconv.Itoa(int(run.Phase))},
 	})
 	return err
 }

@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -17,6 +20,18 @@ func getRestoreRecord(ctx context.Context, cluster bulk.Cluster) (record client.
 		return err
 	})
 	return record, explainForbidden(err)
+}
+
+// newRun returns a run that the cluster accepts only while it has record.
+func newRun(record client.RestoreRecord, minGeneration uint64, job string, phase wire.RestorePhase) client.RestoreRun {
+	// The clock covers the generations that the source started after the backup.
+	generation := max(minGeneration, record.MaxGeneration+1, publicapi.GetClockGeneration(record.ClusterTime.ToTime()))
+	return client.RestoreRun{Generation: generation, ID: rand.Text(), Job: job, Phase: phase, Previous: record.Run.GetRevision()}
+}
+
+// isPartlyImported reports whether an earlier run may have imported a part of a shard's keys.
+func isPartlyImported(state client.RestoreState, last client.RestoreRun) bool {
+	return state.IsRestoring && (last.Phase == wire.RestoreImporting || state.Generation > last.Generation)
 }
 
 func commitPhase(ctx context.Context, cluster bulk.Cluster, run client.RestoreRun, phase wire.RestorePhase) error {
@@ -59,13 +74,16 @@ func AbortRestore(ctx context.Context, cluster bulk.Cluster) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	// A new run refuses the delayed requests of every earlier one.
+	run := newRun(record, 0, record.Run.Job, cmp.Or(record.Run.Phase, wire.RestoreEnded))
+	if err := commitPhase(ctx, cluster, run, run.Phase); err != nil {
+		return 0, err
+	}
 	// A shard that a program of format 2 closed has no record.
 	openedCount, err := openShards(ctx, cluster, func(_ int, generation uint64) bool {
-		return record.Run.Phase == wire.RestoreNotStarted || generation <= record.MaxGeneration
+		return record.Run.Job == "" || generation < run.Generation
 	})
-	if record.Run.Phase != wire.RestoreNotStarted {
-		err = errors.Join(err, commitPhase(ctx, cluster, record.Run, wire.RestoreEnded))
-	}
+	err = errors.Join(err, commitPhase(ctx, cluster, run, wire.RestoreEnded))
 	if err != nil {
 		err = fmt.Errorf("opened %d shards, but failed: %w", openedCount, err)
 	}

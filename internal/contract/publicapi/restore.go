@@ -1,6 +1,10 @@
 package publicapi
 
-import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+import (
+	"fmt"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
 
 // RestorePath is the route of the cluster's record of its last restore of all shards.
 const RestorePath = "/v1/restore"
@@ -15,7 +19,12 @@ type RestoreRun struct {
 	ID    string            `json:"id"`
 	Job   string            `json:"job"`
 	Phase wire.RestorePhase `json:"phase"`
+	// Previous is the GetRevision of the run that this one replaces. Only a request has it.
+	Previous string `json:"-"`
 }
+
+// GetRevision changes with each run and each phase.
+func (run RestoreRun) GetRevision() string { return fmt.Sprintf("%d.%d", run.Generation, run.Phase) }
 
 // RestoreResponse is the body of a successful GET or POST /v1/restore.
 type RestoreResponse struct {

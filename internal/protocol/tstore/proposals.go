@@ -55,6 +55,9 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
 	case (request.Command.Write != nil || request.Command.Cancel != nil) && s.IsClosedByDivergence(g.state):
 		caller.Refuse(wire.RefusalUnavailable)
+	// A coordinator with a later catalog may know that the restore has ended.
+	case request.Command.Write != nil && s.directory.Catalog.Restore.RefusesWrites() && request.Command.Write.CatalogVersion <= s.directory.Catalog.Version:
+		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
 	case g.refusesInlineValue(&request.Command):
 		caller.Reply(&wire.Result{Status: wire.StatusDiskFull})
 	case len(g.proposals.callers) >= maxPendingProposals:

@@ -127,6 +127,9 @@ func (handler *publicHandler) changeGeneration(token wire.Token, shard wire.Shar
 	if step != publicapi.RestoreFinish {
 		// The reset of a lost shard cannot read its counter, so the catalog must have the generation first.
 		record, err := handler.node.updateRestoreRecord(token, func(record *wire.Restore) error {
+			if step == publicapi.RestoreStart && (change.generation < record.Generation || change.generation == record.Generation && !record.RefusesWrites()) {
+				return api.ErrRestoreEnded
+			}
 			record.RaiseGeneration(change.generation, change.clusterTime)
 			return nil
 		})

@@ -16,12 +16,16 @@ func (node *nodeAccess) updateRestoreRecord(token wire.Token, change func(*wire.
 	return service.UpdateRestoreRecord(ctx, token, change)
 }
 
+func describeRestoreRun(record wire.Restore) publicapi.RestoreRun {
+	return publicapi.RestoreRun{Generation: uint64(record.Generation), ID: record.RunID, Job: record.Job, Phase: record.Phase}
+}
+
 func newRestoreResponse(record wire.Restore, clusterTime wire.Timestamp, isDiskFull bool, err error) response {
 	if err != nil {
 		return newProblemResponse(getAdminProblem(err))
 	}
 	return newJSONResponse(publicapi.RestoreResponse{
-		Run:           publicapi.RestoreRun{Generation: uint64(record.Generation), ID: record.RunID, Job: record.Job, Phase: record.Phase},
+		Run:           describeRestoreRun(record),
 		MaxGeneration: uint64(record.MaxGeneration), ClusterTime: clusterTime, IsDiskFull: isDiskFull,
 	})
 }
@@ -50,13 +54,13 @@ func (handler *publicHandler) serveUpdateRestoreRun(request *request, token wire
 		}
 		record, err := handler.node.updateRestoreRecord(token, func(record *wire.Restore) error {
 			switch {
-			case change.generation > record.MaxGeneration:
+			case change.generation > record.MaxGeneration && query.values.Get("previous") == describeRestoreRun(*record).GetRevision():
 				*record = wire.Restore{Generation: change.generation, RunID: runID, Job: job, Phase: phase}
 				record.RaiseGeneration(change.generation, change.clusterTime)
 			case change.generation == record.Generation && runID == record.RunID && (record.Phase != wire.RestoreEnded || phase == wire.RestoreEnded):
 				record.Phase = max(record.Phase, phase)
 			default:
-				return publicapi.ErrPreconditionFailed.WithDetail("the restore in generation %d has ended, or another restore has started", change.generation)
+				return publicapi.ErrPreconditionFailed.WithDetail("the restore in generation %d has ended, or another restore has started or advanced", change.generation)
 			}
 			return nil
 		})
