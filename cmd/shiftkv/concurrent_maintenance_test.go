@@ -17,5 +17,5 @@ func TestTwoRestartLoopsCannotStopAMajority(t *testing.T) {
 	if second.command.ProcessState.Success() {
 		violation = errors.New("ok-to-stop approved 2 of 3 nodes before either had stopped")
 	}
-	knownbug.ExpectFailure(t, "bug-concurrent-node-maintenance", violation)
+	knownbug.ExpectFailure(t, "bug-ok-to-stop-is-no-lock", violation)
 }
