@@ -1,0 +1,261 @@
+# Journal
+
+Each `bug-*.md` file describes one bug. The other files record design decisions and measurements. [Replaced tests](replaced-tests.md) has the independent check of each changed test.
+
+The tables give the state of every reported bug. An impossible fix has its argument in the linked file.
+
+## Reproduction scripts of 17a5f10
+
+| Script | State | File |
+|---|---|---|
+| access/first_token_children_survive_offboard | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
+| access/healthy_status_with_all_copies_lost | fixed | [status-counts-unreachable-copies](bug-status-counts-unreachable-copies.md) |
+| access/keep_token_misses_children | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
+| access/new_token_file_is_deleted | fixed | [new-token-file-deleted](bug-new-token-file-deleted.md) |
+| access/offboard_misses_zone_edit | fixed | [zone-edit-unlisted](bug-zone-edit-unlisted.md) |
+| access/offboard_skips_last_step | fixed | [offboard-skips-last-step](bug-offboard-skips-last-step.md) |
+| access/partial_rekey_locks_out_node | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
+| access/prefix_relocation_stalls_offboard | fixed | [prefix-cancels-relocation](bug-prefix-cancels-relocation.md) |
+| access/remove_during_refill_loses_values (and the waitForCopies leads) | fixed | [removal-counts-unverified-copies](bug-removal-counts-unverified-copies.md) |
+| access/remove_through_own_node_fails | fixed | [removal-through-own-node](bug-removal-through-own-node.md) |
+| access/removed_key_is_accepted_after_offboard | fixed | [removed-key-accepted](bug-removed-key-accepted.md) |
+| access/replace_refused_after_restart | fixed | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
+| access/restore_is_not_audited | fixed | [restore-not-audited](bug-restore-not-audited.md) |
+| access/revocation_retry_is_refused | fixed | [revocation-retry-refused](bug-revocation-retry-refused.md) |
+| access/revoked_token_returns | fixed | [delayed-admin-action](bug-delayed-admin-action.md) |
+| access/token_creation_starves_revocation | fixed | [revocation-starved](bug-revocation-starved.md) |
+| bulk/delayed_request_after_resumed_import | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/failed_export_looks_complete | fixed | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
+| bulk/failed_import_overwrites_later_write | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/failed_restore_leaves_shards_open | fixed | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
+| bulk/import_overwrites_write_during_sort | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/import_part_overwrites_write | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/import_recreates_deleted_key | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/library_import_keeps_first_duplicate | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/library_import_retry_overwrites_write | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/lost_shard_blocks_failed_restore (node remove) | fixed | [restore-blocks-node-removal](bug-restore-blocks-node-removal.md) |
+| bulk/old_checkpoint_overwrites_write | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/restarted_node_unready_during_restore | fixed | [unready-during-restore](bug-unready-during-restore.md) |
+| bulk/restore_without_overwrite_loses_write | fixed | [restore-compares-before-closing](bug-restore-compares-before-closing.md) |
+| bulk/resumed_import_after_early_failure_overwrites_write | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| bulk/resumed_import_after_restore_overwrites_write | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| clients/aborted_streamed_upload_is_stored, and the lead of a shortened PUT | fixed | [undeclared-body-length](bug-undeclared-body-length.md) |
+| clients/failed_write_visible_behind_nginx | fixed | [refusal-taken-as-failure](bug-refusal-taken-as-failure.md) |
+| clients/outcome_expires_for_old_write_id | fixed | [old-write-id-outcome](bug-old-write-id-outcome.md) |
+| clients/removed_write_id_goes_unnoticed | fixed | [removed-write-id](bug-removed-write-id.md) |
+| clients/resent_import_overwrites_later_write | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| clients/reused_write_id_reports_failed | fixed | [reused-write-id-failed](bug-reused-write-id-failed.md) |
+| clients/truncated_scan_page_drops_keys | fixed | [truncated-scan-page](bug-truncated-scan-page.md) |
+| clients/write_without_id_applied_twice | fixed | [write-without-id-resent](bug-write-without-id-resent.md) |
+| clients/write_without_id_resent_by_nginx | fixed | [write-without-id-resent](bug-write-without-id-resent.md) |
+| core/crash_restarts_outpace_rotation | fixed | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
+| core/frozen_clocks_keep_lease_after_reset | impossible | [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
+| core/heartbeats_postpone_recovery | fixed | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
+| core/old_disks_beyond_k_lose_write (also --restart, --more-writes) | fixed | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
+| core/old_disks_beyond_k_lose_write --all-copies | impossible | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
+| core/old_disks_renew_lease_after_reset | fixed | [old-disks-renew-lease](bug-old-disks-renew-lease.md) |
+| core/outdated_roster_renews_lease_after_reset | fixed | [outdated-roster-renews-lease](bug-outdated-roster-renews-lease.md) |
+| core/recovered_member_delays_rotation | fixed | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
+| core/reset_lowers_version | fixed | [reset-repeats-versions](bug-reset-repeats-versions.md) |
+| core/reset_repeats_versions_across_clusters | fixed | [reset-repeats-versions](bug-reset-repeats-versions.md) |
+| core/saved_write_fails_after_restore | fixed | [saved-write-fails-after-restore](bug-saved-write-fails-after-restore.md) |
+| core/write_id_floor_lags_after_outage | fixed | [write-id-floor-lag](bug-write-id-floor-lag.md) |
+| disks/deletes_free_nothing_below_64_mib | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
+| disks/flipped_bit_discards_rest_of_log | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md) |
+| disks/full_disks_refuse_deletes | fixed | [small-writes-exhaust-reserve](bug-small-writes-exhaust-reserve.md) |
+| disks/full_node_never_collects_missed_deletes | fixed | [missed-deletions](bug-missed-deletions.md) |
+| disks/kb13_damaged_log_opens_silently | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md) |
+| disks/kb14_kb16_minority_or_restart_stops_shards (no flag): the wait itself | impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
+| disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority;: system shard | open | [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
+| disks/kb4_first_node_serves_alone | fixed; impossible while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| disks/kb53_large_write_fails_on_slow_disks | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| disks/kb53_large_write_fails_on_slow_disks --delay-ms=1500 | open | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| disks/kb5_damaged_copies_survive_restart | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
+| disks/kb69_flipped_bit_stops_node (damage; its exit on a full write queue is unchanged) | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
+| disks/kb6_late_reference_lists_missing_copy | fixed | [late-reference-lists-missing-copy](bug-late-reference-lists-missing-copy.md) |
+| disks/kb7_running_node_ignores_damaged_files | fixed | [running-node-ignores-overwritten-files](bug-running-node-ignores-overwritten-files.md) |
+| disks/kb8_kb15_all_copies_in_one_zone | fixed | [all-copies-in-one-zone](bug-all-copies-in-one-zone.md) |
+| disks/read_does_not_replace_damaged_copy | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
+| disks/ready_before_refill_has_started | fixed | [ready-before-refill](bug-ready-before-refill.md) |
+| disks/small_writes_exhaust_disk_reserve | fixed | [small-writes-exhaust-reserve](bug-small-writes-exhaust-reserve.md) |
+| liveness/blocked_key_fails_healthy_keys | fixed | [breaker-opened-by-blocked-key](bug-breaker-opened-by-blocked-key.md) |
+| liveness/blocked_log_prevents_shutdown | fixed | [blocked-log-prevents-shutdown](bug-blocked-log-prevents-shutdown.md) |
+| liveness/breaker_stays_open_after_fault | fixed | [breaker-stays-open](bug-breaker-stays-open.md) |
+| liveness/failed_writes_fill_disks | fixed | [failed-puts-and-swaps-leak-copies](bug-failed-puts-and-swaps-leak-copies.md) |
+| liveness/lagging_member_never_catches_up | fixed | [lagging-member](bug-lagging-member.md) |
+| liveness/refused_writes_during_restore_fill_disks | fixed | [unstored-values-leak-copies](bug-unstored-values-leak-copies.md) |
+| liveness/stalled_disk_and_restarts_stop_writes | fixed | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
+| liveness/stopped_node_never_rejoins_after_rekey | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
+| liveness/write_results_exceed_memory_limit | fixed | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
+
+## Known bugs of 17a5f10
+
+| Number | State | File |
+|---|---|---|
+| KB1 | fixed below 10 nodes; impossible from 10 on while every intact holder is down | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
+| KB2 | fixed for the scripted schedules; otherwise open (see Known issues) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
+| KB3 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| KB4 | fixed; impossible while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| KB5 | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
+| KB6 | fixed | [late-reference-lists-missing-copy](bug-late-reference-lists-missing-copy.md) |
+| KB7 | fixed; a disk that ignores fsync: impossible | [running-node-ignores-overwritten-files](bug-running-node-ignores-overwritten-files.md) |
+| KB8 | fixed; a zone with over 63/64 of the nodes: impossible | [all-copies-in-one-zone](bug-all-copies-in-one-zone.md) |
+| KB9 | open, not examined | [planted-bugs](planted-bugs.md) |
+| KB10 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| KB11 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| KB12 | fixed below 10 nodes; impossible from 10 on while every intact holder is down | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
+| KB13 | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md) |
+| KB14 | recover-without loses a running node's writes: fixed; the wait itself: impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
+| KB15 | fixed; logged values while one zone has half of the nodes: open | [all-copies-in-one-zone](bug-all-copies-in-one-zone.md), [large-zone-commits-alone](bug-large-zone-commits-alone.md) |
+| KB16 | committed state of a data shard: fixed; entries that no survivor knows to be committed: impossible; --lost-majority; system shard: open | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
+| KB17 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| KB18 | impossible | [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
+| KB19 | fixed below two thirds of the roster, open from there | [old-disks-renew-lease](bug-old-disks-renew-lease.md) |
+| KB20 | fixed | [reset-repeats-versions](bug-reset-repeats-versions.md) |
+| KB21 | fixed | [refusal-taken-as-failure](bug-refusal-taken-as-failure.md) |
+| KB22 | fixed | [import-counts-after-retry](bug-import-counts-after-retry.md) |
+| KB23 | fixed | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
+| KB24 | fixed below two thirds of the roster, open from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
+| KB25 | votes: impossible with majority quorums; nonces: open | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
+| KB26 | open | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
+| KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
+| KB28 | open | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
+| KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
+| KB30 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
+| KB31 | fixed | [expired-token-before-cluster-time](bug-expired-token-before-cluster-time.md) |
+| KB32 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
+| KB33 | fixed | [membership-leaks](bug-membership-leaks.md) |
+| KB34 | fixed | [membership-leaks](bug-membership-leaks.md) |
+| KB35 | fixed | [membership-leaks](bug-membership-leaks.md) |
+| KB36 | open (fixed for tokens with a prefix) | [audit-log-eviction](bug-audit-log-eviction.md) |
+| KB37 | fixed | [token-prefix-covers-longer-names](bug-token-prefix-covers-longer-names.md) |
+| KB38 | open (need features; no test, no journal file) |  |
+| KB39 | open | [probing-finds-group](bug-probing-finds-group.md) |
+| KB40 | fixed (simulator only) | [election-discards-rotation](bug-election-discards-rotation.md) |
+| KB41 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
+| KB42 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
+| KB43 | open | [stopped-node-keeps-key](bug-stopped-node-keeps-key.md) |
+| KB44 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
+| KB45 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
+| KB46 | open (fixed for tokens with a prefix) | [audit-log-eviction](bug-audit-log-eviction.md) |
+| KB47 | open (need features; no test, no journal file) |  |
+| KB48 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
+| KB49 | impossible (by argument; not traced per seed) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
+| KB50 | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
+| KB51 | open | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
+| KB52 | recover-without loses a running node's writes: fixed; the wait itself: impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
+| KB53 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| KB54 | open | [token-tombstones](bug-token-tombstones.md) |
+| KB55 | committed state of a data shard: fixed; entries that no survivor knows to be committed: impossible; --lost-majority; system shard: open | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
+| KB56 | fixed | [down-hosts-fill-send-buffer](bug-down-hosts-fill-send-buffer.md) |
+| KB57 | open | [ok-to-stop-is-no-lock](bug-ok-to-stop-is-no-lock.md) |
+| KB58 | open, not examined | [independent-check-1](independent-check-1.md) |
+| KB59 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
+| KB60 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
+| KB61 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
+| KB62 | fixed for write results; the sum of the other budgets is open (never reproduced, no test) | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
+| KB63 | fixed | [import-on-saturated-disks](bug-import-on-saturated-disks.md) |
+| KB64 | open | [token-tombstones](bug-token-tombstones.md) |
+| KB65 | impossible: a bounded shard must refuse, or drop promised results; unchanged | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
+| KB66 | fixed: every state has a way out. A failed restore still keeps the shards closed, by design | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
+| KB67 | open | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md) |
+| KB68 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
+| KB69 | damage; its exit on a full write queue is unchanged: fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
+| KB70 | shown not to occur (simulator, 256 and 1,024 nodes) | [equally-hot-keys](bug-equally-hot-keys.md) |
+| KB71 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
+| KB72 | open, not examined | [safety-runs](safety-runs.md) |
+| KB73 | open, not examined | [independent-check-9](independent-check-9.md) |
+| KB74 | fixed | [old-write-id-outcome](bug-old-write-id-outcome.md) |
+| KB75 | fixed for an import with a result; impossible for a killed or cut-off one. Imports stay non-atomic, and backups are no snapshots, as documented | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| KB76 | fixed | [missed-deletions](bug-missed-deletions.md) |
+| KB77 | open, not examined | [independent-check-7](independent-check-7.md) |
+| KB78 | lockout; duration at 4096 nodes unmeasured: fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
+| KB79 | open, not examined | [operations-runs](operations-runs.md) |
+| KB80 | open, not examined | [release-runs](release-runs.md) |
+| KB81 | open, not examined | [release-runs](release-runs.md) |
+| KB82 | open: not run; stated in docs/performance.md | [full-scale](full-scale.md) |
+| KB83 | fixed (simulator and unit tests; the real `probing` runs are still to do) | [member-inherits-slots](bug-member-inherits-slots.md) |
+| KB84 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
+| KB85 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| KB86 | shown not to occur (error of the test) | [write-relay-hedges](bug-write-relay-hedges.md) |
+| KB87 | fixed | [write-relay-hedges](bug-write-relay-hedges.md) |
+| KB88 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
+| KB89 | fixed for the rate: the documents say 36.6, which the harness already gated. The 10 s window and the uncounted heartbeats and gossip remain. | [hot-shard](hot-shard.md) |
+| KB90 | open, not examined at 4,096 nodes. At 256, TestScale's busiest node had 3.5 to 3.9 times the mean peer requests in phases of 3 s. | [state-transfer](state-transfer.md) |
+| KB91 | open, not examined | [hot-shard](hot-shard.md) |
+| KB92 | fixed | [breaker-opened-by-blocked-key](bug-breaker-opened-by-blocked-key.md) |
+| KB93 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
+| KB94 | fixed (slow clocks, `fetchSendsOnce`); outcomes without a time limit are impossible in bounded memory | [old-write-id-outcome](bug-old-write-id-outcome.md) |
+| KB95 | token file with --output: fixed | [token-file-duplicates](bug-token-file-duplicates.md) |
+| KB96 | open: one limit restored, seven are expected failures | [loosened-tests](bug-loosened-tests.md), [slow-hedges-lengthen-tail](bug-slow-hedges-lengthen-tail.md) |
+| KB97 | open: 1,480 ms is an expected failure; the slot counts stay | [loosened-tests](bug-loosened-tests.md) |
+| KB98 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| KB99 | stand as ordered; a test shows 16 distinct nodes (with an unspent retry budget) | [loosened-tests](bug-loosened-tests.md) |
+| KB100 | stand as ordered; a test shows 16 distinct nodes (with an unspent retry budget) | [loosened-tests](bug-loosened-tests.md) |
+| KB101 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
+| KB102 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
+| KB103 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
+| KB104 | fixed for the hidden collapse; open, not examined: the flood's rate, `density`, the final read at 80 ms, the 457 ms tolerance | [invalid-run-hides-collapse](bug-invalid-run-hides-collapse.md) |
+| KB105 | open, not examined | [simulator](../docs/simulator.md) |
+| KB106 | shown to hide no failure at small sizes: TestSkewedReads and TestBulkWrites (128 nodes), TestScale (256, 1 full shard), TestMeasureReads (1,024) and TestMeasureCoverage (256) passed once. The last two only measure. They still need flags. Skips for the environment were not examined. |  |
+
+## Later finds
+
+| Find | State | File |
+|---|---|---|
+| Joining node blocks recovery | open (the wait guards against an old disk) | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| Core lead: no member forwards a proposal | fixed (simulator only) | [proposer-cannot-reach-leader](bug-proposer-cannot-reach-leader.md) |
+| The last misses of core/crash_restarts_outpace_rotation (both clients) | fixed | [discovery-waits-for-blocked-sample](bug-discovery-waits-for-blocked-sample.md) |
+| Serving node never ready | intended cost, documented | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
+| Early failure deletes checkpoint | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| Floor catch up restarts run | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| Later part forgets start | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
+| Parts join unrelated import | open (the script passes; a variant remains) | [import-part-joins-other-input](bug-import-part-joins-other-input.md) |
+| Refused import attempt overwrites write | fixed | [uncancelled-import-attempt](bug-uncancelled-import-attempt.md) |
+| Unpaired surrogate in a JavaScript value | fixed | [unpaired-surrogate-value](bug-unpaired-surrogate-value.md) |
+| Shared buffer in `getMany` | fixed | [shared-batch-buffer](bug-shared-batch-buffer.md) |
+| `known_version` replaces `If-None-Match` | fixed | [known-version-replaces-condition](bug-known-version-replaces-condition.md) |
+| A cut request ends a Go read | fixed | [truncated-request-ends-read](bug-truncated-request-ends-read.md) |
+| Exit code and JSON of `put` | fixed | [write-command-output](bug-write-command-output.md) |
+| Write id shared by colliding keys | fixed | [colliding-keys-share-write-id](bug-colliding-keys-share-write-id.md) |
+| Slow node holds reader | fixed | [slow-node-holds-reader](bug-slow-node-holds-reader.md) |
+| Concurrent uploads never hedge | fixed | [concurrent-uploads-never-hedge](bug-concurrent-uploads-never-hedge.md) |
+| Getmany fails healthy shards | fixed | [getmany-fails-healthy-shards](bug-getmany-fails-healthy-shards.md) |
+| Scan page exceeds transfer timeout | fixed | [scan-page-exceeds-transfer-timeout](bug-scan-page-exceeds-transfer-timeout.md) |
+| Short timeout keeps blocked node | fixed | [short-timeout-keeps-blocked-node](bug-short-timeout-keeps-blocked-node.md) |
+| Large batch never completes | fixed | [large-batch-never-completes](bug-large-batch-never-completes.md) |
+| Download hedges starve read | fixed | [download-hedges-starve-read](bug-download-hedges-starve-read.md) |
+| Offline period exhausts retries | fixed | [offline-period-exhausts-retries](bug-offline-period-exhausts-retries.md) |
+| Refused upload is unknown | fixed (names the 401; stays `unknown` by design) | [refused-upload-hides-cause](bug-refused-upload-hides-cause.md) |
+| Upload hedges starve write | open | [upload-hedges-starve-write](bug-upload-hedges-starve-write.md) |
+| Status --check 0 with blocked peer TCP (no script) | fixed | [status-ignores-blocked-streams](bug-status-ignores-blocked-streams.md) |
+| Status --check 0 while a shard refuses writes (no script) | fixed | [status-ignores-full-shard](bug-status-ignores-full-shard.md) |
+| Stale roster write on removed nodes | fixed | [stale-roster-places-on-removed-nodes](bug-stale-roster-places-on-removed-nodes.md) |
+| Stale worker relocates to removed nodes | fixed | [stale-roster-places-on-removed-nodes](bug-stale-roster-places-on-removed-nodes.md) |
+| Cancel completes removal | fixed | [cancel-completes-removal](bug-cancel-completes-removal.md) |
+| Ok-to-stop ignores uncounted pages | fixed | [uncounted-pages-pass-as-replicated](bug-uncounted-pages-pass-as-replicated.md) |
+| Replace removes without successor | fixed | [replace-removes-without-successor](bug-replace-removes-without-successor.md) |
+| Ok-to-stop skips down limit | fixed | [ok-to-stop-skips-down-limit](bug-ok-to-stop-skips-down-limit.md) |
+| Parallel replacements lose majority, unstarted replacements lose values | fixed | [parallel-replacements](bug-parallel-replacements.md) |
+| Bit correction invents value, unreadable sector stops node (regressions of this round) | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
+| Damaged copy has no placeholder, damaged large value blocks reads | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
+| Upgraded tokens escape offboard | fixed | [upgraded-tokens-escape-offboard](bug-upgraded-tokens-escape-offboard.md) |
+| Secret as --holder | fixed | [secret-in-audit-log](bug-secret-in-audit-log.md) |
+| Restore cannot delete on full disks | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
+| Lasting write collapse | fixed in the simulator under a constant load; not measured on real nodes | [write-collapse-outlasts-overload](bug-write-collapse-outlasts-overload.md) |
+| Seal with a stale catalog | fixed | [seal-lowers-roster-version](bug-seal-lowers-roster-version.md) |
+| Concurrent restores mix backups | fixed | [concurrent-restores-mix-backups](bug-concurrent-restores-mix-backups.md) |
+| Stale, overlapping and delayed requests of a restore | fixed | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
+| Rewrite without id stores nothing | fixed | [identical-write-keeps-lost-copies](bug-identical-write-keeps-lost-copies.md) |
+| New import keeps old start | fixed, except with an equal first 4 KiB | [failed-import-lends-start](bug-failed-import-lends-start.md) |
+| Eviction of the parts' shared record | fixed | [eviction-loses-import-start](bug-eviction-loses-import-start.md) |
+| Import tombstones across a reset | shown not to occur, with correct client clocks | [reset-forgets-earlier-requests](bug-reset-forgets-earlier-requests.md) |
+| A part or a write without an ID across a reset | open | [reset-forgets-earlier-requests](bug-reset-forgets-earlier-requests.md) |
+| `ErrImportUnsettled` after a short deadline | fixed | [import-deadline-skips-cleanup](bug-import-deadline-skips-cleanup.md) |
+| `import -` ignores SIGTERM | fixed | [idle-input-ignores-signal](bug-idle-input-ignores-signal.md) |
+| Overlapping `backup create` | fixed | [older-backup-replaces-newer](bug-older-backup-replaces-newer.md) |
+| Failed old id expires at once | fixed | [old-write-id-outcome](bug-old-write-id-outcome.md) |
+| A lost 412 | fixed | [resolved-conflict-has-no-reason](bug-resolved-conflict-has-no-reason.md) |
+| A restore onto full disks | fixed | [restore-closes-full-cluster](bug-restore-closes-full-cluster.md) |
+| Unstarted nodes in the lease and the fence | open | [unstarted-nodes-count-for-lease](bug-unstarted-nodes-count-for-lease.md) |
+| Restore stops at lost page | fixed | [restore-stops-at-lost-page](bug-restore-stops-at-lost-page.md) |
