@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,7 +66,7 @@ func Restore(ctx context.Context, cluster bulk.Cluster, summary Summary, sorter 
 	totals := RestoreTotals{Generation: job.run.Generation, WasImported: job.run.Phase == wire.RestoreOpening}
 	var err error
 	if totals.WasImported {
-		_, err = openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation == job.run.Generation })
+		_, err = openShards(ctx, cluster, func(_ int, generation uint64) bool { return generation <= job.run.Generation })
 	} else {
 		totals, err = job.restoreShards(ctx)
 	}
@@ -91,14 +90,15 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	}
 	name := fmt.Sprintf("%016x-%d-%t", job.sorter.GetDigest(), job.summary.FinishedAt.UnixNano(), job.options.DeleteExtraKeys)
 	if record.Run.Job == name && record.Run.Phase == wire.RestoreOpening {
+		if !slices.ContainsFunc(states, isRestoring) {
+			return errors.New(`the last restore of this backup is complete; to restore over the writes since then, run "shiftkv backup abort-restore --accept-data-loss" first`)
+		}
 		job.run = record.Run
 		return nil
 	}
-	// The clock covers the generations that the source started after the backup.
-	generation := max(job.summary.Generation+1, record.MaxGeneration+1, getMaxGeneration(states)+1, publicapi.GetClockGeneration(record.ClusterTime.ToTime()))
-	job.run = client.RestoreRun{Generation: generation, ID: rand.Text(), Job: name, Phase: wire.RestoreClosing}
+	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
 	for _, state := range states {
-		job.isPartial = append(job.isPartial, state.IsRestoring && record.Run.Phase != wire.RestoreClosing)
+		job.isPartial = append(job.isPartial, isPartlyImported(state, record.Run))
 	}
 	if slices.Contains(job.isPartial, true) {
 		job.run.Phase = wire.RestoreImporting
