@@ -68,6 +68,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | disks/kb14_kb16_minority_or_restart_stops_shards (no flag): the wait itself | impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
 | disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority;: system shard | open | [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
 | disks/kb4_first_node_serves_alone | fixed; impossible while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| disks/kb50_small_disks_stay_full | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
 | disks/kb53_large_write_fails_on_slow_disks | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
 | disks/kb53_large_write_fails_on_slow_disks --delay-ms=1500 | open | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
 | disks/kb5_damaged_copies_survive_restart | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
@@ -259,3 +260,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A restore onto full disks | fixed | [restore-closes-full-cluster](bug-restore-closes-full-cluster.md) |
 | Unstarted nodes in the lease and the fence | open | [unstarted-nodes-count-for-lease](bug-unstarted-nodes-count-for-lease.md) |
 | Restore stops at lost page | fixed | [restore-stops-at-lost-page](bug-restore-stops-at-lost-page.md) |
+| Stored descendants of a renamed token | open | [renamed-token-keeps-stored-descendants](bug-renamed-token-keeps-stored-descendants.md) |
