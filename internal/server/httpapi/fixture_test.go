@@ -104,6 +104,8 @@ type testResponse struct {
 	header  http.Header
 	body    string
 	problem publicapi.Problem
+	// needsWriteID means that the node had a write ID before it could refuse the request.
+	needsWriteID bool
 }
 
 func (f *fixture) configureBackend(configure func()) {
@@ -131,7 +133,9 @@ func (f *fixture) sendStream(method, target string, body io.Reader, headers ...s
 	if request.URL.Scheme == "https" && f.transport.ForceAttemptHTTP2 && response.ProtoMajor != 2 {
 		f.Errorf("expected HTTP/2, got %s", response.Proto)
 	}
-	return decodeTestResponse(f, response)
+	result := decodeTestResponse(f, response)
+	result.needsWriteID = request.Header.Get(publicapi.WriteIDHeader) != ""
+	return result
 }
 
 func decodeTestResponse(t testing.TB, response *http.Response) testResponse {
@@ -171,7 +175,8 @@ func (r testResponse) expectHeader(name, value string) testResponse {
 
 func (r testResponse) expectProblem(problem *publicapi.Problem, outcome api.Outcome) testResponse {
 	r.Helper()
-	if r.problem.Type != problem.Type || r.problem.Outcome != string(outcome) || (outcome != "" && outcome != api.OutcomeNotAttempted && r.problem.WriteID == "") {
+	needsWriteID := outcome != "" && (r.needsWriteID || outcome != api.OutcomeNotAttempted)
+	if r.problem.Type != problem.Type || r.problem.Outcome != string(outcome) || (needsWriteID && r.problem.WriteID == "") {
 		r.Errorf("expected problem %s with outcome %q, got %.300q", problem.Type, outcome, r.body)
 	}
 	r.expectHeader("Cache-Control", "private, no-cache")

@@ -159,7 +159,9 @@ func TestBackendErrorsKeepTheirOutcomeAndLoseTheirText(t *testing.T) {
 				done(api.WriteResult{Outcome: test.outcome}, fmt.Errorf("member 17: %w", test.err))
 			}
 		})
-		f.send("PUT", "/v1/kv/a", "v", adminAuthorization).expectProblem(test.problem, test.outcome)
+		withoutID := f.send("PUT", "/v1/kv/a", "v", adminAuthorization)
+		withoutID.needsWriteID = true // The backend is called after the body was read.
+		withoutID.expectProblem(test.problem, test.outcome)
 		if body := f.send("PUT", "/v1/kv/a", "v", adminAuthorization, newWriteIDHeader()).expectProblem(test.problem, test.outcome).body; strings.Contains(body, "member") {
 			t.Errorf("response reveals placement: %s", body)
 		}
