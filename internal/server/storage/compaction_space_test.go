@@ -24,8 +24,13 @@ func TestUnflushedWritesDoNotKeepTheReserveExhausted(t *testing.T) {
 		fileSystem := &sizedFileSystem{FS: vfs.NewMem()}
 		fileSystem.availableBytes.Store(exhaustedBytes + 2*flushedTableSize)
 		store := mustOpen(t, fileSystem)
+		// The reclaimer's pass after Open would also flush the writes.
+		time.Sleep(2 * reclaimDelay)
 		for range flushedTableSize / reclaimValueSize {
 			mustWrite(t, store, newSet("k", make([]byte, reclaimValueSize)))
+		}
+		if level := store.GetSpaceLevel(); level != env.SpaceExhausted {
+			t.Errorf("the level before the flush is %v, expected SpaceExhausted", level)
 		}
 		time.Sleep(2 * reclaimDelay)
 		if store.GetSpaceLevel() == env.SpaceExhausted {
