@@ -1,0 +1,42 @@
+# Review of the tests that changed after 17a5f10
+
+The reviewer wrote none of the changes. Tests that only gained cases or seeds, or followed a new signature, are not listed.
+A verdict that names no run comes from reading the change.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| Three compatibility tests left out the current format | **Loosened** | Restored, as an [expected failure](bug-missing-format-3-fixture.md) until the fixture exists. |
+| httpapi `expectProblem` required no `write_id` with `not_attempted` | **Loosened** | Restored for requests that have an ID or reach the backend, and passes. |
+| `TestHotWrittenKeyStaysWithinLoadRatio` waits for every shard's first rotation | As strict | The old setup counted readiness polls. It exceeds the limit on 2 of 6 seeds at 17a5f10, and on 4 now, its own included. The new one fails if the write relay never changes. |
+| `TestFreshValuesSettleInBatchesAndLeaveNoGarbage` syncs first | As strict | The old one passes too. The new one fails without deletions. |
+| `waitForFence`, `FuzzHandleMessage`, the probing simulation | As strict | The old ones pass too. |
+| Urgent relocation, unresolved neighbors, slow disks, `overload-onset`, joins, the read rate, the harness's verdict | As strict, or stricter | |
+| `TestEveryRunningNodeKeepsItsLease` | Changed contract | The old case "half down with the system shard" fails: [new processes need two thirds](bug-old-disks-renew-lease.md). |
+| Divergence tests: 11 nodes, and an acknowledgement | Changed contract | With 7 nodes, two tests time out in their setup, because the shard waits for the intact disk. |
+| `TestLostShardIsRestoredAlone`, `runResetScript` | Changed contract, with a gap | A reset keeps the survivors' state. No test of real processes restores a shard from the backup alone any more; the simulator still covers the empty reset. |
+| `unknown` or `not_attempted` for `failed`; declared sizes; cluster IDs; no `fetchSendsOnce` | Changed contract | Each case still requires one exact outcome. |
+| Imports have IDs and runs, and a restore ends a checkpoint | Changed contract | The held request or swap is still the import's. |
+| Writes into one zone, a damaged record, unconfirmed tokens, peer messages of earlier formats | Changed contract | The first three now require the refusal. Peer messages are never stored. |
+
+## Reproduction scripts
+
+Exit code 1 means that the bug showed.
+
+| Adapted script | Verdict | Exit code at 17a5f10 |
+|---|---|---|
+| `aborted_streamed_upload_is_stored`, `remove_through_own_node_fails`, `saved_write_fails_after_restore`, `ready_before_refill_has_started --low-disk` | As strict | 1 |
+| `kb8_kb15_all_copies_in_one_zone` | Changed contract: a write may be refused during the cut | 1 |
+| `clients-refused-upload-is-unknown` | Changed contract: `unknown`, with the 401 within 6 s | 1 |
+| `replicas_diverge_permanently` | As strict | 0, as its fix is older; 1 at 3741562 |
+| `restore_replaces_lost_page` | Changed contract: needs `--accept-data-loss`, and must then succeed | 2 (timeout); 1 with a longer timeout and without its final diagnostic commands |
+| `kb63_import_on_slow_disks`, `status_with_blocked_peer_tcp`, `restore_overwrite_on_full_disks`, `reset_keeps_minority_state` | New | 1 |
+
+## New tests that nobody had seen fail
+
+Each fix was disabled: table repair, disk reserve, log queue, shutdown, health reports, beacons, import runs, audit, tokens, redaction, and the JavaScript client.
+Every test failed, with two exceptions:
+
+| Fix | Why its test passed | Now fails without it |
+|---|---|---|
+| The flush at an exhausted reserve | The reclaimer's pass after `Open` also flushed. | `TestUnflushedWritesDoNotKeepTheReserveExhausted`, which waits for that pass |
+| The longer key of a placeholder block | No block of `TestEveryCopyOfATableCanBeReplaced` needed it. | `TestPlaceholderExistsForEveryBlockSizeNear64KiB` |
