@@ -130,10 +130,24 @@ func (p *put) runRound(round int) {
 	}
 }
 
+// drawNewNode returns the next node of the sequence that has no target, as retryOtherZones adds targets out of order.
+// With two targets for one node, the put would list its copy for one, and delete it for the other.
+func (p *put) drawNewNode() (wire.NodeID, bool) {
+	for {
+		if node, exists := p.sequence.DrawNext(); !exists || p.findTargetIndex(node) < 0 {
+			return node, exists
+		}
+	}
+}
+
+func (p *put) findTargetIndex(node wire.NodeID) int {
+	return slices.IndexFunc(p.targets, func(existing *target) bool { return existing.node == node })
+}
+
 // contactNextNode sends a copy to the next node of the sequence that is not suspected.
 func (p *put) contactNextNode() bool {
 	for len(p.targets) < maxTargetFactor*p.copyCount {
-		node, exists := p.sequence.DrawNext()
+		node, exists := p.drawNewNode()
 		if !exists {
 			break
 		}
@@ -158,7 +172,7 @@ func (p *put) contactOtherZones() {
 		}
 	}
 	for drawCount := 0; drawCount < maxZoneDrawCount && p.holderSet.GetZoneDeficit(holders) > 0; drawCount++ {
-		if node, exists := p.sequence.DrawNext(); exists && p.holderSet.ReducesZoneDeficit(holders, node) && !p.store.endpoint.IsSuspected(node) {
+		if node, exists := p.drawNewNode(); exists && p.holderSet.ReducesZoneDeficit(holders, node) && !p.store.endpoint.IsSuspected(node) {
 			next := &target{node: node, isExpected: true}
 			holders, p.targets = append(holders, node), append(p.targets, next)
 			p.sendCopy(next)
@@ -190,7 +204,7 @@ func (p *put) retryOtherZones() {
 		}
 	}
 	for _, node := range p.store.endpoint.OrderCandidates(candidates, 0)[:min(len(candidates), maxRequestCount)] {
-		index := slices.IndexFunc(p.targets, func(existing *target) bool { return existing.node == node })
+		index := p.findTargetIndex(node)
 		if index < 0 {
 			index, p.targets = len(p.targets), append(p.targets, &target{node: node})
 		}
