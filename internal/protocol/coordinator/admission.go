@@ -26,7 +26,7 @@ type requestClass struct {
 	// isWrite also applies the window while successes are slow, because writes queue for disks and for the log. Reads must
 	// not do that: anyone can make them slow, by asking for keys whose copies are blocked.
 	isWrite bool
-	// overloadLatency, unless zero, is the latency from which a request reduces its window.
+	// overloadLatency, unless zero, is the latency, without slot.objectWaitTime, from which a request reduces its window.
 	overloadLatency time.Duration
 }
 
@@ -59,6 +59,8 @@ type slot struct {
 	admission  *admission
 	window     *window
 	admittedAt time.Duration
+	// objectWaitTime is the time spent in lookups and puts. Blocked holders prolong it without any overload of the shard.
+	objectWaitTime time.Duration
 }
 
 func newAdmission(endpoint *rpc.Endpoint, shardCount int, class requestClass) *admission {
@@ -74,7 +76,7 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 	}
 	w.runningCount++
 	a.runningCount++
-	return slot{a, w, now}, true
+	return slot{admission: a, window: w, admittedAt: now}, true
 }
 
 func (a *admission) isWindowFull(w *window, now time.Duration) bool {
@@ -95,7 +97,7 @@ func (s slot) releaseSlot(isSuccess bool) {
 		w.successes.Add(now, 1)
 		w.successLatency.Observe(now - s.admittedAt)
 	}
-	if limit := s.admission.overloadLatency; limit > 0 && now-s.admittedAt >= limit {
+	if limit := s.admission.overloadLatency; limit > 0 && now-s.admittedAt-s.objectWaitTime >= limit {
 		w.reducedUntil = now + reductionDuration
 	}
 	w.runningCount--

@@ -25,6 +25,7 @@ type write struct {
 	request     api.WriteRequest
 	operation   pstore.Operation
 	command     wire.Write
+	slot        slot
 	// hasProposed is set once a proposal has left. From then on only a recorded result rules out an effect,
 	// because a duplicate of a rejected proposal may still commit.
 	hasProposed  bool
@@ -51,9 +52,9 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 	}
 	var w *write
 	w = &write{
-		coordinator: c, request: request,
+		coordinator: c, request: request, slot: acquired,
 		done: func(result api.WriteResult, err error) {
-			acquired.releaseSlot(result.Outcome == api.OutcomeSaved || result.Outcome == api.OutcomeFailed)
+			w.slot.releaseSlot(result.Outcome == api.OutcomeSaved || result.Outcome == api.OutcomeFailed)
 			w.releaseValues(result, err)
 			done(result, err)
 		},
@@ -130,7 +131,9 @@ func (w *write) storeValue() {
 	case !w.isInlineRefused && len(w.request.Value) <= c.getMaxLoggedValueSize():
 		record.Inline, record.Value = w.request.Value, nil
 	default:
+		stopTimer := w.startObjectWaitTimer()
 		w.putValue(func(reference *wire.Reference, err error) {
+			stopTimer()
 			if record.Value = reference; err != nil {
 				w.abort(err)
 			} else {
@@ -142,6 +145,13 @@ func (w *write) storeValue() {
 	w.lookUpVersion()
 }
 
+// startObjectWaitTimer returns a function that adds the elapsed time to slot.objectWaitTime.
+func (w *write) startObjectWaitTimer() func() {
+	clock := w.coordinator.endpoint.Clock
+	startedAt := clock.Now()
+	return func() { w.slot.objectWaitTime += clock.Now() - startedAt }
+}
+
 // lookUpVersion gives a conditional write the key's version in its page, which the state machine cannot
 // read. An unconditional write reads no page, so it succeeds while the key's old copies are blocked.
 func (w *write) lookUpVersion() {
@@ -149,7 +159,9 @@ func (w *write) lookUpVersion() {
 		w.propose()
 		return
 	}
+	stopTimer := w.startObjectWaitTimer()
 	w.coordinator.readServer.SendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, func(reply *wire.ReadReply) {
+		stopTimer()
 		if reply == nil {
 			w.abort(api.ErrUnavailable)
 			return
