@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -19,7 +20,7 @@ func newOKToStopCommand() *cobra.Command {
 		Short: "Check that the cluster can spare these nodes",
 		Long: `Check that each group of these nodes keeps a recovery quorum of active members without them,
 that every other node has verified or refilled its copies since its start, that no object has lost
-half of its copies, and that at most 12% of the nodes would be down.
+half of its copies, that writes keep a second zone, and that at most 12% of the nodes would be down.
 
 The exit code is 0 if so, 2 if not, and 1 after an error. A member is not active while it recovers
 from a restart, or lags. The answer is not a lock: stop nodes from one place at a time.`,
@@ -40,6 +41,9 @@ from a restart, or lags. The answer is not a lock: stop nodes from one place at 
 		}
 		check := func() (bool, string, error) {
 			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+			if zoneErr := status.CheckZonesCanSpare(ids); err == nil && zoneErr != nil && checkRosterZonesCanSpare(status, ids) != nil {
+				return false, "", notMetError{fmt.Errorf("not safe: %w", zoneErr)}
+			}
 			obstacle := checkGroupsCanSpare(status, ids)
 			if obstacle == nil {
 				obstacle = checkDownShare(markUnreachableNodes(s.probeNodes(ctx, roster), status.NodeHealth), ids)
@@ -66,7 +70,7 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 	if status.IsPlacementOmitted {
 		return adminapi.ErrPlacementOmitted
 	}
-	if err := status.CheckCopies(ids...); err != nil {
+	if err := status.CheckRefills(ids...); err != nil {
 		return err
 	}
 	for _, shard := range status.Shards {
@@ -78,7 +82,17 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 			return fmt.Errorf("shard %d would have %d of %d members active, and needs %d", shard.Shard, len(remaining), len(shard.Members), requiredCount)
 		}
 	}
-	return status.CheckDisksCanSpare(ids)
+	// The copy counts follow the quorums, because they vary with each write, and would hide a lasting obstacle.
+	return cmp.Or(status.CheckCopies(ids...), status.CheckDisksCanSpare(ids), status.CheckZonesCanSpare(ids))
+}
+
+// checkRosterZonesCanSpare is CheckZonesCanSpare with every node healthy, so waiting cannot end its error.
+func checkRosterZonesCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error {
+	var healthy adminapi.ClusterStatus
+	for _, node := range status.NodeHealth {
+		healthy.NodeHealth = append(healthy.NodeHealth, adminapi.NodeHealth{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining, IsReachable: true})
+	}
+	return healthy.CheckZonesCanSpare(ids)
 }
 
 // markUnreachableNodes counts a node as down if it did not report on its copies, even if it has become ready since.

@@ -53,10 +53,18 @@ func (status ClusterStatus) ListRefillingNodes(ignored ...wire.NodeID) (ids []wi
 	return ids
 }
 
-// CheckCopies returns an error while a node other than ignored may lack copies, or an object may have lost half of its copies.
-func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
+// CheckRefills returns an error while a node other than ignored has not verified or refilled its copies.
+func (status ClusterStatus) CheckRefills(ignored ...wire.NodeID) error {
 	if ids := status.ListRefillingNodes(ignored...); len(ids) > 0 {
 		return newRefillingError(ids)
+	}
+	return nil
+}
+
+// CheckCopies returns an error while a node other than ignored may lack copies, or an object may have lost half of its copies.
+func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
+	if err := status.CheckRefills(ignored...); err != nil {
+		return err
 	}
 	if count := status.SummarizeCopies().MinCopyCount; count < placement.GetMajority(status.GetCopyCount()) {
 		return fmt.Errorf("an object has only %d of %d copies", count, status.GetCopyCount())
@@ -68,10 +76,17 @@ func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
 		return nil
 	case count > 0:
 		return fmt.Errorf("the copies in %d pages have not been counted since the last node change", count)
+	case slices.ContainsFunc(status.Shards, status.hasOutdatedCopyCount):
+		return errors.New("the copies of a shard have not been counted since the last node change")
 	case len(ignored) > 0:
 		return status.checkUnreachableShare()
 	}
 	return nil
+}
+
+// hasOutdatedCopyCount reports that the member that answered for shard may still count copies on absent or draining nodes.
+func (status ClusterStatus) hasOutdatedCopyCount(shard ShardStatus) bool {
+	return shard.HasAnswered() && shard.Copies.HolderVersion < status.HolderVersion
 }
 
 // countUnreachableHolders returns the number of unreachable nodes whose copies SummarizeCopies still includes.
@@ -126,15 +141,26 @@ func newRefillingError(ids []wire.NodeID) error {
 	return fmt.Errorf("nodes %v are still verifying or refilling their copies", ids)
 }
 
-// CheckZonesAcceptWrites returns an error if a write needs a copy in a zone in which no node can take one.
-func (status ClusterStatus) CheckZonesAcceptWrites() error {
+// CheckZonesAcceptWrites returns an error if a write needs a copy in a zone in which no node can take one, without stopped.
+func (status ClusterStatus) CheckZonesAcceptWrites(stopped ...wire.NodeID) error {
 	var nodes []wire.Node
 	for _, node := range status.NodeHealth {
 		nodes = append(nodes, wire.Node{ID: node.ID, Zone: node.Zone, IsDraining: node.IsDraining})
 	}
-	usable := status.SelectNodes(func(node NodeHealth) bool { return node.IsReachable && !node.IsDiskFull && !node.IsDiskStalled })
+	usable := status.SelectNodes(func(node NodeHealth) bool {
+		return node.IsReachable && !node.IsDiskFull && !node.IsDiskStalled && !slices.Contains(stopped, node.ID)
+	})
 	if placement.NewHolderSet(nodes, nil, placement.MaxCopyCount, 0).NeedsOtherZone(usable) {
 		return errors.New("a write needs copies in two zones, but only one has usable nodes: start or remove the nodes of the others")
+	}
+	return nil
+}
+
+// CheckZonesCanSpare returns an error if stopping ids would end writes, by leaving usable nodes in only one zone.
+func (status ClusterStatus) CheckZonesCanSpare(ids []wire.NodeID) error {
+	if status.CheckZonesAcceptWrites() == nil && status.CheckZonesAcceptWrites(ids...) != nil {
+		return fmt.Errorf("a write needs copies in two zones, but only one has usable nodes without nodes %v: "+
+			"start or add a node in another zone, or accept that writes fail while they are stopped", ids)
 	}
 	return nil
 }

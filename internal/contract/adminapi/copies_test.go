@@ -29,3 +29,17 @@ func TestRemovalWaitsUntilNoPredecessorIsDraining(t *testing.T) {
 		t.Error("the check passed")
 	}
 }
+
+func TestCountFromAnOlderHolderSetDoesNotPassAsReplicated(t *testing.T) {
+	status := ClusterStatus{
+		NodeCount: 3, HolderVersion: 7, Shards: []ShardStatus{{IsAvailable: true, Copies: CopySummary{HolderVersion: 6, MinCopyCount: 3}}},
+		NodeHealth: []NodeHealth{{ID: 0, IsReachable: true}, {ID: 1, IsReachable: true}, {ID: 2, IsReachable: true}},
+	}
+	if status.CheckCopies() == nil || status.CheckCopies(0) == nil {
+		t.Error("a count at HolderVersion 6 passed the check at 7")
+	}
+	status.Shards[0].Copies.HolderVersion = 7
+	if err := status.CheckCopies(0); err != nil {
+		t.Errorf("a current count was refused: %v", err)
+	}
+}

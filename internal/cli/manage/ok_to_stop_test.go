@@ -1,0 +1,51 @@
+package manage
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// newStatusWithZones has one node in the zone of each letter of zones. Only the first reachableCount are reachable.
+func newStatusWithZones(zones string, reachableCount int) adminapi.ClusterStatus {
+	status := adminapi.ClusterStatus{NodeCount: len(zones)}
+	for id, zone := range zones {
+		status.NodeHealth = append(status.NodeHealth, adminapi.NodeHealth{ID: wire.NodeID(id), Zone: string(zone), IsReachable: id < reachableCount})
+	}
+	return status
+}
+
+func TestStopMustLeaveAUsableNodeInASecondZone(t *testing.T) {
+	for _, test := range []struct {
+		zones                  string
+		reachableCount         int
+		isRefused, isPermanent bool
+	}{
+		{"aab", 3, true, true},
+		{"aab", 2, false, false},
+		{"aba", 3, false, false},
+		{"aaa", 3, false, false},
+		{"abc", 3, false, false},
+		{"aabb", 4, false, false},
+		{"aabb", 3, true, false},
+	} {
+		status, ids := newStatusWithZones(test.zones, test.reachableCount), []wire.NodeID{2}
+		err, rosterErr := checkGroupsCanSpare(status, ids), checkRosterZonesCanSpare(status, ids)
+		if (err != nil) != test.isRefused || test.isRefused && (rosterErr != nil) != test.isPermanent {
+			t.Errorf("%+v: got %v, and %v with every node healthy", test, err, rosterErr)
+		}
+	}
+}
+
+func TestMissingQuorumIsReportedBeforeTheCopyCount(t *testing.T) {
+	status := newStatusWithZones("aaaaa", 4)
+	status.Shards = []adminapi.ShardStatus{{
+		IsAvailable: true, Members: []wire.NodeID{0, 1, 2, 3, 4}, ActiveMembers: []wire.NodeID{0, 1, 2, 3}, RollbackLimit: 1,
+		Copies: adminapi.CopySummary{MinCopyCount: 3, UnderReplicatedPageCount: 1},
+	}}
+	if err := checkGroupsCanSpare(status, []wire.NodeID{0}); err == nil || !strings.Contains(err.Error(), "and needs 4") {
+		t.Errorf("got %v, expected the missing quorum", err)
+	}
+}
