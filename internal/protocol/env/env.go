@@ -93,6 +93,8 @@ type Disk interface {
 	IsOverloaded() bool
 	// GetSpaceLevel returns the result of a recent measurement of free space.
 	GetSpaceLevel() SpaceLevel
+	// IsNearlyFull reports that at most a few times the reserve is free. A full disk alternates between two levels.
+	IsNearlyFull() bool
 }
 
 // SpaceLevel compares the free space of a Disk with its reserve, which is for logs and for freeing space.

@@ -30,12 +30,14 @@ type collector struct {
 	fillingCount int
 	// watermarks holds the watermark of each shard at the last sweep.
 	watermarks []wire.Epoch
-	// storedCount is the number of deletions on the disk.
-	storedCount int
+	// stored lists the deletions on the disk, oldest first.
+	stored []storedDeletion
 	// unconfirmed holds, by holder, the deletions to repeat.
 	unconfirmed      map[wire.NodeID][]wire.Deletion
 	unconfirmedCount int
 	isRetryScheduled bool
+	// repetitionDeadline is the timeout of the last repeated notice, whose deletions are not in unconfirmed until then.
+	repetitionDeadline time.Duration
 }
 
 // DeleteLater deletes the copies of superseded objects after a delay, so that reads in progress finish.
@@ -47,9 +49,9 @@ func (s *Store) DeleteLater(shard wire.ShardID, references ...*wire.Reference) {
 }
 
 // DeleteThrough has another node call DeleteLater. A node that deletes many objects has many for each notice. A node
-// whose disk is full deletes them itself, so that it stores the deletions.
+// whose disk is nearly full deletes them itself, so that it stores the deletions.
 func (s *Store) DeleteThrough(node wire.NodeID, shard wire.ShardID, references []*wire.Reference) {
-	if node == s.endpoint.Self || s.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient {
+	if node == s.endpoint.Self || s.endpoint.Disk.IsNearlyFull() {
 		s.DeleteLater(shard, references...)
 	} else {
 		s.endpoint.Notify(node, wire.ClassMaintenance, &wire.SupersededNotice{Shard: shard, Objects: references})
@@ -72,12 +74,16 @@ func (s *Store) queueDeletion(holder wire.NodeID, deletion wire.Deletion) {
 	c := &s.collector
 	if c.filling == nil {
 		c.filling = map[wire.NodeID][]wire.Deletion{}
-		s.endpoint.Clock.RunAfter(c.delay*time.Duration(max(1, len(s.directory.Catalog.Roster.Order)/nodesPerFillDelay)), s.scheduleDeletions)
+		s.endpoint.Clock.RunAfter(s.getFillDelay(), s.scheduleDeletions)
 	}
 	if c.fillingCount < maxQueuedDeletions {
 		c.filling[holder] = append(c.filling[holder], deletion)
 		c.fillingCount++
 	}
+}
+
+func (s *Store) getFillDelay() time.Duration {
+	return s.collector.delay * time.Duration(max(1, len(s.directory.Catalog.Roster.Order)/nodesPerFillDelay))
 }
 
 func (s *Store) scheduleDeletions() {

@@ -81,5 +81,6 @@ func (s *Store) repeatNotice(holder wire.NodeID) {
 		delete(c.unconfirmed, holder)
 	}
 	c.unconfirmedCount -= count
+	c.repetitionDeadline = s.endpoint.Clock.Now() + deletionTimeout
 	s.sendDeletions(holder, queued[:count:count])
 }

@@ -14,6 +14,8 @@ const (
 	// reservedBytes is the free space that is left to Raft logs and compactions. On a small file system the
 	// reserve is a tenth of its size.
 	reservedBytes = 256 << 20
+	// nearlyFullFactor is the multiple of the reserve below which a disk is nearly full.
+	nearlyFullFactor = 4
 	// veryLowDivisor is the inverse of the share of the reserve below which free space is very low.
 	veryLowDivisor = 4
 	// exhaustedBytes, or that share if it is less, is the free space that compactions leave to Raft logs.
@@ -49,13 +51,15 @@ func (m *freeSpaceMonitor) getLevel() env.SpaceLevel {
 	return m.computeLevel()
 }
 
+func computeReserve(usage *vfs.DiskUsage) uint64 { return min(reservedBytes, usage.TotalBytes/10) }
+
 func (m *freeSpaceMonitor) computeLevel() env.SpaceLevel {
 	usage := m.usage.Load()
 	if usage == nil {
 		return env.SpaceSufficient
 	}
 	// A write needs space in a log and in a table.
-	switch reserve, pendingBytes := min(reservedBytes, usage.TotalBytes/10), 2*uint64(max(0, m.pendingBytes.Load())); {
+	switch reserve, pendingBytes := computeReserve(usage), 2*uint64(max(0, m.pendingBytes.Load())); {
 	case usage.AvailBytes < pendingBytes+min(exhaustedBytes, reserve/veryLowDivisor):
 		return env.SpaceExhausted
 	case usage.AvailBytes < pendingBytes+reserve/veryLowDivisor:
@@ -113,6 +117,12 @@ func (m *freeSpaceMonitor) startFlush(queuedBytes int64) {
 func (m *freeSpaceMonitor) finishFlush() {
 	m.pendingBytes.Add(-m.flushingBytes.Swap(0))
 	m.measureLevel()
+}
+
+// IsNearlyFull implements env.Disk.
+func (s *Store) IsNearlyFull() bool {
+	usage := s.freeSpace.usage.Load()
+	return s.GetSpaceLevel() != env.SpaceSufficient || usage != nil && usage.AvailBytes < nearlyFullFactor*computeReserve(usage)
 }
 
 // GetSpaceLevel implements env.Disk.

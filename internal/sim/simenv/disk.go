@@ -35,6 +35,8 @@ type Disk struct {
 	IsOverloaded bool
 	// SpaceLevel is the result of env.Disk.GetSpaceLevel. Low space also overloads the disk.
 	SpaceLevel env.SpaceLevel
+	// IsNearlyFull is the result of env.Disk.IsNearlyFull while SpaceLevel is SpaceSufficient.
+	IsNearlyFull bool
 	// ShouldFailSync makes the next sync fail, which crashes the process and resets the field.
 	ShouldFailSync bool
 	// FailedSyncCount counts the syncs that have failed.
@@ -186,6 +188,10 @@ func (h *diskHandle) IsOverloaded() bool {
 }
 
 func (h *diskHandle) GetSpaceLevel() env.SpaceLevel { return h.disk.SpaceLevel }
+
+func (h *diskHandle) IsNearlyFull() bool {
+	return h.disk.IsNearlyFull || h.disk.SpaceLevel != env.SpaceSufficient
+}
 
 func (h *diskHandle) Write(mutations []env.Mutation, onDurable func()) {
 	if h.process.isStopped {
