@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -21,7 +22,10 @@ const (
 	sequenceKeySize   = len(sequenceKeyPrefix) + 8
 )
 
-var errMissingWrites = errors.New("it has newer writes without the older ones, so a log or the manifest has lost data")
+var (
+	errLostData      = errors.New("a log or the manifest has lost data")
+	errMissingWrites = fmt.Errorf("it has newer writes without the older ones, so %w", errLostData)
+)
 
 func getSequenceKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(sequenceKeyPrefix), sequence)

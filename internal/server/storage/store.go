@@ -179,6 +179,8 @@ func (s *Store) openAs(owner Owner) error {
 		claimed.DiskID = drawDiskID()
 	} else if err := stored.checkOwner(owner); err != nil {
 		return err
+	} else if err := s.checkBatchesReadOnly(stored.FormatVersion); err != nil {
+		return err
 	}
 	if err := s.openDatabase(exists); err != nil {
 		return err
@@ -186,13 +188,8 @@ func (s *Store) openAs(owner Owner) error {
 	if err := s.startTableChecks(); err != nil {
 		return err
 	}
-	if err := s.checkContinuity(); err != nil {
+	if err := s.checkBatches(stored.FormatVersion); err != nil {
 		return err
-	}
-	if stored.FormatVersion >= firstPositionFormat {
-		if err := s.checkSyncedPosition(); err != nil {
-			return err
-		}
 	}
 	if err := s.openSyncedPosition(); err != nil {
 		return err

@@ -50,7 +50,7 @@ func (s *Store) checkSyncedPosition() error {
 		return fmt.Errorf("the checksum of the %s file does not match", positionFileName)
 	}
 	if s.lastSequence < sequence {
-		return fmt.Errorf("it has %d of the %d batches that were synced, so a log or the manifest has lost data", s.lastSequence, sequence)
+		return fmt.Errorf("it has %d of the %d batches that were synced, so %w", s.lastSequence, sequence, errLostData)
 	}
 	return nil
 }

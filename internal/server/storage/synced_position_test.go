@@ -27,7 +27,7 @@ func TestLossOfTheLastSyncedBatchIsDamage(t *testing.T) {
 					}
 					return err
 				})
-				// The first attempt replaces the damaged log, which must not make the second succeed.
+				// The first attempt must not make the second succeed.
 				for range 2 {
 					_, err := openAt(nil, directory, testOwner)
 					requireStorageError(t, err, ExitCodePermanent, moveAsideAdvice)
