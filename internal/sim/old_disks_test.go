@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -124,6 +125,8 @@ func TestReturningHolderClosesTheShardAndKeepsItsLog(t *testing.T) {
 		_, writeErr := f.Put(1, 1, inlineSize)
 		_, scanErr := f.Scan(1, dataShard, 0, 1)
 		f.require(errors.Is(writeErr, api.ErrUnavailable) && errors.Is(scanErr, api.ErrUnavailable), "a write returned %v, and a scan %v", writeErr, scanErr)
+		_, importErr := f.Import(1, []history.KeyIndex{2}, inlineSize)
+		f.require(errors.Is(importErr, api.ErrUnavailable), "an import returned %v", importErr)
 		f.require(len(entries) > 0 && slices.Equal(listEntries(), entries), "node 0 has changed its log of %d entries", len(entries))
 		f.acknowledgeDivergence()
 		f.requireValueOnAllNodes(f.saveVia(1, f.NewPut(0, inlineSize)))

@@ -150,6 +150,8 @@ func checkRestore(view *wire.View, generation wire.Generation) error {
 	switch {
 	case generation == 0 && view.IsRestoring:
 		return api.ErrRestoring
+	case generation == 0 && view.IsDiverged:
+		return api.ErrUnavailable
 	case generation != 0 && (!view.IsRestoring || view.Version.GetGeneration() != generation):
 		return api.ErrRestoreEnded
 	}

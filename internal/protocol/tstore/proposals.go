@@ -42,6 +42,11 @@ type proposalState struct {
 	timer          env.Timer
 }
 
+// isClientCommand reports whether command is a write, its cancellation, or an import outside a restore.
+func isClientCommand(command *wire.Command) bool {
+	return command.Write != nil || command.Cancel != nil || command.Swap != nil && command.Swap.ImportRun != wire.ImportRunID{}
+}
+
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 	g, refusal := s.findActiveGroup(request.Group)
 	sentResult, isAnswered := s.sentResults.Peek(proposalID{request.Group, request.Command.Nonce})
@@ -53,7 +58,7 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(refusal)
 	case request.Command.Seal != nil || request.Command.Nonce == 0:
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
-	case (request.Command.Write != nil || request.Command.Cancel != nil) && s.IsClosedByDivergence(g.state):
+	case isClientCommand(&request.Command) && s.IsClosedByDivergence(g.state):
 		caller.Refuse(wire.RefusalUnavailable)
 	// A coordinator with a later catalog may know that the restore has ended.
 	case request.Command.Write != nil && s.directory.Catalog.Restore.RefusesWrites() && request.Command.Write.CatalogVersion <= s.directory.Catalog.Version:
