@@ -128,15 +128,11 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 	case checkpointPath == "":
 		return s.redirectOutput(options.outputPath, create)
 	case isResumed:
-		if err := os.Remove(options.outputPath); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
+		return s.resumeTokenCreation(ctx, specifications, checkpoint.Secrets, options.outputPath)
 	}
 	err = s.redirectOutput(options.outputPath, func() error {
-		if !isResumed {
-			if err := checkpoint.save(checkpointPath); err != nil {
-				return err
-			}
+		if err := checkpoint.save(checkpointPath); err != nil {
+			return err
 		}
 		if err := create(); err != nil {
 			return fmt.Errorf("%w. Repeat the command to continue", err)

@@ -77,6 +77,9 @@ type TokenSpecification struct {
 type CreateTokensRequest struct {
 	Tokens   []TokenSpecification `json:"tokens"`
 	IsDryRun bool                 `json:"dry_run"`
+	// IsResumed accepts the tokens that another caller has created with the same hash and rights, and omits revoked
+	// ones from the result.
+	IsResumed bool `json:"resume,omitempty"`
 }
 
 // Token describes a token without its secret.

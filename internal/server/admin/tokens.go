@@ -233,7 +233,13 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 		}
 	}
 	if !request.IsDryRun {
-		plan := func(catalog api.Catalog) (api.CatalogUpdate, error) { return planCreation(catalog, tokens) }
+		requestedTokens := tokens
+		plan := func(catalog api.Catalog) (api.CatalogUpdate, error) {
+			if request.IsResumed {
+				tokens = reconcileTokens(catalog, requestedTokens)
+			}
+			return planCreation(catalog, tokens)
+		}
 		if _, err := s.updateCatalog(ctx, actor, plan); errors.Is(err, api.ErrShardFull) {
 			return adminapi.TokenList{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
 		} else if err != nil {
@@ -241,6 +247,23 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 		}
 	}
 	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
+}
+
+// reconcileTokens implements adminapi.CreateTokensRequest.IsResumed.
+func reconcileTokens(catalog api.Catalog, requestedTokens []wire.Token) []wire.Token {
+	tokens, ids, indexes := slices.Clone(requestedTokens), make([]string, len(requestedTokens)), map[wire.Digest]int{}
+	for index, token := range tokens {
+		ids[index], indexes[token.Hash] = GetTokenID(token.Hash), index
+	}
+	for stored := range catalog.Tokens {
+		if index, isRequested := indexes[stored.Hash]; isRequested {
+			if token := tokens[index]; token.Roles == stored.Roles && token.Prefix == stored.Prefix && token.RateLimit == stored.RateLimit {
+				tokens[index] = stored
+			}
+		}
+	}
+	isRevoked := selectRevokedIDs(catalog, ids)
+	return slices.DeleteFunc(tokens, func(token wire.Token) bool { return isRevoked[GetTokenID(token.Hash)] })
 }
 
 // planCreation never overwrites a token or its tombstone. One that an earlier attempt has stored replaces its element of tokens.

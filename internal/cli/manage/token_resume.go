@@ -1,0 +1,69 @@
+package manage
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+)
+
+// resumeTokenCreation completes a failed "token create --file". outputPath is unchanged until every batch is committed.
+func (s *session) resumeTokenCreation(ctx context.Context, specifications []adminapi.TokenSpecification, secrets []string, outputPath string) error {
+	storedTokens := make(map[string]adminapi.Token, len(secrets))
+	for batch := range slices.Chunk(specifications, adminapi.MaxTokensPerRequest) {
+		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch, IsResumed: true})
+		if err != nil {
+			return fmt.Errorf("%w. Repeat the command to continue", err)
+		}
+		for _, token := range created.Tokens {
+			storedTokens[token.ID] = token
+		}
+		s.reportf("Created %d of %d tokens.", len(storedTokens), len(secrets))
+	}
+	var tokens []createdToken
+	for index, secret := range secrets {
+		id := admin.GetTokenID(auth.HashSecret(secret))
+		if token, exists := storedTokens[id]; exists {
+			tokens = append(tokens, createdToken{secret, token})
+		} else {
+			s.reportf("Token %s of row %d (holder %q) was revoked.", id, index+1, specifications[index].Holder)
+		}
+	}
+	if err := replaceTokenOutput(outputPath, tokens); err != nil {
+		return err
+	}
+	err := os.Remove(outputPath + tokenCheckpointSuffix)
+	if revokedCount := len(secrets) - len(tokens); err == nil && revokedCount > 0 {
+		return fmt.Errorf("%d of %d tokens were revoked after an earlier attempt, and %s has all others: to replace them, use a new --file with only their rows",
+			revokedCount, len(secrets), outputPath)
+	}
+	return err
+}
+
+func replaceTokenOutput(path string, tokens []createdToken) (err error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	encoder := json.NewEncoder(file)
+	for _, token := range tokens {
+		if err := encoder.Encode(token); err != nil {
+			return err
+		}
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return config.SyncParentDirectory(path)
+}
