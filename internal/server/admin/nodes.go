@@ -314,9 +314,12 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 			update.DeleteNodes = append(update.DeleteNodes, id)
 		}
 		// A key that was never due for replacement may be added again, for example at a corrected address.
+		// Its tombstone dates the release for checkReleasedKeys. planAddition refuses every other key of node.
 		for _, key := range node.PublicKeys {
-			if _, isInitial, _ := findInitialKey(initialKeys, key); isInitial && node.PendingSteps&wire.KeyReplacementSteps == 0 {
+			if node.PendingSteps&wire.KeyReplacementSteps == 0 {
 				update.DeleteInitialKeys = append(update.DeleteInitialKeys, key)
+			} else if _, isInitial, _ := findInitialKey(initialKeys, key); !isInitial {
+				update.PutInitialKeys = append(update.PutInitialKeys, api.InitialKey{Key: key, Node: id})
 			}
 		}
 	}
