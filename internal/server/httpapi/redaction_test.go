@@ -1,11 +1,15 @@
 package httpapi
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
@@ -34,4 +38,28 @@ func TestRedactedResponsesDoNotRevealWhichNewDiskIsAMember(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A node that has restarted after its refill is reachable, and reports no new disk.
+func TestRedactedStatusDoesNotRevealARestartedAwaitedMember(t *testing.T) {
+	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}})
+	f.baseURL = "http://" + f.server.GetAdminAddress()
+	var statuses [2]adminapi.ClusterStatus
+	for index, member := range []wire.NodeID{1, 2} {
+		f.configureBackend(func() {
+			f.backend.Status.Nodes, f.backend.Shards[1] = []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}}, nil
+			f.backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: api.ErrUnavailable, api.SourceAnyShard: api.ErrUnavailable}
+			f.backend.AwaitedNodes = []wire.NodeID{member}
+		})
+		response := f.send("GET", adminapi.StatusPath, "", "Authorization: Bearer "+fakebackend.AdminSecret)
+		response.expectStatus(http.StatusOK)
+		if err := json.Unmarshal([]byte(response.body), &statuses[index]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var violation error
+	if first, second := statuses[0].AwaitedNodes, statuses[1].AwaitedNodes; !slices.Equal(first, second) {
+		violation = fmt.Errorf("an unconfirmed token gets the awaited nodes %v for one group, and %v for another", first, second)
+	}
+	knownbug.ExpectFailure(t, "bug-awaited-member-revealed", violation)
 }
