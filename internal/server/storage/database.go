@@ -141,6 +141,10 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { s.counters.writeStalls.Add(1) },
 		},
 	}
+	// One compaction can rewrite most of level 0, and its output must fit in the reserve of a small file system.
+	if usage, err := s.fileSystem.GetDiskUsage(s.directory); err == nil && computeReserve(&usage) < reservedBytes {
+		options.L0CompactionFileThreshold = max(options.L0CompactionThreshold, int(computeReserve(&usage)/flushedTableSize/2))
+	}
 	options.Experimental.CompactionScheduler = &serialScheduler{}
 	options.Experimental.SpanPolicyFunc = s.getSpanPolicy
 	options.Experimental.FileCacheShards = 1
