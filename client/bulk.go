@@ -64,12 +64,17 @@ func (client *Client) sendQuery(ctx context.Context, method, path string, query 
 
 // sendVaryingQuery is sendQuery with a call of encodeQuery for each attempt.
 func (client *Client) sendVaryingQuery(ctx context.Context, method, path string, encodeQuery func() string, decode func(body []byte) bool) error {
+	return client.sendHedgedQuery(ctx, method, path, bulkHedgeDelay, encodeQuery, decode)
+}
+
+// sendHedgedQuery is sendVaryingQuery with the hedgeDelay of a bulkRequest.
+func (client *Client) sendHedgedQuery(ctx context.Context, method, path string, hedgeDelay time.Duration, encodeQuery func() string, decode func(body []byte) bool) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultBulkTimeout)
 		defer cancel()
 	}
-	return client.sendBulk(ctx, bulkRequest{hedgeDelay: bulkHedgeDelay, decode: decode, buildAttempt: func(*reply) (*request, error) {
+	return client.sendBulk(ctx, bulkRequest{hedgeDelay: hedgeDelay, decode: decode, buildAttempt: func(*reply) (*request, error) {
 		return &request{method: method, target: path + "?" + encodeQuery(), needsToken: true}, nil
 	}})
 }

@@ -18,12 +18,14 @@ type SalvageStep = publicapi.SalvageResponse
 // lost page. With generation zero it only reports a lost page. It needs the roles admin and write.
 func (client *Client) SalvagePage(ctx context.Context, shard int, start string, generation uint64) (step SalvageStep, err error) {
 	method, query := http.MethodGet, url.Values{"shard": {strconv.Itoa(shard)}, "start": {start}}
+	hedgeDelay := bulkHedgeDelay
 	if generation != 0 {
-		method = http.MethodPost
+		// A concurrent attempt would write all copies again, and only one can commit.
+		method, hedgeDelay = http.MethodPost, 0
 		query.Set("generation", strconv.FormatUint(generation, 10))
 		query.Set("time", strconv.FormatInt(time.Now().UnixMilli(), 10))
 	}
-	err = client.sendQuery(ctx, method, publicapi.SalvagePath, query, func(body []byte) bool {
+	err = client.sendHedgedQuery(ctx, method, publicapi.SalvagePath, hedgeDelay, query.Encode, func(body []byte) bool {
 		return json.Unmarshal(body, &step) == nil && step.Salvage != nil
 	})
 	return step, err

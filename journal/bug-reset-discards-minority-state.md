@@ -12,7 +12,7 @@ Fixed for the committed state of a data shard. KB16 and KB55, shown by an indepe
 - Lost commits may have used greater versions, and their deletions may arrive at any later time. So the restore gives each kept record a new version and new copies before the shard can open.
 - What those commits have already deleted is [dropped](bug-restore-stops-at-lost-page.md), and the state records its key range. The backup fills only those ranges, except for keys with a tombstone.
   A write since the backup that was only in such a page is lost, and the output lists the range.
-- A member may be older than the backup. A backup now records each shard's version counter, and an older state is not kept. With a backup that lacks the counters, any state is kept.
+- A member may be older than the backup. A backup now records each shard's version counter, and an older state is not kept. A backup that lacks the counters is [compared by time](bug-reset-prefers-stale-state-to-old-backup.md).
 - A state that another restore had closed may lack keys, so the backup overwrites it.
 
 Read replicas and pre-copies are not sources: they are only in memory, and expire.

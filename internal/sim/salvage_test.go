@@ -246,6 +246,8 @@ func TestResetWaitsForSilentMembersAndPrefersANewerBackup(t *testing.T) {
 
 func TestResetCanBeRepeatedAfterItsSourceIsLost(t *testing.T) {
 	s, _ := startDisjointGroups(t, 1)
+	// The group is established during this write, so its predecessor has no state left.
+	s.saveValue("key", []byte("lost"))
 	members := s.getMembers()
 	s.Crash(members[:4]...)
 	transfers := dropMessages(s.fixture, func(message, *wire.StateReply) bool { return true })

@@ -97,6 +97,7 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 		return nil
 	}
 	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
+	job.run.DeletesExtraKeys = job.options.DeleteExtraKeys
 	for _, state := range states {
 		job.isPartial = append(job.isPartial, isPartlyImported(state, record.Run))
 	}

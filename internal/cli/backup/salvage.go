@@ -45,7 +45,7 @@ func SalvageShard(ctx context.Context, cluster bulk.Cluster, shard int, generati
 			return err
 		})
 		if err != nil {
-			return publicapi.Salvage{}, fmt.Errorf("check the copies of shard %d from key %q (a copy counts as lost only if its node answers or is removed): %w", shard, start, err)
+			return publicapi.Salvage{}, fmt.Errorf(`check the copies of shard %d from key %q (a copy counts as lost only if its node answers or is removed, see "node remove --lost-shard"): %w`, shard, start, err)
 		}
 		lostRanges = append(lostRanges, step.Salvage.LostRanges...)
 	}

@@ -33,7 +33,7 @@ undo it with --cancel.`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	isCancel := command.Flags().Bool("cancel", false, "return draining nodes to service")
-	lostShards := command.Flags().UintSlice("lost-shard", nil, "do not wait for these unavailable data `SHARDS`, which must then be restored from a backup")
+	lostShards := command.Flags().UintSlice("lost-shard", nil, "do not wait for these data `SHARDS` if they are unavailable, or for their copies if all draining nodes are down; restore them from a backup afterwards")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --lost-shard may lose the writes since the last backup")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := parseNodeIDs(arguments)

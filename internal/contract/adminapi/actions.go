@@ -154,6 +154,8 @@ type ShardRestore struct {
 	Time wire.Timestamp `json:"time,omitempty"`
 	// BackupVersion is the shard's version counter at the start of the backup. StartRestore keeps no older state.
 	BackupVersion wire.Version `json:"backup_version,omitempty"`
+	// BackupStartedAt is compared instead for a backup without version counters.
+	BackupStartedAt wire.Timestamp `json:"backup_started_at,omitempty"`
 }
 
 // MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.

@@ -40,7 +40,7 @@ func (shard ShardStatus) HasAnswered() bool { return shard.IsAvailable || shard.
 // HasCopies reports whether shard confirms that each of its objects has copyCount copies on the current holders.
 func (status ClusterStatus) HasCopies(shard ShardStatus, copyCount int) bool {
 	copies := shard.Copies
-	return shard.HasAnswered() && copies.HolderVersion >= status.HolderVersion && copies.UncountedPageCount == 0 && copies.MinCopyCount >= copyCount
+	return shard.areCopiesWaived || shard.HasAnswered() && copies.HolderVersion >= status.HolderVersion && copies.UncountedPageCount == 0 && copies.MinCopyCount >= copyCount
 }
 
 // ListRefillingNodes returns the nodes that have not yet verified or refilled their copies, apart from ignored.
@@ -125,7 +125,7 @@ func (status ClusterStatus) checkUnreachableShare() error {
 func (status ClusterStatus) CheckRemainingHolders() error {
 	isIncluded := map[wire.ShardID]bool{}
 	for _, shard := range status.Shards {
-		if isIncluded[shard.Shard] = true; shard.HasDrainingPredecessor {
+		if isIncluded[shard.Shard] = !shard.areCopiesWaived; shard.HasDrainingPredecessor {
 			return fmt.Errorf("shard %d must rotate once more, because its previous group has a draining node", shard.Shard)
 		}
 	}

@@ -62,13 +62,22 @@ func (status ClusterStatus) GetActiveNodeCount() int {
 }
 
 // OmitLostShards returns the status without those of lostShards that are unavailable data shards. Shards is
-// then no longer indexed by shard.
+// then no longer indexed by shard. If every draining node is unreachable, it also waives the copies of the available ones:
+// a page with no other holder is never counted or repaired, and a restore can replace it only after the removal.
 func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterStatus {
 	shardCount := len(status.Shards)
-	status.Shards = slices.DeleteFunc(slices.Clone(status.Shards), func(shard ShardStatus) bool {
-		return !shard.IsAvailable && shard.Shard != wire.SystemShard && slices.Contains(lostShards, shard.Shard)
-	})
+	isLost := func(shard ShardStatus) bool {
+		return shard.Shard != wire.SystemShard && slices.Contains(lostShards, shard.Shard)
+	}
+	status.Shards = slices.DeleteFunc(slices.Clone(status.Shards), func(shard ShardStatus) bool { return !shard.IsAvailable && isLost(shard) })
 	status.UnavailableShardCount -= shardCount - len(status.Shards)
+	isDrainUnreachable := slices.ContainsFunc(status.NodeHealth, func(node NodeHealth) bool { return node.IsDraining }) &&
+		!slices.ContainsFunc(status.NodeHealth, func(node NodeHealth) bool { return node.IsDraining && node.IsReachable })
+	for index := range status.Shards {
+		if shard := &status.Shards[index]; isDrainUnreachable && isLost(*shard) {
+			shard.Copies, shard.areCopiesWaived = CopySummary{}, true
+		}
+	}
 	return status
 }
 
@@ -121,6 +130,8 @@ type ShardStatus struct {
 	IsFull bool `json:"is_full,omitempty"`
 	// HasDrainingPredecessor means that the group may still need its state from a draining node.
 	HasDrainingPredecessor bool `json:"has_draining_predecessor,omitempty"`
+	// areCopiesWaived is set by OmitLostShards.
+	areCopiesWaived bool
 }
 
 // IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.

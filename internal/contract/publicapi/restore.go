@@ -21,6 +21,8 @@ type RestoreRun struct {
 	Phase wire.RestorePhase `json:"phase"`
 	// Previous is the GetRevision of the run that this one replaces. Only a request has it.
 	Previous string `json:"-"`
+	// DeletesExtraKeys means that the run deletes the keys that its backup lacks. Only a request has it.
+	DeletesExtraKeys bool `json:"-"`
 }
 
 // GetRevision changes with each run and each phase.

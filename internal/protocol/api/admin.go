@@ -104,6 +104,8 @@ type ResetRequest struct {
 	TokenHash wire.Digest
 	// BackupVersion is the shard's version counter at the start of the backup. An older state is not kept.
 	BackupVersion wire.Version
+	// BackupStartedAt, unless zero, is compared instead if BackupVersion is zero.
+	BackupStartedAt wire.Timestamp
 	// RequiresAllSurvivors fails with ErrSurvivorsSilent unless every member in the roster answers.
 	RequiresAllSurvivors bool
 }

@@ -2,11 +2,16 @@ package core
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
+
+// maxBackupClockLag is how far the clock that set ResetRequest.BackupStartedAt may be behind the cluster's.
+const maxBackupClockLag = 5 * time.Minute
 
 // SalvagePage implements api.Operations.
 func (n *Node) SalvagePage(request api.SalvageRequest, done func(api.SalvageResult, error)) {
@@ -22,7 +27,22 @@ func isAwaitingSource(descriptor *wire.Descriptor) bool {
 	return descriptor.Source != nil && !descriptor.IsEstablished
 }
 
-// findResetSource passes done the state that a reset keeps, or nil if none is as new as the backup.
+// canInstallState reports that a member of reset has the state newest, or that its members ask a node that has it.
+func canInstallState(reset *wire.Descriptor, newest *wire.ResetSource) bool {
+	isAsked := func(node wire.NodeID) bool { return slices.Contains(reset.Source.Nodes, node) }
+	return newest.Group == reset.Group || newest.Checkpoint == reset.Source.Checkpoint && slices.ContainsFunc(newest.Nodes, isAsked)
+}
+
+// isOlderThanBackup reports that source may lack a write from before the start of the backup.
+func isOlderThanBackup(source *wire.ResetSource, request api.ResetRequest) bool {
+	if request.BackupVersion == 0 && request.BackupStartedAt != 0 {
+		return source.DrawnAt < request.BackupStartedAt.Add(maxBackupClockLag)
+	}
+	return source.Version < request.BackupVersion
+}
+
+// findResetSource passes done the state that a reset keeps, or nil if none is as new as the backup and the last restore
+// that replaced all keys.
 func (n *Node) findResetSource(request api.ResetRequest, done func(*wire.ResetSource, error)) {
 	lost := n.directory.GetDescriptor(request.Shard)
 	n.store.FindSurvivors(request.Shard, func(survivors tstore.Survivors) {
@@ -33,13 +53,14 @@ func (n *Node) findResetSource(request api.ResetRequest, done func(*wire.ResetSo
 		case hasMajority && !isAwaitingSource(lost):
 			done(nil, api.ErrMembersRemain)
 		// A reset group with a majority is replaced only if it can never get its state.
-		case hasMajority && source != nil && (source.Group == lost.Group || source.Checkpoint == lost.Source.Checkpoint):
+		case hasMajority && source != nil && canInstallState(lost, source):
 			done(nil, api.ErrResetInProgress)
 		case len(survivors.SilentNodes) > 0 && (hasMajority || request.RequiresAllSurvivors):
 			done(nil, fmt.Errorf("%w: %v", api.ErrSurvivorsSilent, survivors.SilentNodes))
-		case source != nil && source.Version < request.BackupVersion:
+		case source == nil || isOlderThanBackup(source, request) || source.PrecedesRestore(n.directory.Catalog.Restore.ReplacedGeneration):
 			done(nil, nil)
 		default:
+			source.IsOutdated = source.PrecedesRestore(n.directory.Catalog.Restore.ImportedGeneration)
 			done(source, nil)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 func (s *State) StartReset(descriptor *wire.Descriptor) *State {
 	next, empty, salvage := s.Clone(), NewResetState(descriptor), s.copySalvage()
 	// A restore that was overwriting s has left it without some of the backup's keys.
-	salvage.KeepsRecords = salvage.KeepsRecords || !s.IsRestoring()
+	salvage.KeepsRecords = !descriptor.Source.IsOutdated && (salvage.KeepsRecords || !s.IsRestoring())
 	salvage.HasResetSource = true
 	salvage.UndecidedCount += descriptor.Source.UndecidedCount
 	next.Epoch, next.Applied, next.Successor, next.salvage = empty.Epoch, empty.Applied, nil, &salvage

@@ -173,7 +173,7 @@ func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteReque
 
 func (r *rewrite) newPutOperation() pstore.Operation {
 	operation := r.maintainer.newOperation(r.view.Shard)
-	if len(r.swap.ImportedKeys) > 0 {
+	if len(r.swap.ImportedKeys) > 0 || r.swap.IsSalvage {
 		operation = r.maintainer.newImportOperation(r.view.Shard)
 	}
 	operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace

@@ -11,8 +11,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// maxSalvageBytes ends a step once the values that it copies reach that size.
-const maxSalvageBytes = 4 << 20
+// maxSalvageBytes ends a step once the values that it copies reach that size. One node sends all copies, as for an import request of that size.
+const maxSalvageBytes = 1 << 20
 
 // SalvagePage implements api.Operations.
 func (m *Maintainer) SalvagePage(request api.SalvageRequest, done func(api.SalvageResult, error)) {

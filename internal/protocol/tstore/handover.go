@@ -45,11 +45,11 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		if isPredecessor {
 			g.verifySeal(descriptor)
 		}
-		isSource := descriptor.Source != nil && g.address == descriptor.Source.Group
-		if isSource {
+		if descriptor.Source != nil && g.address == descriptor.Source.Group {
 			g.applyThrough(descriptor.Source.Checkpoint.Position)
 		}
-		if !isPredecessor && !isSource || descriptor.IsEstablished {
+		// Any older state can be the next source if descriptor.Source is lost.
+		if !isPredecessor && descriptor.Source == nil || descriptor.IsEstablished {
 			g.deleteGroup()
 		}
 	}

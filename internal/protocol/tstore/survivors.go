@@ -41,6 +41,7 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 		reply.Committed, reply.Last = g.log.applied.Position.GetNewer(g.state.Applied), g.log.last
 		reply.Source = wire.ResetSource{
 			Group: g.address, Checkpoint: g.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.state.Floors.Version, Watermark: g.state.Watermark,
+			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.state.IsRestoring(),
 		}
 	}
 	reply.Descriptor = s.directory.GetDescriptor(shard)
@@ -53,7 +54,7 @@ func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
 	nodes := descriptor.GetNodes()
 	if !descriptor.IsEstablished {
 		if nodes = append(nodes, descriptor.PredecessorNodes...); descriptor.Source != nil {
-			nodes = append(nodes, descriptor.Source.Nodes...)
+			nodes = append(nodes, descriptor.Source.SurvivorNodes...)
 		}
 	}
 	slices.Sort(nodes)
@@ -108,6 +109,7 @@ func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource,
 	source.Nodes = nil
 	lastIndex := source.Checkpoint.Position.Index
 	for _, reply := range replies {
+		source.SurvivorNodes = append(source.SurvivorNodes, reply.Source.Nodes...)
 		if reply.Source.Group != source.Group {
 			continue
 		}

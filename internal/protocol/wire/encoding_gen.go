@@ -8281,8 +8281,8 @@ func (z *RepairRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -8300,6 +8300,13 @@ func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint64(o, uint64(z.Watermark))
 	o = msgp.AppendUint64(o, z.UndecidedCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SurvivorNodes)))
+	for za0002 := range z.SurvivorNodes {
+		o = msgp.AppendUint16(o, uint16(z.SurvivorNodes[za0002]))
+	}
+	o = msgp.AppendInt64(o, int64(z.DrawnAt))
+	o = msgp.AppendBool(o, z.IsRestoring)
+	o = msgp.AppendBool(o, z.IsOutdated)
 	return
 }
 
@@ -8385,6 +8392,59 @@ func (z *ResetSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SurvivorNodes")
+			return
+		}
+		if cap(z.SurvivorNodes) >= int(zb0006) {
+			z.SurvivorNodes = (z.SurvivorNodes)[:zb0006]
+		} else {
+			z.SurvivorNodes = make([]NodeID, zb0006)
+		}
+		for za0002 := range z.SurvivorNodes {
+			{
+				var zb0007 uint16
+				zb0007, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SurvivorNodes", za0002)
+					return
+				}
+				z.SurvivorNodes[za0002] = NodeID(zb0007)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 int64
+			zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DrawnAt")
+				return
+			}
+			z.DrawnAt = Timestamp(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRestoring, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRestoring")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsOutdated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOutdated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8399,21 +8459,23 @@ func (z *ResetSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ResetSource) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Group.Msgsize() + z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SurvivorNodes) * (msgp.Uint16Size)) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
 	o = msgp.AppendInt64(o, int64(z.RaisedAt))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
 	o = msgp.AppendString(o, z.RunID)
 	o = msgp.AppendString(o, z.Job)
 	o = msgp.AppendUint8(o, uint8(z.Phase))
+	o = msgp.AppendUint32(o, uint32(z.ImportedGeneration))
+	o = msgp.AppendUint32(o, uint32(z.ReplacedGeneration))
 	return
 }
 
@@ -8490,6 +8552,30 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportedGeneration")
+				return
+			}
+			z.ImportedGeneration = Generation(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedGeneration")
+				return
+			}
+			z.ReplacedGeneration = Generation(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8504,7 +8590,7 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Restore) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

@@ -26,6 +26,20 @@ type Restore struct {
 	RunID      string
 	Job        string
 	Phase      RestorePhase
+	// ImportedGeneration is that of the last run that stored every key, and ReplacedGeneration that of the last such run
+	// that also deleted the other keys. Zero means that no run has recorded it.
+	ImportedGeneration Generation
+	ReplacedGeneration Generation
+}
+
+// AdvancePhase raises the Phase of the current run to phase.
+func (r *Restore) AdvancePhase(phase RestorePhase, deletesExtraKeys bool) {
+	if r.Phase < RestoreOpening && phase == RestoreOpening {
+		if r.ImportedGeneration = r.Generation; deletesExtraKeys {
+			r.ReplacedGeneration = r.Generation
+		}
+	}
+	r.Phase = max(r.Phase, phase)
 }
 
 // RaiseGeneration raises MaxGeneration to generation at the cluster time now.

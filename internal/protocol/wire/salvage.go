@@ -36,6 +36,19 @@ type ResetSource struct {
 	Watermark  Epoch
 	// UndecidedCount counts the later log entries, which no surviving member knows to be committed.
 	UndecidedCount uint64
+	// SurvivorNodes have any state of the shard. A repeated reset asks them, in case Nodes are lost too.
+	SurvivorNodes []NodeID
+	// DrawnAt is that of Group, so the state has every earlier commit.
+	DrawnAt     Timestamp
+	IsRestoring bool
+	// IsOutdated means that the state lacks imports of a completed restore, so the backup overwrites its keys.
+	IsOutdated bool
+}
+
+// PrecedesRestore reports whether the state is from before the end of the restore in generation.
+func (source *ResetSource) PrecedesRestore(generation Generation) bool {
+	current := source.Version.GetGeneration()
+	return current < generation || current == generation && source.IsRestoring
 }
 
 // SurvivorRequest asks a node for its newest committed state of Group.Shard.

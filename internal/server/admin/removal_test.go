@@ -41,3 +41,26 @@ func TestCancelledDrainIsNotRemovedAndKeepsTheHolderVersion(t *testing.T) {
 	_, err = planRemoval(catalog, adminapi.ClusterStatus{}, selection)
 	requireRefusal(t, err, "not draining")
 }
+
+func TestUnreachableHoldersOfALostPageCanBeRemoved(t *testing.T) {
+	catalog := api.Catalog{Nodes: []wire.Node{{ID: 0, IsDraining: true}, {ID: 1}, {ID: 2}, {ID: 3}}, InitialKeys: slices.Values([]api.InitialKey{})}
+	status := adminapi.ClusterStatus{
+		NodeCount: 4, InactiveNodeCount: 1,
+		Shards:     []adminapi.ShardStatus{{Shard: 1, IsAvailable: true, Copies: adminapi.CopySummary{UncountedPageCount: 1}}},
+		NodeHealth: []adminapi.NodeHealth{{ID: 0, IsDraining: true}, {ID: 1, IsReachable: true, IsRefilling: true, RefillingShards: []wire.ShardID{1}}},
+	}
+	planWithLostShard := func(shard wire.ShardID) error {
+		_, err := planRemoval(catalog, status.OmitLostShards([]wire.ShardID{shard}), adminapi.NodeSelection{IDs: []wire.NodeID{0}})
+		return err
+	}
+	if err := planWithLostShard(1); err != nil {
+		t.Fatal(err)
+	}
+	requireRefusal(t, planWithLostShard(2), "shard 1 has not confirmed")
+	status.NodeHealth[0].IsReachable = true
+	requireRefusal(t, planWithLostShard(1), "shard 1 has not confirmed")
+	status.NodeHealth[0].IsReachable, status.Shards[0].Members = false, []wire.NodeID{0}
+	requireRefusal(t, planWithLostShard(1), "shard 1 has not confirmed")
+	status.Shards[0].Shard, status.Shards[0].Members = wire.SystemShard, nil
+	requireRefusal(t, planWithLostShard(wire.SystemShard), "shard 0 has not confirmed")
+}

@@ -81,7 +81,8 @@ func (s *Service) resetShard(
 	}
 	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
 		operations.ResetShard(api.ResetRequest{
-			Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash, BackupVersion: request.BackupVersion, RequiresAllSurvivors: true,
+			Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash, RequiresAllSurvivors: true,
+			BackupVersion: request.BackupVersion, BackupStartedAt: request.BackupStartedAt,
 		}, done)
 	})
 	switch {

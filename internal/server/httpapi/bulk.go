@@ -37,7 +37,7 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 	},
 	publicapi.RestorePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, nil, (*publicHandler).serveRestoreRun},
-		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous"}, (*publicHandler).serveUpdateRestoreRun},
+		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous", "delete_extra_keys"}, (*publicHandler).serveUpdateRestoreRun},
 	},
 	publicapi.SalvagePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, []string{"shard", "start"}, (*publicHandler).serveLossCheck},

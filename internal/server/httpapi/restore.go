@@ -44,7 +44,7 @@ func (handler *publicHandler) serveRestoreRun(*request, wire.Token, *queryParame
 // serveUpdateRestoreRun handles POST /v1/restore. A delayed or repeated request never takes a run back.
 func (handler *publicHandler) serveUpdateRestoreRun(request *request, token wire.Token, query *queryParameters) response {
 	return handler.serveGenerationChange(request, token, query, func(change generationChange) response {
-		runID, job := query.values.Get("id"), query.values.Get("job")
+		runID, job, deletesExtraKeys := query.values.Get("id"), query.values.Get("job"), query.getBoolean("delete_extra_keys")
 		phase := wire.RestorePhase(query.getPositiveInteger("phase", int64(wire.RestoreEnded)))
 		if runID == "" || max(len(runID), len(job)) > publicapi.MaxRestoreIDSize {
 			query.recordMalformed("id must not be empty, and id and job must have at most %d bytes", publicapi.MaxRestoreIDSize)
@@ -55,10 +55,10 @@ func (handler *publicHandler) serveUpdateRestoreRun(request *request, token wire
 		record, err := handler.node.updateRestoreRecord(token, func(record *wire.Restore) error {
 			switch {
 			case change.generation > record.MaxGeneration && query.values.Get("previous") == describeRestoreRun(*record).GetRevision():
-				*record = wire.Restore{Generation: change.generation, RunID: runID, Job: job, Phase: phase}
+				record.Generation, record.RunID, record.Job, record.Phase = change.generation, runID, job, phase
 				record.RaiseGeneration(change.generation, change.clusterTime)
 			case change.generation == record.Generation && runID == record.RunID && (record.Phase != wire.RestoreEnded || phase == wire.RestoreEnded):
-				record.Phase = max(record.Phase, phase)
+				record.AdvancePhase(phase, deletesExtraKeys)
 			default:
 				return publicapi.ErrPreconditionFailed.WithDetail("the restore in generation %d has ended, or another restore has started or advanced", change.generation)
 			}

@@ -1,0 +1,163 @@
+package sim_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestResetDoesNotUndoACompletedRestore(t *testing.T) {
+	for _, test := range []struct{ deletesExtraKeys, hasAppliedClose bool }{{false, false}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			s, _ := startDisjointGroups(t, 1)
+			extraValue := []byte("e")
+			s.saveValue("key", []byte("forged"))
+			s.saveValue("extra", extraValue)
+			members, survivor := s.getMembers(), s.getFollowers()[0]
+			var generation wire.Generation
+			if test.hasAppliedClose {
+				generation = s.closeShard()
+				s.RunFor(2 * time.Second)
+			}
+			stopped := s.stopReplication(survivor)
+			if !test.hasAppliedClose {
+				generation = s.closeShard()
+			}
+			s.restoreKeys(generation, "key")
+			if test.deletesExtraKeys {
+				extraValue = nil
+				s.saveValue("extra", nil)
+			}
+			s.recordRestore(generation, test.deletesExtraKeys)
+			s.Crash(excludeNodes(members, survivor)...)
+			s.RunFor(time.Second)
+			s.removeRules(stopped)
+			s.restoreKeys(s.removeNodesAndReset(excludeNodes(members, survivor)), "key")
+			s.requireValue("key", backupValue)
+			s.requireValue("extra", extraValue)
+		})
+	}
+}
+
+func (s resetScript) recordRestore(generation wire.Generation, deletesExtraKeys bool) {
+	record := wire.Restore{MaxGeneration: generation, Generation: generation}
+	record.AdvancePhase(wire.RestoreOpening, deletesExtraKeys)
+	record.AdvancePhase(wire.RestoreEnded, deletesExtraKeys)
+	s.updateCatalog(api.CatalogUpdate{Restore: &record})
+}
+
+func TestResetKeepsWritesAfterACompletedRestore(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	generation, members := s.closeShard(), s.getMembers()
+	s.restoreKeys(generation, "key")
+	s.recordRestore(generation, true)
+	s.saveValue("key", []byte("later"))
+	s.Crash(members[:3]...)
+	s.restoreKeys(s.removeNodesAndReset(members[:3]), "key")
+	s.requireValue("key", []byte("later"))
+}
+
+func TestResetComparesTheTimeOfABackupWithoutVersions(t *testing.T) {
+	for backupAge, expected := range map[time.Duration][]byte{0: backupValue, 4 * time.Minute: backupValue, time.Hour: []byte("kept")} {
+		t.Run(backupAge.String(), func(t *testing.T) {
+			s, _ := startDisjointGroups(t, 1)
+			s.saveValue("key", []byte("kept"))
+			request := api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, BackupStartedAt: s.Genesis.CreatedAt.Add(s.Now() - backupAge)}
+			lost := s.getMembers()[:3]
+			s.Crash(lost...)
+			s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})
+			generation, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
+				operations.ResetShard(request, done)
+			})
+			s.require(err == nil, "ResetShard: %v", err)
+			s.restoreKeys(generation, "key")
+			s.requireValue("key", expected)
+		})
+	}
+}
+
+func TestRepeatedResetKeepsTheStateOfAnotherSurvivor(t *testing.T) {
+	// The seed decides whether the lagging survivor is a member of the first reset group.
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s, _ := startDisjointGroups(t, seed)
+			s.saveValue("key", []byte("saved"))
+			followers := s.getFollowers()
+			lagging, source := followers[0], followers[1]
+			lost, stopped := excludeNodes(s.getMembers(), lagging, source), s.stopReplication(lagging)
+			s.saveValue("last", []byte("l"))
+			s.Crash(lost...)
+			transfers := dropMessages(s.fixture, func(message, *wire.StateReply) bool { return true })
+			s.RunFor(time.Second)
+			s.removeRules(stopped)
+			s.removeNodesAndReset(lost)
+			s.RunFor(30 * time.Second)
+			s.Crash(source)
+			s.WipeDisk(source)
+			s.Restart(source)
+			s.RunFor(5 * time.Second)
+			s.removeRules(transfers)
+			generation, err := s.reset(dataShard)
+			s.require(err == nil, "the second reset returned %v", err)
+			s.restoreKeys(generation, "key")
+			s.requireValue("key", []byte("saved"))
+		})
+	}
+}
+
+func TestResetWithoutSurvivorsRestoresOnlyTheBackup(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	keys := []string{"changed", "deleted", "unchanged"}
+	s.restoreKeys(s.closeShard(), keys...)
+	s.backupVersion = s.getStatus().Version
+	s.saveValue("deleted", nil)
+	s.saveValue("created", []byte("c"))
+	version, members := s.saveValue("changed", []byte("c")), s.getMembers()
+	s.Crash(members...)
+	salvage := s.restoreKeys(s.removeNodesAndReset(members), keys...)
+	s.require(!salvage.HasResetSource && !salvage.KeepsRecords, "the restore reported %+v", salvage)
+	s.SetLayoutFrozen(false)
+	s.RunFor(3 * time.Minute)
+	for _, key := range keys {
+		s.require(s.requireValue(key, backupValue) > version, "the version of %q is not above %d", key, version)
+	}
+	s.requireValue("created", nil)
+	s.saveValue("changed", []byte("new"))
+	s.requireValue("changed", []byte("new"))
+}
+
+func TestResetRenewsLargeValuesOverSlowLinks(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	keys, value, lost := []string{"a", "b", "c", "d", "e"}, bytes.Repeat([]byte("v"), 1<<20), s.getMembers()[:3]
+	for _, key := range keys {
+		s.saveValue(key, value)
+	}
+	for _, node := range s.ListNodes() {
+		s.GetMachine(node).Capacity.BytesPerSecond = 1_000_000
+	}
+	s.Crash(lost...)
+	s.restoreKeys(s.removeNodesAndReset(lost))
+	for _, key := range keys {
+		s.requireValue(key, value)
+	}
+}
+
+// The lost group is not established, so the members of its predecessor still have a state.
+func TestRepeatedResetKeepsTheStateOfThePredecessor(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	members := s.getMembers()
+	s.Crash(members[:4]...)
+	transfers := dropMessages(s.fixture, func(message, *wire.StateReply) bool { return true })
+	s.removeNodesAndReset(members[:4])
+	s.WipeDisk(members[4])
+	s.Restart(members[4])
+	s.RunFor(5 * time.Second)
+	s.removeRules(transfers)
+	generation, err := s.reset(dataShard)
+	s.require(err == nil, "the second reset returned %v", err)
+	s.require(s.restoreKeys(generation).KeepsRecords, "the second reset kept no state")
+}
