@@ -17,3 +17,6 @@ These simpler designs give wrong answers:
 A copy that arrives after its original's result has expired is a new request.
 
 **Tests.** `TestHistoryBehindFaultyProxy` in `cmd/shiftkv`, which `npm test` also runs with the JavaScript client; `index/identical_writes_test.go`; `TestCopyOfFlushedWriteWithoutID` in the simulator.
+
+The first fix refused every identical request while its shard remembered any import, which the script `full_disk_after_partial_deletes` showed. Only an import that started after
+the earlier request can overwrite it, so the shard records its latest start (`TestIdenticalRequestsAfterAnImportHasStartedNeedNoID`).

@@ -50,7 +50,8 @@ func (s *State) decideIdenticalWrite(write *wire.Write, identical wire.WriteReco
 	case !write.Condition.Accepts(current):
 		return wire.MergedResult{Status: wire.StatusPreconditionFailed}
 	// Of two conditional requests only one may succeed. An import that started after identical.Version would overwrite it.
-	case identical.Status == wire.StatusApplied && write.Condition.IsUnconditional() && s.imports == nil && s.isKeyUnchanged(write, identical.Version, current):
+	case identical.Status == wire.StatusApplied && write.Condition.IsUnconditional() && (s.imports == nil || s.imports.MaxStartVersion < identical.Version) &&
+		s.isKeyUnchanged(write, identical.Version, current):
 		return wire.MergedResult{Version: identical.Version}
 	default:
 		return wire.MergedResult{Status: wire.StatusIDRequired}

@@ -93,3 +93,13 @@ func TestIdenticalRequestReplacesTheCopiesAtTheSameVersion(t *testing.T) {
 		t.Errorf("a flush of the superseded reference got %+v", result)
 	}
 }
+
+func TestIdenticalRequestsAfterAnImportHasStartedNeedNoID(t *testing.T) {
+	state := NewGenesisState(1, nil, 0, 0)
+	applyCommand(state, &wire.Command{Import: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
+	for nonce := range byte(2) {
+		if result := applyCommand(state, &wire.Command{Write: newDerivedWrite(nonce, 0, "x", wire.Condition{})}); result.Status != wire.StatusApplied || result.Version != 2 {
+			t.Errorf("request %d got %+v, expected version 2", nonce, result)
+		}
+	}
+}

@@ -75,6 +75,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		result.Status = wire.StatusRestoring
 	case command.Action == wire.ImportRetainTombstones:
 		result.Version, table.RetainedUntil = s.Floors.Version, s.Floors.WriteIDTime.Add(ImportRunTimeout)
+		table.MaxStartVersion = s.Floors.Version
 	case run != nil && command.Run.Fence < run.Run.Fence:
 		result.Status = wire.StatusImportEnded
 	case command.Action == wire.ImportOpen:
@@ -142,6 +143,7 @@ func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, 
 		return wire.StatusFull
 	}
 	startVersion := s.Floors.Version
+	table.MaxStartVersion = startVersion
 	if command.MaxVersion != 0 {
 		startVersion, table.RetainedUntil = min(startVersion, command.MaxVersion), s.Floors.WriteIDTime.Add(ImportRunTimeout)
 	}

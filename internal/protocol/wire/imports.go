@@ -91,4 +91,6 @@ type ImportTable struct {
 	RetainedUntil Timestamp
 	// UpdatedAt is the latest Floors.WriteIDTime that the table has seen.
 	UpdatedAt Timestamp
+	// MaxStartVersion is at least the start version of every run, also of a closed one or of one that MaxVersion may open.
+	MaxStartVersion Version
 }
