@@ -16,3 +16,5 @@ An import now also deletes the values that it stored before another put failed.
 Slow holders still cause spare copies, which are deleted afterwards. An import whose shard or holders stop midway now reports that after 10 s instead of 3 s.
 
 `TestImportWaitsForSaturatedHolders` fails with the earlier timeout.
+
+Two later runs with syncs of 1 s finished in 84 and 95 s, but wrote 4.9 and 4.1 times the copies. So the import finishes, and the factor of 3.0 was the best case.
