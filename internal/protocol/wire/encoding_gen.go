@@ -4475,8 +4475,8 @@ func (z *ImportRunID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
 		o, err = z.Runs[za0001].MarshalMsg(o)
@@ -4489,6 +4489,7 @@ func (z *ImportTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
 	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
 	o = msgp.AppendInt64(o, int64(z.UpdatedAt))
+	o = msgp.AppendUint64(o, uint64(z.MaxStartVersion))
 	return
 }
 
@@ -4570,6 +4571,18 @@ func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxStartVersion")
+				return
+			}
+			z.MaxStartVersion = Version(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4588,7 +4601,7 @@ func (z *ImportTable) Msgsize() (s int) {
 	for za0001 := range z.Runs {
 		s += z.Runs[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
