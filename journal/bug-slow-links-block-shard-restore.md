@@ -2,7 +2,7 @@
 
 Fixed. Found by an independent test of the reset: `check-salvage-slow-link-blocks-restore`.
 
-**Symptom.** At 50 Mbit/s, `backup restore --shard` never opened a shard whose kept state had adjacent values of 1 MiB.
+**Symptom.** At 50 Mbit/s, `backup restore --shard` timed out, and did not open a shard whose kept state had adjacent values of 1 MiB.
 
 **Cause.** One step had 3 s to send 16 copies of 4 MiB, and the client started a competing attempt after 1 s.
 

@@ -66,7 +66,7 @@ func TestResetComparesTheTimeOfABackupWithoutVersions(t *testing.T) {
 		t.Run(backupAge.String(), func(t *testing.T) {
 			s, _ := startDisjointGroups(t, 1)
 			s.saveValue("key", []byte("kept"))
-			request := api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, BackupStartedAt: s.Genesis.CreatedAt.Add(s.Now() - backupAge)}
+			request := api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, BackupFinishedAt: s.Genesis.CreatedAt.Add(s.Now() - backupAge)}
 			lost := s.getMembers()[:3]
 			s.Crash(lost...)
 			s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})

@@ -43,9 +43,6 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 		return Summary{}, err
 	}
 	output.summary = Summary{ClusterID: cluster.Sharding.ClusterID, StartedAt: time.Now().UTC(), Generation: getMaxGeneration(states)}
-	if output.summary.ShardVersions, err = getShardVersions(ctx, cluster); err != nil {
-		return Summary{}, err
-	}
 	var mutex sync.Mutex
 	err = cluster.ScanValues(ctx, "", func(entries []client.Entry) error {
 		mutex.Lock()
@@ -54,6 +51,9 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 		return output.addEntries(entries)
 	})
 	if err != nil {
+		return Summary{}, err
+	}
+	if output.summary.ShardVersions, err = getShardVersions(ctx, cluster); err != nil {
 		return Summary{}, err
 	}
 	switch finalStates, err := getRestoreStates(ctx, cluster); {

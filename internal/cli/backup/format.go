@@ -42,7 +42,7 @@ type Summary struct {
 	ByteCount int64 `json:"byte_count"`
 	// NewestWriteAt, unless zero, is at least the time in the ID of every write that the backup has.
 	NewestWriteAt time.Time `json:"newest_write_at,omitzero"`
-	// ShardVersions has each shard's version counter from before the first scan. Earlier releases did not record it.
+	// ShardVersions has each shard's version counter from after the last scan. Earlier releases did not record it.
 	ShardVersions map[int]uint64 `json:"shard_versions,omitempty"`
 }
 

@@ -41,7 +41,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
 	}
 	if summary.ClusterID == cluster.Sharding.ClusterID {
-		restore.BackupVersion, restore.BackupStartedAt = wire.Version(summary.ShardVersions[int(shard)]), wire.NewTimestamp(summary.StartedAt)
+		restore.BackupVersion, restore.BackupFinishedAt = wire.Version(summary.ShardVersions[int(shard)]), wire.NewTimestamp(summary.FinishedAt)
 	}
 	admin, err := connectAdmin(ctx, flags, cluster)
 	if err != nil {

@@ -152,10 +152,10 @@ type ShardRestore struct {
 	AcceptsDataLoss bool `json:"accept_data_loss,omitempty"`
 	// Time is the importer's clock, which both actions check. FinishRestore expires the write IDs before it.
 	Time wire.Timestamp `json:"time,omitempty"`
-	// BackupVersion is the shard's version counter at the start of the backup. StartRestore keeps no older state.
+	// BackupVersion is the shard's version counter at the end of the backup. StartRestore keeps no older state.
 	BackupVersion wire.Version `json:"backup_version,omitempty"`
-	// BackupStartedAt is compared instead for a backup without version counters.
-	BackupStartedAt wire.Timestamp `json:"backup_started_at,omitempty"`
+	// BackupFinishedAt is compared instead for a backup without version counters.
+	BackupFinishedAt wire.Timestamp `json:"backup_finished_at,omitempty"`
 }
 
 // MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.

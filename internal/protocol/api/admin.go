@@ -102,10 +102,10 @@ type ResetRequest struct {
 	MinGeneration wire.Generation
 	// TokenHash names a token with the admin role.
 	TokenHash wire.Digest
-	// BackupVersion is the shard's version counter at the start of the backup. An older state is not kept.
+	// BackupVersion is the shard's version counter at the end of the backup. An older state is not kept.
 	BackupVersion wire.Version
-	// BackupStartedAt, unless zero, is compared instead if BackupVersion is zero.
-	BackupStartedAt wire.Timestamp
+	// BackupFinishedAt, unless zero, is compared instead if BackupVersion is zero.
+	BackupFinishedAt wire.Timestamp
 	// RequiresAllSurvivors fails with ErrSurvivorsSilent unless every member in the roster answers.
 	RequiresAllSurvivors bool
 }

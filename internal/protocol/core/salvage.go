@@ -10,7 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// maxBackupClockLag is how far the clock that set ResetRequest.BackupStartedAt may be behind the cluster's.
+// maxBackupClockLag is how far the clock that set ResetRequest.BackupFinishedAt may be behind the cluster's.
 const maxBackupClockLag = 5 * time.Minute
 
 // SalvagePage implements api.Operations.
@@ -33,10 +33,10 @@ func canInstallState(reset *wire.Descriptor, newest *wire.ResetSource) bool {
 	return newest.Group == reset.Group || newest.Checkpoint == reset.Source.Checkpoint && slices.ContainsFunc(newest.Nodes, isAsked)
 }
 
-// isOlderThanBackup reports that source may lack a write from before the start of the backup.
+// isOlderThanBackup reports that source may lack a write that the backup has.
 func isOlderThanBackup(source *wire.ResetSource, request api.ResetRequest) bool {
-	if request.BackupVersion == 0 && request.BackupStartedAt != 0 {
-		return source.DrawnAt < request.BackupStartedAt.Add(maxBackupClockLag)
+	if request.BackupVersion == 0 && request.BackupFinishedAt != 0 {
+		return source.DrawnAt < request.BackupFinishedAt.Add(maxBackupClockLag)
 	}
 	return source.Version < request.BackupVersion
 }

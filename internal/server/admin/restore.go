@@ -82,7 +82,7 @@ func (s *Service) resetShard(
 	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
 		operations.ResetShard(api.ResetRequest{
 			Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash, RequiresAllSurvivors: true,
-			BackupVersion: request.BackupVersion, BackupStartedAt: request.BackupStartedAt,
+			BackupVersion: request.BackupVersion, BackupFinishedAt: request.BackupFinishedAt,
 		}, done)
 	})
 	switch {
