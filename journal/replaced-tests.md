@@ -5,7 +5,7 @@ A verdict that names no run comes from reading the change.
 
 | Test | Verdict | Evidence |
 |---|---|---|
-| Three compatibility tests left out the current format | **Loosened** | Restored, as an [expected failure](bug-missing-format-3-fixture.md) until the fixture exists. |
+| Three compatibility tests left out the current format | **Loosened** | Restored, with the fixture of format 3. |
 | httpapi `expectProblem` required no `write_id` with `not_attempted` | **Loosened** | Restored for requests that have an ID or reach the backend, and passes. |
 | `TestHotWrittenKeyStaysWithinLoadRatio` waits for every shard's first rotation | As strict | The old setup counted readiness polls. It exceeds the limit on 2 of 6 seeds at 17a5f10, and on 4 now, its own included. The new one fails if the write relay never changes. |
 | `TestFreshValuesSettleInBatchesAndLeaveNoGarbage` syncs first | As strict | The old one passes too. The new one fails without deletions. |

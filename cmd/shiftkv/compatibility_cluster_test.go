@@ -27,7 +27,7 @@ func TestClusterOfEachFormatOpensAfterAllNodesWereKilled(t *testing.T) {
 		writeFixture(t, getClusterFixturePath(storage.FormatVersion))
 	}
 	t.Parallel()
-	for formatVersion := 1; formatVersion <= getNewestFixtureFormat(t); formatVersion++ {
+	for formatVersion := 1; formatVersion <= storage.FormatVersion; formatVersion++ {
 		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) { checkClusterFixture(t, getClusterFixturePath(formatVersion)) })
 	}
 }

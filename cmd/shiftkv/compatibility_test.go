@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
 
 // A fixture is the zipped directory of a cluster, with these additional files. Format 1 had no endpoint list.
@@ -50,7 +51,7 @@ func getClusterFixturePath(formatVersion int) string {
 func TestFixtureBackupsRemainRestorable(t *testing.T) {
 	t.Parallel()
 	paths := []string{singleNodeFixturePath}
-	for formatVersion := 2; formatVersion <= getNewestFixtureFormat(t); formatVersion++ {
+	for formatVersion := 2; formatVersion <= storage.FormatVersion; formatVersion++ {
 		paths = append(paths, getClusterFixturePath(formatVersion))
 	}
 	for _, path := range paths {
@@ -72,7 +73,7 @@ func TestFixtureBackupsRemainRestorable(t *testing.T) {
 
 func TestFixtureEndpointListsRemainReadable(t *testing.T) {
 	t.Parallel()
-	for formatVersion := 2; formatVersion <= getNewestFixtureFormat(t); formatVersion++ {
+	for formatVersion := 2; formatVersion <= storage.FormatVersion; formatVersion++ {
 		directory, _ := extractArchive(t, getClusterFixturePath(formatVersion))
 		content, err := os.ReadFile(filepath.Join(directory, fixtureEndpointListName))
 		requireNoError(t, err)
