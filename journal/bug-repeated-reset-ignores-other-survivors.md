@@ -1,8 +1,8 @@
 # A repeated reset ignored the other survivors
 
-Fixed. Found by an independent test of the reset: `check-salvage-reset-deletes-other-survivors`.
+Fixed. Suspected by an independent test of the reset, and shown in the simulator.
 
-**Symptom.** The newest survivor failed before the reset group had copied its state. The repeated restore lost all writes since the backup, although seven running nodes had them.
+**Symptom.** The newest survivor failed before the reset group had copied its state. The repeated restore lost all writes since the backup, although a running node had them.
 
 **Cause.** The descriptor named only the nodes with the newest state, so the second reset did not ask the others. States of earlier groups were deleted at once.
 
