@@ -127,7 +127,9 @@ func (s *Store) fetchInitialState(descriptor *wire.Descriptor, source wire.NodeI
 		return
 	}
 	m := s.useMirror(descriptor.Group.Shard)
-	if local := s.findGroup(descriptor.Predecessor); local != nil && local.getApplied().Index > m.getAppliedIndex(local.address) {
+	// An install that transfers a whole state has found the local one too old. Using that again would cancel the transfer.
+	isTransferring := m.transfer.isRunning() && m.goal.group == descriptor.Predecessor && m.goal.successor != nil
+	if local := s.findGroup(descriptor.Predecessor); local != nil && !isTransferring && local.getApplied().Index > m.getAppliedIndex(local.address) {
 		m.state = local.state.Clone()
 	}
 	// The node that announced the seal has applied it, but it should not send every whole snapshot.
