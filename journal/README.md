@@ -105,7 +105,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB10 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB11 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB12 | fixed below 10 nodes; impossible from 10 on while every intact holder is down | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
-| KB13 | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md) |
+| KB13 | fixed; the last second before a power loss: open | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md), [log-damage-after-power-loss](bug-log-damage-after-power-loss.md) |
 | KB14 | recover-without loses a running node's writes: fixed; the wait itself: impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
 | KB15 | fixed; logged values while one zone has half of the nodes: open | [all-copies-in-one-zone](bug-all-copies-in-one-zone.md), [large-zone-commits-alone](bug-large-zone-commits-alone.md) |
 | KB16 | committed state of a data shard: fixed; entries that no survivor knows to be committed: impossible; --lost-majority; system shard: open | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
@@ -125,12 +125,12 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB30 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB31 | fixed | [expired-token-before-cluster-time](bug-expired-token-before-cluster-time.md) |
 | KB32 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
-| KB33 | fixed | [membership-leaks](bug-membership-leaks.md) |
+| KB33 | fixed; a member that restarted after its refill: open | [membership-leaks](bug-membership-leaks.md), [awaited-member-revealed](bug-awaited-member-revealed.md) |
 | KB34 | fixed | [membership-leaks](bug-membership-leaks.md) |
 | KB35 | fixed | [membership-leaks](bug-membership-leaks.md) |
 | KB36 | open (fixed for tokens with a prefix) | [audit-log-eviction](bug-audit-log-eviction.md) |
 | KB37 | fixed | [token-prefix-covers-longer-names](bug-token-prefix-covers-longer-names.md) |
-| KB38 | open (need features; no test, no journal file) |  |
+| KB38 | open (need features; documented; no test) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
 | KB39 | open | [probing-finds-group](bug-probing-finds-group.md) |
 | KB40 | fixed (simulator only) | [election-discards-rotation](bug-election-discards-rotation.md) |
 | KB41 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
@@ -139,7 +139,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB44 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
 | KB45 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB46 | open (fixed for tokens with a prefix) | [audit-log-eviction](bug-audit-log-eviction.md) |
-| KB47 | open (need features; no test, no journal file) |  |
+| KB47 | open (need features; documented; no test) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
 | KB48 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB49 | impossible (by argument; not traced per seed) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB50 | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
@@ -155,7 +155,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB60 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
 | KB61 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
 | KB62 | fixed for write results; the sum of the other budgets is open (never reproduced, no test) | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
-| KB63 | fixed | [import-on-saturated-disks](bug-import-on-saturated-disks.md) |
+| KB63 | fixed: the import finishes, but still writes 3 to 5 times its copies | [import-on-saturated-disks](bug-import-on-saturated-disks.md) |
 | KB64 | open | [token-tombstones](bug-token-tombstones.md) |
 | KB65 | impossible: a bounded shard must refuse, or drop promised results; unchanged | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
 | KB66 | fixed: every state has a way out. A failed restore still keeps the shards closed, by design | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
@@ -187,7 +187,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB92 | fixed | [breaker-opened-by-blocked-key](bug-breaker-opened-by-blocked-key.md) |
 | KB93 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
 | KB94 | fixed (slow clocks, `fetchSendsOnce`); outcomes without a time limit are impossible in bounded memory | [old-write-id-outcome](bug-old-write-id-outcome.md) |
-| KB95 | token file with --output: fixed | [token-file-duplicates](bug-token-file-duplicates.md) |
+| KB95 | token file with --output: fixed; without --output: open | [token-file-duplicates](bug-token-file-duplicates.md), [token-file-without-output-duplicates](bug-token-file-without-output-duplicates.md) |
 | KB96 | open: one limit restored, seven are expected failures | [loosened-tests](bug-loosened-tests.md), [slow-hedges-lengthen-tail](bug-slow-hedges-lengthen-tail.md) |
 | KB97 | open: 1,480 ms is an expected failure; the slot counts stay | [loosened-tests](bug-loosened-tests.md) |
 | KB98 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
@@ -260,4 +260,18 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A restore onto full disks | fixed | [restore-closes-full-cluster](bug-restore-closes-full-cluster.md) |
 | Unstarted nodes in the lease and the fence | open | [unstarted-nodes-count-for-lease](bug-unstarted-nodes-count-for-lease.md) |
 | Restore stops at lost page | fixed | [restore-stops-at-lost-page](bug-restore-stops-at-lost-page.md) |
+| Listed copy is deleted | fixed | [put-deletes-listed-copy](bug-put-deletes-listed-copy.md) |
+| Ok-to-stop ignores zones | fixed | [ok-to-stop-ignores-zones](bug-ok-to-stop-ignores-zones.md) |
+| Blocked key refuses healthy writes | fixed | [blocked-write-reduces-window](bug-blocked-write-reduces-window.md) |
+| Restart loses deletions of full cluster | fixed | [restart-loses-deletions](bug-restart-loses-deletions.md), [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
+| TestRollingRestartMissesNoRead | fixed | [copy-count-hides-missing-quorum](bug-copy-count-hides-missing-quorum.md) |
+| Code review: outdated copy count | fixed | [outdated-copy-count-passes](bug-outdated-copy-count-passes.md) |
+| Code review: refused start | fixed | [refused-start-deletes-log](bug-refused-start-deletes-log.md) |
+| Code review: imports into a diverged shard | fixed | [diverged-shard-accepts-imports](bug-diverged-shard-accepts-imports.md) |
+| Token file repetition deletes output | fixed | [token-file-repetition-deletes-output](bug-token-file-repetition-deletes-output.md) |
+| Rekeyed removed key is accepted | fixed | [removed-key-accepted](bug-removed-key-accepted.md) |
+| A key from between two replacements (new, no script) | open | [intermediate-key-accepted](bug-intermediate-key-accepted.md) |
+| An action without a ticket that a proxy delays | open | [delayed-action-without-ticket](bug-delayed-action-without-ticket.md) |
 | Stored descendants of a renamed token | open | [renamed-token-keeps-stored-descendants](bug-renamed-token-keeps-stored-descendants.md) |
+| A small disk that an earlier release has filled | open, by reasoning | [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
+| A member that lags at a rotation | fixed | [member-lags-across-rotation](bug-member-lags-across-rotation.md) |
