@@ -94,7 +94,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Number | State | File |
 |---|---|---|
 | KB1 | fixed below 10 nodes; impossible from 10 on while every intact holder is down | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
-| KB2 | fixed for the scripted schedules; otherwise open (see Known issues) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
+| KB2 | fixed for the scripted schedules, otherwise open | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB3 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB4 | fixed; impossible while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | KB5 | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
@@ -175,7 +175,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB80 | open, not examined | [release-runs](release-runs.md) |
 | KB81 | open, not examined | [release-runs](release-runs.md) |
 | KB82 | open: not run; stated in docs/performance.md | [full-scale](full-scale.md) |
-| KB83 | fixed (simulator and unit tests; the real `probing` runs are still to do) | [member-inherits-slots](bug-member-inherits-slots.md) |
+| KB83 | fixed, with one real run of `probing` | [member-inherits-slots](bug-member-inherits-slots.md) |
 | KB84 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
 | KB85 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
 | KB86 | shown not to occur (error of the test) | [write-relay-hedges](bug-write-relay-hedges.md) |
@@ -191,8 +191,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB96 | open: one limit restored, seven are expected failures | [loosened-tests](bug-loosened-tests.md), [slow-hedges-lengthen-tail](bug-slow-hedges-lengthen-tail.md) |
 | KB97 | open: 1,480 ms is an expected failure; the slot counts stay | [loosened-tests](bug-loosened-tests.md) |
 | KB98 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
-| KB99 | stand as ordered; a test shows 16 distinct nodes (with an unspent retry budget) | [loosened-tests](bug-loosened-tests.md) |
-| KB100 | stand as ordered; a test shows 16 distinct nodes (with an unspent retry budget) | [loosened-tests](bug-loosened-tests.md) |
+| KB99 | intended; a test shows that a read reaches 16 distinct nodes | [loosened-tests](bug-loosened-tests.md) |
+| KB100 | intended; a test shows that a read reaches 16 distinct nodes | [loosened-tests](bug-loosened-tests.md) |
 | KB101 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
 | KB102 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
 | KB103 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
@@ -272,6 +272,12 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Rekeyed removed key is accepted | fixed | [removed-key-accepted](bug-removed-key-accepted.md) |
 | A key from between two replacements (new, no script) | open | [intermediate-key-accepted](bug-intermediate-key-accepted.md) |
 | An action without a ticket that a proxy delays | open | [delayed-action-without-ticket](bug-delayed-action-without-ticket.md) |
+| Reset keeps stale state | fixed | [reset-undoes-completed-restore](bug-reset-undoes-completed-restore.md) |
+| Stale survivor overrides backup; reset ignores old backup | fixed | [reset-prefers-stale-state-to-old-backup](bug-reset-prefers-stale-state-to-old-backup.md) |
+| A repeated reset ignores other survivors | fixed | [repeated-reset-ignores-other-survivors](bug-repeated-reset-ignores-other-survivors.md) |
+| Dead holders block restore | fixed | [dead-holders-block-restore](bug-dead-holders-block-restore.md) |
+| Slow link blocks restore | fixed | [slow-links-block-shard-restore](bug-slow-links-block-shard-restore.md) |
+| A reset loses writes from the time of the backup | fixed | [reset-loses-writes-during-backup](bug-reset-loses-writes-during-backup.md) |
 | Stored descendants of a renamed token | open | [renamed-token-keeps-stored-descendants](bug-renamed-token-keeps-stored-descendants.md) |
 | A small disk that an earlier release has filled | open, by reasoning | [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
 | A member that lags at a rotation | fixed | [member-lags-across-rotation](bug-member-lags-across-rotation.md) |
