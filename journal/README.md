@@ -281,3 +281,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Stored descendants of a renamed token | open | [renamed-token-keeps-stored-descendants](bug-renamed-token-keeps-stored-descendants.md) |
 | A small disk that an earlier release has filled | open, by reasoning | [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
 | A member that lags at a rotation | fixed | [member-lags-across-rotation](bug-member-lags-across-rotation.md) |
+| A reset loses an import that the backup has | fixed | [import-keeps-version-counter](bug-import-keeps-version-counter.md) |

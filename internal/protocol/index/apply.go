@@ -236,6 +236,10 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 		s.storePage(&page)
 	}
 	if isImport {
+		// States with equal counters must have equal keys. An import of an earlier format has no run.
+		if swap.ImportRun != (wire.ImportRunID{}) {
+			s.Floors.Version++
+		}
 		s.Floors.Version = max(s.Floors.Version, swap.Version+1)
 		s.recordImportSwap(swap)
 	}

@@ -96,3 +96,17 @@ func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "bug-reset-forgets-earlier-requests", violation)
 }
+
+// The reset of a shard compares the counters of a state and a backup.
+func TestImportRaisesTheVersionCounterAfterAConcurrentWrite(t *testing.T) {
+	f := newImportFixture(t)
+	swap := &wire.Swap{
+		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}},
+		ImportedKeys: []wire.KeyHash{1}, ImportID: f.newRunID().ID, ImportRun: f.openRun(), Version: f.state.Floors.Version,
+	}
+	f.deleteKey("key")
+	version := f.state.Floors.Version
+	if f.requireStatus(wire.StatusApplied, wire.Command{Swap: swap}); f.state.Floors.Version == version {
+		t.Errorf("the counter is still %d after the import", version)
+	}
+}
