@@ -40,3 +40,5 @@ Every test failed, with two exceptions:
 |---|---|---|
 | The flush at an exhausted reserve | The reclaimer's pass after `Open` also flushed. | `TestUnflushedWritesDoNotKeepTheReserveExhausted`, which waits for that pass |
 | The longer key of a placeholder block | No block of `TestEveryCopyOfATableCanBeReplaced` needed it. | `TestPlaceholderExistsForEveryBlockSizeNear64KiB` |
+
+Another independent reader checked a later change. `TestResetCanBeRepeatedAfterItsSourceIsLost` keeps every assertion, and its old schedule is now `TestRepeatedResetKeepsTheStateOfThePredecessor`.
