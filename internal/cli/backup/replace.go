@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxSummarySize covers the last frame and its checksum.
-const maxSummarySize = 1024
+// maxSummarySize covers the last frame, which grows with the shard count, and its checksum.
+const maxSummarySize = maxFrameSize + sha256.Size
 
 // checkReplaceable accepts only a path that is free, an empty file or an earlier backup.
 func checkReplaceable(path string) error {
