@@ -46,6 +46,7 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	clusterPath, backupPath, inputPath := filepath.Join(directory, "dev", "cluster.json"), filepath.Join(directory, "backup"), filepath.Join(directory, "input")
 	startProcess(t, "dev", "--nodes", fmt.Sprint(nodeCount), "--data-dir", filepath.Dir(clusterPath), "--base-port", fmt.Sprint(basePort), "--epoch", "1h")
 	var cluster struct {
+		Token string
 		Nodes []struct {
 			URL string
 			PID int
@@ -64,6 +65,7 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	}
 	requireNoError(t, os.WriteFile(inputPath, []byte(input.String()), 0o600))
 	start("import %s", inputPath).requireExit(t, 0, "")
+	start("import %s --part 1/2", inputPath).requireExit(t, 0, "")
 	start("backup create %s", backupPath).requireExit(t, 0, "")
 	var status adminapi.ClusterStatus
 	requireNoError(t, json.Unmarshal([]byte(start("status --json").requireExit(t, 0, "")), &status))
@@ -113,4 +115,15 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	}
 	start("get k%d", lastIndex).requireExit(t, 0, "")
 	start("put k%d new", lastIndex).requireExit(t, 0, "")
+
+	// The reset shard cannot tell these from requests that started before it lost its state.
+	lastKey, survivorURL := fmt.Sprint("k", lastIndex), cluster.Nodes[survivor].URL
+	if code, body := sendRequest(http.MethodPut, survivorURL+"/v1/kv/"+lastKey, cluster.Token, "copy"); code != http.StatusPreconditionRequired {
+		t.Errorf("a write without an ID returned %d: %s", code, body)
+	}
+	start("import %s --part 2/2", inputPath).requireExit(t, 1, "reset a shard")
+	requireValue(t, survivorURL, lastKey, "new")
+	start("import %s --part 1/2", inputPath).requireExit(t, 0, "")
+	start("import %s --part 2/2", inputPath).requireExit(t, 0, "")
+	requireValue(t, survivorURL, lastKey, fmt.Sprintf("%0200d", lastIndex))
 }

@@ -52,13 +52,18 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action string) (*Run,
 		return run, nil
 	}
 	if err := run.openInShards(ctx); err != nil {
-		if !isResumed || errors.Is(err, client.ErrWriteCancelled) {
+		if !isResumed {
 			_ = run.cleanUp(ctx, run.abortInShards) // It has sent no keys, and an abandoned run expires.
+		} else if errors.Is(err, client.ErrWriteCancelled) {
+			// The part must be final in every shard, or some would lend its start to the next import.
+			_ = run.cleanUp(ctx, run.completeInShards) // The same command repeats this.
 		}
 		return nil, run.explainRefusal(err)
 	}
 	ctx, run.stopRenewal = context.WithCancel(ctx)
-	go cluster.renewRun(ctx, &client.ImportRun{ID: state.Run.ID, Fence: state.Run.Fence, Shards: state.Run.Shards})
+	go cluster.renewRun(ctx, &client.ImportRun{
+		ID: state.Run.ID, Fence: state.Run.Fence, Shards: state.Run.Shards, PartNumber: cluster.Part.Number, PartCount: cluster.Part.Count,
+	})
 	return run, nil
 }
 
@@ -87,6 +92,10 @@ func (run *Run) openInShards(ctx context.Context) error {
 
 func (run *Run) abortInShards(ctx context.Context) error {
 	return run.cluster.Client.CloseImportRun(ctx, run.run, false)
+}
+
+func (run *Run) completeInShards(ctx context.Context) error {
+	return run.cluster.Client.CloseImportRun(ctx, run.run, true)
 }
 
 // closeRefusedPart counts the part as final in every shard, if one has closed its run because it can never continue.
@@ -181,7 +190,7 @@ func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError er
 	}
 	err := run.cluster.RunRequest(ctx, suspendRun)
 	if err == nil {
-		err = run.cluster.RunRequest(ctx, func(ctx context.Context) error { return run.cluster.Client.CloseImportRun(ctx, run.run, true) })
+		err = run.cluster.RunRequest(ctx, run.completeInShards)
 	}
 	if err != nil {
 		return fmt.Errorf("all keys were imported, but closing the run failed: %w", err)

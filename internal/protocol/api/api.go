@@ -129,6 +129,8 @@ type WriteRequest struct {
 	Condition wire.Condition
 	TokenHash wire.Digest
 	Origin    Origin
+	// IsIDDerived means that the client sent no ID, and that ID is a result of wire.DeriveWriteID.
+	IsIDDerived bool
 }
 
 // ResolveRequest asks for the final outcome of the write of Key with the given ID.

@@ -11,7 +11,7 @@ import (
 var (
 	ErrImportRefused  = errors.New("continuing could undo a later write")
 	ErrImportEnded    = fmt.Errorf("the run was closed, resumed by another process, unused for too long, or ended by a restore or by too many deletions, so %w", ErrImportRefused)
-	ErrImportOutdated = fmt.Errorf("since the import started, a restore has changed keys, or a shard has not retained all deleted keys, so %w", ErrImportRefused)
+	ErrImportOutdated = fmt.Errorf("since the import started, a restore has changed keys or reset a shard, or a shard has not retained all deleted keys, so %w", ErrImportRefused)
 	ErrImportRestored = fmt.Errorf("since the import started, a restore has stored another value of one of its keys, so %w", ErrImportRefused)
 )
 
@@ -23,6 +23,8 @@ type ImportRunRequest struct {
 	Shards    []wire.ShardID
 	Command   wire.ImportCommand
 	TokenHash wire.Digest
+	// StartCatalogVersion, unless zero, is the catalog's version at the start of a divided import.
+	StartCatalogVersion wire.Version
 }
 
 // ImportRunResult describes a run in the shards that have it.

@@ -8,7 +8,7 @@ import (
 )
 
 // ErrWriteIDRequired refuses a request without a write ID that may be a resent copy of an earlier one.
-var ErrWriteIDRequired = errors.New("an identical request without a write ID has a recent result")
+var ErrWriteIDRequired = errors.New("an identical request without a write ID has a recent result, or a reset of the shard in the last 16 minutes may have lost one")
 
 // ComputeFingerprint returns the wire.Write.Fingerprint of request.
 func (request *WriteRequest) ComputeFingerprint() uint64 {

@@ -49,5 +49,6 @@ func (c *Coordinator) RaiseFloors(shard wire.ShardID, floors api.Floors, done fu
 		done(api.ErrUnknownShard)
 		return
 	}
+	floors.RetainsDerivedResults = true
 	c.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Floors: &floors}, c.getDeadline(bulkTimeout), func(_ wire.Result, err error) { done(err) })
 }

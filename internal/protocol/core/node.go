@@ -75,6 +75,7 @@ type Node struct {
 	fences             map[wire.GroupAddress]*shardFence
 	getGenerationStart func(wire.Generation) wire.Version
 	reporters          []Reporter
+	leadWaiters        []leadWaiter
 }
 
 var _ api.Operations = (*Node)(nil)

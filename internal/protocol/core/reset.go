@@ -87,16 +87,17 @@ func (n *Node) FenceShard(shard wire.ShardID, done func(time.Duration, error)) {
 			done(0, err)
 			return
 		}
+		lead := n.getMaxWriteIDLead()
 		switch progress, now := n.fences[reset.Group], n.endpoint.Clock.Now(); {
 		case progress == nil:
 			n.lease.StopRenewals(reset.CatalogVersion, func(confirmations fence.Confirmations, err error) {
 				if err == nil {
 					n.fences[reset.Group] = &shardFence{confirmations: confirmations, expiresAt: n.endpoint.Clock.Now() + fence.Delay}
 				}
-				done(fence.Delay, err)
+				done(fence.Delay+lead, err)
 			})
 		case progress.isComplete || now < progress.expiresAt:
-			done(max(0, progress.expiresAt-now), nil)
+			done(max(0, progress.expiresAt+lead-now), nil)
 		default:
 			n.lease.ConfirmExpiry(reset.CatalogVersion, progress.confirmations, func(err error) {
 				if progress.isComplete = err == nil; err != nil {

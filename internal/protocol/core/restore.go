@@ -1,6 +1,9 @@
 package core
 
-import "github.com/jorvik-press/shiftkv/internal/protocol/api"
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
 
 // checkRestore refuses a write while a restore of all shards is incomplete, also in a shard that it has not closed.
 func (n *Node) checkRestore(done func(error)) {
@@ -19,11 +22,18 @@ func (n *Node) checkRestore(done func(error)) {
 
 // Write implements api.Operations.
 func (n *Node) Write(request api.WriteRequest, done func(api.WriteResult, error)) {
-	n.checkRestore(func(err error) {
+	startWrite := func(err error) {
 		if err != nil {
 			done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, err)
 		} else {
 			n.Coordinator.Write(request, done)
+		}
+	}
+	n.checkRestore(func(err error) {
+		if err != nil || request.IsIDDerived {
+			startWrite(err)
+		} else {
+			n.recordWriteIDLead([]wire.WriteID{request.ID}, startWrite)
 		}
 	})
 }

@@ -149,7 +149,10 @@ func (s *State) applyFloors(floors *wire.Floors) {
 		s.Floors.Version = max(s.Floors.Version, s.Floors.DivergedEpoch.GetFirstCatalogVersion())
 	}
 	s.Floors.AcknowledgedEpoch = max(s.Floors.AcknowledgedEpoch, floors.AcknowledgedEpoch)
-	s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime)
+	s.Floors.DerivedIDTime = max(s.Floors.DerivedIDTime, floors.DerivedIDTime)
+	if s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime); floors.RetainsDerivedResults {
+		s.renewDerivedResults()
+	}
 	for {
 		oldest, exists := s.results.Min()
 		if !exists || oldest.ID.GetTimestamp() >= s.Floors.WriteIDTime {

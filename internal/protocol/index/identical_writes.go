@@ -11,6 +11,9 @@ import (
 // Any such result stands for all, because decideIdenticalWrite and selectCancelStatus record none that contradicts another.
 func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord, isFound bool) {
 	const window = DefaultResultRetention + wire.DerivedIDInterval
+	if id.GetTimestamp() < s.Floors.DerivedIDTime {
+		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
+	}
 	newest, hasResults := s.results.Max()
 	if !hasResults {
 		return identical, false
@@ -26,6 +29,21 @@ func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord
 		}
 	}
 	return identical, isFound
+}
+
+// renewDerivedResults copies the newest result of each request without an ID from below the write ID floor into the
+// floor's interval. A floor that jumps would otherwise let a copy of such a request pass as a new one.
+func (s *State) renewDerivedResults() {
+	floor := wire.WriteID{}.WithTimestamp(s.Floors.WriteIDTime)
+	s.results.Copy().Descend(wire.WriteRecord{ID: floor}, func(record wire.WriteRecord) bool {
+		if record.ID.MayBeDerived() {
+			record.ID = record.ID.WithTimestamp(floor.GetIntervalEnd())
+			if _, isFound := s.findIdenticalResult(record.ID); !isFound {
+				s.recordResult(record)
+			}
+		}
+		return true
+	})
 }
 
 // findIdenticalWrite returns the result of a request of which write may be a resent copy, or the original.

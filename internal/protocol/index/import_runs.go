@@ -78,10 +78,15 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		table.MaxStartVersion = s.Floors.Version
 	case run != nil && command.Run.Fence < run.Run.Fence:
 		result.Status = wire.StatusImportEnded
+	case command.Action == wire.ImportOpen && command.PrecedesReset:
+		return wire.Result{Status: wire.StatusImportOutdated}
 	case command.Action == wire.ImportOpen:
 		result = s.openRun(table, command, token)
 	case run == nil:
 		return result
+	case command.PrecedesReset:
+		// This shard has lost the import's complete parts, so a record here would outlast the import.
+		s.closeRun(table, run.Run.ID)
 	case command.Action == wire.ImportSuspend && !s.isPartOutdated(*run, command.Parts):
 		run.Run, run.IsSuspended = command.Run, true
 	default:

@@ -1,11 +1,9 @@
 package index
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -72,29 +70,32 @@ func TestResetEndsTheImportsWhoseTombstonesItLoses(t *testing.T) {
 	f.changeRun(wire.StatusImportOutdated, wire.ImportCommand{Run: f.newRunID(), MaxVersion: maxVersion})
 }
 
-func TestPartAfterAResetKeepsTheStartOfItsImport(t *testing.T) {
-	f := newImportFixture(t)
-	expected := f.completePart(1, 7)
-	f.resetShard()
-	f.deleteKey("key")
-	var violation error
-	if result := f.state.applyImportCommand(new(f.newPartCommand(2, 7)), 1); result.Status == wire.StatusApplied && result.Version == f.state.Floors.Version {
-		violation = fmt.Errorf("start version = %d, expected %d or a refusal", result.Version, expected)
-	}
-	knownbug.ExpectFailure(t, "bug-reset-forgets-earlier-requests", violation)
-}
-
 func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
-	f := newImportFixture(t)
-	f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(1, DefaultResultRetention, "x", wire.Condition{})})
-	f.resetShard()
-	f.deleteKey("a")
-	applyCommand(f.state, &wire.Command{Write: newDerivedWrite(2, DefaultResultRetention+2*time.Minute, "x", wire.Condition{})})
-	var violation error
-	if !f.state.FindRecent("a").IsTombstone {
-		violation = fmt.Errorf("the copy undid a later delete at version %d", f.state.Floors.Version)
+	const restoredAt = DefaultResultRetention + 2*time.Minute
+	now := wire.Timestamp(0).Add(restoredAt)
+	for name, floors := range map[string]wire.Floors{
+		"reset":                 {WriteIDTime: now, DerivedIDTime: now.Add(16 * time.Minute)},
+		"restore of all shards": {WriteIDTime: now, RetainsDerivedResults: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t)
+			f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(1, DefaultResultRetention, "x", wire.Condition{})})
+			if floors.DerivedIDTime != 0 {
+				f.resetShard()
+			}
+			f.requireStatus(wire.StatusApplied, wire.Command{Floors: &floors})
+			if floors.RetainsDerivedResults {
+				f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(2, restoredAt, "y", wire.Condition{})})
+			}
+			f.deleteKey("a")
+			f.transferState()
+			delayed := newDerivedWrite(3, restoredAt+13*time.Minute, "x", wire.Condition{})
+			f.requireStatus(wire.StatusIDRequired, wire.Command{Write: delayed})
+			f.requireStatus(wire.StatusIDExpired, wire.Command{Cancel: &wire.Cancel{ID: delayed.ID, Key: "a", IDScope: delayed.IDScope}})
+			f.advanceTime(15 * time.Minute)
+			f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(4, restoredAt+34*time.Minute, "x", wire.Condition{})})
+		})
 	}
-	knownbug.ExpectFailure(t, "bug-reset-forgets-earlier-requests", violation)
 }
 
 // The reset of a shard compares the counters of a state and a backup.

@@ -12,7 +12,8 @@ func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api
 	total := api.ImportRunResult{StartVersions: map[wire.ShardID]wire.Version{}}
 	var firstError error
 	rpc.RunParallel(len(request.Shards), importParallelism, func(position int, done func(error)) {
-		shard, command := request.Shards[position], wire.Command{Import: &request.Command, Token: wire.GetTokenTag(request.TokenHash)}
+		shard, command := request.Shards[position], wire.Command{Import: new(request.Command), Token: wire.GetTokenTag(request.TokenHash)}
+		command.Import.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < m.directory.Catalog.GetResetVersion(shard)
 		m.groups.Propose(shard, wire.ClassMaintenance, command, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
 			if err == nil {
 				err = getImportRunError(result.Status)

@@ -100,6 +100,10 @@ type Floors struct {
 	AcknowledgedEpoch Epoch
 	// RestoringGeneration closes the shard to clients until RestoredGeneration reaches it.
 	RestoringGeneration Generation
+	// DerivedIDTime refuses the derived IDs that are older, because a reset may have lost an identical request's result.
+	DerivedIDTime Timestamp
+	// RetainsDerivedResults is set only in a command. It renews the results of the derived IDs that WriteIDTime expires.
+	RetainsDerivedResults bool
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

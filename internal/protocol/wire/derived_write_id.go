@@ -29,7 +29,7 @@ func ComputeIDScope(key string) uint64 {
 // DeriveWriteID returns the derived ID of a request, with the interval and the nonce of source.
 func DeriveWriteID(source WriteID, key string, fingerprint uint64) WriteID {
 	hash := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(key), fingerprint))
-	id := source.WithTimestamp(source.getIntervalEnd())
+	id := source.WithTimestamp(source.GetIntervalEnd())
 	copy(id[6:DerivedIDPrefixSize], hash[:])
 	id[6], id[8] = 0x70|id[6]&0x0f, 0x80|id[8]&0x3f
 	return id
@@ -41,9 +41,10 @@ func (id WriteID) IsDerivedFrom(key string, fingerprint uint64) bool {
 }
 
 // MayBeDerived reports whether id has the timestamp of a derived ID.
-func (id WriteID) MayBeDerived() bool { return id.GetTimestamp() == id.getIntervalEnd() }
+func (id WriteID) MayBeDerived() bool { return id.GetTimestamp() == id.GetIntervalEnd() }
 
-func (id WriteID) getIntervalEnd() Timestamp {
+// GetIntervalEnd returns the last millisecond of the DerivedIDInterval of id.
+func (id WriteID) GetIntervalEnd() Timestamp {
 	interval := Timestamp(DerivedIDInterval.Milliseconds())
 	return (id.GetTimestamp()/interval+1)*interval - 1
 }

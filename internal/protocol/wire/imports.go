@@ -49,6 +49,8 @@ type ImportCommand struct {
 	HeadDigest uint64
 	// AttemptDigest, unless zero, is equal in all attempts of a request that is its own run.
 	AttemptDigest uint64
+	// PrecedesReset means that the run's divided import started before the last reset of this shard.
+	PrecedesReset bool
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.

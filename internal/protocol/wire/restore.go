@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 //msgp:vartuple Restore
 
 // RestorePhase is the progress of a restore of all shards. It only grows within one run.
@@ -30,6 +32,8 @@ type Restore struct {
 	// that also deleted the other keys. Zero means that no run has recorded it.
 	ImportedGeneration Generation
 	ReplacedGeneration Generation
+	// MaxWriteIDLead is at least the time by which any client's ID was ahead of the cluster time, if that was over 2 s.
+	MaxWriteIDLead time.Duration
 }
 
 // AdvancePhase raises the Phase of the current run to phase.

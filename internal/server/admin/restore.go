@@ -16,6 +16,9 @@ import (
 // floor before the imports, takes the earlier clock, and so tolerates more skew.
 const maxImporterClockLead = 5 * time.Second
 
+// derivedIDRefusalDuration covers the 15 minutes in which a lost result would have stopped a copy of a write without an ID.
+const derivedIDRefusalDuration = 15*time.Minute + wire.DerivedIDInterval
+
 // CheckRestoreToken refuses an administrator's token that cannot import every key.
 func CheckRestoreToken(actor wire.Token) *publicapi.Problem {
 	if actor.Prefix != "" || actor.Roles&wire.RoleWrite == 0 {
@@ -157,8 +160,12 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 		if err := s.waitForFence(ctx, request.Shard); err != nil {
 			return request, err
 		}
+		// The floor must exceed every ID that the lost group accepted, up to the end of the fence.
+		if now, err = s.MeasureClusterTime(ctx); err != nil {
+			return request, err
+		}
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
-		floors.WriteIDTime = max(request.Time, now)
+		floors.WriteIDTime, floors.DerivedIDTime = max(request.Time, now), now.Add(derivedIDRefusalDuration)
 	}
 	return request, s.raiseFloors(ctx, request.Shard, floors)
 }

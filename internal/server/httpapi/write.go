@@ -132,7 +132,7 @@ func (handler *publicHandler) submitWrite(request *request, write *api.WriteRequ
 		write.Value = body
 	}
 	if write.ID == (wire.WriteID{}) {
-		write.ID = handler.deriveWriteID(write)
+		write.ID, write.IsIDDerived = handler.deriveWriteID(write), true
 	}
 	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
 		write.Origin = request.getAPIOrigin()
