@@ -30,8 +30,8 @@ func (summary *Summary) getWriteIDDelay(now time.Time) time.Duration {
 	return min(newest.Sub(now), wire.MaxWriteIDLead) + time.Millisecond
 }
 
-// WaitForWriteIDs must precede a restore into a state that lacks the results of the backup's writes. The restore
-// expires the IDs up to its own time. A later ID would resolve as failed, or take effect again.
+// WaitForWriteIDs must precede the step in which a restore expires the IDs up to its own time, if the state lacks the
+// results of the backup's writes. A later ID would resolve as failed, or take effect again.
 func WaitForWriteIDs(ctx context.Context, cluster bulk.Cluster, summary Summary, messages io.Writer) error {
 	record, err := getRestoreRecord(ctx, cluster)
 	if err != nil {

@@ -34,9 +34,6 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	if err := summary.CheckCluster(cluster.Sharding.ClusterID); err != nil && !mayOverwrite {
 		return fmt.Errorf("nothing was restored: %w; --overwrite accepts that", err)
 	}
-	if err := backup.WaitForWriteIDs(ctx, cluster, summary, command.ErrOrStderr()); err != nil {
-		return fmt.Errorf("nothing was restored: %w", err)
-	}
 	restore := adminapi.ShardRestore{
 		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
 	}
@@ -72,7 +69,10 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		return totals.ImportTotals, err
 	})
 	if err == nil {
-		fmt.Fprintln(command.ErrOrStderr(), "Waiting until the leases of the removed nodes have expired.")
+		err = backup.WaitForWriteIDs(ctx, cluster, summary, command.ErrOrStderr())
+	}
+	if err == nil {
+		fmt.Fprintln(command.ErrOrStderr(), "Waiting until the leases of the removed nodes have expired. If a writer's clock was ahead, that adds up to 5 minutes.")
 		err = finishShardRestore(ctx, cluster, admin, restore)
 	}
 	if err != nil {

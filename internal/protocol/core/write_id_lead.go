@@ -76,8 +76,8 @@ func (n *Node) commitWriteIDLead(lead time.Duration, attemptCount int, done func
 		case err != nil || attemptCount > maxLeadConflicts:
 			done(api.ErrUnavailable)
 		default:
-			// The margin limits a cluster to 23 such commits.
-			restore.MaxWriteIDLead = max(lead, min(lead+lead/4, wire.MaxWriteIDLead))
+			// The margin limits a cluster to 43 such commits.
+			restore.MaxWriteIDLead = max(lead, min(lead+lead/8, wire.MaxWriteIDLead))
 			n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: n.directory.Catalog.Version, Restore: &restore}, func(_ wire.Version, err error) {
 				if err != nil && !errors.Is(err, api.ErrPreconditionFailed) {
 					done(api.ErrUnavailable)

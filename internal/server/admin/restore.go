@@ -139,8 +139,7 @@ func (s *Service) waitForFence(ctx context.Context, shard wire.ShardID) error {
 // FinishRestore implements adminapi.FinishRestore. It opens the shard to clients, and completes there the
 // revocations that the lost state had.
 func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request adminapi.ShardRestore) (adminapi.ShardRestore, error) {
-	now, err := s.checkRestore(ctx, actor, request)
-	if err != nil {
+	if _, err := s.checkRestore(ctx, actor, request); err != nil {
 		return request, err
 	}
 	catalog, err := s.GetCatalog(ctx, true)
@@ -161,7 +160,8 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 			return request, err
 		}
 		// The floor must exceed every ID that the lost group accepted, up to the end of the fence.
-		if now, err = s.MeasureClusterTime(ctx); err != nil {
+		now, err := s.MeasureClusterTime(ctx)
+		if err != nil {
 			return request, err
 		}
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
