@@ -62,6 +62,8 @@ func (client *Client) SuspendImportRun(ctx context.Context, run *ImportRun) (Imp
 }
 
 // CloseImportRun stops every request of run permanently. isComplete says that all of its entries were processed.
+// A complete part fails with ErrWriteCancelled if it has skipped a key only because of the start of an earlier part, and
+// that part does not report the same InputDigest. It waits while that part is reading.
 func (client *Client) CloseImportRun(ctx context.Context, run *ImportRun, isComplete bool) error {
 	action := publicapi.RunAbort
 	if isComplete {
@@ -91,6 +93,7 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, actio
 		query.Set("head", strconv.FormatUint(run.HeadDigest, 10))
 		query.Set("input", strconv.FormatUint(run.InputDigest, 10))
 	}
+	var refusal error
 	for shards := range slices.Chunk(run.Shards, publicapi.MaxRunShards) {
 		numbers := make([]string, len(shards))
 		for index, shard := range shards {
@@ -101,7 +104,10 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, actio
 		err := client.sendQuery(ctx, method, publicapi.RunPath, query, func(body []byte) bool {
 			return json.Unmarshal(body, &status) == nil && status.StartVersions != nil
 		})
-		if err != nil {
+		if action != "" && errors.Is(err, ErrWriteCancelled) {
+			// The run must end in the other shards too.
+			refusal = err
+		} else if err != nil {
 			return total, err
 		}
 		maps.Copy(total.StartVersions, status.StartVersions)
@@ -109,7 +115,7 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, actio
 		total.CreatedCount += status.CreatedCount
 		total.OverwrittenCount += status.OverwrittenCount
 	}
-	return total, nil
+	return total, refusal
 }
 
 // importInOwnRun opens a run in the shards of entries, imports them, and closes the run.

@@ -5,6 +5,6 @@ Fixed. Found by an independent test of [import runs](bug-import-undoes-later-wri
 **Symptom.** Both parts exited with 0, and skipped keys that were written before they started.
 
 **Causes and fixes.** A part that one shard had refused for good stayed open in the others, so the command now closes it everywhere. A missing file left a run without input,
-so the command now checks the file first. [One variant](bug-import-part-joins-other-input.md) remains.
+so the command now checks the file first. [One variant](bug-import-part-joins-other-input.md) was fixed later.
 
 **Test.** `TestNewImportTakesNoStartFromAFailedOne`.

@@ -1,12 +1,22 @@
-# A part takes the start of an import of another input
+# A part took the start of an import of another input
 
-Open in part. An independent test of [import runs](bug-import-undoes-later-write.md) found it (`parts-join-unrelated-import`), and that fix caused it.
+Fixed. An independent test of [import runs](bug-import-undoes-later-write.md) found it (`parts-join-unrelated-import`), and that fix caused it.
 
-A part takes the start of every part with the same N whose input digest is still unknown. With another file's part still reading, or killed while reading, it skipped
-keys that were written before its own import started, and exited with 0. It counts them as skipped, and loses no acknowledged write.
+**Symptom and cause.** A part takes the start of every part with the same N whose input digest is still unknown. With another file's part still reading, or killed while reading, it skipped
+keys that were written before its own import started, and exited with 0.
 
-A part now reports a digest of its first 4 KiB before it reads on, which costs one commit in each shard (`TestImportPartIgnoresAnInputWithAnotherHead`).
-The bug remains if those bytes are equal, or have not arrived (`TestImportPartIgnoresAnotherInputWithAnEqualHead`, expected to fail). Parts must also use equal files,
-not only equal entries, to be matched while one is reading.
+**First attempt.** A part reports a digest of its first 4 KiB before it reads on (`TestImportPartIgnoresAnInputWithAnotherHead`). The bug remained if those bytes were equal, or had not arrived.
 
-Waiting for every reading part would time out plain imports whose machines read at different speeds. Ignoring them would lose acknowledged writes.
+**Fix.** A run also has a confirmed start, from the parts that are known to have its input. It still skips by the assumed start, but records the oldest key between the two.
+Completing it then succeeds only once the confirmed start is below that key. These were rejected:
+
+- Ignoring reading parts would lose acknowledged writes.
+- Waiting for every reading part would time out plain imports whose machines read at different speeds.
+- Failing at the first such key would leave no way to store the other keys, short of a new import, which overwrites later writes.
+
+Reading for this fix showed another way to an old start: a resumed part that one shard refused was final only there. It is now completed in every shard.
+
+**Cost.** A few commits in a shard that has such keys. A part with one waits at its end for the slower part, and exits with 1 if that was killed, or reads for longer than `--timeout` more, although the files may be equal.
+It has stored all other keys by then. With `--checkpoint`, the same command only asks again.
+
+**Tests.** `TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput` and `TestNewImportTakesNoStartFromAFailedOne` in `cmd/shiftkv`, and `TestSkipAtAnAssumedStartSucceedsOnlyOnceConfirmed`.

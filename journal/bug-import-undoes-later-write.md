@@ -48,7 +48,7 @@ An independent test of the fix found these gaps:
 
 - An import that is killed or cut off cannot end its run. Like a write with an unknown outcome, its last requests may take effect, but never over a later write or delete.
 - Parts are matched by their input. One that is still reading counts for the first divided import with the same N that finishes reading. If two such imports of
-  different files overlap, a part can therefore [take the other's earlier start](bug-import-part-joins-other-input.md), and skip more keys. In a first version it could also miss the start of its own slower part. It now waits for that part.
+  different files overlap, a part can therefore [take the other's earlier start](bug-import-part-joins-other-input.md), and then fails if that made it skip a key. In a first version it could also miss the start of its own slower part. It now waits for that part.
 
 ## Tests
 

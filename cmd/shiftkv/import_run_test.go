@@ -232,6 +232,16 @@ func TestNewImportTakesNoStartFromAFailedOne(t *testing.T) {
 			cluster.requireRun(0, "", "backup", "restore", cluster.getPath("backup"), "--delete-extra-keys")
 			cluster.requireRun(1, "nothing was imported", "import", input, "--part", "2/2")
 		},
+		"resumed part that one shard refuses": func(cluster *bulkCluster, input string) {
+			cluster.requireRun(0, "", "import", input, "--part", "1/2")
+			arguments := []string{"import", input, "--part", "2/2", "--checkpoint", cluster.getPath("checkpoint")}
+			proxyURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, _ func() int) { writer.WriteHeader(http.StatusRequestEntityTooLarge) })
+			cluster.requireRun(1, "413", append(arguments, "--endpoints", proxyURL)...)
+			cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+			cluster.requireRun(0, "", "put", "extra", "v")
+			cluster.requireRun(0, "", "backup", "restore", cluster.getPath("backup"), "--delete-extra-keys")
+			cluster.requireRun(1, "cannot be resumed", arguments...)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, values := startBulkCluster(t, 3), map[string]string{}

@@ -193,7 +193,7 @@ func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError er
 		err = run.cluster.RunRequest(ctx, run.completeInShards)
 	}
 	if err != nil {
-		return fmt.Errorf("all keys were imported, but closing the run failed: %w", err)
+		return fmt.Errorf("all keys were processed, but completing the run failed: %w", err)
 	}
 	if keepsCheckpoint {
 		return nil

@@ -17,10 +17,15 @@ func joinParts(table *wire.ImportTable, run *wire.ImportRun, parts wire.ImportPa
 			other.Parts, run.StartVersion = parts, min(run.StartVersion, other.StartVersion)
 		}
 	}
+	confirmStart(table, run)
 }
 
 func mayHaveEqualHead(run *wire.ImportRun, headDigest uint64) bool {
 	return run.HeadDigest == 0 || headDigest == 0 || run.HeadDigest == headDigest
+}
+
+func mayHaveEqualInput(run *wire.ImportRun, parts wire.ImportParts, headDigest uint64) bool {
+	return run.Parts.Count == parts.Count && run.Parts.Scope == parts.Scope && mayHaveEqualHead(run, headDigest)
 }
 
 // isPartOutdated reports whether run belongs to a divided import that can never continue.
@@ -35,7 +40,7 @@ func (s *State) isPartOutdated(run wire.ImportRun, parts wire.ImportParts) bool 
 // hasUndecidedPart reports whether a live run that is assumed to have another input may still prove to have that of parts.
 func (s *State) hasUndecidedPart(parts wire.ImportParts, headDigest uint64) bool {
 	return parts.InputDigest != 0 && slices.ContainsFunc(s.imports.Runs, func(run wire.ImportRun) bool {
-		return run.IsInputAssumed && run.Parts != parts && run.Parts.Count == parts.Count && run.Parts.Scope == parts.Scope && mayHaveEqualHead(&run, headDigest) && !s.isIdle(run)
+		return run.IsInputAssumed && run.Parts != parts && mayHaveEqualInput(&run, parts, headDigest) && !s.isIdle(run)
 	})
 }
 
@@ -46,7 +51,9 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	if parts.InputDigest == 0 {
 		return
 	}
-	shared := wire.ImportRun{StartVersion: closed.StartVersion, RenewedAt: s.Floors.WriteIDTime, Token: closed.Token, HeadDigest: closed.HeadDigest}
+	shared := wire.ImportRun{
+		StartVersion: closed.StartVersion, ConfirmedVersion: closed.ConfirmedVersion, RenewedAt: s.Floors.WriteIDTime, Token: closed.Token, HeadDigest: closed.HeadDigest,
+	}
 	joinParts(table, &shared, parts)
 	if index := slices.IndexFunc(table.Runs, func(run wire.ImportRun) bool { return run.Parts == parts && run.Run == wire.ImportRunID{} }); index >= 0 {
 		shared.CompleteParts = slices.Clone(table.Runs[index].CompleteParts)

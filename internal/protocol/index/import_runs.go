@@ -82,10 +82,16 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		return wire.Result{Status: wire.StatusImportOutdated}
 	case command.Action == wire.ImportOpen:
 		result = s.openRun(table, command, token)
-	case run == nil:
+	case command.Action == wire.ImportRecordSkip:
+		result.Status = recordSkip(table, command)
+	case run == nil, run.IsComplete && command.Action == wire.ImportSuspend:
 		return result
 	case command.PrecedesReset:
 		// This shard has lost the import's complete parts, so a record here would outlast the import.
+		s.closeRun(table, run.Run.ID)
+	case command.Action == wire.ImportComplete && hasUnconfirmedSkip(run):
+		result.Status = s.completeUnconfirmedRun(table, run, command)
+	case run.IsComplete:
 		s.closeRun(table, run.Run.ID)
 	case command.Action == wire.ImportSuspend && !s.isPartOutdated(*run, command.Parts):
 		run.Run, run.IsSuspended = command.Run, true
@@ -109,7 +115,7 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 		}
 	}
 	run := findRun(table, command.Run.ID)
-	if run == nil || run.IsSuspended && run.Run == command.Run {
+	if run == nil || run.IsComplete || run.IsSuspended && run.Run == command.Run {
 		return wire.Result{Status: wire.StatusImportEnded}
 	}
 	run.Run, run.IsSuspended, run.RenewedAt = command.Run, false, s.Floors.WriteIDTime
@@ -164,7 +170,11 @@ func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, 
 		}
 	}
 	s.recordAttempt(command)
-	table.Runs = append(table.Runs, wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts})
+	run := wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts}
+	if command.ConfirmsStart {
+		run.ConfirmedVersion = startVersion
+	}
+	table.Runs = append(table.Runs, run)
 	return wire.StatusApplied
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -239,24 +238,49 @@ func TestEveryPartOfAnOutdatedImportIsRefused(t *testing.T) {
 	}
 }
 
-// checkOwnStart opens a part beside an earlier one of another input, which is still reading.
-func checkOwnStart(t *testing.T, otherHeadDigest uint64) error {
+func TestImportPartIgnoresAnInputWithAnotherHead(t *testing.T) {
 	f := newImportFixture(t)
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2}, HeadDigest: otherHeadDigest})
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2}, HeadDigest: 2})
 	f.deleteKey("key")
 	result := f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2, InputDigest: 7}, HeadDigest: 1})
 	if result.Version != f.state.Floors.Version {
-		return fmt.Errorf("start version = %d, expected %d", result.Version, f.state.Floors.Version)
-	}
-	return nil
-}
-
-func TestImportPartIgnoresAnInputWithAnotherHead(t *testing.T) {
-	if err := checkOwnStart(t, 2); err != nil {
-		t.Error(err)
+		t.Errorf("start version = %d, expected %d", result.Version, f.state.Floors.Version)
 	}
 }
 
-func TestImportPartIgnoresAnotherInputWithAnEqualHead(t *testing.T) {
-	knownbug.ExpectFailure(t, "bug-import-part-joins-other-input", checkOwnStart(t, 1))
+func TestSkipAtAnAssumedStartSucceedsOnlyOnceConfirmed(t *testing.T) {
+	for name, test := range map[string]struct {
+		inputDigest uint64
+		action      wire.ImportAction
+		delay       time.Duration
+		expected    wire.Status
+	}{
+		"same input":    {inputDigest: 7, expected: wire.StatusApplied},
+		"other input":   {inputDigest: 8, expected: wire.StatusImportUnconfirmed},
+		"still reading": {expected: wire.StatusOutdated},
+		"interrupted":   {action: wire.ImportSuspend, expected: wire.StatusImportUnconfirmed},
+		"aborted":       {action: wire.ImportAbort, expected: wire.StatusImportUnconfirmed},
+		"killed":        {delay: minEvictionAge, expected: wire.StatusImportUnconfirmed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t)
+			slow, fast := f.newPartCommand(1, 0), f.newPartCommand(2, 7)
+			f.changeRun(wire.StatusApplied, slow)
+			f.deleteKey("key")
+			f.changeRun(wire.StatusApplied, fast)
+			f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRecordSkip, Run: fast.Run, SkippedVersion: f.state.Floors.Version})
+			fast.Action = wire.ImportComplete
+			f.changeRun(wire.StatusOutdated, fast)
+			f.importKey(wire.StatusImportEnded, fast.Run, 1)
+			slow.Action, slow.Parts.InputDigest = test.action, test.inputDigest
+			if f.changeRun(wire.StatusApplied, slow); test.inputDigest != 0 {
+				slow.Action = wire.ImportComplete
+				f.changeRun(wire.StatusApplied, slow)
+			}
+			f.advanceTime(test.delay)
+			f.transferState()
+			f.changeRun(test.expected, fast)
+			f.changeRun(test.expected, fast)
+		})
+	}
 }

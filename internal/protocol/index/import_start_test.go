@@ -21,7 +21,7 @@ func TestImportAttemptIsRefusedAfterALaterOneOfTheSameRequest(t *testing.T) {
 }
 
 func (f *importFixture) newPartCommand(number uint16, inputDigest uint64) wire.ImportCommand {
-	return wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2, InputDigest: inputDigest}, PartNumber: number}
+	return wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2, InputDigest: inputDigest}, PartNumber: number, ConfirmsStart: true}
 }
 
 func (f *importFixture) completePart(number uint16, inputDigest uint64) (startVersion wire.Version) {

@@ -49,13 +49,17 @@ func (s *State) GetRequestedView(request *wire.ViewRequest) *wire.View {
 	if run == nil {
 		return view
 	}
-	view.Import = &wire.ImportView{StartVersion: run.StartVersion, RestoredVersion: s.imports.RestoredVersion}
+	view.Import = &wire.ImportView{StartVersion: run.StartVersion, RestoredVersion: s.imports.RestoredVersion, MaxUnrecordedVersion: run.ConfirmedVersion}
+	if hasUnconfirmedSkip(run) {
+		view.Import.MaxUnrecordedVersion = run.MinSkippedVersion - 1
+	}
 	s.tombstones.Ascend(request.Key, func(key string, record *wire.Record) bool {
 		if key > request.LastImportKey || view.End != "" && key >= view.End {
 			return false
 		}
 		if record.Version > run.StartVersion {
 			view.Import.DeletedKeys = append(view.Import.DeletedKeys, key)
+			view.Import.DeletedVersions = append(view.Import.DeletedVersions, record.Version)
 		}
 		return true
 	})

@@ -117,7 +117,7 @@ func (t *shardImport) importNextPage() {
 			}
 			r.swap.CatalogVersion, r.swap.ImportID, r.parallelism = catalogVersion, t.request.ID, importParallelism
 			r.token = wire.GetTokenTag(t.request.TokenHash)
-			t.commitEntries(r, entries)
+			t.recordUnconfirmedSkips(r, entries, func() { t.commitEntries(r, entries) })
 		})
 	})
 }
@@ -170,7 +170,7 @@ func (t *shardImport) selectEntries(records []wire.Record, view *wire.View, entr
 	run := view.Import
 	for position := range entries {
 		entry := &entries[position]
-		current, exists := slices.BinarySearchFunc(records, entry.Key, func(record wire.Record, key string) int { return strings.Compare(record.Key, key) })
+		current, exists := findRecord(records, entry.Key)
 		switch {
 		case !exists && isDeletedDuringRun(run, entry.Key), isKeyKept(view, entry.Key, exists):
 			continue
@@ -193,6 +193,42 @@ func (t *shardImport) selectEntries(records []wire.Record, view *wire.View, entr
 		selected = append(selected, entry)
 	}
 	return selected, counts, nil
+}
+
+// recordUnconfirmedSkips calls next once the shard knows the oldest key of entries that only an assumed start makes the run skip.
+func (t *shardImport) recordUnconfirmedSkips(r *rewrite, entries []importEntry, next func()) {
+	run := r.view.Import
+	if run == nil || run.MaxUnrecordedVersion <= run.StartVersion {
+		next()
+		return
+	}
+	minVersion := run.MaxUnrecordedVersion + 1
+	for _, entry := range entries {
+		if current, exists := findRecord(r.records, entry.Key); exists {
+			if record := &r.records[current]; record.Version > run.StartVersion && !t.request.IfAbsent && !hasValue(record, entry.Value) {
+				minVersion = min(minVersion, record.Version)
+			}
+		} else if position, isDeleted := slices.BinarySearch(run.DeletedKeys, entry.Key); isDeleted {
+			minVersion = min(minVersion, run.DeletedVersions[position])
+		}
+	}
+	if minVersion > run.MaxUnrecordedVersion {
+		next()
+		return
+	}
+	command := wire.ImportCommand{Action: wire.ImportRecordSkip, Run: t.request.Run, SkippedVersion: minVersion}
+	request := api.ImportRunRequest{Shards: []wire.ShardID{t.shard}, Command: command, TokenHash: t.request.TokenHash}
+	t.maintainer.UpdateImportRun(request, func(_ api.ImportRunResult, err error) {
+		if err != nil {
+			t.done(err)
+		} else {
+			next()
+		}
+	})
+}
+
+func findRecord(records []wire.Record, key string) (position int, exists bool) {
+	return slices.BinarySearchFunc(records, key, func(record wire.Record, key string) int { return strings.Compare(record.Key, key) })
 }
 
 func isDeletedDuringRun(run *wire.ImportView, key string) (isDeleted bool) {

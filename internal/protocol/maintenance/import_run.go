@@ -1,6 +1,8 @@
 package maintenance
 
 import (
+	"errors"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -11,6 +13,7 @@ import (
 func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
 	total := api.ImportRunResult{StartVersions: map[wire.ShardID]wire.Version{}}
 	var firstError error
+	request.Command.ConfirmsStart = true
 	rpc.RunParallel(len(request.Shards), importParallelism, func(position int, done func(error)) {
 		shard, command := request.Shards[position], wire.Command{Import: new(request.Command), Token: wire.GetTokenTag(request.TokenHash)}
 		command.Import.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < m.directory.Catalog.GetResetVersion(shard)
@@ -18,7 +21,8 @@ func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api
 			if err == nil {
 				err = getImportRunError(result.Status)
 			}
-			if firstError == nil {
+			// ErrImportUnconfirmed is final, so it must not hide a shard that needs the command again.
+			if firstError == nil || err != nil && errors.Is(firstError, api.ErrImportUnconfirmed) {
 				firstError = err
 			}
 			if result.Version != 0 {
@@ -42,6 +46,8 @@ func getImportRunError(status wire.Status) error {
 		return api.ErrImportOutdated
 	case wire.StatusOutdated:
 		return api.ErrImportPartUndecided
+	case wire.StatusImportUnconfirmed:
+		return api.ErrImportUnconfirmed
 	case wire.StatusCancelled:
 		return api.ErrWriteCancelled
 	case wire.StatusIDExpired:

@@ -158,6 +158,8 @@ const (
 	StatusConflictOrCopy
 	// StatusDiskFull is a leader's answer to a write with an inline value, which it has not appended.
 	StatusDiskFull
+	// StatusImportUnconfirmed answers the completion of a run that has skipped a key only because of an assumed start.
+	StatusImportUnconfirmed
 )
 
 // Result is the result of a command. Version is set for an applied write or catalog change.

@@ -3928,8 +3928,8 @@ func (z ImportAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -3949,6 +3949,8 @@ func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.HeadDigest)
 	o = msgp.AppendUint64(o, z.AttemptDigest)
 	o = msgp.AppendBool(o, z.PrecedesReset)
+	o = msgp.AppendBool(o, z.ConfirmsStart)
+	o = msgp.AppendUint64(o, uint64(z.SkippedVersion))
 	return
 }
 
@@ -4080,6 +4082,26 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ConfirmsStart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfirmsStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkippedVersion")
+				return
+			}
+			z.SkippedVersion = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4094,7 +4116,7 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -4229,8 +4251,8 @@ func (z ImportParts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Run.ID)[:])
@@ -4255,6 +4277,9 @@ func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsInputAssumed)
 	o = msgp.AppendUint64(o, z.HeadDigest)
+	o = msgp.AppendUint64(o, uint64(z.ConfirmedVersion))
+	o = msgp.AppendUint64(o, uint64(z.MinSkippedVersion))
+	o = msgp.AppendBool(o, z.IsComplete)
 	return
 }
 
@@ -4432,6 +4457,38 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConfirmedVersion")
+				return
+			}
+			z.ConfirmedVersion = Version(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinSkippedVersion")
+				return
+			}
+			z.MinSkippedVersion = Version(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsComplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4446,7 +4503,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -4639,14 +4696,19 @@ func (z *ImportTable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, uint64(z.StartVersion))
 	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
 	for za0001 := range z.DeletedKeys {
 		o = msgp.AppendString(o, z.DeletedKeys[za0001])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedVersions)))
+	for za0002 := range z.DeletedVersions {
+		o = msgp.AppendUint64(o, uint64(z.DeletedVersions[za0002]))
+	}
+	o = msgp.AppendUint64(o, uint64(z.MaxUnrecordedVersion))
 	return
 }
 
@@ -4658,8 +4720,8 @@ func (z *ImportView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -4698,6 +4760,37 @@ func (z *ImportView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DeletedVersions")
+		return
+	}
+	if cap(z.DeletedVersions) >= int(zb0005) {
+		z.DeletedVersions = (z.DeletedVersions)[:zb0005]
+	} else {
+		z.DeletedVersions = make([]Version, zb0005)
+	}
+	for za0002 := range z.DeletedVersions {
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedVersions", za0002)
+				return
+			}
+			z.DeletedVersions[za0002] = Version(zb0006)
+		}
+	}
+	{
+		var zb0007 uint64
+		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxUnrecordedVersion")
+			return
+		}
+		z.MaxUnrecordedVersion = Version(zb0007)
+	}
 	o = bts
 	return
 }
@@ -4708,6 +4801,7 @@ func (z *ImportView) Msgsize() (s int) {
 	for za0001 := range z.DeletedKeys {
 		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0001])
 	}
+	s += msgp.ArrayHeaderSize + (len(z.DeletedVersions) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

@@ -18,6 +18,8 @@ const (
 	ImportRetainTombstones
 	// ImportCancelAttempts cancels the attempts PreviousIDs, and passes their counts to the attempt Run.ID.
 	ImportCancelAttempts
+	// ImportRecordSkip records that the run skips a key whose last change has SkippedVersion.
+	ImportRecordSkip
 )
 
 // ImportRunID names a run. Fence is a fencing token, which each resumption raises.
@@ -51,6 +53,9 @@ type ImportCommand struct {
 	AttemptDigest uint64
 	// PrecedesReset means that the run's divided import started before the last reset of this shard.
 	PrecedesReset bool
+	// ConfirmsStart gives a new run a ConfirmedVersion. It is false in a command of format 3.
+	ConfirmsStart  bool
+	SkippedVersion Version
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -80,6 +85,12 @@ type ImportRun struct {
 	// IsInputAssumed means that another part has set Parts.InputDigest, because this one is still reading, or was killed.
 	IsInputAssumed bool
 	HeadDigest     uint64
+	// ConfirmedVersion, unless zero, is the least start version of the parts that are known to have this run's input.
+	ConfirmedVersion Version
+	// MinSkippedVersion, unless zero, is the least version of a key that the run skipped before its start was confirmed.
+	MinSkippedVersion Version
+	// IsComplete marks a complete part that has such a key.
+	IsComplete bool
 }
 
 // ImportTable exists while a shard retains tombstones for imports.

@@ -115,6 +115,10 @@ type ImportView struct {
 	RestoredVersion Version
 	// DeletedKeys lists the keys that were deleted after StartVersion, in ascending order.
 	DeletedKeys []string
+	// DeletedVersions has the version of each of DeletedKeys.
+	DeletedVersions []Version
+	// A skipped key whose version is at most MaxUnrecordedVersion needs an ImportRecordSkip.
+	MaxUnrecordedVersion Version
 }
 
 // View is a snapshot of the key range of consecutive pages.

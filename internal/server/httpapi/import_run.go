@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -57,7 +58,13 @@ func (handler *publicHandler) serveRun(request *request, token wire.Token, query
 		handler.tokenRates.chargeWrites(token, time.Now(), len(shards)/runShardsPerWrite)
 		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: shards, Command: command, TokenHash: token.Hash})
 		if errors.Is(err, api.ErrImportPartUndecided) {
+			if command.Action == wire.ImportComplete {
+				err = fmt.Errorf("%w; %w", err, api.ErrImportUnconfirmed)
+			}
 			return newProblemResponse(publicapi.ErrUnavailable.WithDetail("%v", err))
+		}
+		if errors.Is(err, api.ErrImportUnconfirmed) {
+			return newProblemResponse(publicapi.ErrImportEnded.WithDetail("%v", err))
 		}
 		document := publicapi.RunResponse{
 			StartVersions: map[int]string{},

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"maps"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// The padding exceeds the buffer of a pipe, so writing it ends only after the command has reported its first bytes.
+var paddingValues = map[string]string{"padding": strings.Repeat("p", 200_000)}
+
+// startReadingPart starts part 1/2, and returns its input after paddingValues.
+func (c *bulkCluster) startReadingPart() (*process, *os.File) {
+	requireNoError(c.T, syscall.Mkfifo(c.getPath("pipe"), 0o600))
+	importer := c.startCommand("import", c.getPath("pipe"), "--part", "1/2")
+	pipe, err := os.OpenFile(c.getPath("pipe"), os.O_WRONLY, 0)
+	requireNoError(c.T, err)
+	_, err = pipe.WriteString(formatLines(c.T, paddingValues))
+	requireNoError(c.T, err)
+	return importer, pipe
+}
+
+func TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		change      []string
+		isSameInput bool
+	}{
+		"put, same input": {[]string{"put", "changed"}, true}, "put, other input": {[]string{"put", "changed"}, false}, "delete, other input": {[]string{"delete"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, key := startBulkCluster(t, 3), "k"
+			sharding, err := cluster.client.GetSharding(t.Context())
+			for requireNoError(t, err); sharding.GetShard(key) != min(2, sharding.ShardCount); {
+				key += "k"
+			}
+			line := formatLines(t, map[string]string{key: "imported"})
+			slow, pipe := cluster.startReadingPart()
+			cluster.requireRun(0, "", append([]string{test.change[0], key}, test.change[1:]...)...)
+			arguments := []string{"import", cluster.writeFile("input", formatLines(t, paddingValues)+line), "--part", "2/2", "--checkpoint", cluster.getPath("checkpoint")}
+			cluster.requireRun(1, "has skipped keys", append(arguments, "--timeout", "8s")...)
+			if test.isSameInput {
+				_, err = pipe.WriteString(line)
+				requireNoError(t, err)
+			}
+			requireNoError(t, pipe.Close())
+			if slow.requireExit(t, 0, ""); test.isSameInput {
+				cluster.requireRun(0, "", arguments...)
+				requireValue(t, cluster.Nodes[0].URL, key, "changed")
+				return
+			}
+			cluster.requireRun(1, "has skipped keys", arguments...)
+			// This completes the failed import, and then runs all parts again.
+			for _, part := range []string{"1/2", "1/2", "2/2"} {
+				cluster.requireRun(0, "", "import", arguments[1], "--part", part)
+			}
+			expected := maps.Clone(paddingValues)
+			expected[key] = "imported"
+			cluster.requireContent(expected)
+		})
+	}
+}
