@@ -1,12 +1,10 @@
 package sim_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -103,11 +101,8 @@ func TestLoggedValueIsSyncedInTwoZones(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	f.Crash(3, 4)
 	f.RunFor(10 * time.Second)
-	var violation error
-	if result, _ := f.Attempt(0, f.NewPut(0, inlineSize)); result.Outcome == api.OutcomeSaved {
-		violation = errors.New("a write was saved while only zone a was running")
-	}
-	knownbug.ExpectFailure(t, "bug-large-zone-commits-alone", violation)
+	result, _ := f.Attempt(0, f.NewPut(0, inlineSize))
+	f.require(result.Outcome != api.OutcomeSaved, "a write was saved while only zone a was running")
 }
 
 func TestWriteThatWasPlacedBeforeADrainIsPlacedAgain(t *testing.T) {

@@ -79,6 +79,7 @@ type Roster struct {
 	NextNodeID  wire.NodeID
 	HostCount   int
 	ZoneCount   int
+	Zones       placement.ZoneSizes
 	// AbsentNodes have not answered for many epochs. Holders leaves them out, and the draining ones.
 	AbsentNodes []wire.NodeID
 	Holders     *placement.HolderSet
@@ -92,7 +93,7 @@ func (r *Roster) computePlacement(shardCount int) {
 	for _, node := range r.Nodes {
 		hosts[node.Host], zones[node.Zone] = true, true
 	}
-	r.Order = placement.NewOrder(r.Nodes)
+	r.Order, r.Zones = placement.NewOrder(r.Nodes), placement.NewZoneSizes(r.Nodes)
 	r.HostCount, r.ZoneCount = max(1, len(hosts)), max(1, len(zones))
 	nodeCount := max(1, len(r.Order))
 	if r.GroupSize == 0 {
@@ -112,6 +113,14 @@ func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
 		return &r.Nodes[nodeIndex]
 	}
 	return nil
+}
+
+// GetZone returns the zone of the node with the given ID, or "" if the roster lacks it.
+func (r *Roster) GetZone(id wire.NodeID) string {
+	if node := r.FindNode(id); node != nil {
+		return node.Zone
+	}
+	return ""
 }
 
 func getNodeKey(prefix string, id wire.NodeID) string {

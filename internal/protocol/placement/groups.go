@@ -18,37 +18,37 @@ type Candidate struct {
 // SelectMembers returns up to size candidates, in the order given, which must be random. It prefers those
 // that are not busy and that keep each host and zone near its even share. Those limits are soft: the
 // other candidates complete the group. preferredCount counts the members that met the limits.
-func SelectMembers(candidates []Candidate, size, hostCount, zoneCount int) (members []wire.Member, preferredCount int) {
+// At least one member is outside each of largeZones, if any candidate is.
+func SelectMembers(candidates []Candidate, size, hostCount, zoneCount int, largeZones ...string) (members []wire.Member, preferredCount int) {
 	hostLimit := (size+hostCount-1)/hostCount + 1
 	zoneLimit := (size + zoneCount - 1) / zoneCount
 	zoneLimit += (zoneLimit + 3) / 4
 	hostMemberCounts, zoneMemberCounts := map[string]int{}, map[string]int{}
-	var others []wire.Member
+	var preferred, others []Candidate
 	for _, candidate := range candidates {
 		if candidate.IsBusy || hostMemberCounts[candidate.Host] >= hostLimit || zoneMemberCounts[candidate.Zone] >= zoneLimit {
-			others = append(others, candidate.Member)
+			others = append(others, candidate)
 			continue
 		}
 		hostMemberCounts[candidate.Host]++
 		zoneMemberCounts[candidate.Zone]++
+		preferred = append(preferred, candidate)
+	}
+	ordered := slices.Concat(preferred, others)
+	for _, zone := range largeZones {
+		moveIntoPrefix(ordered, size, 1, func(candidate Candidate) bool { return candidate.Zone != zone })
+	}
+	for _, candidate := range ordered[:min(size, len(ordered))] {
 		members = append(members, candidate.Member)
 	}
-	preferredCount = min(size, len(members))
-	members = slices.Concat(members, others)
-	return members[:min(size, len(members))], preferredCount
+	return members, min(size, len(preferred))
 }
 
 // LimitZones omits the last candidates of any zone that could have a majority of a group of up to size members, and
 // so commit alone. It omits none if a zone has half of the active nodes, because the others may then be too few.
 func LimitZones(candidates []Candidate, size int, nodes []wire.Node) (limited []Candidate) {
-	zoneSizes, activeCount := map[string]int{}, 0
-	for _, node := range nodes {
-		if !node.IsDraining {
-			zoneSizes[node.Zone]++
-			activeCount++
-		}
-	}
-	if slices.ContainsFunc(nodes, func(node wire.Node) bool { return 2*zoneSizes[node.Zone] >= activeCount }) {
+	sizes := NewZoneSizes(nodes)
+	if slices.ContainsFunc(nodes, func(node wire.Node) bool { return 2*sizes.nodeCounts[node.Zone] >= sizes.activeCount }) {
 		return candidates
 	}
 	totalCounts, seenCounts := map[string]int{}, map[string]int{}

@@ -69,6 +69,7 @@ type group struct {
 	leader    leaderState
 	rotation  rotationState
 	handover  handoverState
+	zones     zoneState
 }
 
 func (s *Store) openGroup(log *raftLog) *group {
@@ -147,7 +148,7 @@ func (g *group) applyEntry(entry wire.Entry) {
 	g.advanceStoredCheckpoint()
 	g.history, g.historyBytes = append(g.history, entry), g.historyBytes+getEntrySize(entry)
 	g.trimHistory()
-	g.completeProposal(effect)
+	g.completeProposal(entry, effect)
 	if effect.Superseded != nil && g.isLeader() {
 		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
 	}
@@ -193,6 +194,7 @@ func (g *group) finishApplying() {
 		g.handleSeal()
 		return
 	}
+	g.confirmResults()
 	g.releaseReaders()
 	if g.isLeader() {
 		g.store.Hooks.OnLeaderProgress(g.state)

@@ -49,7 +49,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 			g.applyThrough(descriptor.Source.Checkpoint.Position)
 		}
 		// Any older state can be the next source if descriptor.Source is lost.
-		if !isPredecessor && descriptor.Source == nil || descriptor.IsEstablished {
+		if (!isPredecessor && descriptor.Source == nil || descriptor.IsEstablished) && !g.mayHaveOnlyStateOutsideZone(descriptor) {
 			g.deleteGroup()
 		}
 	}

@@ -97,6 +97,7 @@ func (g *group) runLeaderTick() {
 	if age := now - g.leader.floorChangedAt; age >= g.store.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.state.GetCatchUpFloor() > g.state.Floors.WriteIDTime {
 		g.advanceWriteIDFloor()
 	}
+	g.probeOtherZones()
 	g.considerRotation()
 	g.store.Hooks.OnLeaderProgress(g.state)
 }
@@ -194,19 +195,22 @@ func (g *group) watchSnapshot(member int) {
 }
 
 // checkEstablished releases the predecessor once majority + 2k members hold an entry of this group. Then
-// a recovery quorum includes a member with the state, even after k disks are lost.
+// a recovery quorum includes a member with the state, even after k disks are lost. One of them must be outside each
+// critical zone, if any member is.
 func (g *group) checkEstablished() {
 	known := g.store.directory.GetDescriptor(g.address.Shard)
 	if !g.isLeader() || known.IsEstablished {
 		return
 	}
-	holderCount := 0
-	g.raft.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.Match > wire.InitialPosition.Index {
+	holderCount, isHolder := 0, make([]bool, len(g.nodes))
+	g.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if isHolder[id-1] = progress.Match > wire.InitialPosition.Index; isHolder[id-1] {
 			holderCount++
 		}
 	})
-	if holderCount >= g.quorums.Handover {
+	_, lacksOutsideHolder := g.findExclusiveZone(func(member int) bool { return isHolder[member] })
+	_, lacksOutsideMember := g.findExclusiveZone(func(int) bool { return true })
+	if holderCount >= g.quorums.Handover && (!lacksOutsideHolder || lacksOutsideMember) {
 		established := *known
 		established.IsEstablished = true
 		g.store.directory.Learn(&established, g.endpoint.Self)

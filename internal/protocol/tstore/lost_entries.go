@@ -35,10 +35,14 @@ func (g *group) scheduleCheckpointWrite() {
 		case log.hardState.Applied.Position.Index >= expectedIndex:
 			g.scheduleCheckpointWrite()
 		default:
-			log.hardState.Applied = log.applied
-			log.writeToDisk([]env.Mutation{log.getHardStateMutation()}, func() {})
+			log.writeCheckpoint(func() {})
 		}
 	})
+}
+
+func (l *raftLog) writeCheckpoint(onDurable func()) {
+	l.hardState.Applied = l.applied
+	l.writeToDisk([]env.Mutation{l.getHardStateMutation()}, onDurable)
 }
 
 func keepLastElements[Element any](elements []Element, maxCount int) []Element {

@@ -34,6 +34,8 @@ type proposalState struct {
 	seal *wire.Descriptor
 	// callers holds each node's newest attempt for each nonce.
 	callers map[uint64][]rpc.Caller
+	// unconfirmed holds the results that wait for confirmResults.
+	unconfirmed []index.Effect
 	// nextAppendAt is the earliest time of the next batch. getAppendTime returns the actual one.
 	nextAppendAt   time.Duration
 	lingerUntil    time.Duration
@@ -58,7 +60,7 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(refusal)
 	case request.Command.Seal != nil || request.Command.Nonce == 0:
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
-	case isClientCommand(&request.Command) && s.IsClosedByDivergence(g.state):
+	case isClientCommand(&request.Command) && s.IsClosedByDivergence(g.state), g.refusesUnconfirmableWrite(&request.Command):
 		caller.Refuse(wire.RefusalUnavailable)
 	// A coordinator with a later catalog may know that the restore has ended.
 	case request.Command.Write != nil && s.directory.Catalog.Restore.RefusesWrites() && request.Command.Write.CatalogVersion <= s.directory.Catalog.Version:
@@ -132,10 +134,17 @@ func (g *group) flushProposals() {
 	}
 }
 
-func (g *group) completeProposal(effect index.Effect) {
-	if g.proposals.callers[effect.Nonce] == nil {
-		return
+func (g *group) completeProposal(entry wire.Entry, effect index.Effect) {
+	switch {
+	case g.proposals.callers[effect.Nonce] == nil:
+	case g.needsZoneConfirmation(entry, &effect.Result):
+		g.proposals.unconfirmed = append(g.proposals.unconfirmed, effect)
+	default:
+		g.sendResult(effect)
 	}
+}
+
+func (g *group) sendResult(effect index.Effect) {
 	if refusal := g.checkLease(); refusal != nil {
 		g.answerProposal(effect.Nonce, refusal)
 		return

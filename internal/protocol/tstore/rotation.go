@@ -61,7 +61,7 @@ func (g *group) isRotationDue() bool {
 		return false
 	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.state.Floors.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
 		return true
-	case (restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) && age >= minAgeWhenMissing:
+	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.endpoint.Clock.Now() < g.zones.candidateExpiry) && age >= minAgeWhenMissing:
 		return true
 	case g.endpoint.HasPassed(settings.RotateBefore) && g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
 		return true
@@ -102,6 +102,7 @@ func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 	roster := s.directory.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
 	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone)
 	var replies []*wire.ProbeReply
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: 4 * s.endpoint.RoundTrip.GetTimeout(), Deadline: s.endpoint.Clock.Now() + precopyTimeout}
 	finishIfEnough := func(isLastChance bool) {
@@ -112,9 +113,12 @@ func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 			}
 		}
 		candidates = placement.LimitZones(candidates, roster.GroupSize, roster.Nodes)
-		members, preferredCount := placement.SelectMembers(candidates, roster.GroupSize, roster.HostCount, roster.ZoneCount)
+		members, preferredCount := placement.SelectMembers(candidates, roster.GroupSize, roster.HostCount, roster.ZoneCount, roster.Zones.LargeZones...)
 		isFull := preferredCount == roster.GroupSize || len(members) == roster.GroupSize && len(replies) == len(nodes)
-		if isFull || isLastChance {
+		isInOneZone := slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
+			return !slices.ContainsFunc(members, func(member wire.Member) bool { return roster.GetZone(member.Node) != zone })
+		})
+		if isFull && !isInOneZone || isLastChance {
 			race.Finish()
 			if len(members) < placement.GetMinGroupSize(roster.GroupSize) {
 				members = nil

@@ -117,6 +117,7 @@ var messageTypes = []Value{
 	new(CopyReceivedNotice),
 	new(AdmissionRequest), new(ReleaseValueRequest),
 	new(SurvivorRequest), new(SurvivorReply),
+	new(CheckpointSyncRequest),
 }
 
 var messageKinds = func() map[reflect.Type]byte {
