@@ -16,7 +16,7 @@ exits with 78 if the database has fewer batches. A directory of format 1 or 2 ga
 | Sync the file before each acknowledgement | Not built: it doubles the time of every commit. |
 | Write it before each acknowledgement, and sync it within 1 s (chosen) | Exact after a stop or a kill. |
 
-After a power loss, the file can lack the last second. Damage to exactly those batches then makes an old disk, which the protocol tolerates within k.
+After a power loss, the file can lack the last second. [A later fix](bug-log-damage-after-power-loss.md) covers those batches.
 
 **Cost.** One write of 30 bytes for each sync, and one more fsync a second during writes. A file-by-file copy of a running node's directory can now be refused.
 

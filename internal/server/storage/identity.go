@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,11 +98,19 @@ func decodeIdentity(content []byte) (identity, error) {
 
 // readSmallFile returns up to maxIdentityFileSize bytes of the file at path.
 func readSmallFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	return readFilePrefix(fileSystem, path, maxIdentityFileSize)
+}
+
+func readWholeFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	return readFilePrefix(fileSystem, path, math.MaxInt64)
+}
+
+func readFilePrefix(fileSystem vfs.FS, path string, maxSize int64) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(io.LimitReader(file, maxIdentityFileSize))
+	content, err := io.ReadAll(io.LimitReader(file, maxSize))
 	return content, errors.Join(err, file.Close())
 }
 

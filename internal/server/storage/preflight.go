@@ -11,7 +11,10 @@ func (s *Store) checkBatches(formatVersion int) error {
 	if err := s.checkContinuity(); err != nil || formatVersion < firstPositionFormat {
 		return err
 	}
-	return s.checkSyncedPosition()
+	if err := s.checkSyncedPosition(); err != nil {
+		return err
+	}
+	return s.loadMissingBatches()
 }
 
 // checkBatchesReadOnly is checkBatches without any change to the directory. A writable pebble.Open deletes the logs
@@ -19,6 +22,11 @@ func (s *Store) checkBatches(formatVersion int) error {
 //
 // Errors of Pebble itself are left to the writable open, which reports them or repairs the table.
 func (s *Store) checkBatchesReadOnly(formatVersion int) (err error) {
+	if formatVersion < firstPositionFormat {
+		if err := s.checkNewestLog(); err != nil {
+			return err
+		}
+	}
 	options := s.newPebbleOptions()
 	options.ReadOnly, options.FS = true, s.fileSystem
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}

@@ -73,8 +73,11 @@ type Store struct {
 	inventoryCheckedAt time.Time
 	inventory          fileInventory
 	position           syncedPosition
+	doublewriter       doublewriter
 	freeSpace          freeSpaceMonitor
 	reclaimer          reclaimer
+	// missingBatches holds, during Open, the batches after lastSequence that only the doublewrite files have.
+	missingBatches [][]byte
 	// commitStartTime is nil while the writer is idle.
 	commitStartTime atomic.Pointer[time.Time]
 
@@ -191,6 +194,9 @@ func (s *Store) openAs(owner Owner) error {
 	if err := s.checkBatches(stored.FormatVersion); err != nil {
 		return err
 	}
+	if err := s.commitMissingBatches(); err != nil {
+		return err
+	}
 	if err := s.openSyncedPosition(); err != nil {
 		return err
 	}
@@ -242,7 +248,8 @@ func (s *Store) closeFiles() error {
 	if s.database != nil {
 		databaseErr = s.database.Close()
 	}
-	if err := errors.Join(databaseErr, s.position.closeFile(), s.lock.Close()); err != nil {
+	syncErr := errors.Join(databaseErr, s.position.closeFile())
+	if err := errors.Join(syncErr, s.closeDoublewriteFiles(syncErr == nil), s.lock.Close()); err != nil {
 		return fmt.Errorf("close the database: %w", err)
 	}
 	return nil

@@ -22,7 +22,8 @@ const (
 // is damaged, truncated or deleted for one whose end was never synced, and opens without those batches.
 //
 // The file is overwritten after each sync of the log and before its callbacks. So it is never ahead of the log,
-// and is exact after the process is killed. A power loss can set it back by about positionSyncDelay.
+// and is exact after the process is killed. A power loss can set it back by about positionSyncDelay, which the
+// doublewrite files cover.
 type syncedPosition struct {
 	file vfs.File
 	// syncSignal has a value while a sync of file is due.
@@ -49,13 +50,17 @@ func (s *Store) checkSyncedPosition() error {
 	if err != nil || !bytes.Equal(content, encodePosition(sequence)) {
 		return fmt.Errorf("the checksum of the %s file does not match", positionFileName)
 	}
+	return s.checkSyncedSequence(sequence)
+}
+
+func (s *Store) checkSyncedSequence(sequence uint64) error {
 	if s.lastSequence < sequence {
 		return fmt.Errorf("it has %d of the %d batches that were synced, so %w", s.lastSequence, sequence, errLostData)
 	}
 	return nil
 }
 
-// openSyncedPosition creates or updates the position file. Pebble has flushed every batch that it replayed.
+// openSyncedPosition creates or updates the position file, and empties the doublewrite files. Every batch must be synced.
 func (s *Store) openSyncedPosition() (err error) {
 	if s.position.file, err = s.fileSystem.OpenReadWrite(s.getPositionPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return err
@@ -64,7 +69,10 @@ func (s *Store) openSyncedPosition() (err error) {
 		return err
 	}
 	s.position.syncSignal = make(chan struct{}, 1)
-	return errors.Join(s.position.file.Sync(), syncDirectory(s.fileSystem, s.directory))
+	if err := s.position.file.Sync(); err != nil {
+		return err
+	}
+	return errors.Join(s.createDoublewriteFiles(), syncDirectory(s.fileSystem, s.directory))
 }
 
 func (p *syncedPosition) storeSequence(sequence uint64) error {

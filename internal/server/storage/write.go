@@ -157,16 +157,18 @@ func (s *Store) commitBatch(batch *pebble.Batch, needsSync bool) error {
 		return err
 	}
 	startTime := time.Now()
-	if err := batch.Commit(&pebble.WriteOptions{Sync: needsSync}); err != nil {
+	if err := s.doublewriter.appendBatch(s.lastSequence, batch.Repr(), s.getDoublewriteLimit()); err != nil {
 		return err
 	}
 	s.hasUnsyncedWrites = !needsSync
 	if needsSync {
-		if err := s.position.storeSequence(s.lastSequence); err != nil {
+		if err := s.commitAndSync(batch); err != nil {
 			return err
 		}
 		s.counters.syncs.Add(1)
 		s.counters.syncNanoseconds.Add(uint64(time.Since(startTime)))
+	} else if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
 	}
 	return batch.Close()
 }

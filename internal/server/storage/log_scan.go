@@ -1,0 +1,112 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/wal"
+)
+
+// A log consists of blocks of chunks. A chunk's header has a checksum (4 bytes), the payload size (2), the type (1),
+// the log's number (4) and a sync offset (8). Pebble's own reader takes any invalid chunk for the end of the log.
+const (
+	logBlockSize         = 32 << 10
+	chunkTypeOffset      = 6
+	chunkLogNumberOffset = 7
+	chunkHeaderSize      = 19
+	chunkTypes           = "\x09\x0a\x0b\x0c"
+	// logTrailerPrefix and the next log's number end a log that was closed.
+	logTrailerPrefix = "\x00\x00\x00\x00\x00\x00\x05"
+	// A manifest record can start with these fields, in this order.
+	manifestComparerTag, manifestLogNumberTag = 1, 2
+)
+
+// checkNewestLog replaces checkSyncedPosition in a directory from before firstPositionFormat. It cannot tell a torn
+// write from damage, and refuses both. A log that was cut exactly after a chunk equals that of an earlier kill, and passes.
+func (s *Store) checkNewestLog() error {
+	logs, err := wal.Scan(wal.Dir{FS: s.fileSystem, Dirname: s.getDatabasePath()})
+	if err != nil || len(logs) == 0 {
+		// loadInventory reports a directory without logs.
+		return err
+	}
+	newest := logs[len(logs)-1]
+	_, path := newest.SegmentLocation(0)
+	content, err := readWholeFile(s.fileSystem, path)
+	if err != nil {
+		return err
+	}
+	if isLogDamaged(content, uint32(newest.Num)) || uint64(newest.Num) < s.readUnflushedLogNumber() {
+		return fmt.Errorf("its newest log is missing or has an invalid record, so %w. "+
+			"If the node has crashed or lost power, and its disk is intact, start and stop the previous release once instead", errLostData)
+	}
+	return nil
+}
+
+// readUnflushedLogNumber returns the number of the oldest log that the manifest needs. pebble.Open reports any error.
+func (s *Store) readUnflushedLogNumber() (logNumber uint64) {
+	description, err := pebble.Peek(s.getDatabasePath(), s.fileSystem)
+	if err != nil {
+		return 0
+	}
+	content, _ := readWholeFile(s.fileSystem, description.ManifestFilename)
+	records := record.NewReader(bytes.NewReader(content), 0)
+	for reader, err := records.Next(); err == nil; reader, err = records.Next() {
+		edit, _ := io.ReadAll(reader)
+		edit = bytes.TrimPrefix(edit, append([]byte{manifestComparerTag, byte(len(pebble.DefaultComparer.Name))}, pebble.DefaultComparer.Name...))
+		if field, hasLogNumber := bytes.CutPrefix(edit, []byte{manifestLogNumberTag}); hasLogNumber {
+			logNumber, _ = binary.Uvarint(field)
+		}
+	}
+	return logNumber
+}
+
+// hasChunkHeader reports that content starts with a chunk type and logNumber at their offsets.
+func hasChunkHeader(content []byte, logNumber uint32) bool {
+	return len(content) >= chunkLogNumberOffset+4 && binary.LittleEndian.Uint32(content[chunkLogNumberOffset:]) == logNumber &&
+		slices.Contains([]byte(chunkTypes), content[chunkTypeOffset])
+}
+
+// getChunkSize returns the size of the intact chunk of logNumber at the start of content, or zero.
+func getChunkSize(content []byte, logNumber uint32) int {
+	if !hasChunkHeader(content, logNumber) {
+		return 0
+	}
+	size := chunkHeaderSize + int(binary.LittleEndian.Uint16(content[crc32.Size:]))
+	if size > len(content) || binary.LittleEndian.Uint32(content) != computeBlockChecksum(content[chunkTypeOffset:size]) {
+		return 0
+	}
+	return size
+}
+
+// isLogDamaged reports data of logNumber after the last readable chunk. Other data there is from before the file was reused.
+func isLogDamaged(content []byte, logNumber uint32) bool {
+	offset := 0
+	for size := getChunkSize(content, logNumber); size > 0; size = getChunkSize(content[offset:], logNumber) {
+		offset += size
+		if paddingSize := logBlockSize - offset%logBlockSize; paddingSize < chunkHeaderSize {
+			offset = min(offset+paddingSize, len(content))
+		}
+	}
+	tail := content[offset:]
+	if trailerOffset := bytes.Index(tail, binary.LittleEndian.AppendUint32([]byte(logTrailerPrefix), logNumber+1)); trailerOffset >= 0 {
+		return trailerOffset > 0
+	}
+	for index := range tail {
+		if getChunkSize(tail[index:], logNumber) > 0 {
+			return true
+		}
+	}
+	// The last chunk is damaged either in its type or log number, or elsewhere.
+	return hasChunkHeader(tail, logNumber) || len(tail) >= chunkHeaderSize && slices.ContainsFunc([]byte(chunkTypes), func(chunkType byte) bool {
+		corrected := slices.Clone(tail[:min(len(tail), logBlockSize)])
+		corrected[chunkTypeOffset] = chunkType
+		binary.LittleEndian.PutUint32(corrected[chunkLogNumberOffset:], logNumber)
+		return getChunkSize(corrected, logNumber) > 0
+	})
+}
