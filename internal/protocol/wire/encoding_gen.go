@@ -976,6 +976,102 @@ func (z *Checkpoint) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CheckpointSyncRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Group.Shard))
+	o = msgp.AppendUint64(o, uint64(z.Group.Epoch))
+	o = msgp.AppendUint64(o, uint64(z.Group.ID))
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CheckpointSyncRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	bts, err = z.Applied.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CheckpointSyncRequest) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Class) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
