@@ -61,14 +61,21 @@ func (s *Store) escalate(operation Operation, reference *wire.Reference, request
 	}
 	if isLargeTransfer(replySize, race.Latency) {
 		var search *rpc.Race
+		isDeferred := false
 		race.Latency, race.Delay, race.GetTransferTime = nil, s.putLatency.GetTimeout(), s.inbound.getDrainTime
-		race.RunRound = func(int) {
+		race.RunRound = func(round int) {
 			if search.IsRunning() {
 				return
 			}
+			pingDueAt := s.endpoint.Clock.Now() + race.GetTransferTime()
 			search = s.findResponsiveHolder(operation, holders, nextIndex, func(index int) {
-				nextIndex = index + 1
 				race.RestartRound()
+				// A slow ping may have queued behind an earlier transfer, which then ends within the next round.
+				if isDeferred = !isDeferred && round > 0 && s.endpoint.Clock.Now() > pingDueAt; isDeferred {
+					nextIndex = index
+					return
+				}
+				nextIndex = index + 1
 				askHolder(holders[index])
 			})
 		}

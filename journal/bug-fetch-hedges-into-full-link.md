@@ -1,0 +1,13 @@
+# A large fetch hedged into its own full link
+
+**Found by** `TestResetRenewsLargeValuesOverSlowLinks`, which failed after an unrelated change of a message's size. With the link's rate varied by up to 1.5%, 6 of 100 runs failed.
+
+**Symptom.** At 1 MB/s, the read after a read of 1 MiB timed out.
+
+**Cause.** A hedge first pings its holder. That reply queued behind the value, and could arrive just before the value's end. The node then fetched a duplicate, which filled the link for another second.
+
+**Fix.** A hedge whose ping was slow waits for one more round. None of the 100 runs fails. A first attempt counted only a ping that took longer than a whole round, and 7 failed.
+
+**Cost.** If a holder fails during a transfer, and the next ping is slow too, its replacement starts one round later.
+
+**Test.** `TestFetchIsNotDuplicatedWhileItFillsTheLink`.
