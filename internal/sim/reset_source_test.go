@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 func TestResetDoesNotUndoACompletedRestore(t *testing.T) {
@@ -153,6 +154,21 @@ func TestResetRenewsLargeValuesOverSlowLinks(t *testing.T) {
 // The lost group is not established, so the members of its predecessor still have a state.
 func TestRepeatedResetKeepsTheStateOfThePredecessor(t *testing.T) {
 	s, _ := startDisjointGroups(t, 1)
+	s.saveValue("key", []byte("saved"))
+	var system []wire.NodeID
+	// One member of each later group receives no Raft message, so none of those groups is established.
+	firstEpoch, laggingNodes := s.getEpoch(), map[wire.GroupAddress]wire.NodeID{}
+	dropMessages(s.fixture, func(sent message, body *wire.RaftMessage) bool {
+		if _, exists := laggingNodes[body.Group]; !exists {
+			laggingNodes[body.Group] = sent.to
+		}
+		return body.Group.Shard == dataShard && body.Group.Epoch > firstEpoch && body.Group.Epoch.GetGeneration() == 0 && sent.to == laggingNodes[body.Group]
+	})
+	for system == nil || len(excludeNodes(system, s.getMembers()...)) < len(system) {
+		s.rotate(1)
+		system = s.GetNode(0).GetNodeStatus().Directory[wire.SystemShard].Members
+	}
+	s.via = system[0]
 	members := s.getMembers()
 	s.Crash(members[:4]...)
 	transfers := dropMessages(s.fixture, func(message, *wire.StateReply) bool { return true })
@@ -163,5 +179,28 @@ func TestRepeatedResetKeepsTheStateOfThePredecessor(t *testing.T) {
 	s.removeRules(transfers)
 	generation, err := s.reset(dataShard)
 	s.require(err == nil, "the second reset returned %v", err)
-	s.require(s.restoreKeys(generation).KeepsRecords, "the second reset kept no state")
+	s.require(s.restoreKeys(generation, "key").KeepsRecords, "the second reset kept no state")
+	s.requireValue("key", []byte("saved"))
+}
+
+// The replies carry the digests of the previous format version, as if the nodes were upgraded just after the reset.
+func TestResetInstallsASourceWithTheDigestOfAnEarlierFormat(t *testing.T) {
+	const formatVersionStep = 1 << 56
+	s, _ := startDisjointGroups(t, 1)
+	s.saveValue("key", []byte("saved"))
+	lost := s.getMembers()[:4]
+	s.Crash(lost...)
+	s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})
+	replies := dropMessages(s.fixture, func(message, *wire.SurvivorReply) bool { return true })
+	var reset future[wire.Generation]
+	sim.StartCall(s.Cluster, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
+		operations.ResetShard(api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, RequiresAllSurvivors: true}, done)
+	}, reset.complete)
+	reply := s.waitForMessage("the survivor replies", replies)
+	reply.Body.(*wire.SurvivorReply).Source.Checkpoint.Digest -= formatVersionStep
+	s.deliver(reply)
+	generation, err := reset.wait(s.fixture)
+	s.require(err == nil, "ResetShard: %v", err)
+	s.restoreKeys(generation, "key")
+	s.requireValue("key", []byte("saved"))
 }

@@ -262,9 +262,8 @@ func TestResetCanBeRepeatedAfterItsSourceIsLost(t *testing.T) {
 	s.requireValue("key", backupValue)
 }
 
-// The survivor's log is like that in TestResetDoesNotApplyAFailedWrite, but its last entry was committed.
-func TestResetKeepsAWriteWhoseCommitNoSurvivorLearned(t *testing.T) {
-	s, _ := startDisjointGroups(t, 1)
+// loseMembersAfterCommit saves the key "undecided", and crashes every member but one, which has its entry but not its commit.
+func (s resetScript) loseMembersAfterCommit() (lost []wire.NodeID) {
 	members, survivor, hasEntry := s.getMembers(), s.getFollowers()[0], false
 	notices := dropMessages(s.fixture, func(sent message, _ wire.Value) bool {
 		if sent.to != survivor || !slices.Contains(members, sent.from) {
@@ -278,28 +277,30 @@ func TestResetKeepsAWriteWhoseCommitNoSurvivorLearned(t *testing.T) {
 	s.Crash(excludeNodes(members, survivor)...)
 	s.RunFor(time.Second)
 	s.removeRules(notices)
-	salvage := s.restoreKeys(s.removeNodesAndReset(excludeNodes(members, survivor)))
+	return excludeNodes(members, survivor)
+}
+
+func TestResetListsTheKeysOfDiscardedEntries(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	s.saveValue("decided", []byte("d"))
+	generation := s.removeNodesAndReset(s.loseMembersAfterCommit())
+	s.RunFor(5 * time.Second)
+	_, err := s.salvageShard(generation)
+	s.require(err == nil, "SalvagePage: %v", err)
+	step, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.SalvageResult, error)) {
+		operations.SalvagePage(api.SalvageRequest{Shard: dataShard, RestoreGeneration: generation}, done)
+	})
+	s.require(err == nil && slices.Equal(step.UndecidedRanges, []wire.KeyRange{wire.NewSingleKeyRange("undecided")}), "SalvagePage returned %+v and %v", step, err)
+}
+
+// The survivor's log is like that in TestResetDoesNotApplyAFailedWrite, but its last entry was committed.
+func TestResetKeepsAWriteWhoseCommitNoSurvivorLearned(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	salvage := s.restoreKeys(s.removeNodesAndReset(s.loseMembersAfterCommit()))
 	result, violation := s.read(s.via, "undecided")
 	if s.require(violation == nil, "read: %v", violation); result.Version == 0 {
 		s.require(salvage.UndecidedCount > 0, "the restore reported no discarded entry")
 		violation = errors.New("a saved write in the survivor's log is absent")
 	}
 	knownbug.ExpectFailure(t, "bug-reset-discards-undecided-entries", violation)
-}
-
-func TestDataIsReadableAfterTheSystemShardAndHalfOfTheNodesAreLost(t *testing.T) {
-	config := newConfig()
-	config.NodeCount = 3
-	s := resetScript{fixture: startFixture(t, config)}
-	s.saveValue("key", []byte("v"))
-	s.Crash(1, 2)
-	_, removalError := callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Version, error)) {
-		operations.UpdateCatalog(api.CatalogUpdate{DeleteNodes: []wire.NodeID{1, 2}}, done)
-	})
-	generation, resetError := s.reset(dataShard)
-	if resetError == nil {
-		s.restoreKeys(generation)
-		s.requireValue("key", []byte("v"))
-	}
-	knownbug.ExpectFailure(t, "bug-lost-system-shard-has-no-reset", errors.Join(removalError, resetError))
 }

@@ -19,6 +19,8 @@ import (
 const (
 	magic         = "shiftkv backup\n"
 	formatVersion = 1
+	// salvagedFormatVersion keeps programs that know no SalvageReport from taking such a backup as complete.
+	salvagedFormatVersion = 2
 	// maxFrameSize leaves room for the largest entry, which is added to a frame below targetFrameSize.
 	targetFrameSize = 1 << 20
 	maxFrameSize    = 4 << 20
@@ -28,6 +30,7 @@ const (
 const (
 	entriesFrame = 'E'
 	summaryFrame = 'S'
+	lossesFrame  = 'L'
 )
 
 // Summary is the last frame of a backup.
@@ -44,6 +47,8 @@ type Summary struct {
 	NewestWriteAt time.Time `json:"newest_write_at,omitzero"`
 	// ShardVersions has each shard's version counter from after the last scan. Earlier releases did not record it.
 	ShardVersions map[int]uint64 `json:"shard_versions,omitempty"`
+	// Salvage is nil in a complete backup.
+	Salvage *SalvageReport `json:"salvage,omitempty"`
 }
 
 func (summary *Summary) countEntry(entry entrycodec.Entry) {
@@ -61,7 +66,11 @@ type writer struct {
 }
 
 func newWriter(output io.Writer) (*writer, error) {
-	_, err := output.Write(append([]byte(magic), formatVersion))
+	return newVersionedWriter(output, formatVersion)
+}
+
+func newVersionedWriter(output io.Writer, version byte) (*writer, error) {
+	_, err := output.Write(append([]byte(magic), version))
 	return &writer{output: output, digest: sha256.New(), frame: []byte{entriesFrame}}, err
 }
 
@@ -119,10 +128,13 @@ func Read(file io.Reader, visit func(entrycodec.Entry) error) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	if version != formatVersion {
-		return Summary{}, fmt.Errorf("the backup has format version %d, and this program reads only version %d", version, formatVersion)
+	if version != formatVersion && version != salvagedFormatVersion {
+		return Summary{}, fmt.Errorf("the backup has format version %d, and this program reads only versions %d and %d", version, formatVersion, salvagedFormatVersion)
 	}
 	var counted Summary
+	if version == salvagedFormatVersion {
+		counted.Salvage = new(SalvageReport)
+	}
 	for frameNumber := 1; ; frameNumber++ {
 		frame, err := readFrame(input, digest)
 		if err != nil {
@@ -130,6 +142,14 @@ func Read(file io.Reader, visit func(entrycodec.Entry) error) (Summary, error) {
 		}
 		if frame[0] == summaryFrame {
 			return readSummary(frame[1:], counted, input)
+		}
+		if frame[0] == lossesFrame {
+			var losses []Loss
+			if counted.Salvage == nil || json.Unmarshal(frame[1:], &losses) != nil {
+				return Summary{}, fmt.Errorf("frame %d: the list of losses is invalid", frameNumber)
+			}
+			counted.Salvage.Losses = append(counted.Salvage.Losses, losses...)
+			continue
 		}
 		for rest := frame[1:]; len(rest) > 0; {
 			var entry entrycodec.Entry
@@ -157,7 +177,7 @@ func readFrame(input *bufio.Reader, digest hash.Hash) ([]byte, error) {
 		return nil, fmt.Errorf("the backup is damaged or unreadable: %w", err)
 	case !bytes.Equal(checksum, addToDigest(digest, frame)):
 		return nil, errors.New("the backup is damaged: the checksum does not match")
-	case len(frame) == 0 || frame[0] != entriesFrame && frame[0] != summaryFrame:
+	case len(frame) == 0 || frame[0] != entriesFrame && frame[0] != summaryFrame && frame[0] != lossesFrame:
 		return nil, errors.New("the frame type is unknown")
 	}
 	return frame, nil
@@ -165,8 +185,11 @@ func readFrame(input *bufio.Reader, digest hash.Hash) ([]byte, error) {
 
 func readSummary(document []byte, counted Summary, input *bufio.Reader) (Summary, error) {
 	var summary Summary
-	if json.Unmarshal(document, &summary) != nil || summary.Generation > publicapi.MaxGeneration {
+	if json.Unmarshal(document, &summary) != nil || summary.Generation > publicapi.MaxGeneration || (summary.Salvage == nil) != (counted.Salvage == nil) {
 		return Summary{}, errors.New("the backup's summary is invalid")
+	}
+	if summary.Salvage != nil {
+		summary.Salvage.Losses = counted.Salvage.Losses
 	}
 	if summary.KeyCount != counted.KeyCount || summary.ByteCount != counted.ByteCount {
 		return Summary{}, fmt.Errorf("the backup has %d keys in %d bytes, and its summary says %d in %d",

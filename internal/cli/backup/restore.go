@@ -38,9 +38,10 @@ type RestoreTotals struct {
 	// WasImported reports that an earlier run had stored every key, so this one only opened the shards.
 	WasImported bool       `json:"was_imported,omitempty"`
 	LostRanges  LostRanges `json:"lost_ranges,omitempty"`
-	// IsStateKept and UndecidedCount are set by the restore of one shard, from its publicapi.Salvage.
-	IsStateKept    bool   `json:"is_state_kept,omitempty"`
-	UndecidedCount uint64 `json:"undecided_count,omitempty"`
+	// The remaining fields are set by the restore of one shard, from its publicapi.Salvage.
+	IsStateKept     bool                 `json:"is_state_kept,omitempty"`
+	UndecidedCount  uint64               `json:"undecided_count,omitempty"`
+	UndecidedRanges []publicapi.KeyRange `json:"undecided_ranges,omitempty"`
 }
 
 type restorer struct {

@@ -21,14 +21,7 @@ func (ranges LostRanges) FormatLines() string {
 	var text strings.Builder
 	for _, shard := range slices.Sorted(maps.Keys(ranges)) {
 		for _, lost := range ranges[shard] {
-			switch {
-			case string(lost.End) == string(lost.Start)+"\x00":
-				fmt.Fprintf(&text, "  shard %d: the key %q\n", shard, lost.Start)
-			case len(lost.End) == 0:
-				fmt.Fprintf(&text, "  shard %d: the keys from %q to the end\n", shard, lost.Start)
-			default:
-				fmt.Fprintf(&text, "  shard %d: the keys from %q up to %q\n", shard, lost.Start, lost.End)
-			}
+			fmt.Fprintf(&text, "  shard %d: %v\n", shard, lost)
 		}
 	}
 	return text.String()

@@ -1,6 +1,7 @@
 package data
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "backup", Short: "Create, verify or restore a backup of all keys", Args: cobra.NoArgs,
+		Use: "backup", Short: "Create, salvage, verify or restore a backup of all keys", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupAbortRestoreCommand())
@@ -77,9 +78,33 @@ func newBackupVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if summary.Salvage != nil {
+			err := printResult(command, *isJSON, summary, "The file has %s.\n%s", describeBackup(summary), summary.Salvage.FormatLines())
+			return cmp.Or(err, error(salvagedBackupError{}))
+		}
 		return printResult(command, *isJSON, summary, "The backup is intact: %s.\n", describeBackup(summary))
 	}
 	return command
+}
+
+type salvagedBackupError struct{}
+
+func (salvagedBackupError) Error() string {
+	return "the backup is undamaged, but it was salvaged and may be incomplete, so its restore needs --accept-data-loss"
+}
+
+func (salvagedBackupError) ExitCode() int { return 2 }
+
+// checkDataLossFlag prints the report of a salvaged backup. options.MayDropLostPages is the flag --accept-data-loss.
+func checkDataLossFlag(command *cobra.Command, summary backup.Summary, options backup.RestoreOptions) error {
+	fmt.Fprint(command.ErrOrStderr(), summary.Salvage.FormatLines())
+	switch {
+	case summary.Salvage != nil && !options.MayDropLostPages:
+		return salvagedBackupError{}
+	case summary.Salvage == nil && options.MayDropLostPages && !options.MayOverwrite && !options.DeleteExtraKeys:
+		return errors.New("--accept-data-loss needs --shard, --overwrite or --delete-extra-keys, or a salvaged backup")
+	}
+	return nil
 }
 
 func readBackup(ctx context.Context, command *cobra.Command, path string, visit func(client.Entry) error) (summary backup.Summary, err error) {
@@ -112,16 +137,14 @@ and the backup fills in what is unreadable. Writes that only the lost nodes had 
 	command.Flags().BoolVar(&options.MayOverwrite, "overwrite", false, "restore over other data: changed keys get their old values, and deleted keys return")
 	command.Flags().BoolVar(&options.DeleteExtraKeys, "delete-extra-keys", false, "like --overwrite, and delete the cluster's keys that the backup lacks")
 	shard := command.Flags().Uint16("shard", 0, "restore only this lost data `SHARD`; needs the administration API")
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes since the backup may be lost, with --shard or in lost index pages")
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes since the backup may be lost, with --shard, in lost index pages, or in a salvaged backup")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		hasShard := command.Flags().Changed("shard")
 		if hasShard && !*acceptsDataLoss {
 			return errors.New("--shard needs --accept-data-loss: the shard's writes since the backup may be lost")
 		}
-		if options.MayDropLostPages = *acceptsDataLoss; *acceptsDataLoss && !hasShard && !options.MayOverwrite && !options.DeleteExtraKeys {
-			return errors.New("--accept-data-loss needs --shard, --overwrite or --delete-extra-keys")
-		}
+		options.MayDropLostPages = *acceptsDataLoss
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			if hasShard {
 				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard), options.MayOverwrite)
@@ -152,6 +175,9 @@ func restoreBackup(ctx context.Context, command *cobra.Command, flags *importFla
 	}
 	defer sorter.Close()
 	summary, err := readBackup(ctx, command, path, func(entry client.Entry) error { return sorter.Add(cluster.Sharding.GetShard(entry.Key), entry) })
+	if err == nil {
+		err = checkDataLossFlag(command, summary, options)
+	}
 	// The backup's own cluster keeps the results of its writes.
 	if err == nil && summary.ClusterID != cluster.Sharding.ClusterID {
 		err = backup.WaitForWriteIDs(ctx, cluster, summary, command.ErrOrStderr())

@@ -31,6 +31,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
+	fmt.Fprint(command.ErrOrStderr(), summary.Salvage.FormatLines())
 	if err := summary.CheckCluster(cluster.Sharding.ClusterID); err != nil && !mayOverwrite {
 		return fmt.Errorf("nothing was restored: %w; --overwrite accepts that", err)
 	}
@@ -64,11 +65,13 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 			totals.LostRanges = backup.LostRanges{int(shard): salvage.LostRanges}
 			options.Checkpoint.LimitKeyCount(int(shard), 0)
 		}
-		options.RestoreGeneration = totals.Generation
+		options.RestoreGeneration, totals.UndecidedRanges = totals.Generation, salvage.UndecidedRanges
 		totals.ImportTotals, err = cluster.Import(ctx, sorter, options)
 		return totals.ImportTotals, err
 	})
 	if err == nil {
+		// The command cannot be repeated once the shard is open, so an interruption must not hide these lists.
+		fmt.Fprint(command.ErrOrStderr(), describeAffectedKeys(shard, totals))
 		err = backup.WaitForWriteIDs(ctx, cluster, summary, command.ErrOrStderr())
 	}
 	if err == nil {
@@ -79,16 +82,21 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		return fmt.Errorf("shard %d refuses clients until this command succeeds: %w", shard, err)
 	}
 	return printResult(command, flags.isJSON, totals, "Restored %d keys of shard %d in generation %d.\n%s",
-		totals.StoredCount, shard, totals.Generation, describeShardRestore(totals)+describeLostRanges(totals.LostRanges))
+		totals.StoredCount, shard, totals.Generation, describeShardRestore(totals)+describeAffectedKeys(shard, totals))
 }
 
 func describeShardRestore(totals backup.RestoreTotals) string {
 	if !totals.IsStateKept {
 		return describeImportTotals(totals.ImportTotals) + "No member had a complete state as new as the backup, so the backup's values replace all later writes and deletions.\n"
 	}
-	text := "Kept the newest committed state of the remaining members. The backup supplied only unreadable keys.\nWrites that only the lost nodes had are lost.\n"
-	if totals.UndecidedCount > 0 {
-		text += fmt.Sprintf("Discarded the last %d log entries, which no remaining member knew to be committed. They may include saved writes.\n", totals.UndecidedCount)
+	return "Kept the newest committed state of the remaining members. The backup supplied only unreadable keys.\nWrites that only the lost nodes had are lost.\n"
+}
+
+func describeAffectedKeys(shard wire.ShardID, totals backup.RestoreTotals) string {
+	text := describeLostRanges(totals.LostRanges)
+	if len(totals.UndecidedRanges) > 0 {
+		text += "Discarded the last changes of these keys, which may have been reported as saved or as failed. Have their publishers check them:\n" +
+			backup.LostRanges{int(shard): totals.UndecidedRanges}.FormatLines()
 	}
 	return text
 }

@@ -19,7 +19,7 @@ import (
 // exitNotMet is the exit code of a check whose answer is no. An error has code 1.
 const exitNotMet = 2
 
-// AddCommands adds this package's commands to root, which must already have those of package setup.
+// AddCommands adds this package's commands to root, which must already have those of the packages setup and data.
 func AddCommands(root *cobra.Command) {
 	root.AddCommand(
 		setup.NewParentCommand("token", "Create, list and revoke tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand()),
@@ -32,6 +32,8 @@ func AddCommands(root *cobra.Command) {
 		case "node":
 			parent.AddCommand(newNodeListCommand(), newNodeAddCommand(), newNodeRemoveCommand(), newNodeReplaceCommand(),
 				newRekeyCommand(), newOKToStopCommand(), newRecoverWithoutCommand())
+		case "backup":
+			parent.AddCommand(newBackupSalvageCommand())
 		case "cluster":
 			parent.AddCommand(newClusterExportCommand(), newAcknowledgeDivergenceCommand())
 		}

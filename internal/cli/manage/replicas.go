@@ -42,24 +42,33 @@ it names a file that you must first create on one node.`,
 	})
 }
 
-// checkWaivedNodes refuses a node that answers this command but not its peers, because no peer can compare its logs.
-func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error {
-	// Unlike the roster, the cluster file does not need the system shard.
+// fetchGenesis returns the cluster file of a node. Unlike the roster, it does not need the system shard.
+func (s *session) fetchGenesis(ctx context.Context) (wire.Genesis, error) {
 	file, err := callAdmin(ctx, s, (*adminapi.Client).ExportClusterFile)
 	if err != nil {
-		return err
+		return wire.Genesis{}, err
 	}
-	genesis, err := config.ParseGenesis("the exported cluster file", []byte(file.Content))
-	if err != nil {
-		return err
-	}
+	return config.ParseGenesis("the exported cluster file", []byte(file.Content))
+}
+
+// selectGenesisNodes returns the roster of ids for probeNodes.
+func selectGenesisNodes(genesis wire.Genesis, ids []wire.NodeID) adminapi.Roster {
 	roster := adminapi.Roster{ClusterID: hex.EncodeToString(genesis.ClusterID[:])}
 	for _, node := range config.GetLatestRoster(genesis) {
 		if slices.Contains(ids, node.ID) {
 			roster.Nodes = append(roster.Nodes, adminapi.Node{ID: node.ID, PublicURL: node.PublicURL})
 		}
 	}
-	running := slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool { return !node.isRunning })
+	return roster
+}
+
+// checkWaivedNodes refuses a node that answers this command but not its peers, because no peer can compare its logs.
+func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error {
+	genesis, err := s.fetchGenesis(ctx)
+	if err != nil {
+		return err
+	}
+	running := slices.DeleteFunc(s.probeNodes(ctx, selectGenesisNodes(genesis, ids)), func(node probedNode) bool { return !node.isRunning })
 	if len(running) == 0 {
 		return nil
 	}

@@ -35,6 +35,8 @@ type session struct {
 	output, progress io.Writer
 	// lostShards are the shards that "node remove" does not wait for while they are unavailable.
 	lostShards []wire.ShardID
+	// pinnedClient, unless nil, receives every request.
+	pinnedClient *adminapi.Client
 }
 
 type runFunc func(ctx context.Context, s *session, arguments []string) error
@@ -95,6 +97,9 @@ func callAdmin[Result any](ctx context.Context, s *session, call func(*adminapi.
 	attempt := func() (result Result, _ error) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
+		if s.pinnedClient != nil {
+			return call(s.pinnedClient, ctx)
+		}
 		client, err := s.settings.ConnectAdmin(ctx)
 		if err != nil {
 			return result, err
@@ -102,15 +107,20 @@ func callAdmin[Result any](ctx context.Context, s *session, call func(*adminapi.
 		defer client.Close()
 		return call(client, ctx)
 	}
-	for isFirst := true; ; isFirst = false {
+	var previousError error
+	for {
 		result, err := attempt()
+		// The attempt that the timeout cuts off says nothing of the cause.
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && previousError != nil {
+			err = fmt.Errorf("%w; the previous attempt: %s", err, previousError.Error())
+		}
 		if err == nil || !isTransient(err) || ctx.Err() != nil {
 			return result, err
 		}
-		if isFirst {
+		if previousError == nil {
 			s.reportf("Retrying: %v", err)
 		}
-		if sleep(ctx, retryDelay) != nil {
+		if previousError = err; sleep(ctx, retryDelay) != nil {
 			return result, err
 		}
 	}

@@ -58,6 +58,8 @@ type Operations interface {
 	// SalvagePage runs one step that prepares a page for the imports of a restore. It drops a page that has no copy left.
 	// In a state that a reset has kept, it also drops such values, and renews the others. The caller authorizes it.
 	SalvagePage(request SalvageRequest, done func(SalvageResult, error))
+	// ScanSurvivors returns one shard's next keys without a quorum or a lease, so they may be stale. The caller authorizes it.
+	ScanSurvivors(request SurvivorScanRequest, done func(SurvivorScanResult, error))
 	// FenceShard returns the time until no group from before the last reset of shard can answer. The shard must
 	// not be opened earlier. It fails with ErrNoFenceQuorum, as does ResetShard.
 	FenceShard(shard wire.ShardID, done func(remaining time.Duration, err error))

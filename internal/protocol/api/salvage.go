@@ -28,4 +28,6 @@ type SalvageResult struct {
 	IsComplete bool
 	// Salvage has the shard's record in the last step. Without a RestoreGeneration, it also lists this step's page if that is lost.
 	Salvage wire.Salvage
+	// UndecidedRanges is that of the reset's source, in the last step.
+	UndecidedRanges []wire.KeyRange
 }

@@ -13,13 +13,42 @@ import (
 // maxBackupClockLag is how far the clock that set ResetRequest.BackupFinishedAt may be behind the cluster's.
 const maxBackupClockLag = 5 * time.Minute
 
+// maxUndecidedKeyBytes bounds ResetSource.UndecidedRanges, which every node receives with the descriptor.
+const maxUndecidedKeyBytes = 32 << 10
+
 // SalvagePage implements api.Operations.
 func (n *Node) SalvagePage(request api.SalvageRequest, done func(api.SalvageResult, error)) {
 	if request.Shard == wire.SystemShard || !n.directory.HasShard(request.Shard) {
 		done(api.SalvageResult{}, api.ErrUnknownShard)
 		return
 	}
-	n.maintainer.SalvagePage(request, done)
+	n.maintainer.SalvagePage(request, func(result api.SalvageResult, err error) {
+		if err != nil || !result.Salvage.HasResetSource {
+			done(result, err)
+			return
+		}
+		n.RefreshCatalog(func(err error) {
+			result.UndecidedRanges = n.getUndecidedRanges(request.Shard)
+			done(result, err)
+		})
+	})
+}
+
+// getUndecidedRanges returns those of the last reset of shard.
+func (n *Node) getUndecidedRanges(shard wire.ShardID) []wire.KeyRange {
+	if reset := n.directory.Catalog.FindReset(shard); reset != nil && reset.Source != nil {
+		return reset.Source.UndecidedRanges
+	}
+	return nil
+}
+
+// listUndecidedRanges returns those of source, and those of an earlier reset whose restore is not complete.
+func (n *Node) listUndecidedRanges(source *wire.ResetSource) []wire.KeyRange {
+	shard := source.Group.Shard
+	if isAwaitingSource(n.directory.GetDescriptor(shard)) || source.IsRestoring && source.Group.Epoch.GetGeneration() == source.Version.GetGeneration() {
+		return slices.Concat(source.UndecidedRanges, n.getUndecidedRanges(shard))
+	}
+	return source.UndecidedRanges
 }
 
 // isAwaitingSource reports that the members of a reset group may still lack the state of its source.
@@ -30,7 +59,7 @@ func isAwaitingSource(descriptor *wire.Descriptor) bool {
 // canInstallState reports that a member of reset has the state newest, or that its members ask a node that has it.
 func canInstallState(reset *wire.Descriptor, newest *wire.ResetSource) bool {
 	isAsked := func(node wire.NodeID) bool { return slices.Contains(reset.Source.Nodes, node) }
-	return newest.Group == reset.Group || newest.Checkpoint == reset.Source.Checkpoint && slices.ContainsFunc(newest.Nodes, isAsked)
+	return newest.Group == reset.Group || newest.Group == reset.Source.Group && reset.Source.HasCheckpoint(newest.Checkpoint) && slices.ContainsFunc(newest.Nodes, isAsked)
 }
 
 // isOlderThanBackup reports that source may lack a write that the backup has.
@@ -61,6 +90,7 @@ func (n *Node) findResetSource(request api.ResetRequest, done func(*wire.ResetSo
 			done(nil, nil)
 		default:
 			source.IsOutdated = source.PrecedesRestore(n.directory.Catalog.Restore.ImportedGeneration)
+			source.UndecidedRanges = wire.MergeKeyRanges(n.listUndecidedRanges(source), maxUndecidedKeyBytes)
 			done(source, nil)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -37,6 +38,9 @@ type Client struct {
 	regionRelays    []regionRelays
 	readLatency     hedging.Latency
 	proposalLatency hedging.Latency
+	// survivorStates holds the states of the scans in progress.
+	survivorStates     []*SurvivorState
+	survivorStateTimer env.Timer
 }
 
 // shardBreakers are separate, because a shard without a leader still serves reads.

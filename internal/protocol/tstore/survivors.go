@@ -39,6 +39,7 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 			g.applyThrough(request.Committed)
 		}
 		reply.Committed, reply.Last = g.log.applied.Position.GetNewer(g.state.Applied), g.log.last
+		reply.UndecidedChanges = g.listUndecidedChanges()
 		reply.Source = wire.ResetSource{
 			Group: g.address, Checkpoint: g.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.state.Floors.Version, Watermark: g.state.Watermark,
 			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.state.IsRestoring(),
@@ -114,6 +115,7 @@ func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource,
 			continue
 		}
 		committed, lastIndex = committed.GetNewer(reply.Committed), max(lastIndex, reply.Last.Index)
+		source.UndecidedRanges = append(source.UndecidedRanges, selectUndecidedRanges(reply.UndecidedChanges, source.Checkpoint.Position)...)
 		if reply.Source.Checkpoint == source.Checkpoint {
 			source.Nodes = append(source.Nodes, reply.Source.Nodes...)
 		}
@@ -129,7 +131,7 @@ func (g *group) fetchResetSource() {
 	}
 	source := g.descriptor.Source
 	g.store.startTransfer(source.Nodes[g.endpoint.Random.IntN(len(source.Nodes))], source.Group, wire.Checkpoint{}, func(state *index.State) {
-		if state != nil && !g.isRetired && state.GetCheckpoint() == source.Checkpoint {
+		if state != nil && !g.isRetired && source.HasCheckpoint(state.GetCheckpoint()) {
 			g.installState(state.StartReset(g.descriptor))
 		}
 		g.endpoint.Clock.RunAfter(sourceRetryDelay, g.fetchResetSource)

@@ -8515,8 +8515,8 @@ func (z *RepairRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -8541,6 +8541,13 @@ func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.DrawnAt))
 	o = msgp.AppendBool(o, z.IsRestoring)
 	o = msgp.AppendBool(o, z.IsOutdated)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndecidedRanges)))
+	for za0003 := range z.UndecidedRanges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.UndecidedRanges[za0003].Start)
+		o = msgp.AppendString(o, z.UndecidedRanges[za0003].End)
+	}
 	return
 }
 
@@ -8679,6 +8686,53 @@ func (z *ResetSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedRanges")
+			return
+		}
+		if cap(z.UndecidedRanges) >= int(zb0009) {
+			z.UndecidedRanges = (z.UndecidedRanges)[:zb0009]
+		} else {
+			z.UndecidedRanges = make([]KeyRange, zb0009)
+		}
+		for za0003 := range z.UndecidedRanges {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UndecidedRanges", za0003)
+				return
+			}
+			for zb0010 > 0 {
+				z.UndecidedRanges[za0003].Start, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UndecidedRanges", za0003, "Start")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.UndecidedRanges[za0003].End, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UndecidedRanges", za0003, "End")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8693,7 +8747,10 @@ func (z *ResetSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ResetSource) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SurvivorNodes) * (msgp.Uint16Size)) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Group.Msgsize() + z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.SurvivorNodes) * (msgp.Uint16Size)) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.UndecidedRanges {
+		s += 1 + msgp.StringPrefixSize + len(z.UndecidedRanges[za0003].Start) + msgp.StringPrefixSize + len(z.UndecidedRanges[za0003].End)
+	}
 	return
 }
 
@@ -10755,8 +10812,8 @@ func (z *SupersededNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SurvivorReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Descriptor == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -10779,6 +10836,14 @@ func (z *SurvivorReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Last.Term)
 	o = msgp.AppendUint64(o, z.Last.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndecidedChanges)))
+	for za0001 := range z.UndecidedChanges {
+		o, err = z.UndecidedChanges[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedChanges", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -10790,8 +10855,8 @@ func (z *SurvivorReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -10877,6 +10942,24 @@ func (z *SurvivorReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UndecidedChanges")
+		return
+	}
+	if cap(z.UndecidedChanges) >= int(zb0004) {
+		z.UndecidedChanges = (z.UndecidedChanges)[:zb0004]
+	} else {
+		z.UndecidedChanges = make([]UndecidedChange, zb0004)
+	}
+	for za0001 := range z.UndecidedChanges {
+		bts, err = z.UndecidedChanges[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndecidedChanges", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -10889,7 +10972,10 @@ func (z *SurvivorReply) Msgsize() (s int) {
 	} else {
 		s += z.Descriptor.Msgsize()
 	}
-	s += z.Source.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s += z.Source.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.UndecidedChanges {
+		s += z.UndecidedChanges[za0001].Msgsize()
+	}
 	return
 }
 
@@ -11617,6 +11703,106 @@ func (z *TokenTag) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TokenTag) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UndecidedChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Position.Term)
+	o = msgp.AppendUint64(o, z.Position.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Keys.Start)
+	o = msgp.AppendString(o, z.Keys.End)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UndecidedChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	for zb0002 > 0 {
+		z.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Term")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position", "Index")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	for zb0003 > 0 {
+		z.Keys.Start, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", "Start")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		z.Keys.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", "End")
+			return
+		}
+		if zb0003--; zb0003 == 0 {
+			break
+		}
+		for ; zb0003 > 0; zb0003-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UndecidedChange) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Keys.Start) + msgp.StringPrefixSize + len(z.Keys.End)
 	return
 }
 

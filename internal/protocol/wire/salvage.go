@@ -1,7 +1,7 @@
 package wire
 
 //msgp:vartuple KeyRange Salvage ResetSource
-//msgp:tuple SurvivorRequest SurvivorReply
+//msgp:tuple SurvivorRequest SurvivorReply UndecidedChange
 
 // KeyRange has the keys from Start up to End. An empty End means no upper bound.
 type KeyRange struct {
@@ -43,12 +43,19 @@ type ResetSource struct {
 	IsRestoring bool
 	// IsOutdated means that the state lacks imports of a completed restore, so the backup overwrites its keys.
 	IsOutdated bool
+	// UndecidedRanges covers the keys that the entries of UndecidedCount would change.
+	UndecidedRanges []KeyRange
 }
 
 // PrecedesRestore reports whether the state is from before the end of the restore in generation.
 func (source *ResetSource) PrecedesRestore(generation Generation) bool {
 	current := source.Version.GetGeneration()
 	return current < generation || current == generation && source.IsRestoring
+}
+
+// HasCheckpoint compares the digests only if they are of one format version, because an upgrade may interrupt a reset.
+func (source *ResetSource) HasCheckpoint(checkpoint Checkpoint) bool {
+	return source.Checkpoint.Position == checkpoint.Position && !source.Checkpoint.Digest.Contradicts(checkpoint.Digest)
 }
 
 // SurvivorRequest asks a node for its newest committed state of Group.Shard.
@@ -65,5 +72,12 @@ type SurvivorReply struct {
 	// Source has no Nodes if the responder has no state.
 	Source ResetSource
 	// Committed is the newest position that the responder has ever applied, and Last the end of its log.
-	Committed, Last Position
+	Committed, Last  Position
+	UndecidedChanges []UndecidedChange
+}
+
+// UndecidedChange has the keys that an unapplied log entry would change.
+type UndecidedChange struct {
+	Position Position
+	Keys     KeyRange
 }

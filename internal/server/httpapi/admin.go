@@ -38,6 +38,7 @@ type adminHandler struct {
 	// pendingOutcomeCount counts the audit entries that wait for the system shard.
 	pendingOutcomeCount atomic.Int32
 	accessProof         accessProof
+	salvageSessions     *lru.Cache[wire.Digest, *salvageSession]
 	stalls              stallMonitor
 }
 
@@ -58,6 +59,7 @@ func newAdminHandler(node *nodeAccess, config Config, metrics *requestMetrics) *
 		accessProof: accessProof{directory: config.DataDirectory},
 	}
 	handler.layoutReaders, _ = lru.New[wire.Digest, time.Time](maxLayoutReaders) // It fails only for a size that is not positive.
+	handler.salvageSessions, _ = lru.New[wire.Digest, *salvageSession](maxLayoutReaders)
 	handler.routes = map[string]adminRoute{
 		adminapi.MetricsPath: {http.MethodGet, wire.RoleMetrics | wire.RoleAdmin, handler.serveMetrics},
 		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveAuditLog)},

@@ -25,6 +25,7 @@ const (
 func (handler *adminHandler) addOperationRoutes() {
 	service := handler.service
 	handler.routes[adminapi.HealthPath] = adminRoute{http.MethodGet, wire.RoleAdmin, handler.serveClusterHealth}
+	handler.routes[adminapi.SurvivorScanPath] = adminRoute{http.MethodPost, wire.RoleAdmin, handler.serveSurvivorScan}
 	addHealthQuery(handler, adminapi.TicketPath, handler.issueTicket)
 	addQuery(handler, adminapi.TokensPath, service.ListTokens)
 	addQuery(handler, adminapi.RosterPath, service.ListNodes)

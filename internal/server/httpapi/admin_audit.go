@@ -43,6 +43,10 @@ func (handler *adminHandler) logAuditEntry(request *request, token wire.Token, s
 	if err := handler.confirmActor(token, source); err != nil {
 		return err
 	}
+	return handler.logConfirmedAuditEntry(request, token, entry)
+}
+
+func (handler *adminHandler) logConfirmedAuditEntry(request *request, token wire.Token, entry *adminapi.AuditEntry) error {
 	status, err := handler.node.getCachedStatus()
 	if err != nil {
 		return err

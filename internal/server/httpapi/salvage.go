@@ -35,9 +35,9 @@ func (handler *publicHandler) salvagePage(query *queryParameters, generation wir
 	if err != nil {
 		return newProblemResponse(getProblem(err))
 	}
-	salvage := &publicapi.Salvage{KeepsRecords: result.Salvage.KeepsRecords, UndecidedCount: result.Salvage.UndecidedCount}
-	for _, lost := range result.Salvage.LostRanges {
-		salvage.LostRanges = append(salvage.LostRanges, publicapi.KeyRange{Start: []byte(lost.Start), End: []byte(lost.End)})
+	salvage := &publicapi.Salvage{
+		KeepsRecords: result.Salvage.KeepsRecords, LostRanges: publicapi.DescribeKeyRanges(result.Salvage.LostRanges),
+		UndecidedCount: result.Salvage.UndecidedCount, UndecidedRanges: publicapi.DescribeKeyRanges(result.UndecidedRanges),
 	}
 	return newJSONResponse(publicapi.SalvageResponse{NextStart: []byte(result.NextStart), IsComplete: result.IsComplete, Salvage: salvage})
 }

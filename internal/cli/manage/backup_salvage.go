@@ -1,0 +1,108 @@
+package manage
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/backup"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func newBackupSalvageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "salvage FILE [LOST_ID...]",
+		Short: "Write what the remaining nodes of a lost cluster have to a file",
+		Long: `Write the newest committed state that the remaining nodes have of each shard to a new file, for a
+restore into a new cluster. It needs no quorum, and changes nothing. The token needs the role admin.
+
+Name the nodes that are lost. All others must run and reach the node of --admin-url. If no shard can
+confirm your token, the command names a file that you must create on that node.
+
+The backup lacks the writes that only the lost nodes had. It lists the keys that were unreadable or
+have an undecided write, and the exit code is then 2. Its restore needs --accept-data-loss.`,
+		Example: "  shiftkv backup salvage salvaged.backup 1 2 --fallback registry.backup",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	fallbackPath := command.Flags().String("fallback", "", "take the unreadable keys from this earlier backup `FILE` of the cluster")
+	isJSON := addJSONFlag(command)
+	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
+		if arguments[0] == "-" {
+			return errors.New("a backup cannot go to standard output, because it is written atomically; name a file")
+		}
+		ids, err := parseNodeIDs(arguments[1:])
+		if err != nil {
+			return err
+		}
+		summary, err := s.salvageBackup(ctx, arguments[0], backup.Survivors{LostNodes: ids, FallbackPath: *fallbackPath})
+		if err != nil {
+			return fmt.Errorf("salvage backup: %w", err)
+		}
+		if *isJSON {
+			err = s.printJSON(summary)
+		} else {
+			_, err = fmt.Fprintf(s.output, "Salvaged %d keys of cluster %q.\n%s", summary.KeyCount, summary.ClusterID, summary.Salvage.FormatLines())
+		}
+		if count := len(summary.Salvage.Losses); err == nil && count > 0 {
+			err = notMetError{fmt.Errorf("%q is written, but %d keys or key ranges may be absent or stale", arguments[0], count)}
+		}
+		return err
+	})
+}
+
+func (s *session) salvageBackup(ctx context.Context, path string, survivors backup.Survivors) (_ backup.Summary, err error) {
+	// The proof of access and the cached states are those of one node.
+	s.pinnedClient, err = callAdmin(ctx, s, func(admin *adminapi.Client, _ context.Context) (*adminapi.Client, error) { return admin, nil })
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer s.pinnedClient.Close()
+	genesis, err := s.fetchGenesis(ctx)
+	if err == nil {
+		err = s.checkLostNodes(ctx, genesis, survivors.LostNodes)
+	}
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	var completedCount atomic.Int64
+	survivors.Sharding = client.Sharding{ClusterID: hex.EncodeToString(genesis.ClusterID[:]), ShardCount: genesis.ShardCount}
+	survivors.ScanPage = func(ctx context.Context, scan adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {
+		page, err := callAdmin(ctx, s, func(admin *adminapi.Client, ctx context.Context) (adminapi.SurvivorPage, error) {
+			return admin.ScanSurvivors(ctx, scan)
+		})
+		if err == nil && len(page.NextStart) == 0 {
+			s.reportf("Read %d of %d shards.", completedCount.Add(1), genesis.ShardCount)
+		}
+		return page, err
+	}
+	return backup.CreateFromSurvivors(ctx, survivors, path)
+}
+
+// checkLostNodes refuses a node of ids that answers its peers or this command.
+func (s *session) checkLostNodes(ctx context.Context, genesis wire.Genesis, ids []wire.NodeID) error {
+	roster := selectGenesisNodes(genesis, ids)
+	if err := checkNodesExist(roster, ids); err != nil {
+		return err
+	}
+	cluster, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
+	if err != nil {
+		return err
+	}
+	var running []wire.NodeID
+	for _, node := range s.probeNodes(ctx, roster) {
+		if node.isRunning || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsReachable }) {
+			running = append(running, node.ID)
+		}
+	}
+	if len(running) > 0 {
+		return fmt.Errorf("nodes %s are running, and may have the newest writes: do not name them as lost, and repair their peer links if those are down", formatNodeIDs(running))
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+)
+
+const (
+	salvageAction = "backup.salvage"
+	// salvageIdleTimeout ends the use of an accessProof for scans. A salvage may outlast accessProofLifetime.
+	salvageIdleTimeout = time.Minute
+)
+
+// salvageSession has the times of one token's scans.
+type salvageSession struct {
+	mutex sync.Mutex
+	// provenAt is the time of the last request that relied on an accessProof.
+	provenAt, auditedAt time.Time
+}
+
+// serveSurvivorScan handles POST /v1/shards/scan-survivors.
+func (handler *adminHandler) serveSurvivorScan(request *request, token wire.Token) response {
+	if err := admin.CheckClusterScope(token); err != nil {
+		return newResultResponse(nil, err)
+	}
+	body, problem := request.readBody(adminapi.MaxActionSize)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	scan, problem := decodeAction[adminapi.SurvivorScan](body)
+	if problem != nil {
+		return newProblemResponse(problem)
+	}
+	if err := handler.admitSurvivorScan(request, token, time.Now()); err != nil {
+		return newResultResponse(nil, err)
+	}
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	return newResultResponse(handler.service.ScanSurvivors(ctx, scan))
+}
+
+// admitSurvivorScan needs a shard's confirmation of token, or else an accessProof. It audits only in this node's file,
+// because the system shard may be lost.
+func (handler *adminHandler) admitSurvivorScan(request *request, token wire.Token, now time.Time) error {
+	session := new(salvageSession)
+	if previous, exists, _ := handler.salvageSessions.PeekOrAdd(token.Hash, session); exists {
+		session = previous
+	}
+	session.mutex.Lock()
+	isProven := now.Sub(session.provenAt) < salvageIdleTimeout
+	session.mutex.Unlock()
+	if !isProven {
+		isConfirmed, err := handler.node.tryConfirmToken(token, api.SourceAnyShard)
+		if isProven = !isConfirmed; isProven && err == nil {
+			err = handler.accessProof.verify(token.Hash, adminapi.ErrTokenUnconfirmed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if isProven {
+		session.provenAt = now
+	}
+	if now.Sub(session.auditedAt) < layoutAuditInterval {
+		return nil
+	}
+	err := handler.logConfirmedAuditEntry(request, token, &adminapi.AuditEntry{Action: salvageAction, Outcome: adminapi.AuditAccepted})
+	if err == nil {
+		session.auditedAt = now
+	}
+	return err
+}
