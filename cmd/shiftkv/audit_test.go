@@ -40,3 +40,9 @@ func TestTokenWithPrefixEvictsNoAuditEntryOfAnAdministrator(t *testing.T) {
 	c := startCluster(t, 1)
 	requireContains(t, c.floodAuditLog(c.runCommand("token create --role admin --prefix example.org/")), "token.create")
 }
+
+func TestAdministratorEvictsNoAuditEntryOfAnother(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	requireContains(t, c.floodAuditLog(c.createToken(c.token, "contractor")), "token.create")
+}

@@ -25,13 +25,6 @@ func TestOffboardingEndsAccessThroughAColleaguesToken(t *testing.T) {
 	knownbug.ExpectFailure(t, "bug-copied-token-survives-offboard", getViolation(c.isTokenValid(child), "the child of the copied token is valid"))
 }
 
-func TestAdministratorEvictsNoAuditEntryOfAnother(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	log := c.floodAuditLog(c.createToken(c.token, "contractor"))
-	knownbug.ExpectFailure(t, "bug-audit-log-eviction", getViolation(!strings.Contains(log, "token.create"), "the replicated log lacks the token's creation"))
-}
-
 func TestKeyOfAStoppedNodeIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

@@ -49,6 +49,8 @@ type AuditEntry struct {
 	Outcome string      `json:"outcome"`
 	// IsRestricted means that the token has a prefix.
 	IsRestricted bool `json:"is_restricted,omitzero"`
+	// OwnerPath selects the share of the replicated log that the entry uses.
+	OwnerPath string `json:"-"`
 	// Result summarizes the result or the error.
 	Result string `json:"result,omitempty"`
 }

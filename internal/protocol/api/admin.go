@@ -38,6 +38,8 @@ type CatalogHistory interface {
 type AuditLog struct {
 	Entries      [][]byte
 	EvictedCount uint64
+	// OverflowCount is the number of leading Entries between which others may have been evicted.
+	OverflowCount int
 	// Restricted is the log that CatalogUpdate.IsAuditEntryRestricted selects, or nil.
 	Restricted *AuditLog
 }
@@ -89,7 +91,7 @@ type CatalogUpdate struct {
 	Restore *wire.Restore
 	// Settings, unless nil, replaces the settings.
 	Settings *wire.Settings
-	// AuditEntry, unless empty, is appended to the audit log. The protocol does not interpret it.
+	// AuditEntry, unless empty, is appended to the audit log. The protocol interprets only the owner path at its end.
 	AuditEntry []byte
 	// IsAuditEntryRestricted selects the audit log of the tokens with a prefix.
 	IsAuditEntryRestricted bool

@@ -1,6 +1,10 @@
 package directory
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"github.com/tidwall/btree"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -17,10 +21,22 @@ func getAuditLog(records *btree.Map[string, wire.Record]) api.AuditLog {
 func readAuditRing(records *btree.Map[string, wire.Record], ring index.AuditRing) api.AuditLog {
 	counter, _ := records.Get(ring.KeyPrefix)
 	count := index.DecodeAuditCount(&counter)
-	log := api.AuditLog{EvictedCount: count - min(count, ring.Capacity)}
-	for sequence := log.EvictedCount; sequence < count; sequence++ {
+	var entries []wire.Record
+	for overflow, slot := ring.GetOverflow(), uint64(0); slot < overflow.Capacity; slot++ {
+		if record, exists := records.Get(overflow.GetKey(slot)); exists {
+			entries = append(entries, record)
+		}
+	}
+	slices.SortFunc(entries, func(first, second wire.Record) int { return cmp.Compare(first.Version, second.Version) })
+	firstSequence := count - min(count, ring.Capacity)
+	log := api.AuditLog{EvictedCount: firstSequence - uint64(len(entries)), OverflowCount: len(entries)}
+	for sequence := firstSequence; sequence < count; sequence++ {
 		record, _ := records.Get(ring.GetKey(sequence))
-		log.Entries = append(log.Entries, record.Inline)
+		entries = append(entries, record)
+	}
+	for _, record := range entries {
+		entry, _, _ := bytes.Cut(record.Inline, []byte(index.AuditOwnerSeparator))
+		log.Entries = append(log.Entries, entry)
 	}
 	return log
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -48,5 +49,9 @@ func (s *State) getAuditRecords(entry []byte, ring AuditRing) []wire.Record {
 		return nil
 	}
 	count := DecodeAuditCount(s.FindRecent(ring.KeyPrefix))
-	return []wire.Record{{Key: ring.GetKey(count), Inline: entry}, {Key: ring.KeyPrefix, Inline: binary.AppendUvarint(nil, count+1)}}
+	records := []wire.Record{{Key: ring.GetKey(count), Inline: entry}, {Key: ring.KeyPrefix, Inline: binary.AppendUvarint(nil, count+1)}}
+	if evicted := s.FindRecent(ring.GetKey(count)); evicted != nil && bytes.Contains(entry, []byte(AuditOwnerSeparator)) {
+		records = append(records, wire.Record{Key: s.selectOverflowKey(ring.GetOverflow()), Inline: evicted.Inline})
+	}
+	return records
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,6 +14,15 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
+
+// maxAuditOwnerDepth is the number of tokens in an owner path. Later descendants use the share of the last.
+const maxAuditOwnerDepth = 8
+
+// GetAuditOwnerPath starts with the creators of actor, so that creating or replacing tokens gains no larger share.
+func GetAuditOwnerPath(actor wire.Token, action string) string {
+	lineages := append(actor.AncestorLineages.GetIDs(), actor.GetLineageID())
+	return strings.Join(append(lineages[:min(len(lineages), maxAuditOwnerDepth)], action), " ")
+}
 
 // ReplicateAuditEntry appends entry to the audit log in the system shard. After an error, it may still be appended.
 func (s *Service) ReplicateAuditEntry(ctx context.Context, entry adminapi.AuditEntry) error {
@@ -27,6 +37,9 @@ func (s *Service) ReplicateAuditEntry(ctx context.Context, entry adminapi.AuditE
 func encodeAuditEntry(entry adminapi.AuditEntry) ([]byte, error) {
 	for maxLength := index.MaxAuditEntrySize; ; maxLength = maxLength * 7 / 8 {
 		encoded, err := json.Marshal(entry, jsontext.AllowInvalidUTF8(true))
+		if entry.OwnerPath != "" {
+			encoded = append(encoded, index.AuditOwnerSeparator+entry.OwnerPath...)
+		}
 		if err != nil || len(encoded) <= index.MaxAuditEntrySize || maxLength == 0 {
 			return encoded, err
 		}
@@ -55,7 +68,7 @@ func (s *Service) GetClusterAuditLog(ctx context.Context, actor wire.Token) (adm
 			if err := json.Unmarshal(encoded, &entry); err != nil {
 				return log, publicapi.ErrInternal.WithDetail("decode audit entry %d: %v", position, err)
 			}
-			if position == 0 && stored.EvictedCount > 0 && entry.Time.After(log.CompleteSince) {
+			if position == stored.OverflowCount && stored.EvictedCount > 0 && entry.Time.After(log.CompleteSince) {
 				log.CompleteSince = entry.Time
 			}
 			log.Entries = append(log.Entries, entry)

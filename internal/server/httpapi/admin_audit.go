@@ -52,7 +52,7 @@ func (handler *adminHandler) logConfirmedAuditEntry(request *request, token wire
 		return err
 	}
 	entry.ID, entry.Time, entry.Node = rand.Text(), time.Now().Add(-status.ClockError).UTC(), status.ID
-	entry.IsRestricted = token.Prefix != ""
+	entry.IsRestricted, entry.OwnerPath = token.Prefix != "", admin.GetAuditOwnerPath(token, entry.Action)
 	entry.Holder, entry.TokenID, entry.Address = token.Holder, admin.GetTokenID(token.Hash), request.connection.RemoteAddr().String()
 	if err := handler.appendAuditEntry(*entry); err != nil {
 		return publicapi.ErrInternal.WithDetail("this node cannot write its audit log, so it has done nothing: %v", err)
