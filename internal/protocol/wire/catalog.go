@@ -96,6 +96,9 @@ type Token struct {
 	AncestorLineages TokenIDList
 	// IsFromFirstToken means that Ancestors starts with the token of the cluster file.
 	IsFromFirstToken bool
+	// FormerChain is the Issuer of what a token without Ancestors created before its names changed, or a lone newline
+	// if UnnamedOrigin identifies those tokens. It is empty if the names changed before format version 4, or never.
+	FormerChain string
 }
 
 // Settings control maintenance in the whole cluster.

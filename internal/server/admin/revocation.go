@@ -23,6 +23,9 @@ const firstFloorTimeout = 2 * time.Second
 // the shard refuses it, and its outcome is unknown.
 const gossipDuration = time.Second
 
+// maxReplacementCount bounds wire.Token.EarlierIDs. Dropping an ID instead would let a thief escape the revocation by that ID.
+const maxReplacementCount = 4096
+
 // RevokeTokens implements adminapi.RevokeTokens.
 func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request adminapi.RevokeTokensRequest) (adminapi.Revocation, error) {
 	// Only the selection of expired tokens needs a verified time. No other revocation may wait for one.
@@ -93,6 +96,9 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	if token.Hash == actor.Hash {
 		return token, adminapi.ErrRefused.WithDetail("replacement_sha256 is the hash of your own token, expected that of a new secret")
 	}
+	if len(actor.EarlierIDs.GetIDs()) >= maxReplacementCount {
+		return token, adminapi.ErrRefused.WithDetail("your token has %d predecessors, which is the limit: create another token, and revoke this one with --keep-created", maxReplacementCount)
+	}
 	if isFirstToken(actor) {
 		// Every token descends from the first one, so its replacement starts a lineage of its own.
 		token.EarlierIDs = token.EarlierIDs.AppendID(GetTokenID(token.Hash))
@@ -109,6 +115,9 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	remaining := slices.DeleteFunc(slices.Clone(issuers), func(name string) bool { return containsPerson(request.Holders, name) })
 	if len(remaining) < len(issuers) {
 		token.UnnamedOrigin = GetTokenID(token.Hash)
+	}
+	if hasChangedNames(token) && !hasChangedNames(actor) {
+		token.FormerChain = getStoredChain(actor)
 	}
 	token.Issuer, token.CreatedAt = strings.Join(remaining, issuerSeparator), now
 	if containsPerson(request.Holders, token.Holder) {

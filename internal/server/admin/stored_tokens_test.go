@@ -1,12 +1,11 @@
 package admin
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -51,11 +50,30 @@ func TestRevocationOfARenamedTokenReachesItsStoredDescendants(t *testing.T) {
 	parent := wire.Token{Hash: wire.Digest{1}, Roles: wire.AllRoles, Holder: "alice", Issuer: "root"}
 	child := wire.Token{Hash: wire.Digest{2}, Roles: wire.RoleAdmin, Holder: "deploy-bot", Issuer: "root\nalice"}
 	renamed := replaceOwnToken(t, parent, adminapi.RevokeTokensRequest{ReplacementHolder: "alias"})
-	var violation error
-	if !newIDMatcher([]wire.Token{renamed, child}, rootToken, adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(renamed.Hash)}})(child) {
-		violation = errors.New("the revocation does not select the child")
+	other := wire.Token{Hash: wire.Digest{3}, Roles: wire.RoleWrite, Holder: "herald", Issuer: "root"}
+	revokeTokens := func(holders ...string) ([]wire.Token, error) {
+		catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, renamed, child, other})}
+		revoked, _, err := planRevocation(catalog, rootToken, adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(renamed.Hash)}, Holders: holders}, testTime)
+		return revoked, err
 	}
-	knownbug.ExpectFailure(t, "bug-renamed-token-keeps-stored-descendants", violation)
+	if revoked, err := revokeTokens(); !slices.Equal(revoked, []wire.Token{renamed, child}) {
+		t.Errorf("revoked %+v with error %v, expected the token and its child", revoked, err)
+	}
+	renamed.FormerChain = "" // As after a renaming under format version 3.
+	if _, err := revokeTokens(); err == nil || !strings.Contains(err.Error(), `--holder "alice"`) {
+		t.Errorf("got the error %v, expected a refusal with the earlier name", err)
+	}
+	if revoked, err := revokeTokens("alice"); !slices.Equal(revoked, []wire.Token{renamed, child}) {
+		t.Errorf("revoked %+v with error %v, expected the token and its child", revoked, err)
+	}
+}
+
+func TestReplacementsOfATokenAreBounded(t *testing.T) {
+	token := issueToken(t, rootToken, "bob", wire.RoleAdmin)
+	token.EarlierIDs = wire.TokenIDList(strings.Repeat("0123456789abcdef ", 4096))
+	if _, err := buildReplacement(token, adminapi.RevokeTokensRequest{ReplacementSHA256: strings.Repeat("ab", 32)}, testTime); err == nil {
+		t.Error("a token with 4096 earlier IDs was replaced again")
+	}
 }
 
 func TestKeepCreatedSparesConcurrentCreations(t *testing.T) {

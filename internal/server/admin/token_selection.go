@@ -38,6 +38,11 @@ func selectTokens(
 			}
 		}
 	}
+	if len(request.IDs) > 0 && !request.KeepsCreated {
+		if err := checkFormerNames(stored, selection.tokens, actor); err != nil {
+			return selection, err
+		}
+	}
 	isRevoked := newIDSet(selection.revokedLineages)
 	for _, token := range stored {
 		if token.Roles&wire.RoleAdmin != 0 && !isRevoked[token.GetLineageID()] && isRevoked.containsAny(token.AncestorLineages.GetIDs()) {
@@ -105,9 +110,9 @@ func mayHaveCreated(parent, token wire.Token) bool {
 		return false
 	}
 	if getUnnamedOrigin(parent) == GetTokenID(parent.Hash) {
-		return slices.Contains(getOwnIDs(parent), token.UnnamedOrigin)
+		return slices.Contains(getOwnIDs(parent), token.UnnamedOrigin) || hasIssuerChain(token, parent.FormerChain)
 	}
-	return strings.HasPrefix(token.Issuer+issuerSeparator, strings.Join(getChain(parent), issuerSeparator)+issuerSeparator)
+	return hasIssuerChain(token, getStoredChain(parent))
 }
 
 // checkNamesMatch refuses a misspelled ID or holder. One that an earlier revocation has covered is no error, so that a
