@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
@@ -68,4 +70,37 @@ func TestActionWithoutTicketInTheSocketOfAPausedNodeUndoesNoLaterAction(t *testi
 	statusLine, err := bufio.NewReader(connection).ReadString('\n')
 	requireNoError(t, err)
 	requireContains(t, statusLine, "503")
+}
+
+func TestActionWithoutTicketThatAProxyDelaysUndoesNoLaterAction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	delayedRequests := make(chan adminRequest, 1)
+	proxyURL, _, _ := strings.Cut(c.startAdminProxy(func(request adminRequest) (int, []byte) {
+		delayedRequests <- request
+		return http.StatusGatewayTimeout, nil
+	}), ",")
+	if status, _ := sendRequest(http.MethodPost, proxyURL+"/v1/maintenance", c.token, `{"pause":true}`); status != http.StatusGatewayTimeout {
+		t.Fatalf("the proxy returned %d, expected 504", status)
+	}
+	c.runCommand("relocation resume")
+	pause := <-delayedRequests
+	// A node whose process has stalled refuses the request for 2 s.
+	waitUntil(t, "the delayed pause gets a status other than 503", func() bool {
+		status, _ := pause.sendTo(c, 0)
+		return status != http.StatusServiceUnavailable
+	})
+	if _, body := sendRequest(http.MethodGet, c.getAdminURL(0)+"/v1/settings", c.token, ""); strings.Contains(body, `"is_relocation_paused":true`) {
+		t.Errorf("the delayed pause undid the later resumption: %s", body)
+	}
+}
+
+// sendTicketedAction posts body to node 0 with a new ticket.
+func (c *testCluster) sendTicketedAction(path, token, body string) (int, string) {
+	var ticket adminapi.Ticket
+	_, document := sendRequest(http.MethodGet, c.getAdminURL(0)+adminapi.TicketPath, token, "")
+	requireNoError(c.t, json.Unmarshal([]byte(document), &ticket))
+	header := http.Header{"Authorization": {"Bearer " + token}, adminapi.TicketHeader: {ticket.Value}}
+	status, response := adminRequest{http.MethodPost, path, header, []byte(body)}.sendTo(c, 0)
+	return status, string(response)
 }

@@ -30,7 +30,7 @@ func TestKeyOfAStoppedNodeIsReplaced(t *testing.T) {
 	c := startCluster(t, 3)
 	c.nodes[2].stop(t)
 	waitUntil(t, "the replacement is requested", func() bool {
-		status, _ := sendRequest(http.MethodPost, c.getAdminURL(0)+"/v1/nodes/rekey", c.token, `{"ids":[2]}`)
+		status, _ := c.sendTicketedAction("/v1/nodes/rekey", c.token, `{"ids":[2]}`)
 		return status == http.StatusOK
 	})
 	rekey := c.startCommand(c.token, "node rekey 2 --wait-timeout 5s")

@@ -34,28 +34,3 @@ func TestRepeatedTokenFileWithoutOutputCreatesEachTokenOnce(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "bug-token-file-without-output-duplicates", violation)
 }
-
-func TestActionWithoutTicketThatAProxyDelaysUndoesNoLaterAction(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	delayedRequests := make(chan adminRequest, 1)
-	proxyURL, _, _ := strings.Cut(c.startAdminProxy(func(request adminRequest) (int, []byte) {
-		delayedRequests <- request
-		return http.StatusGatewayTimeout, nil
-	}), ",")
-	if status, _ := sendRequest(http.MethodPost, proxyURL+"/v1/maintenance", c.token, `{"pause":true}`); status != http.StatusGatewayTimeout {
-		t.Fatalf("the proxy returned %d, expected 504", status)
-	}
-	c.runCommand("relocation resume")
-	pause := <-delayedRequests
-	// A node whose process has stalled refuses the request for 2 s.
-	waitUntil(t, "the delayed pause gets a status other than 503", func() bool {
-		status, _ := pause.sendTo(c, 0)
-		return status != http.StatusServiceUnavailable
-	})
-	var violation error
-	if _, body := sendRequest(http.MethodGet, c.getAdminURL(0)+"/v1/settings", c.token, ""); strings.Contains(body, `"is_relocation_paused":true`) {
-		violation = fmt.Errorf("the delayed pause undid the later resumption: %s", body)
-	}
-	knownbug.ExpectFailure(t, "bug-delayed-action-without-ticket", violation)
-}

@@ -68,7 +68,7 @@ func TestZoneEditNeedsADecision(t *testing.T) {
 	_, keys, _ := strings.Cut(roster, `"public_keys":["`)
 	key, _, _ := strings.Cut(keys, `"`)
 	body := `{"nodes":[{"zone":"edited","address":"` + getLoopbackAddress(c.basePort+1) + `","public_url":"` + c.getURL(0) + `","public_keys":["` + key + `"]}]}`
-	_, response := sendRequest(http.MethodPost, c.getAdminURL(0)+"/v1/nodes/add", c.createToken(c.token, "contractor"), body)
+	_, response := c.sendTicketedAction("/v1/nodes/add", c.createToken(c.token, "contractor"), body)
 	requireContains(t, response, `"ids":[0]`)
 	c.runCommand("token revoke --holder contractor")
 	c.requireListed(true, c.getURL(0))

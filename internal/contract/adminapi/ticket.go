@@ -23,3 +23,9 @@ type Ticket struct {
 var ErrOutdatedAction = &publicapi.Problem{
 	Type: "urn:shiftkv:problem:outdated-action", Title: "The action was delayed or overtaken", Status: http.StatusServiceUnavailable,
 }
+
+// ErrTicketRequired reports an action without TicketHeader that could undo a later one. It has changed nothing.
+var ErrTicketRequired = &publicapi.Problem{
+	Type: "urn:shiftkv:problem:ticket-required", Status: http.StatusPreconditionRequired,
+	Title: "The action needs the ticket from GET " + TicketPath + " as its " + TicketHeader + " header",
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -21,6 +22,8 @@ type Ticket struct {
 	// Version is zero if the system shard did not answer.
 	Version wire.Version
 	Time    wire.Timestamp
+	// IsImplicit means that the request had no ticket, so it may have been sent at any time before this one.
+	IsImplicit bool
 }
 
 func (ticket Ticket) String() string { return fmt.Sprintf("%d-%d", ticket.Version, ticket.Time) }
@@ -142,6 +145,20 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 		if catalog.History.GetSubjectVersion(subject) > action.ticket.Version {
 			return adminapi.ErrOutdatedAction.WithDetail("another action on %q was committed after this one was sent", subject)
 		}
+	}
+	// An action on a holder who was never revoked has nothing to undo, so a first revocation never fails for its ticket.
+	if slices.ContainsFunc(slices.Concat(update.Subjects, action.dependencies), func(subject string) bool {
+		return !strings.HasPrefix(subject, getHolderSubject("")) || catalog.History.GetSubjectVersion(subject) != 0
+	}) {
+		return checkTicketPresent(ctx)
+	}
+	return nil
+}
+
+// checkTicketPresent refuses the action in ctx if its request had no ticket.
+func checkTicketPresent(ctx context.Context) error {
+	if action, _ := ctx.Value(orderingKey{}).(ordering); action.ticket.IsImplicit {
+		return adminapi.ErrTicketRequired
 	}
 	return nil
 }

@@ -61,6 +61,9 @@ func (s *Service) RecoverWithoutNodes(ctx context.Context, actor wire.Token, sel
 	if len(selection.IDs) == 0 || len(selection.LostShards) > 0 {
 		return waived, publicapi.ErrMalformedRequest.WithDetail("expected at least one node ID, and no lost shard")
 	}
+	if err := checkTicketPresent(ctx); err != nil {
+		return waived, err
+	}
 	waivedNodes, newestNodes := make([][]wire.NodeID, s.Genesis.ShardCount+1), make([][]wire.NodeID, s.Genesis.ShardCount+1)
 	visitShards(0, s.Genesis.ShardCount, func(shard wire.ShardID) {
 		diagnosis := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard})

@@ -18,7 +18,7 @@ func TestTokenThatOnlyPeersConfirmNeedsAccessToTheDataDirectory(t *testing.T) {
 	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}, DataDirectory: directory})
 	f.baseURL = "http://" + f.server.GetAdminAddress()
 	sendRecovery := func(expectedStatus int) testResponse {
-		response := f.send("POST", adminapi.RecoverWithoutNodes.Path, `{"ids": [1]}`, adminAuthorization)
+		response := f.send("POST", adminapi.RecoverWithoutNodes.Path, `{"ids": [1]}`, adminAuthorization, adminapi.TicketHeader+": 0-9999999999999")
 		response.expectStatus(expectedStatus)
 		return response
 	}

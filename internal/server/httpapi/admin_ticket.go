@@ -72,6 +72,12 @@ func (handler *adminHandler) getActionTicket(request *request) (admin.Ticket, er
 	if header, isPresent := request.headers.getHeader(adminapi.TicketHeader); isPresent {
 		return admin.ParseTicket(string(header))
 	}
+	ticket, err := handler.getArrivalTicket()
+	ticket.IsImplicit = true
+	return ticket, err
+}
+
+func (handler *adminHandler) getArrivalTicket() (admin.Ticket, error) {
 	if ticket, exists := handler.stalls.getBacklogTicket(time.Now()); exists {
 		return ticket, nil
 	}
