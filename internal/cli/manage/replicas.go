@@ -103,7 +103,7 @@ func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) er
 			return true, "every shard is available; replace or remove nodes " + formatNodeIDs(waived.IDs) + " if they are down", err
 		}
 		// A member that has only just restarted was not waiting yet.
-		if slices.ContainsFunc(ids, func(id wire.NodeID) bool { return slices.Contains(status.AwaitedNodes, id) }) {
+		if status.AwaitedNodesHint != "" || slices.ContainsFunc(ids, func(id wire.NodeID) bool { return slices.Contains(status.AwaitedNodes, id) }) {
 			_, err = sendAction(ctx, s, adminapi.RecoverWithoutNodes, selection)
 		}
 		return false, fmt.Sprintf("%d shards are unavailable, and wait for nodes %v; each needs a majority of its members running",

@@ -48,8 +48,10 @@ type ClusterStatus struct {
 	// HolderVersion is the catalog version at which the set of nodes whose copies count last changed.
 	HolderVersion wire.Version `json:"holder_version,string"`
 	// AwaitedNodes are the nodes whose original disks the restarted members of some unavailable shard wait for.
-	// With IsPlacementOmitted, a list that is not empty also has every unreachable node.
+	// With IsPlacementOmitted, it has every node that is unreachable or has a new disk.
 	AwaitedNodes []wire.NodeID `json:"awaited_nodes,omitempty"`
+	// AwaitedNodesHint is set if a shard waits and AwaitedNodes has only those nodes. It says how to get the others.
+	AwaitedNodesHint string `json:"awaited_nodes_hint,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
 	// NodeHealth is set only by Client.GetStatusWithHealth.

@@ -20,6 +20,8 @@ import (
 // The routes in this file are needed most during an outage. If no shard confirms a token, they answer on the
 // authority of half of the nodes or of an accessProof, and omit whatever reveals placement.
 
+var errAwaitedNodesOmitted = &publicapi.Problem{Title: "Listing the other awaited nodes, if any, needs proof of access"}
+
 // requireReader withholds the response of serve from a token that may have been revoked without this node's knowledge.
 func (handler *adminHandler) requireReader(serve adminRouteFunc) adminRouteFunc {
 	return func(request *request, token wire.Token) response {
@@ -83,7 +85,7 @@ func (handler *adminHandler) serveClusterStatus(_ *request, token wire.Token) re
 	if !isConfirmed || token.Prefix != "" {
 		ctx, cancel := handler.newContext()
 		defer cancel()
-		handler.service.OmitPlacement(ctx, token, &status)
+		handler.service.OmitPlacement(ctx, token, &status, handler.accessProof.verify(token.Hash, errAwaitedNodesOmitted))
 	}
 	return newResultResponse(status, err)
 }

@@ -2,14 +2,14 @@ package httpapi
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
@@ -42,7 +42,7 @@ func TestRedactedResponsesDoNotRevealWhichNewDiskIsAMember(t *testing.T) {
 
 // A node that has restarted after its refill is reachable, and reports no new disk.
 func TestRedactedStatusDoesNotRevealARestartedAwaitedMember(t *testing.T) {
-	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}})
+	f := startFixture(t, Config{DataDirectory: t.TempDir(), Genesis: wire.Genesis{ShardCount: 2}})
 	f.baseURL = "http://" + f.server.GetAdminAddress()
 	var statuses [2]adminapi.ClusterStatus
 	for index, member := range []wire.NodeID{1, 2} {
@@ -57,9 +57,14 @@ func TestRedactedStatusDoesNotRevealARestartedAwaitedMember(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var violation error
 	if first, second := statuses[0].AwaitedNodes, statuses[1].AwaitedNodes; !slices.Equal(first, second) {
-		violation = fmt.Errorf("an unconfirmed token gets the awaited nodes %v for one group, and %v for another", first, second)
+		t.Fatalf("an unconfirmed token gets the awaited nodes %v for one group, and %v for another", first, second)
 	}
-	knownbug.ExpectFailure(t, "bug-awaited-member-revealed", violation)
+	if err := os.WriteFile(regexp.MustCompile(`/\S+`).FindString(statuses[1].AwaitedNodesHint), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Log(statuses[1].AwaitedNodesHint)
+	if body := f.send("GET", adminapi.StatusPath, "", adminAuthorization).body; !strings.Contains(body, `"awaited_nodes":[2]`) {
+		t.Errorf("the status with the proof of access is %s, expected the awaited node 2", body)
+	}
 }
