@@ -34,9 +34,9 @@ func (s *session) newSecret() (secret, hash string) {
 }
 
 type tokenCreateOptions struct {
-	defaults                       adminapi.TokenSpecification
-	expires, inputPath, outputPath string
-	isDryRun, isJSON               bool
+	defaults                           adminapi.TokenSpecification
+	expires, inputPath, outputPath     string
+	isDryRun, isJSON, allowsDuplicates bool
 }
 
 func newTokenCreateCommand() *cobra.Command {
@@ -60,6 +60,7 @@ names some of the columns holder, prefix, roles, expires and rate_limit. The fla
 	flags.Uint32Var(&options.defaults.RateLimit, "rate-limit", 0, "writes per second that each node admits (default: unlimited)")
 	flags.StringVar(&options.inputPath, "file", "", "CSV `FILE` with one token a line")
 	flags.StringVar(&options.outputPath, "output", "", "new `FILE` for the secrets, with mode 0600 (default: standard output)")
+	flags.BoolVar(&options.allowsDuplicates, "allow-duplicates", false, "with --file and no --output, accept rows that already have a token")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check and list the tokens, but create none")
 	flags.BoolVar(&options.isJSON, "json", false, "print the token with its description, as JSON")
 	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
@@ -114,6 +115,11 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 			if _, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch, IsDryRun: true}); err != nil {
 				return err
 			}
+		}
+	}
+	if options.inputPath != "" && options.outputPath == "" && !options.allowsDuplicates && !options.isDryRun {
+		if err := s.checkNoDuplicates(ctx, specifications); err != nil {
+			return err
 		}
 	}
 	if options.isDryRun {

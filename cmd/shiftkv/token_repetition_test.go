@@ -1,12 +1,9 @@
 package main
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // startResponseDroppingProxy forwards every request, and replaces the response to each change with status 418.
@@ -25,12 +22,11 @@ func TestRepeatedTokenFileWithoutOutputCreatesEachTokenOnce(t *testing.T) {
 	c := startCluster(t, 1)
 	command := "token create --role write --file " + c.writeFile("tokens.csv", "holder,prefix\nherald,a/\n")
 	c.startCommandAt(c.startResponseDroppingProxy(), c.token, command).requireExit(t, 1, "418")
-	c.runCommand(command)
+	c.startCommand(c.token, command).requireExit(t, 1, "1 of 1 rows already have a token")
 	list := c.runCommand("token list")
 	requireContains(t, list, "herald")
-	var violation error
 	if tokenCount := strings.Count(list, "herald"); tokenCount > 1 {
-		violation = fmt.Errorf("herald has %d tokens, expected 1", tokenCount)
+		t.Errorf("herald has %d tokens, expected 1", tokenCount)
 	}
-	knownbug.ExpectFailure(t, "bug-token-file-without-output-duplicates", violation)
+	requireContains(t, c.runCommand(command+" --allow-duplicates"), "herald")
 }
