@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
