@@ -42,7 +42,7 @@ func checkFormerNames(stored, selected []wire.Token, actor wire.Token) error {
 			return token.Ancestors == "" && token != actor && !isSelected[token.Hash] &&
 				hasIssuerChain(token, strings.Join(chain, issuerSeparator)) && checkRights(token, parent) == nil
 		}); index >= 0 {
-			return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have created others, such as %s, under an earlier name: add --holder %q to revoke them, or --keep-created",
+			return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have created others, such as %s, under an earlier name: add --holder '%s' to revoke them, or --keep-created",
 				GetTokenID(parent.Hash), GetTokenID(stored[index].Hash), chain[len(chain)-1])
 		}
 	}

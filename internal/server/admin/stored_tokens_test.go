@@ -60,7 +60,7 @@ func TestRevocationOfARenamedTokenReachesItsStoredDescendants(t *testing.T) {
 		t.Errorf("revoked %+v with error %v, expected the token and its child", revoked, err)
 	}
 	renamed.FormerChain = "" // As after a renaming under format version 3.
-	if _, err := revokeTokens(); err == nil || !strings.Contains(err.Error(), `--holder "alice"`) {
+	if _, err := revokeTokens(); err == nil || !strings.Contains(err.Error(), "--holder 'alice'") {
 		t.Errorf("got the error %v, expected a refusal with the earlier name", err)
 	}
 	if revoked, err := revokeTokens("alice"); !slices.Equal(revoked, []wire.Token{renamed, child}) {
