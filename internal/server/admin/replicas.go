@@ -41,16 +41,16 @@ func (s *Service) diagnoseUnavailableShards(ctx context.Context, status *adminap
 
 // OmitPlacement prepares status for a token that has a prefix or is unconfirmed. The awaited nodes are members, but
 // an administrator needs them to end an outage of the system shard, so all nodes that are unreachable or have a new disk
-// are listed in their place. Any other is listed only if proofErr, the result of verifying access to the machine, is nil.
-func (s *Service) OmitPlacement(ctx context.Context, actor wire.Token, status *adminapi.ClusterStatus, proofErr error) {
+// are listed in their place. Any other is listed only if missingProof, which says how to prove access to the machine, is empty.
+func (s *Service) OmitPlacement(ctx context.Context, actor wire.Token, status *adminapi.ClusterStatus, missingProof string) {
 	awaitedNodes := status.AwaitedNodes
 	status.OmitPlacement()
 	if len(awaitedNodes) == 0 || actor.Prefix != "" {
 		return
 	}
-	if proofErr != nil {
+	if missingProof != "" {
 		node, _ := s.GetNodeStatus(ctx) // It fails only once the request has ended.
-		awaitedNodes, status.AwaitedNodesHint = nil, fmt.Sprintf("node %d: %v", node.ID, proofErr)
+		awaitedNodes, status.AwaitedNodesHint = nil, fmt.Sprintf("to list any other awaited node, node %d needs proof of access: %s", node.ID, missingProof)
 	}
 	if health, err := s.GetClusterHealth(ctx, actor); err == nil {
 		unreachableNodes := adminapi.ClusterStatus{NodeHealth: health.Nodes}.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable || node.HasNewDisk })

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -19,8 +20,6 @@ import (
 
 // The routes in this file are needed most during an outage. If no shard confirms a token, they answer on the
 // authority of half of the nodes or of an accessProof, and omit whatever reveals placement.
-
-var errAwaitedNodesOmitted = &publicapi.Problem{Title: "Listing the other awaited nodes, if any, needs proof of access"}
 
 // requireReader withholds the response of serve from a token that may have been revoked without this node's knowledge.
 func (handler *adminHandler) requireReader(serve adminRouteFunc) adminRouteFunc {
@@ -85,7 +84,11 @@ func (handler *adminHandler) serveClusterStatus(_ *request, token wire.Token) re
 	if !isConfirmed || token.Prefix != "" {
 		ctx, cancel := handler.newContext()
 		defer cancel()
-		handler.service.OmitPlacement(ctx, token, &status, handler.accessProof.verify(token.Hash, errAwaitedNodesOmitted))
+		var missingProof string
+		if err := handler.accessProof.verify(token.Hash, adminapi.ErrAccessProofRequired); err != nil {
+			missingProof = cmp.Or(getAdminProblem(err).Detail, err.Error())
+		}
+		handler.service.OmitPlacement(ctx, token, &status, missingProof)
 	}
 	return newResultResponse(status, err)
 }
