@@ -2,13 +2,10 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"net/http"
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // formatAdditionWithLastKey returns a "node add" command for a new node in slot, with the current key of the roster's last node.
@@ -32,11 +29,5 @@ func TestKeyBetweenTwoReplacementsIsRefused(t *testing.T) {
 	c.runCommand("node rekey")
 	addition := c.formatAdditionWithLastKey(1)
 	c.runCommand("node rekey")
-	// The proxy makes the exit code independent of the node's decision.
-	c.startCommandAt(c.startResponseDroppingProxy(), c.token, addition).requireExit(t, 1, "418")
-	var violation error
-	if _, body := sendRequest(http.MethodGet, c.getAdminURL(0)+"/v1/nodes", c.token, ""); strings.Contains(body, c.getURL(1)) {
-		violation = errors.New("node add accepted a key that node rekey had replaced")
-	}
-	knownbug.ExpectFailure(t, "bug-intermediate-key-accepted", violation)
+	c.startCommand(c.token, addition).requireExit(t, 1, "a retired key of node 0")
 }

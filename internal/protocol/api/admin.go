@@ -32,6 +32,8 @@ type CatalogHistory interface {
 	GetSubjectVersion(subject string) wire.Version
 	// GetKeyReleaseVersion returns the version of the update with key among its DeleteInitialKeys, or zero.
 	GetKeyReleaseVersion(key wire.PublicKey) wire.Version
+	// GetRetiredKeys returns the last value of each node in CatalogUpdate.RetiredKeys.
+	GetRetiredKeys() map[wire.NodeID][]byte
 }
 
 // AuditLog holds the latest values of CatalogUpdate.AuditEntry, oldest first, and counts the earlier ones.
@@ -63,6 +65,12 @@ type InitialKey struct {
 	Node wire.NodeID
 }
 
+// RetiredKeys has the concatenated fingerprints of the keys that a node has replaced.
+type RetiredKeys struct {
+	Node         wire.NodeID
+	Fingerprints []byte
+}
+
 // CatalogUpdate changes the catalog.
 type CatalogUpdate struct {
 	// ExpectedVersion, unless zero, fails the update with ErrPreconditionFailed at any other version.
@@ -82,6 +90,8 @@ type CatalogUpdate struct {
 	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.
 	PutInitialKeys    []InitialKey
 	DeleteInitialKeys []wire.PublicKey
+	// RetiredKeys replaces the list of each of its nodes.
+	RetiredKeys []RetiredKeys
 	// StartAbsences and EndAbsences change NodeStatus.AbsentNodes.
 	StartAbsences []wire.NodeID
 	EndAbsences   []wire.NodeID

@@ -22,6 +22,7 @@ import (
 const (
 	nodeKeyPrefix     = "node/"
 	initialKeyPrefix  = "key/"
+	retiredKeyPrefix  = "retired/"
 	absenceKeyPrefix  = "absence/"
 	resetKeyPrefix    = "reset/"
 	tokenKeyPrefix    = index.TokenKeyPrefix
@@ -149,6 +150,9 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	}
 	for _, key := range update.DeleteInitialKeys {
 		addRecord(getInitialKeyName(key), nil)
+	}
+	for _, retired := range update.RetiredKeys {
+		records = append(records, wire.Record{Key: getNodeKey(retiredKeyPrefix, retired.Node), Version: 1, Inline: retired.Fingerprints})
 	}
 	for _, id := range update.StartAbsences {
 		addRecord(getNodeKey(absenceKeyPrefix, id), &id)

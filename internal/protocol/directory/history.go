@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"github.com/tidwall/btree"
@@ -32,4 +33,16 @@ func (history catalogHistory) GetKeyReleaseVersion(key wire.PublicKey) wire.Vers
 		return record.Version
 	}
 	return 0
+}
+
+func (history catalogHistory) GetRetiredKeys() map[wire.NodeID][]byte {
+	fingerprints := map[wire.NodeID][]byte{}
+	history.records.Ascend(retiredKeyPrefix, func(key string, record wire.Record) bool {
+		id, hasPrefix := strings.CutPrefix(key, retiredKeyPrefix)
+		if hasPrefix && len(id) == 2 {
+			fingerprints[wire.NodeID(binary.BigEndian.Uint16([]byte(id)))] = record.Inline
+		}
+		return hasPrefix
+	})
+	return fingerprints
 }

@@ -105,6 +105,8 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 			return update, err
 		}
 		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
+		RecordRetiredKeys(catalog, &update)
+		err = cmp.Or(err, checkRetiredKeys(catalog, update.PutInitialKeys))
 		if replaced := listReplacedNodes(catalog, update); err == nil && len(replaced) > 0 {
 			health, err := s.GetClusterHealth(ctx, actor)
 			return update, cmp.Or(err, checkReplacementLimit(catalog, health, replaced))

@@ -117,6 +117,7 @@ func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
 	} else {
 		self, err = a.performKeyStep(catalog, self)
 		update.PutNodes = []wire.Node{self}
+		admin.RecordRetiredKeys(catalog, &update)
 	}
 	if err != nil {
 		return err

@@ -38,3 +38,5 @@ func (emptyHistory) VisitRevokedTokens(func(wire.Digest) bool) {}
 func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
 
 func (emptyHistory) GetKeyReleaseVersion(wire.PublicKey) wire.Version { return 0 }
+
+func (emptyHistory) GetRetiredKeys() map[wire.NodeID][]byte { return nil }
