@@ -5,7 +5,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 // keyFingerprintSize is the number of leading bytes that the catalog keeps of each replaced key.
