@@ -1,10 +1,12 @@
 package fakebackend
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -26,7 +28,8 @@ func (backend *Backend) GetCatalog(_ bool, done func(api.Catalog, error)) {
 // UpdateCatalog implements api.Operations. It stores only the audit entry.
 func (backend *Backend) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
 	if backend.UpdateError == nil && len(update.AuditEntry) > 0 {
-		backend.AuditEntries = append(backend.AuditEntries, update.AuditEntry)
+		entry, _, _ := bytes.Cut(update.AuditEntry, []byte(index.AuditOwnerSeparator))
+		backend.AuditEntries = append(backend.AuditEntries, entry)
 	}
 	done(1, backend.UpdateError)
 }
