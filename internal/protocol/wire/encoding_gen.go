@@ -11477,8 +11477,8 @@ func (z Timestamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendBytes(o, (z.Hash)[:])
 	o = msgp.AppendUint8(o, uint8(z.Roles))
 	o = msgp.AppendString(o, z.Prefix)
@@ -11492,6 +11492,7 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.Ancestors))
 	o = msgp.AppendString(o, string(z.AncestorLineages))
 	o = msgp.AppendBool(o, z.IsFromFirstToken)
+	o = msgp.AppendString(o, z.FormerChain)
 	return
 }
 
@@ -11632,6 +11633,14 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FormerChain, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerChain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11646,7 +11655,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Holder) + msgp.StringPrefixSize + len(z.Issuer) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.UnnamedOrigin) + msgp.StringPrefixSize + len(string(z.EarlierIDs)) + msgp.StringPrefixSize + len(string(z.Ancestors)) + msgp.StringPrefixSize + len(string(z.AncestorLineages)) + msgp.BoolSize + msgp.StringPrefixSize + len(z.FormerChain)
 	return
 }
 
