@@ -20,7 +20,7 @@ var ErrImportPartUndecided = errors.New("another part is still reading its input
 
 // ErrImportUnconfirmed is the result of a complete part that may have skipped keys which it should have stored.
 var ErrImportUnconfirmed = errors.New("this part has skipped keys that changed before it started, but after the start of an earlier part " +
-	"that has not reported the same input. If that part had this input, the import is complete. Otherwise run all parts again")
+	"that has not reported the same input. If that part had this input, the import is complete. Otherwise run all parts again, once it has ended")
 
 // ImportRunRequest commits Command in each of Shards.
 type ImportRunRequest struct {

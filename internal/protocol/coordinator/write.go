@@ -62,7 +62,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
 			IDScope: wire.ComputeIDScope(request.Key),
-			IsIDOld: c.isIDOld(request.ID),
+			IsIDOld: c.isIDOld(request.ID), RenewsRecord: true,
 		},
 	}
 	if err := c.CheckWriteIDs(request.ID); err != nil {

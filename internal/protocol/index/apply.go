@@ -214,7 +214,7 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 	var merged []*wire.Record
 	hasConflict := false
 	s.visitRecent(start, end, func(record *wire.Record) {
-		if record.Version <= swap.Version {
+		if isRecordMerged(record, swap) {
 			merged = append(merged, record)
 		} else if slices.Contains(swap.ImportedKeys, wire.HashKey(record.Key)) {
 			hasConflict = true

@@ -50,7 +50,7 @@ func (s *State) applyPageCopies(updates []wire.PageCopies) {
 		if repair := update.Repair; repair != nil {
 			page.Object.Holders, page.Substitutes, page.Revision = repair.Holders, repair.Substitutes, page.Revision+1
 			for _, record := range repair.Recent {
-				if current := s.FindRecent(record.Key); current != nil && current.Version == record.Version {
+				if current := s.FindRecent(record.Key); current != nil && current.Version == record.Version && (record.Value == nil || RefersTo(current, record.Value)) {
 					s.storeRecord(&record)
 				}
 			}

@@ -2,6 +2,8 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -85,7 +87,7 @@ func (s *State) isKeyUnchanged(write *wire.Write, version, current wire.Version)
 	return current == version || current == 0 && write.Record.IsTombstone
 }
 
-// minCopyReplacementInterval keeps a stream of identical requests from rejecting every swap of their page.
+// minCopyReplacementInterval keeps a stream of identical requests from superseding each reference before a reader has fetched it.
 const minCopyReplacementInterval = 3 * time.Second
 
 // needsNewCopies reports whether the key of record, which repeats its current value, depends on copies that may be blocked or lost.
@@ -97,12 +99,38 @@ func (s *State) needsNewCopies(record *wire.Record) bool {
 	return recent.Value != nil && (record.Value == nil || record.Value.PlacedAt.ToTime().Sub(recent.Value.PlacedAt.ToTime()).Abs() >= minCopyReplacementInterval)
 }
 
-// replaceCopies stores record at the key's current version. The new revision rejects a swap with the superseded reference.
-func (s *State) replaceCopies(record *wire.Record, effect *Effect) {
-	page := *s.FindPage(record.Key)
-	page.Revision++
-	s.storePage(&page)
-	effect.addSuperseded(s.storeRecord(record))
+// replaceCopies stores record at the key's current version. A swap with the superseded reference must not remove record
+// from recent, so a new revision rejects that swap where isRecordMerged cannot tell.
+func (s *State) replaceCopies(write *wire.Write, record *wire.Record, effect *Effect) {
+	previous := s.storeRecord(record)
+	effect.addSuperseded(previous)
+	if !write.RenewsRecord || previous != nil && record.Value == nil && GetFreshValueSize(record) == 0 {
+		page := *s.FindPage(record.Key)
+		page.Revision++
+		s.storePage(&page)
+	}
+}
+
+// GetSeedPrefix returns the element of wire.Swap.MergedSeedPrefixes for value.
+func GetSeedPrefix(value *wire.Reference) uint64 { return binary.BigEndian.Uint64(value.Seed[:]) }
+
+// isRecordMerged reports whether the new pages of swap replace record, which is in recent.
+func isRecordMerged(record *wire.Record, swap *wire.Swap) bool {
+	if record.Version > swap.Version {
+		return false
+	}
+	isListed := !swap.ListsMergedValues || record.Value == nil && GetFreshValueSize(record) == 0
+	if !isListed && record.Value != nil {
+		_, isListed = slices.BinarySearch(swap.MergedSeedPrefixes, GetSeedPrefix(record.Value))
+	}
+	return isListed || slices.Contains(swap.FreshVersions, record.Version)
+}
+
+// needsNewTombstone reports whether write repeats a delete whose tombstone was flushed. The key is absent, but it may have
+// had later versions, so the version of the identical request would be out of order.
+func (s *State) needsNewTombstone(write *wire.Write, identical wire.WriteRecord, current wire.Version) bool {
+	return write.RenewsRecord && write.Record.IsTombstone && s.FindRecent(write.Record.Key) == nil &&
+		s.decideIdenticalWrite(write, identical, current).Status == wire.StatusApplied
 }
 
 func mayBeSaved(identical wire.WriteRecord) bool {

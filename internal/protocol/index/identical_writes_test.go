@@ -103,3 +103,46 @@ func TestIdenticalRequestsAfterAnImportHasStartedNeedNoID(t *testing.T) {
 		}
 	}
 }
+
+func TestSwapKeepsTheCopiesThatAnIdenticalRequestStoredAfterItsView(t *testing.T) {
+	original := &wire.Reference{Seed: wire.Seed{1}}
+	for name, test := range map[string]struct {
+		replacement wire.Record
+		expected    wire.Status
+	}{
+		"reference":   {replacement: wire.Record{Key: "a", Value: &wire.Reference{Seed: wire.Seed{2}, PlacedAt: wire.Timestamp(0).Add(time.Minute)}}},
+		"fresh value": {replacement: wire.Record{Key: "a", Inline: make([]byte, DefaultInlineValueSize+1)}},
+		"small value": {replacement: wire.Record{Key: "a", Inline: []byte("x")}, expected: wire.StatusOutdated},
+	} {
+		state := NewGenesisState(1, nil, 0, 0)
+		for nonce, record := range []wire.Record{{Key: "a", Value: original}, test.replacement} {
+			write := newDerivedWrite(byte(nonce), 0, "x", wire.Condition{})
+			write.Record, write.RenewsRecord = record, true
+			applyCommand(state, &wire.Command{Write: write})
+		}
+		repaired := state.Clone()
+		applyCommand(repaired, &wire.Command{PageCopies: []wire.PageCopies{{Seed: wire.Seed{1}, Repair: &wire.PageRepair{Recent: []wire.Record{{Key: "a", Version: 2, Value: original}}}}}})
+		result := applyCommand(state, &wire.Command{Swap: &wire.Swap{
+			OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2,
+			ListsMergedValues: true, MergedSeedPrefixes: []uint64{GetSeedPrefix(original)},
+		}})
+		for _, record := range []*wire.Record{state.FindRecent("a"), repaired.FindRecent("a")} {
+			if result.Status != test.expected || record == nil || RefersTo(record, original) {
+				t.Errorf("%s: the swap got %+v, and recent has %+v", name, result, record)
+			}
+		}
+	}
+}
+
+func TestIdenticalDeleteAfterAFlushGetsANewVersion(t *testing.T) {
+	state := NewGenesisState(1, nil, 0, 0)
+	applyCommand(state, &wire.Command{Write: newDerivedWrite(1, 0, "-", wire.Condition{})})
+	applyCommand(state, &wire.Command{Write: newDerivedWrite(2, 0, "x", wire.Condition{})})
+	applyCommand(state, &wire.Command{Write: &wire.Write{ID: wire.WriteID{15: 3}, Record: wire.Record{Key: "a", IsTombstone: true}}})
+	applyCommand(state, &wire.Command{Swap: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 4}})
+	write := newDerivedWrite(4, 0, "-", wire.Condition{})
+	write.PageSeed, write.RenewsRecord = wire.Seed{2}, true
+	if result := applyCommand(state, &wire.Command{Write: write}); result.Status != wire.StatusApplied || result.Version != 5 {
+		t.Errorf("got %+v, expected version 5", result)
+	}
+}

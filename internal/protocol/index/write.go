@@ -76,7 +76,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	}
 	outcome := wire.WriteRecord{ID: getResultID(write), Fingerprint: write.Fingerprint}
 	switch {
-	case hasIdentical:
+	case hasIdentical && !s.needsNewTombstone(write, identical, current):
 		result := s.decideIdenticalWrite(write, identical, current)
 		// A recorded refusal would prolong the refusal of each retry.
 		if result.Status == wire.StatusConflictOrCopy || result.Status == wire.StatusIDRequired {
@@ -89,7 +89,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		case !mayStore:
 			return wire.MergedResult{Status: wire.StatusOutdated}
 		default:
-			s.replaceCopies(&record, effect)
+			s.replaceCopies(write, &record, effect)
 		}
 	case !write.Condition.Accepts(current):
 		outcome.Status = wire.StatusPreconditionFailed

@@ -4,6 +4,7 @@ package maintenance
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -113,8 +114,12 @@ func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 		for _, record := range view.Records {
 			if index.GetFreshValueSize(&record) > 0 {
 				r.swap.FreshVersions = append(r.swap.FreshVersions, record.Version)
+			} else if record.Value != nil {
+				r.swap.MergedSeedPrefixes = append(r.swap.MergedSeedPrefixes, index.GetSeedPrefix(record.Value))
 			}
 		}
+		r.swap.ListsMergedValues = true
+		slices.Sort(r.swap.MergedSeedPrefixes)
 		for index := range view.Pages {
 			r.swap.OldSeeds = append(r.swap.OldSeeds, view.Pages[index].Object.Seed)
 			r.superseded = append(r.superseded, &view.Pages[index].Object)

@@ -47,6 +47,9 @@ type Write struct {
 	IsIDOld bool
 	// IDScope is ComputeIDScope of the key. Zero scopes ID by HashKey.
 	IDScope uint64
+	// RenewsRecord is false in a command of format 3. With it, an identical request replaces its key's copies without
+	// rejecting a swap, and an identical delete whose tombstone was flushed gets a new version.
+	RenewsRecord bool
 }
 
 // Cancel records that the write of Key with the given ID failed, unless it has a result already.
@@ -81,6 +84,10 @@ type Swap struct {
 	// IsSalvage restricts the swap to the restore in the generation of Version. NewPages lack the unreadable keys of LostRanges.
 	IsSalvage  bool
 	LostRanges []KeyRange
+	// With ListsMergedValues, recent keeps the values that are in neither FreshVersions nor MergedSeedPrefixes. The latter
+	// has the sorted GetSeedPrefix of each reference that the merge saw in recent.
+	ListsMergedValues  bool
+	MergedSeedPrefixes []uint64
 }
 
 // Floors are lower bounds in a shard's state. They never decrease.
