@@ -11103,8 +11103,8 @@ func (z *SurvivorRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -11145,6 +11145,11 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendString(o, z.LostRanges[za0008].Start)
 		o = msgp.AppendString(o, z.LostRanges[za0008].End)
+	}
+	o = msgp.AppendBool(o, z.ListsMergedValues)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.MergedSeedPrefixes)))
+	for za0009 := range z.MergedSeedPrefixes {
+		o = msgp.AppendUint64(o, z.MergedSeedPrefixes[za0009])
 	}
 	return
 }
@@ -11421,6 +11426,35 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ListsMergedValues, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListsMergedValues")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MergedSeedPrefixes")
+			return
+		}
+		if cap(z.MergedSeedPrefixes) >= int(zb0014) {
+			z.MergedSeedPrefixes = (z.MergedSeedPrefixes)[:zb0014]
+		} else {
+			z.MergedSeedPrefixes = make([]uint64, zb0014)
+		}
+		for za0009 := range z.MergedSeedPrefixes {
+			z.MergedSeedPrefixes[za0009], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MergedSeedPrefixes", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11443,6 +11477,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0008 := range z.LostRanges {
 		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0008].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0008].End)
 	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.MergedSeedPrefixes) * (msgp.Uint64Size))
 	return
 }
 
@@ -12309,8 +12344,8 @@ func (z *WakeNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	o, err = z.Record.MarshalMsg(o)
@@ -12335,6 +12370,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendBool(o, z.IsIDOld)
 	o = msgp.AppendUint64(o, z.IDScope)
+	o = msgp.AppendBool(o, z.RenewsRecord)
 	return
 }
 
@@ -12453,6 +12489,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RenewsRecord, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RenewsRecord")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12467,7 +12511,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
