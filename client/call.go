@@ -120,8 +120,11 @@ func (call *call) startDueAttempts() time.Duration {
 			client.counters.Retries++
 		}
 		attempt := call.addAttempt(client.getEndpoint(url), call.request)
-		attempt.kind = call.policy.GetKind(attempt.index)
+		if attempt.kind = call.policy.GetKind(attempt.index); len(call.request.body) >= hedging.MinUploadSize {
+			attempt.upload, attempt.abortUpload = context.WithCancel(context.Background())
+		}
 	}
+	call.reviewUploads(now)
 	delay := call.policy.GetWakeTime(now) - now
 	client.mutex.Unlock()
 	for _, attempt := range call.attempts[firstIndex:] {
@@ -166,9 +169,13 @@ func (call *call) isStopped() bool {
 	}
 }
 
+func (call *call) isCurrentAttempt(attempt *reply) bool {
+	return attempt.index < len(call.attempts) && call.attempts[attempt.index] == attempt
+}
+
 // updatePolicy does nothing for an attempt from before replaceRequest.
 func (call *call) updatePolicy(attempt *reply, update func(now time.Duration)) {
-	if attempt.index < len(call.attempts) && call.attempts[attempt.index] == attempt {
+	if call.isCurrentAttempt(attempt) {
 		call.client.mutex.Lock()
 		defer call.client.mutex.Unlock()
 		update(call.client.getTime())
@@ -181,6 +188,9 @@ func (call *call) recordAnswer(answer *reply) {
 }
 
 func (call *call) recordFailure(failure *reply) {
+	if failure.isAborted() {
+		return
+	}
 	// An explanation from a node is more useful to the caller than a later network error.
 	if call.lastFailure == nil || call.lastFailure.problem == nil || failure.problem != nil {
 		call.lastFailure = failure

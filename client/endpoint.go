@@ -77,17 +77,18 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 	defer fasthttp.ReleaseRequest(httpRequest)
 	defer fasthttp.ReleaseResponse(httpResponse)
 	endpoint.encodeRequest(reply.request, reply.kind, httpRequest)
+	stopAbort := reply.closeOnAbort(connection)
 	if err = connection.SetDeadline(deadline); err == nil {
 		err = exchangeMessages(call, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
 	}
-	if err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
+	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
 		_ = connection.Close()
 	} else {
 		endpoint.pool.releaseConnection(connection)
 	}
 	if err == nil {
 		err = endpoint.client.cluster.checkResponse(httpResponse)
-	} else if !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, errDuplicateDownload) {
+	} else if !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, errDuplicateDownload) && !reply.isAborted() {
 		// If the node has restarted, each idle connection would waste one more attempt.
 		endpoint.pool.closeIdleConnections()
 	}

@@ -78,7 +78,8 @@ func (client *Client) sendEntries(ctx context.Context, entries []Entry, options 
 	var total ImportResult
 	for total.ProcessedCount < len(entries) {
 		remaining := entries[total.ProcessedCount:]
-		batch := &importBatch{entries: remaining[:countFittingEntries(remaining)], options: options, total: &total}
+		entryCount, _ := measureBatch(remaining, maxBatchSize)
+		batch := &importBatch{entries: remaining[:entryCount], options: options, total: &total}
 		for len(batch.entries) > 0 {
 			if err := batch.sendRemainder(ctx, client); err != nil {
 				return total, err
@@ -88,15 +89,15 @@ func (client *Client) sendEntries(ctx context.Context, entries []Entry, options 
 	return total, nil
 }
 
-// countFittingEntries returns how many leading entries fit into one request.
-func countFittingEntries(entries []Entry) int {
-	size := 0
+// measureBatch returns the count and the size of the leading entries that fit into a request of maxSize bytes, at least one.
+func measureBatch(entries []Entry, maxSize int) (entryCount, size int) {
 	for index, entry := range entries {
-		if size += entry.GetSize(); index == publicapi.MaxImportEntries || size > maxBatchSize {
-			return max(1, index)
+		if index == publicapi.MaxImportEntries || index > 0 && size+entry.GetSize() > maxSize {
+			return index, size
 		}
+		size += entry.GetSize()
 	}
-	return len(entries)
+	return len(entries), size
 }
 
 // importBatch is the entries of one request that are not complete yet.
@@ -106,10 +107,12 @@ type importBatch struct {
 	total   *ImportResult
 	// cancelIDs lists the attempts with an unknown outcome. Every later attempt cancels them, and reports their counts.
 	cancelIDs []string
+	// failedDuration is the part of RequestTimeout that was spent since the last success. Waiting for importWindow does not count.
+	failedDuration time.Duration
 }
 
 // encodeRequest moves the key of an entry that exceeds maxBatchSize into the query.
-func (batch *importBatch) encodeRequest() (url.Values, []byte) {
+func (batch *importBatch) encodeRequest(entryCount int) (url.Values, []byte) {
 	query := url.Values{"if_absent": {strconv.FormatBool(batch.options.IfAbsent)}, "delete": {strconv.FormatBool(batch.options.IsDelete)}}
 	if run := batch.options.Run; run != nil {
 		maps.Copy(query, run.getQuery())
@@ -121,14 +124,34 @@ func (batch *importBatch) encodeRequest() (url.Values, []byte) {
 		query.Set("key", first.Key)
 		return query, first.Value
 	}
-	return query, entrycodec.Append(nil, batch.entries...)
+	return query, entrycodec.Append(nil, batch.entries[:entryCount]...)
 }
 
+var errWindowReduced = errors.New("an upload was too slow for the requests in progress")
+
+// sendRemainder returns nil without progress if the entries need a share of a smaller window.
 func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) error {
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(batch.options.RequestTimeout, defaultBulkTimeout))
+	share, err := client.importWindow.acquireShare(ctx, batch.entries)
+	if err != nil {
+		return err
+	}
+	startedAt := time.Now()
+	err = batch.sendShare(ctx, client, share)
+	client.importWindow.releaseShare(share, err == nil && time.Since(startedAt) < slowUploadDuration/2)
+	if errors.Is(err, errWindowReduced) {
+		batch.failedDuration += time.Since(startedAt)
+		return nil
+	}
+	batch.failedDuration = 0
+	return err
+}
+
+func (batch *importBatch) sendShare(ctx context.Context, client *Client, share importShare) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(batch.options.RequestTimeout, defaultBulkTimeout)-batch.failedDuration)
 	defer cancel()
-	query, body := batch.encodeRequest()
+	query, body := batch.encodeRequest(share.entryCount)
 	var attemptID string
+	var attemptStartedAt time.Time
 	var result publicapi.ImportResponse
 	err := client.sendBulk(ctx, bulkRequest{
 		buildAttempt: func(previous *reply) (*request, error) {
@@ -140,7 +163,10 @@ func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) err
 					return nil, fmt.Errorf("%w in %d attempts; last failure: %w", ErrUnavailable, len(batch.cancelIDs), previous.getError())
 				}
 			}
-			attemptID = publicapi.NewWriteID().String()
+			if previous != nil && previous.isUploadTooSlow(time.Since(attemptStartedAt)) && client.importWindow.reduceLimit(share) {
+				return nil, errWindowReduced
+			}
+			attemptID, attemptStartedAt = publicapi.NewWriteID().String(), time.Now()
 			query.Set("id", attemptID)
 			query.Set("cancel", strings.Join(batch.cancelIDs, ","))
 			return &request{
@@ -149,7 +175,7 @@ func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) err
 			}, nil
 		},
 		decode: func(body []byte) bool {
-			return json.Unmarshal(body, &result) == nil && result.ProcessedCount > 0 && result.ProcessedCount <= len(batch.entries)
+			return json.Unmarshal(body, &result) == nil && result.ProcessedCount > 0 && result.ProcessedCount <= share.entryCount
 		},
 	})
 	if err == nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -34,6 +35,9 @@ type reply struct {
 	kind  hedging.AttemptKind
 	// isAccepted belongs to the call's goroutine.
 	isAccepted bool
+	// upload is nil for a small body. abortUpload cancels it.
+	upload      context.Context
+	abortUpload context.CancelFunc
 
 	// networkError is set if no response arrived. isUnsent adds that no byte of the request was sent.
 	networkError error

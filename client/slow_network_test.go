@@ -16,7 +16,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // startNetworkWithFaultyNode gives faulty to the node that the client asks first.
@@ -221,12 +220,15 @@ func TestLargeWriteIsSavedOverASlowLink(t *testing.T) {
 			}
 			return func(writer http.ResponseWriter, request *http.Request) {
 				for range MaxValueSize / packetSize {
-					link.transferPacket()
+					if link.transferPacket(); request.Context().Err() != nil {
+						return
+					}
 				}
 				sendOutcome(publicapi.OutcomeSaved)(writer, request)
 			}
 		})
-		_, err := network.client.Put(t.Context(), "key", make([]byte, MaxValueSize))
-		knownbug.ExpectFailure(t, "bug-upload-hedges-starve-write", err)
+		if _, err := network.client.Put(t.Context(), "key", make([]byte, MaxValueSize)); err != nil {
+			t.Error(err)
+		}
 	})
 }

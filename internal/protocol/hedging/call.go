@@ -100,6 +100,9 @@ type attempt struct {
 	isFailed bool
 	// isScored is set once the attempt can no longer count against node.
 	isScored bool
+	// isExclusive is set once the other uploads were aborted. No attempt then starts before responsiveUntil.
+	isExclusive               bool
+	probedAt, responsiveUntil time.Duration
 }
 
 // NewCall counts a call that sends bodySize bytes with each attempt.
@@ -111,6 +114,10 @@ func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) 
 
 // StartAttempt returns the node of an attempt that is due.
 func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
+	if c.hasExclusiveUpload(now) {
+		c.RestartRound(now)
+		return "", false
+	}
 	if len(c.attempts) > 0 && now >= c.getRoundEnd() {
 		c.startRound(now)
 	}

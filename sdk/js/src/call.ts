@@ -1,9 +1,9 @@
 import { Attempt, type CompletedAttempt } from "./attempt.js";
 import { ShiftKVError } from "./errors.js";
-import { CallPolicy } from "./hedging/call-policy.js";
+import { CallPolicy, PROBE_TIMEOUT_MS, type PlannedAttempt } from "./hedging/call-policy.js";
 import type { TrafficClass } from "./hedging/traffic-class.js";
 import { getReplyError, isRejection, isShardFull } from "./reply.js";
-import type { Request, Transport } from "./transport.js";
+import { createReadRequest, type Request, type Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
 
 const DEFAULT_TIMEOUT_MS = { read: 5000, write: 15_000 };
@@ -36,6 +36,7 @@ export class Call {
   /** Describes the attempt that has received the most. */
   download = { size: 0, startedAt: 0, receivedAt: 0 };
   private readonly downloadStarts = new Map<Attempt, number>();
+  private readonly probes: Attempt[] = [];
   private resumeWaiter: (() => void) | undefined;
   private readonly notifyWaiter = () => this.resumeWaiter?.();
 
@@ -72,7 +73,7 @@ export class Call {
     this.replaceRequest(undefined);
     this.signal?.removeEventListener("abort", this.notifyWaiter);
     this.transport.closeListeners.delete(this.notifyWaiter);
-    this.pendingAttempts.forEach((attempt) => attempt.scheduleAbort(LOSING_ATTEMPT_TIMEOUT_MS));
+    [...this.pendingAttempts, ...this.probes].forEach((attempt) => attempt.scheduleAbort(LOSING_ATTEMPT_TIMEOUT_MS));
   }
 
   /** Returns the next attempt to complete, or undefined once `until` has passed or the call is aborted. */
@@ -90,6 +91,7 @@ export class Call {
       for (let plan; (plan = this.policy?.startAttempt(now));) {
         this.startAttempt(new Attempt(plan, this.request));
       }
+      this.reviewUploads(now);
       const resumeAt = Math.min(until, this.policy?.getWakeTime(now) ?? now + LOSING_ATTEMPT_TIMEOUT_MS);
       const timer = setTimeout(this.notifyWaiter, Math.ceil(resumeAt - now));
       await new Promise<void>((resolve) => (this.resumeWaiter = resolve));
@@ -104,6 +106,10 @@ export class Call {
   }
 
   recordFailure(failure: CompletedAttempt): void {
+    // `reviewUploads` has counted an attempt that it aborted.
+    if (failure.plan.isFailed) {
+      return;
+    }
     // An explanation from a node is more useful to the caller than a later network error.
     if (!this.lastFailure?.reply.isProblem || failure.reply.isProblem) {
       this.lastFailure = failure;
@@ -158,6 +164,23 @@ export class Call {
       this.policy?.restartRound(needsComparison ? Math.min(now, startedAt + MAX_SOLO_DURATION_MS) : now);
     } else if (size > MAX_DUPLICATE_SIZE && !isMuchFaster) {
       attempt.abortRequest();
+    }
+  }
+
+  /** Keeps duplicates of a large body from sharing a slow link. */
+  private reviewUploads(now: number): void {
+    const { probed = [], aborted = [] } = this.policy?.reviewUploads(now) ?? {};
+    probed.forEach((plan) => void this.probeNode(plan));
+    this.attempts.filter(({ plan }) => aborted.includes(plan)).forEach((attempt) => attempt.abortRequest());
+  }
+
+  private async probeNode(plan: PlannedAttempt): Promise<void> {
+    const probe = new Attempt({ ...plan, kind: "first" }, createReadRequest("/livez", "HEAD"));
+    const completion = probe.sendRequest(this.transport, () => {});
+    probe.scheduleAbort(PROBE_TIMEOUT_MS);
+    this.probes.push(probe);
+    if ((await completion).reply.status === 200) {
+      plan.responsiveUntil = performance.now() + PROBE_TIMEOUT_MS;
     }
   }
 

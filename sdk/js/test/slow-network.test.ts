@@ -97,3 +97,22 @@ test("getMany divides a batch that exceeds the transfer timeout", async (t) => {
   });
   assert.equal((await runUntilSettled(client.getMany(["a", "b", "c", "d"], { timeoutMs: 60_000 }))).length, 4);
 });
+
+test("a large write is saved over a link that needs 8.2 s for one upload", async (t) => {
+  let uploadCount = 0;
+  const receiveUpload = async ({ init }: SentRequest) => {
+    uploadCount++;
+    for (let remainingMs = 8200; remainingMs > 0 && !init.signal!.aborted; remainingMs -= 50 / uploadCount) {
+      await sleepFor(50);
+    }
+    uploadCount--;
+    init.signal!.throwIfAborted();
+    return createOutcomeResponse("saved", "9");
+  };
+  const { client, runUntilSettled } = createFakeNetwork(
+    t,
+    (request) => (request.method === "PUT" ? receiveUpload(request) : createOutcomeResponse("failed")),
+    { endpoints: listEndpoints(10) },
+  );
+  assert.equal((await runUntilSettled(client.put("key", new Uint8Array(MAX_VALUE_SIZE)))).version, 9n);
+});

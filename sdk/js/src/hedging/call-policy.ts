@@ -10,6 +10,9 @@ const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
 const MIN_UPLOAD_SAMPLE_SIZE = 64 << 10;
 const UPLOAD_TIME_FACTOR = 4;
 const FREE_RETRY_INTERVAL_MS = 1000;
+const MAX_DUPLICATE_DURATION_MS = 2000;
+const PROBE_INTERVAL_MS = 1000;
+export const PROBE_TIMEOUT_MS = 4000;
 
 export interface PlannedAttempt {
   readonly node: string;
@@ -18,6 +21,14 @@ export interface PlannedAttempt {
   isFailed?: boolean;
   /** Set once the attempt can no longer count against `node`. */
   isScored?: boolean;
+  /** Set once the other uploads were aborted. No attempt then starts before `responsiveUntil`. */
+  isExclusive?: boolean;
+  probedAt?: number;
+  responsiveUntil?: number;
+}
+
+function isResponsive({ isFailed, responsiveUntil = 0 }: PlannedAttempt, now: number): boolean {
+  return !isFailed && now < responsiveUntil;
 }
 
 /** Decides when the attempts of one request start, and where they go. */
@@ -45,6 +56,10 @@ export class CallPolicy {
 
   /** Returns an attempt that is due. */
   startAttempt(now: number): PlannedAttempt | undefined {
+    if (this.attempts.some((attempt) => attempt.isExclusive && isResponsive(attempt, now))) {
+      this.restartRound(now);
+      return undefined;
+    }
     if (this.attempts.length > 0 && now >= this.getRoundEnd()) {
       this.startRound(now);
     }
@@ -68,6 +83,30 @@ export class CallPolicy {
     this.trafficClass.uploadSize += this.bodySize;
     this.attempts.push({ node, kind, startedAt: now });
     return this.attempts.at(-1);
+  }
+
+  /**
+   * Returns the attempts whose node the owner must probe, and those that it must abort. If a hedge does not answer
+   * either, and a node answers a probe, the client's own link is the likely cause, and duplicates would only share it.
+   */
+  reviewUploads(now: number): { probed: PlannedAttempt[]; aborted: PlannedAttempt[] } {
+    const isHedgedUpload = this.bodySize >= MIN_UPLOAD_SAMPLE_SIZE && this.attempts.length > 1;
+    const pending = this.attempts.filter(({ isFailed }) => isHedgedUpload && !isFailed);
+    const exclusive = pending.find((attempt) => isResponsive(attempt, now));
+    let aborted: PlannedAttempt[] = [];
+    if (exclusive && pending[1] && now >= pending[1].startedAt + MAX_DUPLICATE_DURATION_MS) {
+      exclusive.isExclusive = true;
+      aborted = pending.filter((attempt) => attempt !== exclusive);
+    }
+    for (const attempt of aborted) {
+      this.markFailed(attempt);
+      attempt.isScored = true;
+    }
+    const probed = pending.filter(
+      ({ isFailed, startedAt, probedAt = startedAt }) => !isFailed && now >= probedAt + PROBE_INTERVAL_MS,
+    );
+    probed.forEach((attempt) => (attempt.probedAt = now));
+    return { probed, aborted };
   }
 
   getWakeTime(now: number): number {
