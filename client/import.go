@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -122,7 +123,8 @@ func (batch *importBatch) encodeRequest(entryCount int) (url.Values, []byte) {
 	}
 	if first := batch.entries[0]; first.GetSize() > maxBatchSize {
 		query.Set("key", first.Key)
-		return query, first.Value
+		// An abandoned attempt may still be sending the body after Import has returned.
+		return query, bytes.Clone(first.Value)
 	}
 	return query, entrycodec.Append(nil, batch.entries[:entryCount]...)
 }

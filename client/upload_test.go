@@ -67,3 +67,13 @@ func TestParallelImportsCompleteOverASlowLink(t *testing.T) {
 		})
 	}
 }
+
+func TestImportRequestSharesNoMemoryWithItsCaller(t *testing.T) {
+	for _, size := range []int{1, MaxValueSize} {
+		batch := importBatch{entries: []Entry{{Key: "key", Value: make([]byte, size)}}}
+		_, body := batch.encodeRequest(1)
+		if batch.entries[0].Value[size-1] = 1; body[len(body)-1] != 0 {
+			t.Errorf("the body for a value of %d bytes changed with the caller's buffer", size)
+		}
+	}
+}

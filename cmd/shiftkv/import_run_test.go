@@ -225,6 +225,12 @@ func TestNewImportTakesNoStartFromAFailedOne(t *testing.T) {
 		"missing file": func(cluster *bulkCluster, _ string) {
 			cluster.requireRun(1, "no such file", "import", cluster.getPath("missing"), "--part", "1/2", "--checkpoint", cluster.getPath("checkpoint"))
 		},
+		"directory": func(cluster *bulkCluster, _ string) {
+			cluster.requireRun(1, "is a directory", "import", cluster.directory, "--part", "1/2", "--checkpoint", cluster.getPath("checkpoint"))
+		},
+		"compressed file": func(cluster *bulkCluster, _ string) {
+			cluster.requireRun(1, "gzip", "import", cluster.writeFile("compressed", "\x1f\x8b\x08\x00"), "--part", "1/2", "--checkpoint", cluster.getPath("checkpoint"))
+		},
 		"restore that changes one shard": func(cluster *bulkCluster, input string) {
 			cluster.requireRun(0, "", "import", input, "--part", "1/2")
 			cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
@@ -258,4 +264,17 @@ func TestNewImportTakesNoStartFromAFailedOne(t *testing.T) {
 			cluster.requireContent(values)
 		})
 	}
+}
+
+func TestCompleteCheckpointIsRefusedAfterARestore(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+	lines := formatLines(t, racedValues)
+	arguments := []string{"import", cluster.writeFile("input", lines+"{oops\n"), "--rejected", cluster.getPath("rejected"), "--checkpoint", cluster.getPath("checkpoint")}
+	cluster.requireRun(1, "1 rejected lines", arguments...)
+	cluster.requireRun(0, "", "backup", "restore", cluster.getPath("backup"), "--delete-extra-keys")
+	cluster.writeFile("input", lines)
+	cluster.requireRun(1, "has been restored", arguments...)
+	cluster.requireContent(nil)
 }

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 // runRenewalInterval keeps a run from expiring in the shards that get no keys for a long time.
@@ -49,7 +51,7 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action string) (*Run,
 	}
 	run := &Run{Checkpoint: checkpoint, cluster: cluster, run: state.Run, stopRenewal: func() {}}
 	if state.IsComplete {
-		return run, nil
+		return run, run.checkGenerations(ctx)
 	}
 	if err := run.openInShards(ctx); err != nil {
 		if !isResumed {
@@ -65,6 +67,35 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action string) (*Run,
 		ID: state.Run.ID, Fence: state.Run.Fence, Shards: state.Run.Shards, PartNumber: cluster.Part.Number, PartCount: cluster.Part.Count,
 	})
 	return run, nil
+}
+
+// checkGenerations refuses a complete checkpoint if a restore may have undone its import. Its own run may be closed, so
+// it reads the shards' versions with another.
+func (run *Run) checkGenerations(ctx context.Context) error {
+	probe := client.NewImportRun(run.run.Shards)
+	var status client.ImportRunStatus
+	err := run.cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
+		status, err = run.cluster.Client.OpenImportRun(ctx, probe)
+		return err
+	})
+	_ = run.cleanUp(ctx, func(ctx context.Context) error { return run.cluster.Client.CloseImportRun(ctx, probe, false) }) // An abandoned run expires.
+	if err != nil {
+		return err
+	}
+	savedVersions, _ := run.Checkpoint.state.StartVersions.(map[string]any)
+	for shard, version := range status.StartVersions {
+		if parseGeneration(version) != parseGeneration(fmt.Sprint(savedVersions[strconv.Itoa(shard)])) {
+			_ = run.cleanUp(ctx, run.completeInShards) // The same command repeats this.
+			return run.Checkpoint.newRefusal(fmt.Errorf("its import was complete, but shard %d has been restored since that started", shard))
+		}
+	}
+	return nil
+}
+
+// parseGeneration returns zero for a malformed version.
+func parseGeneration(version string) uint64 {
+	number, _ := strconv.ParseUint(version, 10, 64)
+	return number >> publicapi.GenerationShift
 }
 
 func (cluster Cluster) renewRun(ctx context.Context, run *client.ImportRun) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
@@ -72,16 +71,15 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	if command.ifAbsent {
 		action += " --if-absent"
 	}
-	// A run without input would lend its start to the parts of any other import.
-	if _, err := os.Stat(path); err != nil && path != "-" && cluster.Part.Count > 1 {
-		return fmt.Errorf("nothing was imported: %w", err)
-	}
 	run, err := cluster.StartRun(ctx, command.flags.checkpointPath, action)
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
 	digest := xxhash.NewWithSeed(xxhash.Sum64String(action))
+	// A part without readable input would lend its start to the parts of any other import.
+	isPartWithoutInput := cluster.Part.Count > 1
 	err = readInput(ctx, command.Command, path, func(input io.Reader) error {
+		isPartWithoutInput = false
 		input, err := run.ReportInputHead(ctx, input)
 		if err != nil {
 			return err
@@ -93,7 +91,7 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	}
 	document := importDocument{RejectedCount: rejected.count}
 	switch {
-	case err != nil && (ctx.Err() != nil || !rejected.isInputRefused):
+	case err != nil && (ctx.Err() != nil || !rejected.isInputRefused && !isPartWithoutInput):
 		return fmt.Errorf("nothing was imported: %w", run.Finish(ctx, &document.ImportTotals, err, false))
 	case err != nil:
 		return errors.Join(fmt.Errorf("nothing was imported: %w", err), run.Discard(ctx))
