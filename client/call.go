@@ -120,9 +120,8 @@ func (call *call) startDueAttempts() time.Duration {
 			client.counters.Retries++
 		}
 		attempt := call.addAttempt(client.getEndpoint(url), call.request)
-		if attempt.kind = call.policy.GetKind(attempt.index); len(call.request.body) >= hedging.MinUploadSize {
-			attempt.upload, attempt.abortUpload = context.WithCancel(context.Background())
-		}
+		attempt.kind = call.policy.GetKind(attempt.index)
+		attempt.enableAbort()
 	}
 	call.reviewUploads(now)
 	delay := call.policy.GetWakeTime(now) - now

@@ -32,6 +32,12 @@ func (call *call) probeNode(attempt *reply) {
 	}
 }
 
+func (reply *reply) enableAbort() {
+	if len(reply.request.body) >= hedging.MinUploadSize {
+		reply.upload, reply.abortUpload = context.WithCancel(context.Background())
+	}
+}
+
 func (reply *reply) isAborted() bool { return reply.upload != nil && reply.upload.Err() != nil }
 
 // closeOnAbort makes abortUpload close connection, until stop is called. stop returns false if that has happened.
