@@ -7,3 +7,12 @@ A failed export now ends with a line that is not JSON, which `import` refuses ev
 closing brace of its latest line. One that is killed before its first key leaves empty output. A final line for a success would cover that too, but would break every program that reads exports.
 
 It costs one copy of each page. `TestImportRefusesOutputOfFailedExport` and `TestStreamIsMalformedUntilFinished` show it.
+
+## A cut at the end of an inner line
+
+An independent test of the clients (`killed-export-is-imported`) found that fix incomplete. The kernel cuts a long write at a multiple of 4 KiB, after a kill at a full pipe or on a full disk,
+and that can be the end of any line. The export now writes at most 4 KiB at a time, which a pipe takes whole, and ends each write inside a line. After a partial write to a file, it removes up to two bytes.
+That costs a system call for each 4 KiB. `TestStreamIsMalformedAfterAKillAtAFullPipe` and `TestStreamIsMalformedOnAFullDisk` show it.
+
+**Open:** the empty output (`TestExportThatIsKilledBeforeItsFirstKeyIsRefused`, an expected failure), and a file that a power loss, or a kill within one write, cuts exactly at the end of a line.
+Each equals the complete export of fewer keys, so no reader can tell them apart without a final line.
