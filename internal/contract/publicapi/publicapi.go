@@ -3,12 +3,14 @@
 package publicapi
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/google/uuid"
@@ -113,10 +115,13 @@ func ParseWriteID(text string) (uuid.UUID, error) {
 	return id, nil
 }
 
-// NewWriteID returns a UUIDv7 with the current time.
+// NewWriteID returns a UUIDv7 with the current time. uuid.NewV7 never lowers its time, so after the correction
+// of a fast clock the nodes would refuse all of its IDs.
 func NewWriteID() uuid.UUID {
-	// The only source of an error is crypto/rand, which never returns one.
-	return uuid.Must(uuid.NewV7())
+	id := uuid.New()
+	// RFC 9562, section 5.7: 48 bits of Unix milliseconds, 4 of the version and 12 random ones.
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16|7<<12|binary.BigEndian.Uint64(id[:])&0xfff)
+	return id
 }
 
 // ParseBaseURL parses the URL of a listener. The result's path has no trailing slash.
