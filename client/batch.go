@@ -70,7 +70,7 @@ func (client *Client) readBatch(ctx context.Context, missing []batchKey, release
 	_, err := call.awaitAnswer(func(reply *reply) bool {
 		var response publicapi.BatchResponse
 		if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
-			if call.download.getLeadingSize() > MaxValueSize && !errors.Is(reply.networkError, errDuplicateDownload) {
+			if reply.status == 0 && call.download.getLeadingSize() > 0 && !errors.Is(reply.networkError, errDuplicateDownload) {
 				// The response may be too large for the transfer timeout.
 				maxKeyCount = (min(maxKeyCount, len(missing)) + 1) / 2
 				call.request = newBatchRequest(missing[:maxKeyCount])

@@ -36,6 +36,7 @@ type endpoint struct {
 	base      *url.URL
 	tlsConfig *tls.Config
 	pool      connectionPool
+	pending   pendingAttempts
 	slots     chan struct{}
 }
 
@@ -60,6 +61,10 @@ func newTLSConfig(template *tls.Config, hostname string) *tls.Config {
 
 // send transmits reply.request at most once, and stores the result in reply.
 func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) {
+	if len(endpoint.slots) == maxConnections {
+		// Behind a load balancer, attempts at an unresponsive node share the slots with all others.
+		endpoint.pending.expireLosingAttempts()
+	}
 	select {
 	case endpoint.slots <- struct{}{}:
 		defer func() { <-endpoint.slots }()
@@ -67,7 +72,7 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 		reply.networkError, reply.isUnsent = errCallStopped, true
 		return
 	}
-	deadline := time.Now().Add(timeout)
+	startedAt := time.Now()
 	connection, err := endpoint.acquireConnection(call, timeout)
 	if err != nil {
 		reply.networkError, reply.isUnsent = err, true
@@ -78,17 +83,22 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 	defer fasthttp.ReleaseResponse(httpResponse)
 	endpoint.encodeRequest(reply.request, reply.kind, httpRequest)
 	stopAbort := reply.closeOnAbort(connection)
-	if err = connection.SetDeadline(deadline); err == nil {
+	if err = connection.SetDeadline(startedAt.Add(timeout)); err == nil {
+		attempt := endpoint.pending.addAttempt(call, connection)
 		err = exchangeMessages(call, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
+		endpoint.pending.removeAttempt(attempt)
 	}
 	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
 		_ = connection.Close()
 	} else {
 		endpoint.pool.releaseConnection(connection)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		err = endpoint.client.cluster.checkResponse(httpResponse)
-	} else if !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, fasthttp.ErrTimeout) && !errors.Is(err, errDuplicateDownload) && !reply.isAborted() {
+	case errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout):
+		endpoint.pool.closeConnectionsIdleSince(startedAt)
+	case !errors.Is(err, errDuplicateDownload) && !reply.isAborted():
 		// If the node has restarted, each idle connection would waste one more attempt.
 		endpoint.pool.closeIdleConnections()
 	}
@@ -98,6 +108,9 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 }
 
 func (endpoint *endpoint) acquireConnection(call *call, timeout time.Duration) (connection net.Conn, err error) {
+	if startedAt, isFound := endpoint.pending.findStalledStart(); isFound {
+		endpoint.pool.closeConnectionsIdleSince(startedAt)
+	}
 	if connection = endpoint.pool.takeConnection(); connection != nil {
 		return connection, nil
 	}

@@ -55,8 +55,12 @@ func (pool *connectionPool) releaseConnection(connection net.Conn) {
 
 func (pool *connectionPool) closeExpiredConnections() { pool.closeConnections(time.Now()) }
 
-func (pool *connectionPool) closeIdleConnections() {
-	pool.closeConnections(time.Now().Add(idleTimeout))
+func (pool *connectionPool) closeIdleConnections() { pool.closeConnectionsIdleSince(time.Now()) }
+
+// closeConnectionsIdleSince follows an attempt that has had no response since startedAt: a NAT or firewall may
+// have dropped every earlier connection.
+func (pool *connectionPool) closeConnectionsIdleSince(startedAt time.Time) {
+	pool.closeConnections(startedAt.Add(idleTimeout))
 }
 
 func (pool *connectionPool) closeConnections(latestExpiry time.Time) {

@@ -11,3 +11,6 @@
 **Cost.** The truncated response is still discarded.
 
 **Tests.** `TestGetManyAnswersEveryAvailableKey`, and `sdk/js/test/slow-network.test.ts`.
+
+A later independent test of the clients (`medium-batch-never-completes`) found that both clients halved a batch only after receiving over 1 MiB of it, which no link below 560 kbit/s does in time.
+They now halve it after any truncated download. `TestGetManyDividesABatchOfMediumValues` and its JavaScript equivalent show it.

@@ -1,5 +1,5 @@
 import { Call } from "./call.js";
-import { encodeKey, formatKeyParameter, MAX_VALUE_SIZE, parseJSONObject, parseVersion } from "./encoding.js";
+import { encodeKey, formatKeyParameter, parseJSONObject, parseVersion } from "./encoding.js";
 import { ShiftKVError } from "./errors.js";
 import { awaitRead } from "./read.js";
 import { PROBLEM_TYPE_PREFIX } from "./reply.js";
@@ -60,11 +60,7 @@ async function readBatch(transport: Transport, missing: string[], items: Items, 
   const createRequest = () => createReadRequest(`/v1/batch?${missing.slice(0, maxKeyCount).join("&")}`);
   const call = new Call(transport, createRequest(), options);
   await awaitRead(call, (reply) => {
-    if (
-      reply.status === 0 &&
-      call.download.size > MAX_VALUE_SIZE &&
-      performance.now() - requestChangedAt > MIN_TRUNCATION_DELAY_MS
-    ) {
+    if (reply.status === 0 && call.download.size > 0 && performance.now() - requestChangedAt > MIN_TRUNCATION_DELAY_MS) {
       // The response may be too large for the transfer timeout.
       maxKeyCount = Math.ceil(Math.min(maxKeyCount, missing.length) / 2);
       requestChangedAt = performance.now();
