@@ -60,7 +60,11 @@ async function readBatch(transport: Transport, missing: string[], items: Items, 
   const createRequest = () => createReadRequest(`/v1/batch?${missing.slice(0, maxKeyCount).join("&")}`);
   const call = new Call(transport, createRequest(), options);
   await awaitRead(call, (reply) => {
-    if (reply.status === 0 && call.download.size > 0 && performance.now() - requestChangedAt > MIN_TRUNCATION_DELAY_MS) {
+    if (
+      reply.status === 0 &&
+      call.download.size > 0 &&
+      performance.now() - requestChangedAt > MIN_TRUNCATION_DELAY_MS
+    ) {
       // The response may be too large for the transfer timeout.
       maxKeyCount = Math.ceil(Math.min(maxKeyCount, missing.length) / 2);
       requestChangedAt = performance.now();

@@ -89,6 +89,15 @@ test("the first connection failure after an outage is replaced at once", async (
   assert.ok(await runUntilSettled(client.get("key", { timeoutMs: 100 })));
 });
 
+test("getMany divides a batch on a link that carries under 1 MiB within the transfer timeout", async (t) => {
+  const value = "v".repeat(240_000);
+  const { client, runUntilSettled } = createFakeNetwork(t, (request) => {
+    const results = request.url.searchParams.getAll("key").map((key) => ({ key, status: 200, version: "7", value }));
+    return createSlowResponse(request, Buffer.from(JSON.stringify({ results })), 2500);
+  });
+  assert.equal((await runUntilSettled(client.getMany(["a", "b", "c", "d"], { timeoutMs: 60_000 }))).length, 4);
+});
+
 test("getMany divides a batch that exceeds the transfer timeout", async (t) => {
   const value = "v".repeat(MAX_VALUE_SIZE);
   const { client, runUntilSettled } = createFakeNetwork(t, (request) => {
