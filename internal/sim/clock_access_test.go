@@ -2,13 +2,13 @@ package sim_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 func TestNodeWithoutClusterTimeAcceptsNoExpiredToken(t *testing.T) {
@@ -27,7 +27,8 @@ func TestNodeWithoutClusterTimeAcceptsNoExpiredToken(t *testing.T) {
 	f.require(errors.Is(err, api.ErrNoClusterTime), "Authorize returned %v, expected ErrNoClusterTime", err)
 }
 
-func TestPlacementUnderFastClocksIsExposedAfterTheirTimeHasPassed(t *testing.T) {
+// startFastClockFixture returns a frozen layout whose group was drawn while all clocks are a minute ahead.
+func startFastClockFixture(t *testing.T) *fixture {
 	f := startClockFixture(t)
 	f.stepClocks(time.Minute, f.ListNodes()...)
 	f.restartAll()
@@ -37,12 +38,98 @@ func TestPlacementUnderFastClocksIsExposedAfterTheirTimeHasPassed(t *testing.T) 
 	f.updateCatalog(api.CatalogUpdate{Settings: &settings})
 	f.pollUntil("the rotation", func() bool { return f.getStatus().GroupDrawnAt >= settings.RotateBefore })
 	f.SetLayoutFrozen(true)
+	return f
+}
+
+func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
+	f := startFastClockFixture(t)
+	for _, node := range f.ListNodes() {
+		f.Crash(node)
+		f.StepClock(node, -time.Minute)
+	}
+	cutoff := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew))
+	f.RunFor(2 * time.Minute)
+	for _, node := range f.ListNodes() {
+		f.Restart(node)
+	}
+	f.RunFor(10 * time.Second)
+	var violation error
+	if f.getStatus().OldestPlacementAt >= cutoff {
+		violation = errors.New("the frozen group counts as drawn after the cutoff")
+	}
+	knownbug.ExpectFailure(t, "bug-unobserved-clock-step", violation)
+}
+
+func TestPlacementUnderFastClocksIsExposedAfterTheirTimeHasPassed(t *testing.T) {
+	f := startFastClockFixture(t)
 	f.stepClocks(-time.Minute, f.ListNodes()...)
 	epoch, cutoff := f.getEpoch(), f.requireCorrectClusterTime(0).Add(wire.MaxClockSkew)
 	f.RunFor(2 * time.Minute)
-	var violation error
-	if f.getStatus().OldestPlacementAt >= cutoff && f.getEpoch() == epoch {
-		violation = fmt.Errorf("the group of epoch %d counts as drawn after the cutoff %d, although it has not moved", epoch, cutoff)
+	f.require(f.getEpoch() == epoch && f.getStatus().OldestPlacementAt < cutoff,
+		"the group of epoch %d counts as drawn after the cutoff %d, although it has not moved", epoch, cutoff)
+}
+
+// requestRelayout commits the settings of an offboarding with the given cutoff, and returns their version.
+func (f *fixture) requestRelayout(cutoff wire.Timestamp) wire.Version {
+	catalog := f.readCurrentCatalog()
+	settings, version := catalog.Settings, catalog.Version+1
+	settings.IsRelocationPaused, settings.RotateBefore, settings.RelocateBefore, settings.RelayoutCutoff = false, cutoff, cutoff, cutoff
+	settings.RotationVersion, settings.RelocationVersion, settings.RelayoutVersion = version, version, version
+	f.updateCatalog(api.CatalogUpdate{Settings: &settings})
+	return version
+}
+
+func (f *fixture) readCurrentCatalog() api.Catalog {
+	catalog, err := runCall(f, 0, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+	f.require(err == nil, "GetCatalog returned %v", err)
+	return catalog
+}
+
+// requireMovedValues runs relocate, and then damages every earlier copy, so that only moved values can be read.
+func (f *fixture) requireMovedValues(writes []*sim.Write, relocate func()) {
+	f.t.Helper()
+	exposed := f.listCopies()
+	relocate()
+	f.SetLayoutFrozen(true)
+	for key, holders := range f.listCopies() {
+		for _, holder := range holders {
+			if exposed[key] != nil {
+				f.FlipBit(holder, key)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "bug-majority-of-wrong-clocks", violation)
+	f.requireValues(writes)
+}
+
+// The offset is the error of the cluster time at the request, relative to that of the placements. No node sees a step.
+func TestRelayoutMovesEverythingWhateverItsCutoffTime(t *testing.T) {
+	for _, offset := range []time.Duration{-30 * time.Second, 30 * time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			f := startClockFixture(t)
+			f.RunFor(time.Minute)
+			writes, epoch := f.putKeys(40, objectSize), f.getEpoch()
+			f.requireMovedValues(writes, func() {
+				version := f.requestRelayout(wire.NewTimestamp(f.GetWallTime().Add(offset)))
+				f.pollUntil("the relayout", func() bool { return f.getStatus().RelayoutVersion >= version })
+			})
+			f.require(f.getEpoch() > epoch, "the group of epoch %d has not rotated", epoch)
+		})
+	}
+}
+
+func TestRelocationAfterAClockStepMovesValuesWhoseTimeHasPassed(t *testing.T) {
+	f := startClockFixture(t)
+	f.stepClocks(time.Minute, f.ListNodes()...)
+	f.RunFor(10 * time.Second)
+	writes := f.putKeys(40, objectSize)
+	f.stepClocks(-time.Minute, f.ListNodes()...)
+	cutoff := f.requireCorrectClusterTime(0).Add(wire.MaxClockSkew)
+	f.RunFor(2 * time.Minute)
+	settings := f.readCurrentCatalog().Settings
+	f.require((settings.ClockLead-time.Minute).Abs() < time.Second, "ClockLead = %v, expected that 5 nodes count the step of 1m once", settings.ClockLead)
+	f.requireMovedValues(writes, func() {
+		settings.IsRelocationPaused, settings.RelocateBefore = false, cutoff
+		f.updateCatalog(api.CatalogUpdate{Settings: &settings})
+		f.pollUntil("the relocation", func() bool { return f.getStatus().OldestPlacementAt >= cutoff })
+	})
 }

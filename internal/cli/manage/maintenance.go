@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,10 +45,11 @@ func (s *session) rotateGroups(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.waitUntilRotated(ctx, settings.RotateBefore)
+	return s.waitUntilRotated(ctx, settings)
 }
 
-func (s *session) waitUntilRotated(ctx context.Context, cutoff time.Time) error {
+func (s *session) waitUntilRotated(ctx context.Context, settings adminapi.Settings) error {
+	cutoff := layoutCutoff{time: settings.RotateBefore, rotationVersion: settings.RotationVersion}
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		state, err := s.getExposure(ctx, cutoff)
 		progress := fmt.Sprintf("%d of %d groups have rotated", state.RotatedShardCount, state.ShardCount)
@@ -98,17 +100,24 @@ func describePause(settings adminapi.Settings) string {
 
 // waitForRelocation waits for the request that settings hold.
 func (s *session) waitForRelocation(ctx context.Context, settings adminapi.Settings) error {
-	// A member counts pending pages by its own copy of the settings, which gossip must update first.
+	// Until the cutoff has passed, new placements add pending pages.
 	if err := sleep(ctx, admin.CutoffMargin); err != nil {
 		return err
 	}
 	return s.waitUntil(ctx, func() (bool, string, error) {
-		state, err := s.getExposure(ctx, settings.RelocateBefore)
+		state, err := s.getExposure(ctx, layoutCutoff{time: settings.RelocateBefore})
 		if err == nil && state.settings.RelocatePrefix != "" && state.settings.RelocatePrefix != settings.RelocatePrefix {
 			err = fmt.Errorf("another request has replaced this one, with the prefix %q", state.settings.RelocatePrefix)
 		}
 		progress := fmt.Sprintf("pages to relocate: %d; unavailable shards: %d.%s", state.PendingPageCount, state.UnavailableShardCount, describePause(state.settings))
-		return state.PendingPageCount+state.UnavailableShardCount == 0, progress, err
+		// A member counts pending pages by its own copy of the settings, which may lack the request.
+		isCountStale := slices.ContainsFunc(state.shards, func(shard adminapi.ShardStatus) bool {
+			return shard.IsAvailable && shard.SettingsVersion < max(settings.RelocationVersion, state.settings.ClockStepVersion)
+		})
+		if isCountStale {
+			progress += " A shard has yet to learn of the request."
+		}
+		return !isCountStale && state.PendingPageCount+state.UnavailableShardCount == 0, progress, err
 	})
 }
 
@@ -125,30 +134,37 @@ type exposure struct {
 	PendingPageCount int `json:"pending_page_count"`
 
 	settings         adminapi.Settings
+	shards           []adminapi.ShardStatus
 	rotationObstacle string
+	// clockLead is how far the cluster time is ahead of the clock of Cutoff.
+	clockLead time.Duration
 }
 
-func (s *session) getExposure(ctx context.Context, cutoff time.Time) (exposure, error) {
+func (s *session) getExposure(ctx context.Context, cutoff layoutCutoff) (exposure, error) {
 	return callAdmin(ctx, s, func(client *adminapi.Client, ctx context.Context) (state exposure, err error) {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
 			return state, err
 		}
 		status = status.OmitLostShards(s.lostShards)
-		state = exposure{Cutoff: cutoff, ShardCount: len(status.Shards), UnavailableShardCount: status.UnavailableShardCount}
+		state = exposure{Cutoff: cutoff.time, ShardCount: len(status.Shards), UnavailableShardCount: status.UnavailableShardCount, shards: status.Shards}
+		if state.settings, err = client.GetSettings(ctx); err != nil {
+			return state, err
+		}
+		resolved := cutoff.resolveTime(state.settings, time.Now())
+		state.clockLead = resolved.time.Sub(cutoff.time)
 		for _, shard := range status.Shards {
 			state.PendingPageCount += shard.PendingRelocationCount
-			if shard.IsPlacedSince(cutoff) {
+			if resolved.isShardHidden(shard, state.settings) {
 				state.HiddenShardCount++
 			}
-			if shard.HasAnswered() && !shard.GroupDrawnAt.Before(cutoff) {
+			if resolved.isShardRotated(shard) {
 				state.RotatedShardCount++
 			}
 		}
 		state.rotationObstacle = status.DescribeRotationObstacle()
 		state.IsExposed = state.HiddenShardCount < state.ShardCount
-		state.settings, err = client.GetSettings(ctx)
-		return state, err
+		return state, nil
 	})
 }
 
@@ -156,6 +172,9 @@ func (state exposure) String() string {
 	text := fmt.Sprintf("%d of %d shards are hidden, and %d have rotated", state.HiddenShardCount, state.ShardCount, state.RotatedShardCount)
 	if state.UnavailableShardCount > 0 {
 		text += fmt.Sprintf("; unavailable shards: %d", state.UnavailableShardCount)
+	}
+	if state.clockLead > 0 {
+		text += fmt.Sprintf("; the cluster time is %s ahead of this machine's, which is added to the cutoff", state.clockLead.Round(time.Second))
 	}
 	switch settings := state.settings; {
 	case !state.IsExposed:
@@ -168,7 +187,7 @@ func (state exposure) String() string {
 	return text + "." + describePause(state.settings)
 }
 
-func (s *session) waitUntilHidden(ctx context.Context, cutoff time.Time) error {
+func (s *session) waitUntilHidden(ctx context.Context, cutoff layoutCutoff) error {
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		state, err := s.getExposure(ctx, cutoff)
 		return !state.IsExposed, state.String(), err
@@ -198,7 +217,7 @@ The exit code is 0 if so, 2 if something is still exposed or a shard did not ans
 		}
 		var state exposure
 		check := func() (_ bool, _ string, err error) {
-			state, err = s.getExposure(ctx, cutoff)
+			state, err = s.getExposure(ctx, layoutCutoff{time: cutoff, isLocal: true})
 			return !state.IsExposed, state.String(), err
 		}
 		if *isWaiting {

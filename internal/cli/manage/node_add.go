@@ -80,7 +80,7 @@ it is ready. Repeating the command is safe, for example with --wait.`,
 		}
 		settings, err := callAdmin(ctx, s, (*adminapi.Client).GetSettings)
 		if err == nil {
-			err = s.waitUntilRotated(ctx, settings.RotateBefore)
+			err = s.waitUntilRotated(ctx, settings)
 		}
 		if err != nil || settings.IsRelocationPaused {
 			return err
@@ -88,7 +88,7 @@ it is ready. Repeating the command is safe, for example with --wait.`,
 		if err := s.waitForCopies(ctx); err != nil || settings.RelocatePrefix != "" {
 			return err
 		}
-		return s.waitUntilHidden(ctx, settings.RelocateBefore)
+		return s.waitUntilHidden(ctx, getRelocationCutoff(settings))
 	})
 }
 

@@ -124,7 +124,7 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) er
 }
 
 func (s *session) waitUntilDrained(ctx context.Context, settings adminapi.Settings) error {
-	if err := s.waitUntilRotated(ctx, settings.RotateBefore); err != nil {
+	if err := s.waitUntilRotated(ctx, settings); err != nil {
 		return err
 	}
 	// A group depends on the members of its predecessor until it is established. After one more rotation,

@@ -100,7 +100,7 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	s.reportf("Step 4 of 4: move what was placed under the old keys. To follow it after an interruption, run:\n"+
 		"  shiftkv exposure --cutoff %s --wait", formatCutoff(cutoff))
 	if err = s.finishRevocation(ctx, revocation); err == nil {
-		err = s.waitUntilHidden(ctx, cutoff)
+		err = s.waitUntilHidden(ctx, getRelocationCutoff(settings))
 	}
 	if err := errors.Join(err, incomplete); err != nil {
 		return err

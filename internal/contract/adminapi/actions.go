@@ -181,6 +181,15 @@ type Settings struct {
 	RotateBefore            time.Time `json:"rotate_before,omitzero"`
 	RelocateBefore          time.Time `json:"relocate_before,omitzero"`
 	RelocatePrefix          string    `json:"relocate_prefix"`
+	// The versions order the last request of each kind without a clock. A relayout moves every group and all data.
+	RotationVersion   wire.Version `json:"rotation_version,string"`
+	RelocationVersion wire.Version `json:"relocation_version,string"`
+	RelayoutVersion   wire.Version `json:"relayout_version,string"`
+	RelayoutCutoff    time.Time    `json:"relayout_cutoff,omitzero"`
+	// ClockStepVersion orders the last backward step of the cluster time likewise.
+	ClockStepVersion wire.Version `json:"clock_step_version,string"`
+	// ClusterTime is set only in the response to GET.
+	ClusterTime time.Time `json:"cluster_time,omitzero"`
 }
 
 // Explanation says where a key is.

@@ -132,6 +132,11 @@ type ShardStatus struct {
 	IsFull bool `json:"is_full,omitempty"`
 	// HasDrainingPredecessor means that the group may still need its state from a draining node.
 	HasDrainingPredecessor bool `json:"has_draining_predecessor,omitempty"`
+	// RotationVersion and RelayoutVersion reach those of Settings once the shard has completed these requests.
+	RotationVersion wire.Version `json:"rotation_version,string"`
+	RelayoutVersion wire.Version `json:"relayout_version,string"`
+	// SettingsVersion is the greatest version in the Settings from which OldestPlacementAt and PendingRelocationCount follow.
+	SettingsVersion wire.Version `json:"settings_version,string"`
 	// areCopiesWaived is set by OmitLostShards.
 	areCopiesWaived bool
 }

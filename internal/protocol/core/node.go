@@ -132,6 +132,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 	rpc.Handle(endpoint, n.handleReportRequest)
 	shards.StartGossip()
 	n.lease.StartRenewals()
+	store.OnClockStep = n.commitClockStep
 	store.StartClockMeasurements()
 	n.monitorAbsences(nil)
 	n.startReadinessCheck()

@@ -23,6 +23,8 @@ type Range struct {
 	// OldestEpoch and OldestPlacedAt are the minimums over the objects that the range refers to.
 	OldestEpoch    wire.Epoch
 	OldestPlacedAt wire.Timestamp
+	// PrecedesRelayout means that OldestEpoch is below PlacementBounds.RelayoutEpoch.
+	PrecedesRelayout bool
 }
 
 // GetRanges summarizes every page, in key order, with the placement times as they are stored.
@@ -37,7 +39,7 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 	for index, page := range pages {
 		ranges[index] = Range{Page: page, OldestEpoch: math.MaxUint64, OldestPlacedAt: NeverPlaced}
 		if page.RecordCount > 0 {
-			ranges[index].OldestEpoch, ranges[index].OldestPlacedAt = page.OldestEpoch, bounds.Correct(page.OldestPlacedAt)
+			ranges[index].OldestEpoch, ranges[index].OldestPlacedAt = page.OldestEpoch, bounds.GetEarliestTime(page.OldestEpoch, page.OldestPlacedAt)
 		}
 		if index > 0 {
 			ranges[index-1].End = page.Start
@@ -56,15 +58,18 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 		current.RecentSize += GetRecordSize(record) - GetFreshValueSize(record)
 		if record.Value != nil {
 			current.OldestEpoch = min(current.OldestEpoch, record.Value.Epoch)
-			current.OldestPlacedAt = min(current.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))
+			current.OldestPlacedAt = min(current.OldestPlacedAt, bounds.GetEarliestTime(record.Value.Epoch, record.Value.PlacedAt))
 		}
 	})
+	for index := range ranges {
+		ranges[index].PrecedesRelayout = ranges[index].OldestEpoch < bounds.RelayoutEpoch
+	}
 	return ranges
 }
 
 // NeedsUrgentRelocation reports whether settings ask to relocate the range ahead of the periodic scan.
 func (r *Range) NeedsUrgentRelocation(settings wire.Settings) bool {
-	return r.OverlapsPrefix(settings.RelocatePrefix) && r.OldestPlacedAt < settings.RelocateBefore
+	return r.PrecedesRelayout || r.OverlapsPrefix(settings.RelocatePrefix) && r.OldestPlacedAt < settings.RelocateBefore
 }
 
 // OverlapsPrefix reports whether the range can hold a key that starts with prefix.

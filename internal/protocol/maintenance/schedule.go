@@ -107,7 +107,7 @@ func (m *Maintainer) getRecentBudget(state *index.State) int {
 // getIdleRanges returns the ranges that no rewrite is using.
 func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Duration) []index.Range {
 	maps.DeleteFunc(s.busyUntil, func(_ wire.Seed, until time.Duration) bool { return now >= until })
-	ranges := state.GetCorrectedRanges(m.directory.GetPlacementBounds())
+	ranges := state.GetCorrectedRanges(m.directory.GetOrderedBounds(m.directory.GetDescriptor(state.Shard).Order))
 	return slices.DeleteFunc(ranges, func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
 }
 

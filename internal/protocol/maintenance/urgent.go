@@ -52,8 +52,11 @@ func (s *schedule) selectUrgentPages(ranges []index.Range, settings wire.Setting
 // startUrgentJobs fills the free relocation jobs with what the settings ask for now.
 func (m *Maintainer) startUrgentJobs(s *schedule, state *index.State, ranges []index.Range) {
 	settings := m.directory.Catalog.Settings
-	if s.relocationCount >= maxRelocationJobs || !m.endpoint.HasPassed(settings.RelocateBefore) {
+	if s.relocationCount >= maxRelocationJobs {
 		return
+	}
+	if !m.endpoint.HasPassed(settings.RelocateBefore) {
+		ranges = slices.DeleteFunc(slices.Clone(ranges), func(summary index.Range) bool { return !summary.PrecedesRelayout })
 	}
 	for _, urgent := range s.selectUrgentPages(ranges, settings, maxRelocationJobs-s.relocationCount) {
 		s.nextScanAt = m.endpoint.Clock.Now() + planInterval

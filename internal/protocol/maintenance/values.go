@@ -76,8 +76,13 @@ func (r *rewrite) isOffRoots(record *wire.Record) bool {
 // value that cannot be copied now keeps its reference, so one blocked value does not expose the others.
 func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComplete bool)) {
 	bounds := r.maintainer.directory.GetPlacementBounds()
+	var minEpoch wire.Epoch
+	if order := r.maintainer.directory.GetDescriptor(r.view.Shard).Order; placedBefore != 0 {
+		// The placement times of earlier epochs do not prove that a value may stay.
+		minEpoch = max(order.RelayoutEpoch, order.ClockStepEpoch)
+	}
 	batches := selectBatches(r.records, func(record *wire.Record) bool {
-		return record.Value != nil && (bounds.Correct(record.Value.PlacedAt) < placedBefore || r.isOffRoots(record))
+		return record.Value != nil && (record.Value.Epoch < minEpoch || bounds.Correct(record.Value.PlacedAt) < placedBefore || r.isOffRoots(record))
 	})
 	rpc.RunParallel(len(batches), r.parallelism, func(index int, done func(error)) {
 		r.fetchValues(batches[index], func(records []*wire.Record, values [][]byte) {

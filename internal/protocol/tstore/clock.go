@@ -36,7 +36,7 @@ func (s *Store) StartClockMeasurements() {
 		var measureIfDue func()
 		measureIfDue = func() {
 			age := clock.Now() - finishedAt
-			if !s.endpoint.HasClusterTime() || age >= interval || age >= wrongClockInterval && s.endpoint.IsClockWrong() {
+			if !s.endpoint.HasClusterTime() || age >= interval || s.hasMissedClockStep() || age >= wrongClockInterval && s.endpoint.IsClockWrong() {
 				s.StartClockMeasurements()
 			} else {
 				clock.RunAfter(clockCheckInterval, measureIfDue)
@@ -109,6 +109,7 @@ func (s *Store) handleClock(caller rpc.Caller, _ *wire.ClockRequest) {
 }
 
 func (s *Store) setClusterTime(origin wire.Timestamp) {
+	s.detectClockStep(origin)
 	s.endpoint.SetClockOrigin(origin)
 	clockError := s.endpoint.GetClockError()
 	isSkewed := clockError.Abs() > wire.MaxClockSkew

@@ -37,11 +37,13 @@ func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 
 func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 	s.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
-		g, bounds := s.findGroup(request.Group), s.directory.GetPlacementBounds()
+		g, settings := s.findGroup(request.Group), s.directory.Catalog.Settings
+		// Every current placement may precede a request for which the group has yet to rotate.
+		bounds := s.directory.GetOrderedBounds(g.descriptor.Order.AddRequests(settings, g.address.Epoch+1))
 		drawnAt := bounds.Correct(g.descriptor.DrawnAt)
 		status := &wire.ShardStatus{
 			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: drawnAt,
-			OldestPlacementAt: drawnAt, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
+			OldestPlacementAt: bounds.GetEarliestTime(g.address.Epoch, drawnAt), PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
@@ -50,13 +52,23 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.leaderID-1]
 		}
+		status.RotationVersion, status.SettingsVersion = g.descriptor.Order.RotationVersion, max(settings.RotationVersion, settings.RelocationVersion)
+		if g.address.Epoch >= bounds.RelayoutEpoch {
+			status.RelayoutVersion = settings.RelayoutVersion
+		}
 		for _, summary := range state.GetCorrectedRanges(bounds) {
+			if summary.PrecedesRelayout {
+				status.RelayoutVersion = 0
+			}
 			status.OldestPlacementAt = min(status.OldestPlacementAt, summary.OldestPlacedAt)
 			status.PagedKeyCount += summary.Page.RecordCount
 			status.RecentCount += summary.RecentCount
 			if summary.NeedsUrgentRelocation(s.directory.Catalog.Settings) {
 				status.PendingRelocationCount++
 			}
+		}
+		if status.RelayoutVersion < settings.RelayoutVersion {
+			status.OldestPlacementAt = min(status.OldestPlacementAt, settings.RelayoutCutoff-1)
 		}
 		status.IsFull, status.HasDrainingPredecessor = state.IsFull(), s.directory.Catalog.Roster.HasDrainingNode(g.descriptor.PredecessorNodes)
 		status.Copies = state.GetCopyShortfall(s.directory.Catalog.Roster.Holders).GetSummary()

@@ -34,7 +34,7 @@ type precopy struct {
 }
 
 // precopyState proposes the seal, with the members that have a copy first, once all have one, or majority + 2k after the first round.
-func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, isResumed bool) {
+func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, order wire.DrawOrder, isResumed bool) {
 	now := g.endpoint.Clock.Now()
 	p := &precopy{
 		group: g, members: members, hasCopy: make([]bool, len(members)), isAdvancing: make([]bool, len(members)),
@@ -49,7 +49,7 @@ func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, isRe
 	if !isResumed {
 		g.rotation.planDeadline = p.race.Deadline
 	}
-	g.rotation.race, g.rotation.plan = &p.race, wire.PrecopyNotice{Group: g.address, Term: g.raft.term, Members: members, DrawnAt: drawnAt}
+	g.rotation.race, g.rotation.plan = &p.race, wire.PrecopyNotice{Group: g.address, Term: g.raft.term, Members: members, DrawnAt: drawnAt, Order: order}
 	g.endpoint.StartRace(&p.race)
 }
 
@@ -136,7 +136,7 @@ func (p *precopy) finish() {
 		g.announcePrecopy()
 	}
 	if canSeal {
-		g.proposeSeal(g.rotation.plan.Members, g.rotation.plan.DrawnAt)
+		g.proposeSeal(g.rotation.plan.Members, g.rotation.plan.DrawnAt, g.rotation.plan.Order)
 	}
 }
 

@@ -13,6 +13,7 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, s
 		Group:   wire.GroupAddress{Shard: shard, Epoch: epoch, ID: wire.GroupID(s.endpoint.Random.Uint64())},
 		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch, RollbackLimit: s.getRollbackLimit(),
 		CatalogVersion: s.directory.GetDescriptor(shard).CatalogVersion,
+		Order:          s.directory.GetSuccessorOrder(s.directory.GetDescriptor(shard), epoch),
 	}
 	if source != nil {
 		descriptor.Source, descriptor.Watermark = source, source.Watermark

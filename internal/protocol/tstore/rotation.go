@@ -63,10 +63,16 @@ func (g *group) isRotationDue() bool {
 		return true
 	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.endpoint.Clock.Now() < g.zones.candidateExpiry) && age >= minAgeWhenMissing:
 		return true
+	case g.getSuccessorOrder() != g.descriptor.Order:
+		return true
 	case g.endpoint.HasPassed(settings.RotateBefore) && g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
 		return true
 	}
 	return age >= time.Duration(float64(settings.EpochDuration)*g.rotation.epochShare)
+}
+
+func (g *group) getSuccessorOrder() wire.DrawOrder {
+	return g.store.directory.GetSuccessorOrder(g.descriptor, g.address.Epoch+1)
 }
 
 // considerRotation starts a rotation if one is due: probe, pre-copy, then seal.
@@ -77,9 +83,9 @@ func (g *group) considerRotation() {
 	}
 	if now < rotation.planDeadline && !g.store.IsLayoutFrozen {
 		if plan := rotation.plan; plan.IsComplete {
-			g.proposeSeal(plan.Members, plan.DrawnAt)
+			g.proposeSeal(plan.Members, plan.DrawnAt, plan.Order)
 		} else {
-			g.precopyState(plan.Members, plan.DrawnAt, true)
+			g.precopyState(plan.Members, plan.DrawnAt, plan.Order, true)
 		}
 		return
 	}
@@ -87,10 +93,10 @@ func (g *group) considerRotation() {
 		return
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
-	drawnAt := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt)
+	drawnAt, order := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt), g.getSuccessorOrder()
 	rotation.race = g.store.newProbeRace(func(members []wire.Member) {
 		if members != nil {
-			g.precopyState(members, drawnAt, false)
+			g.precopyState(members, drawnAt, order, false)
 		}
 	})
 	g.endpoint.StartRace(rotation.race)
@@ -181,13 +187,13 @@ func (s *Store) reserveMembership() bool {
 	return true
 }
 
-func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp) {
+func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp, order wire.DrawOrder) {
 	epoch, window := g.address.Epoch+1, wire.Epoch(g.store.config.WatermarkWindow)
 	g.rotation.isSealing = true
 	g.advanceWriteIDFloor()
 	g.proposals.seal = &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
-		Members: members, DrawnAt: drawnAt, Predecessor: g.address, PredecessorNodes: g.nodes,
+		Members: members, DrawnAt: drawnAt, Order: order, Predecessor: g.address, PredecessorNodes: g.nodes,
 		Watermark: max(epoch, window) - window, RollbackLimit: g.store.getRollbackLimit(),
 		// A leader with a stale catalog must not lower the version that leases are checked against.
 		CatalogVersion: max(g.store.directory.Catalog.RosterVersion, g.descriptor.CatalogVersion),

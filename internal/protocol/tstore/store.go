@@ -87,6 +87,9 @@ type Store struct {
 	client         *Client
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
 	hasLoggedClockError bool
+	clockSteps          clockSteps
+	// OnClockStep runs after this node has measured a backward step of the cluster time.
+	OnClockStep func()
 }
 
 // New returns a store that has not started.

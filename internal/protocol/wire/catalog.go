@@ -121,6 +121,16 @@ type Settings struct {
 	// GrowthBaseCount is the number of active nodes at GrowthStartedAt, over which all data was spread then.
 	GrowthBaseCount int
 	GrowthStartedAt Timestamp
+	// RotationVersion and RelocationVersion are the catalog versions of the last such requests. A group rotates unless
+	// its DrawOrder has RotationVersion, whatever the clocks showed.
+	RotationVersion   Version
+	RelocationVersion Version
+	// RelayoutVersion is the RotationVersion of the last request to move every group and object, and RelayoutCutoff its time.
+	RelayoutVersion Version
+	RelayoutCutoff  Timestamp
+	// ClockLead is the sum of the backward steps of the cluster time. ClockStepVersion is the RotationVersion of the last.
+	ClockLead        time.Duration
+	ClockStepVersion Version
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

@@ -44,6 +44,7 @@ type Descriptor struct {
 	Recoveries []RecoveryRecord
 	// Source is the state from which a reset group starts. Nil means the empty state.
 	Source *ResetSource
+	Order  DrawOrder
 }
 
 // GetNodes returns the members' node IDs.

@@ -2086,8 +2086,8 @@ func (z DemandRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -2137,6 +2137,11 @@ func (z *Descriptor) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Source")
 			return
 		}
+	}
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
 	}
 	return
 }
@@ -2362,6 +2367,14 @@ func (z *Descriptor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2389,6 +2402,7 @@ func (z *Descriptor) Msgsize() (s int) {
 	} else {
 		s += z.Source.Msgsize()
 	}
+	s += z.Order.Msgsize()
 	return
 }
 
@@ -2781,6 +2795,80 @@ func (z *DiskID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z DiskID) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DrawOrder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelayoutEpoch))
+	o = msgp.AppendUint64(o, uint64(z.ClockStepEpoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DrawOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RotationVersion")
+				return
+			}
+			z.RotationVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelayoutEpoch")
+				return
+			}
+			z.RelayoutEpoch = Epoch(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClockStepEpoch")
+				return
+			}
+			z.ClockStepEpoch = Epoch(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DrawOrder) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -6605,8 +6693,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrecopyNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -6622,6 +6710,11 @@ func (z *PrecopyNotice) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, int64(z.DrawnAt))
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
 	o = msgp.AppendDuration(o, z.Timeout)
 	o = msgp.AppendBool(o, z.IsComplete)
 	return
@@ -6635,8 +6728,8 @@ func (z *PrecopyNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -6676,6 +6769,11 @@ func (z *PrecopyNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.DrawnAt = Timestamp(zb0003)
 	}
+	bts, err = z.Order.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
 	z.Timeout, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Timeout")
@@ -6696,7 +6794,7 @@ func (z *PrecopyNotice) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
+	s += msgp.Int64Size + z.Order.Msgsize() + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -9334,8 +9432,8 @@ func (z *Seed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -9346,6 +9444,12 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.FirstPrefixes))
 	o = msgp.AppendInt(o, z.GrowthBaseCount)
 	o = msgp.AppendInt64(o, int64(z.GrowthStartedAt))
+	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelocationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
+	o = msgp.AppendInt64(o, int64(z.RelayoutCutoff))
+	o = msgp.AppendDuration(o, z.ClockLead)
+	o = msgp.AppendUint64(o, uint64(z.ClockStepVersion))
 	return
 }
 
@@ -9458,6 +9562,74 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RotationVersion")
+				return
+			}
+			z.RotationVersion = Version(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelocationVersion")
+				return
+			}
+			z.RelocationVersion = Version(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelayoutVersion")
+				return
+			}
+			z.RelayoutVersion = Version(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 int64
+			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RelayoutCutoff")
+				return
+			}
+			z.RelayoutCutoff = Timestamp(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClockLead, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockLead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClockStepVersion")
+				return
+			}
+			z.ClockStepVersion = Version(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9472,7 +9644,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 
@@ -9597,8 +9769,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -9632,6 +9804,9 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsFull)
 	o = msgp.AppendBool(o, z.HasDrainingPredecessor)
 	o = msgp.AppendBool(o, z.NeedsSalvage)
+	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
+	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
+	o = msgp.AppendUint64(o, uint64(z.SettingsVersion))
 	return
 }
 
@@ -9643,8 +9818,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 23 {
-		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
+	if zb0001 != 26 {
+		err = msgp.ArrayError{Wanted: 26, Got: zb0001}
 		return
 	}
 	{
@@ -9832,13 +10007,40 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "NeedsSalvage")
 		return
 	}
+	{
+		var zb0015 uint64
+		zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RotationVersion")
+			return
+		}
+		z.RotationVersion = Version(zb0015)
+	}
+	{
+		var zb0016 uint64
+		zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelayoutVersion")
+			return
+		}
+		z.RelayoutVersion = Version(zb0016)
+	}
+	{
+		var zb0017 uint64
+		zb0017, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettingsVersion")
+			return
+		}
+		z.SettingsVersion = Version(zb0017)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -191,6 +191,11 @@ type ShardStatus struct {
 	HasDrainingPredecessor bool
 	// NeedsSalvage means that the state still has records or objects from before its reset.
 	NeedsSalvage bool
+	// RotationVersion and RelayoutVersion are those of the newest requests in Settings that the shard has completed.
+	RotationVersion Version
+	RelayoutVersion Version
+	// SettingsVersion is that of the newest request behind OldestPlacementAt and PendingRelocationCount.
+	SettingsVersion Version
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.

@@ -74,6 +74,7 @@ type PrecopyNotice struct {
 	Term    uint64
 	Members []Member
 	DrawnAt Timestamp
+	Order   DrawOrder
 	// Timeout is the time after which the pre-copy has failed, unless it advances.
 	Timeout time.Duration
 	// IsComplete reports that majority + 2k of Members have a copy.

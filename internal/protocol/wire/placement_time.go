@@ -11,6 +11,11 @@ const MaxClockSkew = 3 * time.Second
 type PlacementBounds struct {
 	Earliest Timestamp
 	Latest   Timestamp
+	// The times of the epochs before ClockStepEpoch may be too late by up to ClockLead.
+	ClockStepEpoch Epoch
+	ClockLead      time.Duration
+	// The objects of the epochs before RelayoutEpoch must move, whatever their times are.
+	RelayoutEpoch Epoch
 }
 
 // Correct returns placedAt, or Earliest if placedAt is after Latest. Such a time came from a wrong clock, so
@@ -18,6 +23,14 @@ type PlacementBounds struct {
 func (b PlacementBounds) Correct(placedAt Timestamp) Timestamp {
 	if placedAt > b.Latest {
 		return b.Earliest
+	}
+	return placedAt
+}
+
+// GetEarliestTime is Correct for a placement of the given epoch, which also subtracts ClockLead if that applies.
+func (b PlacementBounds) GetEarliestTime(epoch Epoch, placedAt Timestamp) Timestamp {
+	if placedAt = b.Correct(placedAt); epoch < b.ClockStepEpoch {
+		return max(1, placedAt.Add(-b.ClockLead))
 	}
 	return placedAt
 }

@@ -165,9 +165,9 @@ func TestEveryRequestCorrectsFutureCutoffs(t *testing.T) {
 		Nodes:    []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, IsDraining: true}},
 		Settings: wire.Settings{RotateBefore: future, RelocateBefore: future},
 	}
-	rotation, rotationErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Rotate: true}, testTime)
+	rotation, rotationErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Rotate: true}, testTime, 1)
 	// A drain may depend on the stored cutoff, so an earlier one must not replace it.
-	earlier, earlierErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Relocate: true, Cutoff: testTime.Add(-time.Minute).ToTime()}, testTime)
+	earlier, earlierErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Relocate: true, Cutoff: testTime.Add(-time.Minute).ToTime()}, testTime, 1)
 	drain, drainErr := planDrain(catalog, adminapi.NodeSelection{IDs: []wire.NodeID{3}}, testTime)
 	repeated, repeatedErr := planDrain(catalog, adminapi.NodeSelection{IDs: []wire.NodeID{4}}, testTime)
 	join, joinErr := PlanJoin(catalog, catalog.Nodes[4], 1, func() (wire.Timestamp, error) { return testTime, nil })

@@ -44,17 +44,19 @@ func correctCutoffs(settings wire.Settings, now wire.Timestamp) wire.Settings {
 	return settings
 }
 
-// requestRotation returns settings under which every group that was drawn until now moves.
-func requestRotation(settings wire.Settings, now wire.Timestamp) *wire.Settings {
+// requestRotation returns settings under which every group that was drawn until now moves. version is that of their commit.
+func requestRotation(settings wire.Settings, now wire.Timestamp, version wire.Version) *wire.Settings {
 	settings = correctCutoffs(settings, now)
-	settings.RotateBefore = max(settings.RotateBefore, now.Add(CutoffMargin))
+	settings.RotateBefore, settings.RotationVersion = max(settings.RotateBefore, now.Add(CutoffMargin)), version
 	return &settings
 }
 
-// requestRelayout returns settings under which every group and object that was placed until now moves.
-func requestRelayout(settings wire.Settings, now wire.Timestamp) *wire.Settings {
-	changed := requestRotation(settings, now)
+// requestRelayout is requestRotation for every group and object.
+func requestRelayout(settings wire.Settings, now wire.Timestamp, version wire.Version) *wire.Settings {
+	changed := requestRotation(settings, now, version)
 	changed.RelocateBefore, changed.RelocatePrefix = max(changed.RelocateBefore, now.Add(CutoffMargin)), ""
+	changed.RotateBefore, changed.RelayoutCutoff = max(changed.RotateBefore, changed.RelocateBefore), changed.RelocateBefore
+	changed.RelocationVersion, changed.RelayoutVersion = version, version
 	return changed
 }
 
@@ -63,13 +65,21 @@ func describeSettings(settings wire.Settings) adminapi.Settings {
 		EpochSeconds: settings.EpochDuration.Seconds(), RelocationPeriodSeconds: settings.RelocationPeriod.Seconds(),
 		IsRelocationPaused: settings.IsRelocationPaused, RotateBefore: convertTimestamp(settings.RotateBefore),
 		RelocateBefore: convertTimestamp(settings.RelocateBefore), RelocatePrefix: settings.RelocatePrefix,
+		RotationVersion: settings.RotationVersion, RelocationVersion: settings.RelocationVersion, ClockStepVersion: settings.ClockStepVersion,
+		RelayoutVersion: settings.RelayoutVersion, RelayoutCutoff: convertTimestamp(settings.RelayoutCutoff),
 	}
 }
 
 // GetSettings returns the current settings.
 func (s *Service) GetSettings(ctx context.Context, _ wire.Token) (adminapi.Settings, error) {
 	catalog, err := s.GetCatalog(ctx, true)
-	return describeSettings(catalog.Settings), err
+	if err != nil {
+		return adminapi.Settings{}, err
+	}
+	now, err := s.estimateClusterTime(ctx)
+	settings := describeSettings(catalog.Settings)
+	settings.ClusterTime = convertTimestamp(now)
+	return settings, err
 }
 
 // CheckMaintenancePrefixes refuses too many prefixes, or one that no key can have.
@@ -99,7 +109,7 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 				planned, err = s.keepPendingRelocation(ctx, actor, settings, request, now)
 			}
 			if err == nil {
-				settings, err = planCutoffs(settings, planned, now)
+				settings, err = planCutoffs(settings, planned, now, catalog.Version+1)
 			}
 			if err != nil {
 				return update, err
@@ -140,7 +150,7 @@ func (s *Service) keepPendingRelocation(
 }
 
 // planCutoffs raises the cutoffs that request selects. It lowers only what correctCutoffs does.
-func planCutoffs(settings wire.Settings, request adminapi.MaintenanceRequest, now wire.Timestamp) (wire.Settings, error) {
+func planCutoffs(settings wire.Settings, request adminapi.MaintenanceRequest, now wire.Timestamp, version wire.Version) (wire.Settings, error) {
 	cutoff := now.Add(CutoffMargin)
 	if request.Cutoff.After(getMaxCutoff(now).ToTime()) {
 		return settings, publicapi.ErrMalformedRequest.WithDetail("the cutoff %s is in the future: the cluster time is %s",
@@ -156,7 +166,14 @@ func planCutoffs(settings wire.Settings, request adminapi.MaintenanceRequest, no
 	}
 	if request.Relocate {
 		settings.RelocateBefore, settings.RelocatePrefix = max(settings.RelocateBefore, cutoff), request.Prefix
-		settings.FirstPrefixes = wire.NewPrefixList(request.FirstPrefixes)
+		settings.FirstPrefixes, settings.RelocationVersion = wire.NewPrefixList(request.FirstPrefixes), version
 	}
-	return settings, nil
+	switch {
+	case !request.Rotate || !request.Cutoff.IsZero():
+		return settings, nil
+	case request.Relocate && request.Prefix == "":
+		return *requestRelayout(settings, now, version), nil
+	default:
+		return *requestRotation(settings, now, version), nil
+	}
 }

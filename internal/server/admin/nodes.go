@@ -191,10 +191,10 @@ func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime f
 		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount-1, now
 	}
 	if nodeCount > max(2*settings.GrowthBaseCount, placement.MaxCopyCount) {
-		settings = requestRelayout(*settings, now)
+		settings = requestRelayout(*settings, now, catalog.Version+1)
 		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount, now
 	} else if placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount) {
-		settings = requestRotation(*settings, now)
+		settings = requestRotation(*settings, now, catalog.Version+1)
 	}
 	settings.RepairBefore = now.Add(CutoffMargin)
 	// The end of an absence also makes the shards count their copies again, which a new zone needs.
@@ -282,7 +282,7 @@ func planDrain(catalog api.Catalog, selection adminapi.NodeSelection, now wire.T
 	case catalog.Settings.IsRelocationPaused:
 		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
 	default:
-		update.Settings = requestRotation(catalog.Settings, now)
+		update.Settings = requestRotation(catalog.Settings, now, catalog.Version+1)
 	}
 	return update, nil
 }

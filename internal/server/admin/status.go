@@ -117,6 +117,9 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		Copies:                 adminapi.CopySummary(status.Copies),
 		Watermark:              status.Watermark,
 		Version:                status.Version,
+		RotationVersion:        status.RotationVersion,
+		RelayoutVersion:        status.RelayoutVersion,
+		SettingsVersion:        status.SettingsVersion,
 	}
 }
 

@@ -1,0 +1,45 @@
+package tstore
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// A monotonic clock may gain one part in clockDriftDivisor on the cluster time without counting as a step.
+	clockDriftDivisor = 1000
+	// maxClockLead keeps sums of steps within the range of time.Duration.
+	maxClockLead = 100 * 365 * 24 * time.Hour
+)
+
+// clockSteps compares successive measurements of the cluster time. After a backward step, earlier placements
+// would look newer than they are.
+type clockSteps struct {
+	// origin is the result of the last measurement, at the monotonic time measuredAt.
+	origin     wire.Timestamp
+	measuredAt time.Duration
+	// lead is Settings.ClockLead as of that measurement, plus the steps that the catalog lacked.
+	lead time.Duration
+}
+
+func (s *Store) detectClockStep(origin wire.Timestamp) {
+	steps, now := &s.clockSteps, s.endpoint.Clock.Now()
+	if step := steps.origin.ToTime().Sub(origin.ToTime()); s.endpoint.HasClusterTime() && step > wire.MaxClockSkew+(now-steps.measuredAt)/clockDriftDivisor {
+		steps.lead = min(steps.lead+min(step, maxClockLead), maxClockLead)
+		s.endpoint.Logger.Warn("the cluster time has stepped backward, so earlier placements count as older by that step", "step", step)
+		defer s.OnClockStep()
+	}
+	// Another node may have committed the same step, so the two leads are not added.
+	*steps = clockSteps{origin: origin, measuredAt: now, lead: max(steps.lead, s.directory.Catalog.Settings.ClockLead)}
+}
+
+// hasMissedClockStep reports whether the catalog has a step that may follow this node's last measurement.
+func (s *Store) hasMissedClockStep() bool {
+	return s.directory.Catalog.Settings.ClockLead > s.clockSteps.lead
+}
+
+// GetUncommittedClockLead returns the value for Settings.ClockLead, if the catalog lacks a step that this node has measured.
+func (s *Store) GetUncommittedClockLead() (_ time.Duration, exists bool) {
+	return s.clockSteps.lead, s.clockSteps.lead > s.directory.Catalog.Settings.ClockLead+wire.MaxClockSkew
+}
