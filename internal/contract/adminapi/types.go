@@ -93,8 +93,12 @@ func (status ClusterStatus) DescribeRotationObstacle() string {
 			}
 		}
 	}
-	activeCount := max(0, status.NodeCount-len(inactive))
-	requiredCount := placement.GetMinGroupSize(placement.GetGroupSize(max(1, status.NodeCount), max(1, status.ShardCount)))
+	for _, id := range status.SelectNodes(func(node NodeHealth) bool { return !node.IsReachable || node.IsDraining }) {
+		inactive[id] = true
+	}
+	// Without NodeHealth, it is unknown whether the inactive members are the draining nodes.
+	activeCount := max(0, status.NodeCount-max(len(inactive), status.InactiveNodeCount))
+	requiredCount := placement.GetMinGroupSize(placement.GetGroupSize(status.GetActiveNodeCount(), max(1, status.ShardCount)))
 	if len(inactive) == 0 || activeCount >= requiredCount {
 		return ""
 	}

@@ -14,7 +14,7 @@ func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, en
 	if node.PublicURL == entry.PublicURL && node.Host == entry.Host && node.Zone == entry.Zone {
 		return nil
 	}
-	if owner := slices.IndexFunc(roster, func(other wire.Node) bool { return other.ID != node.ID && other.PublicURL == entry.PublicURL }); owner >= 0 {
+	if owner := slices.IndexFunc(roster, func(other wire.Node) bool { return other.ID != node.ID && other.PublicURL == entry.PublicURL }); owner >= 0 && node.PublicURL != entry.PublicURL {
 		return adminapi.ErrRefused.WithDetail("the node at %s has the public URL of node %d", node.Address, roster[owner].ID)
 	}
 	if node.Zone != entry.Zone {

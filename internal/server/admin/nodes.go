@@ -121,10 +121,17 @@ func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID
 	roster, nextID, initialKeys := slices.Clone(catalog.Nodes), catalog.NextNodeID, slices.Collect(catalog.InitialKeys)
 	for _, node := range nodes {
 		node.ID, node.IsDraining, node.PendingSteps = nextID, true, wire.StepJoin
-		index := slices.IndexFunc(roster, func(other wire.Node) bool { return other.Address == node.Address })
 		owner, isUsed, isLatest := findInitialKey(initialKeys, node.PublicKeys[0])
+		isRepeated := func(other wire.Node) bool {
+			return slices.Contains(other.PublicKeys, node.PublicKeys[0]) || isLatest && owner == other.ID
+		}
+		// A node that is down keeps its address in the roster after another has moved there.
+		index := slices.IndexFunc(roster, func(other wire.Node) bool { return other.Address == node.Address && isRepeated(other) })
+		if index < 0 {
+			index = slices.IndexFunc(roster, func(other wire.Node) bool { return other.Address == node.Address })
+		}
 		switch {
-		case index >= 0 && (slices.Contains(roster[index].PublicKeys, node.PublicKeys[0]) || isLatest && owner == roster[index].ID):
+		case index >= 0 && isRepeated(roster[index]):
 			if err := planCorrection(&update, roster, index, node); err != nil {
 				return nil, update, err
 			}
@@ -143,7 +150,8 @@ func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID
 			nextID++
 		}
 		for _, other := range roster {
-			if other.Address == node.Address || other.PublicURL == node.PublicURL || slices.Contains(other.PublicKeys, node.PublicKeys[0]) {
+			isURLTaken := other.PublicURL == node.PublicURL && !slices.Contains(replaces, other.ID)
+			if other.Address == node.Address || isURLTaken || slices.Contains(other.PublicKeys, node.PublicKeys[0]) {
 				return nil, update, adminapi.ErrRefused.WithDetail("the node at %s has the address, the public URL or the key of node %d", node.Address, other.ID)
 			}
 		}

@@ -66,7 +66,12 @@ func (cache *endpointCache) getList(clusterID string, status api.NodeStatus) *en
 		return cache.list
 	}
 	list := &encodedEndpoints{catalogVersion: status.CatalogVersion}
+	isListed := map[string]bool{}
 	for _, node := range status.Nodes {
+		if isListed[node.PublicURL] {
+			continue // A replacement may have the URL of the node that it replaces.
+		}
+		isListed[node.PublicURL] = true
 		list.urls = append(list.urls, node.PublicURL)
 		list.plainSize += len(node.PublicURL) + len(`"",`)
 	}

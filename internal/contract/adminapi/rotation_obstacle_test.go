@@ -1,0 +1,28 @@
+package adminapi
+
+import (
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestRotationObstacleCountsOnlyNodesThatCanJoinAGroup(t *testing.T) {
+	degraded := []ShardStatus{{IsAvailable: true, Members: []wire.NodeID{0, 1, 2}, ActiveMembers: []wire.NodeID{0, 1}}}
+	unreachable := make([]NodeHealth, 61)
+	for index := range unreachable {
+		unreachable[index].ID = wire.NodeID(3 + index)
+	}
+	for name, test := range map[string]struct {
+		status      ClusterStatus
+		hasObstacle bool
+	}{
+		"joining node":            {ClusterStatus{NodeCount: 4, InactiveNodeCount: 1, Shards: degraded}, true},
+		"many joining nodes":      {ClusterStatus{NodeCount: 64, InactiveNodeCount: 61, Shards: degraded}, true},
+		"unreachable non-members": {ClusterStatus{NodeCount: 64, Shards: degraded, NodeHealth: unreachable}, true},
+		"draining member":         {ClusterStatus{NodeCount: 4, InactiveNodeCount: 1, Shards: degraded, NodeHealth: []NodeHealth{{ID: 2, IsDraining: true}}}, false},
+	} {
+		if obstacle := test.status.DescribeRotationObstacle(); (obstacle != "") != test.hasObstacle {
+			t.Errorf("%s: got %q, expected an obstacle: %t", name, obstacle, test.hasObstacle)
+		}
+	}
+}
