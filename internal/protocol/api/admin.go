@@ -85,6 +85,10 @@ type CatalogUpdate struct {
 	RevokedLineages []string
 	// SparedLineages exempts these descendants, and theirs.
 	SparedLineages []string
+	// ChecksConflicts narrows the condition on ExpectedVersion to the changes of wire.CatalogChange.ChecksConflicts.
+	// RequiredTokens then adds to that condition. Dependencies are the subjects on holders that the update has read.
+	ChecksConflicts bool
+	Dependencies    []string
 	// Subjects names what an administrative action decides on, even if it changes nothing.
 	Subjects []string
 	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.

@@ -20,7 +20,7 @@ func (n *Node) commitClockStep() {
 	settings.ClockLead, settings.ClockStepVersion, settings.RotationVersion = lead, version+1, version+1
 	settings.RotateBefore = n.endpoint.GetTimestamp().Add(wire.MaxClockSkew)
 	if version != 0 { // ExpectedVersion zero would overwrite any settings.
-		n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: version, Settings: &settings}, func(wire.Version, error) {})
+		n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: version, ChecksConflicts: true, Settings: &settings}, func(wire.Version, error) {})
 	}
 	n.endpoint.Clock.RunAfter(clockStepRetryDelay, n.commitClockStep)
 }

@@ -60,7 +60,10 @@ func (n *Node) commitReset(request api.ResetRequest, version wire.Version, sourc
 			return
 		}
 		descriptor.FirstVersion = n.getGenerationStart(generation)
-		n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: version, ResetGroups: []*wire.Descriptor{descriptor}, Restore: &restore}, func(_ wire.Version, err error) {
+		n.UpdateCatalog(api.CatalogUpdate{
+			ExpectedVersion: version, ChecksConflicts: true, RequiredTokens: []wire.Digest{request.TokenHash},
+			ResetGroups: []*wire.Descriptor{descriptor}, Restore: &restore,
+		}, func(_ wire.Version, err error) {
 			if err == nil {
 				n.directory.Learn(descriptor, n.endpoint.Self)
 				n.directory.Announce(request.Shard, descriptor.GetNodes()...)

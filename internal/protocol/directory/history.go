@@ -46,3 +46,11 @@ func (history catalogHistory) GetRetiredKeys() map[wire.NodeID][]byte {
 	})
 	return fingerprints
 }
+
+// GetSubjectKeys returns the keys of subjects in the system shard.
+func GetSubjectKeys(subjects []string) (keys []string) {
+	for _, subject := range subjects {
+		keys = append(keys, subjectKeyPrefix+subject)
+	}
+	return keys
+}

@@ -116,7 +116,8 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 	if recorded, isSettled := s.findResult(change.ID); isSettled {
 		return getResult(recorded)
 	}
-	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version || !s.hasTokens(change.RequiredTokens) {
+	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version || !s.hasTokens(change.RequiredTokens) ||
+		change.ChecksConflicts && s.hasCatalogConflict(change) {
 		return s.recordResult(wire.WriteRecord{ID: change.ID, Status: wire.StatusPreconditionFailed})
 	}
 	addedSize, records := 0, slices.Concat(change.Records, s.getLineageTombstones(change), s.getAuditRecords(change.AuditEntry, GetAuditRing(change.IsAuditEntryRestricted)))

@@ -131,6 +131,10 @@ type CatalogChange struct {
 	SparedLineages TokenIDList
 	// IsAuditEntryRestricted selects the audit log of the tokens with a prefix.
 	IsAuditEntryRestricted bool
+	// ChecksConflicts fails the change if a record is newer than PlannedVersion. Audit entries do not count, and neither do
+	// tokens and holders outside Records and DependencyKeys, because any administrator can change those continually.
+	ChecksConflicts bool
+	DependencyKeys  []string
 }
 
 // Status is the result of a command.

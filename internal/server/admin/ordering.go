@@ -136,7 +136,7 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 	if !exists {
 		return nil
 	}
-	update.Subjects = append(update.Subjects, action.subjects...)
+	update.Subjects, update.Dependencies = append(update.Subjects, action.subjects...), action.dependencies
 	for _, node := range update.PutNodes {
 		update.Subjects = append(update.Subjects, formatSubjects("node", node.ID)...)
 	}

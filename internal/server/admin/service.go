@@ -37,9 +37,10 @@ func (s *Service) GetCatalog(ctx context.Context, isLinearizable bool) (api.Cata
 	})
 }
 
-// CommitUpdate commits update if the catalog is still at version. Otherwise it fails with api.ErrPreconditionFailed.
+// CommitUpdate commits update unless a change after version conflicts with it. It then fails with api.ErrPreconditionFailed.
 func (s *Service) CommitUpdate(ctx context.Context, version wire.Version, update api.CatalogUpdate) (wire.Version, error) {
 	update.ExpectedVersion = version
+	update.ChecksConflicts = update.ChecksConflicts || version != 0 && len(update.RequiredTokens) == 0
 	return api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Version, error)) {
 		operations.UpdateCatalog(update, done)
 	})
@@ -64,6 +65,9 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 		recordCount := len(update.PutNodes) + len(update.DeleteNodes) + len(update.PutTokens) + len(update.DeleteTokens) + len(update.Subjects)
 		if err != nil || update.Settings == nil && update.Restore == nil && recordCount == 0 {
 			return catalog.Version, err
+		}
+		if len(update.RequiredTokens) == 0 {
+			update.RequiredTokens, update.ChecksConflicts = []wire.Digest{actor.Hash}, true
 		}
 		version, err := s.CommitUpdate(ctx, catalog.Version, update)
 		if !errors.Is(err, api.ErrPreconditionFailed) {

@@ -1,0 +1,24 @@
+package index
+
+import (
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestCatalogChangeConflictsOnlyWithWhatItMayHaveRead(t *testing.T) {
+	for key, expected := range map[string]bool{
+		"absence/1": true, "node/1": true, "settings": true, "subject/all-keys": true, "subject/pause": true, "unknown": true,
+		"token/own": true, "subject/holder/OWN": true, "token/other": false, "subject/holder/OTHER": false, "audit/": false,
+	} {
+		state := NewGenesisState(wire.SystemShard, nil, 0, DefaultResultRetention)
+		change := &wire.CatalogChange{
+			ID: wire.WriteID{1}, PlannedVersion: state.Floors.Version, ChecksConflicts: true,
+			Records: []wire.Record{{Key: "token/own"}}, DependencyKeys: []string{"subject/holder/OWN"},
+		}
+		state.applyCatalogChange(&wire.CatalogChange{ID: wire.WriteID{2}, Records: []wire.Record{{Key: key, IsTombstone: true}}})
+		if status := state.applyCatalogChange(change).Status; (status == wire.StatusPreconditionFailed) != expected {
+			t.Errorf("after a change of %q, the status is %d, expected a conflict: %t", key, status, expected)
+		}
+	}
+}
