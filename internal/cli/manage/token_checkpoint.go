@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
@@ -21,6 +22,8 @@ const tokenCheckpointSuffix = ".pending"
 type tokenCheckpoint struct {
 	InputDigest [sha256.Size]byte
 	Secrets     []string
+	// StartVersion is that of adminapi.CreateTokensRequest.
+	StartVersion wire.Version
 }
 
 // loadTokenCheckpoint returns a checkpoint without secrets if path does not exist.

@@ -134,8 +134,13 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 	case checkpointPath == "":
 		return s.redirectOutput(options.outputPath, create)
 	case isResumed:
-		return s.resumeTokenCreation(ctx, specifications, checkpoint.Secrets, options.outputPath)
+		return s.resumeTokenCreation(ctx, specifications, checkpoint, options.outputPath)
 	}
+	node, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
+	if err != nil {
+		return err
+	}
+	checkpoint.StartVersion = node.CatalogVersion
 	err = s.redirectOutput(options.outputPath, func() error {
 		if err := checkpoint.save(checkpointPath); err != nil {
 			return err

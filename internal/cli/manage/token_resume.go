@@ -18,10 +18,11 @@ import (
 )
 
 // resumeTokenCreation completes a failed "token create --file". outputPath is unchanged until every batch is committed.
-func (s *session) resumeTokenCreation(ctx context.Context, specifications []adminapi.TokenSpecification, secrets []string, outputPath string) error {
+func (s *session) resumeTokenCreation(ctx context.Context, specifications []adminapi.TokenSpecification, checkpoint tokenCheckpoint, outputPath string) error {
+	secrets := checkpoint.Secrets
 	storedTokens := make(map[string]adminapi.Token, len(secrets))
 	for batch := range slices.Chunk(specifications, adminapi.MaxTokensPerRequest) {
-		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch, IsResumed: true})
+		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch, IsResumed: true, StartVersion: checkpoint.StartVersion})
 		if err != nil {
 			return fmt.Errorf("%w. Repeat the command to continue", err)
 		}

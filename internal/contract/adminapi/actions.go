@@ -80,6 +80,8 @@ type CreateTokensRequest struct {
 	// IsResumed accepts the tokens that another caller has created with the same hash and rights, and omits revoked
 	// ones from the result.
 	IsResumed bool `json:"resume,omitempty"`
+	// StartVersion is a catalog version from before the first attempt. IsResumed needs it once the catalog has dropped revocations.
+	StartVersion wire.Version `json:"start_version,string,omitzero"`
 }
 
 // Token describes a token without its secret.

@@ -26,7 +26,9 @@ type Catalog struct {
 
 // CatalogHistory is what a Catalog records of earlier updates. Any goroutine may use it.
 type CatalogHistory interface {
-	// VisitRevokedTokens iterates over the hashes of all tokens that were ever revoked.
+	// GetHorizonVersion returns the version up to which revoked tokens and holders are forgotten, or zero.
+	GetHorizonVersion() wire.Version
+	// VisitRevokedTokens iterates over the hashes of all tokens that were revoked after it.
 	VisitRevokedTokens(yield func(wire.Digest) bool)
 	// GetSubjectVersion returns the version of the last update with subject among its Subjects, or zero.
 	GetSubjectVersion(subject string) wire.Version

@@ -30,9 +30,12 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 		change.RevokedLineages = wire.TokenIDList(strings.Join(update.RevokedLineages, " "))
 		change.SparedLineages = wire.TokenIDList(strings.Join(update.SparedLineages, " "))
 	}
-	if len(update.PutTokens) > 0 && len(update.DeleteTokens) == 0 && !c.directory.Catalog.HasCapacityForTokens(change.Records) {
-		done(0, api.ErrShardFull)
-		return
+	if len(update.PutTokens) > 0 {
+		var hasCapacity bool
+		if change.Records, hasCapacity = c.directory.Catalog.PlanCapacityForTokens(change.Records); !hasCapacity && len(update.DeleteTokens) == 0 {
+			done(0, api.ErrShardFull)
+			return
+		}
 	}
 	binary.BigEndian.PutUint64(change.ID[:], uint64(c.endpoint.GetTimestamp())<<16)
 	binary.BigEndian.PutUint64(change.ID[8:], c.endpoint.Random.Uint64())

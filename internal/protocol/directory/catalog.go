@@ -39,7 +39,7 @@ const maxEpochDuration = 365 * 24 * time.Hour
 // a new node and the reset of a shard each need a record, and the audit log takes up to 4.2 MiB.
 const reservedCatalogSize = 7 << 20
 
-// Catalog is this node's copy of the system shard, as of Version. Tombstones are kept, so any node can
+// Catalog is this node's copy of the system shard, as of Version. Tombstones are kept up to an index.Horizon, so any node can
 // give any other the records after a version. Only the catalog changes its exported fields.
 type Catalog struct {
 	Version  wire.Version
@@ -56,7 +56,8 @@ type Catalog struct {
 	tuning   Sizes
 	shards   int
 	// genesisNodes have no record of their initial keys, because every release must derive the same first state.
-	genesisNodes []wire.Node
+	genesisNodes  []wire.Node
+	genesisTokens []wire.Digest
 	// laterNodes replaces the roster while Version is below laterVersion.
 	laterNodes   []wire.Node
 	laterVersion wire.Version
@@ -189,6 +190,9 @@ func GetGenesisRecords(genesis *wire.Genesis) []wire.Record {
 // load overlays the records on disk, and the later roster of the cluster file.
 func (c *Catalog) load(genesis *wire.Genesis) error {
 	c.genesisNodes, c.laterNodes, c.laterVersion = genesis.Nodes, genesis.LaterNodes, genesis.LaterVersion
+	for _, token := range genesis.Tokens {
+		c.genesisTokens = append(c.genesisTokens, token.Hash)
+	}
 	err := c.endpoint.Disk.Scan([]byte(catalogDiskPrefix), func(key, value []byte) error {
 		var record wire.Record
 		if err := wire.DecodeDiskRecord(value, &record); err != nil {
@@ -207,9 +211,10 @@ func (c *Catalog) Merge(view *wire.View) {
 	if view.Version <= c.Version {
 		return
 	}
-	var mutations []env.Mutation
+	horizon := findHorizon(view)
+	mutations := c.dropTombstones(horizon)
 	isRosterUnchanged := c.Version >= c.laterVersion
-	if view.Version.ReplacesCatalog(c.Version) {
+	if view.Version.ReplacesCatalog(c.Version) || c.Version < horizon.Version {
 		c.records.Clear()
 		isRosterUnchanged = false
 		mutations = []env.Mutation{{Kind: env.MutationDeleteRange, Key: []byte(catalogDiskPrefix), End: []byte{catalogDiskPrefix[0] + 1}}}
@@ -230,6 +235,9 @@ func (c *Catalog) Merge(view *wire.View) {
 
 func (c *Catalog) getChanges(afterVersion wire.Version) *wire.View {
 	view := &wire.View{Version: c.Version}
+	if afterVersion < (catalogHistory{&c.records}).GetHorizonVersion() {
+		afterVersion = 0
+	}
 	c.records.Scan(func(_ string, record wire.Record) bool {
 		if record.Version > afterVersion || c.Version.ReplacesCatalog(afterVersion) {
 			view.Records = append(view.Records, record)
@@ -296,16 +304,6 @@ func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Toke
 		return wire.Token{}, api.ErrForbidden
 	}
 	return token, nil
-}
-
-// HasCapacityForTokens reports whether records fit into the catalog without using reservedCatalogSize.
-func (c *Catalog) HasCapacityForTokens(records []wire.Record) bool {
-	size := reservedCatalogSize
-	c.visitRecords("", func(record wire.Record) { size += index.GetRecordSize(&record) })
-	for _, record := range records {
-		size += index.GetRecordSize(&record)
-	}
-	return size <= index.MaxCatalogSize
 }
 
 // GetSnapshot takes constant time: the snapshot shares the records copy-on-write, and decodes tokens on demand.

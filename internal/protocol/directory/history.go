@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -53,4 +54,9 @@ func GetSubjectKeys(subjects []string) (keys []string) {
 		keys = append(keys, subjectKeyPrefix+subject)
 	}
 	return keys
+}
+
+func (history catalogHistory) GetHorizonVersion() wire.Version {
+	record, _ := history.records.Get(index.HorizonKey)
+	return index.DecodeHorizon(&record).Version
 }

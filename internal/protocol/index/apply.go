@@ -132,7 +132,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 	s.Floors.Version++
 	for _, record := range records {
 		record.Version = s.Floors.Version
-		s.storeRecord(&record)
+		s.storeCatalogRecord(&record)
 	}
 	return s.recordResult(wire.WriteRecord{ID: change.ID, Version: s.Floors.Version})
 }

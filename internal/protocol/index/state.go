@@ -245,7 +245,7 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
 	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, CatalogFloor: s.Floors.CatalogVersion, IsRestoring: s.IsRestoring(), Salvage: s.salvage}
-	if s.Shard == wire.SystemShard && view.Version.ReplacesCatalog(afterVersion) {
+	if s.Shard == wire.SystemShard && (view.Version.ReplacesCatalog(afterVersion) || afterVersion < DecodeHorizon(s.FindRecent(HorizonKey)).Version) {
 		afterVersion = 0
 	}
 	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)

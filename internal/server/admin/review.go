@@ -68,6 +68,11 @@ func planReview(
 	review, isTrusted := reviewTokens(catalog, actor, request)
 	isKnown := selectRevokedIDs(catalog, request.KeepTokens)
 	isKnown[GetTokenID(actor.Hash)], isKnown[format1AncestorID] = true, true
+	for token := range catalog.Tokens {
+		if isTrusted[GetTokenID(token.Hash)] && catalog.History != nil && catalog.History.GetHorizonVersion() != 0 {
+			maps.Copy(isKnown, newIDSet(getRelatedIDs(token)))
+		}
+	}
 	if index := slices.IndexFunc(request.KeepTokens, func(id string) bool { return !isTrusted[id] && !isKnown[id] }); index >= 0 {
 		return review, update, adminapi.ErrRefused.WithDetail("the ID to keep at position %d matches no remaining token", index+1)
 	}

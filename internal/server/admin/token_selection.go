@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -120,7 +121,8 @@ func mayHaveCreated(parent, token wire.Token) bool {
 func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminapi.RevokeTokensRequest) error {
 	isKnown := selectRevokedIDs(catalog, request.IDs)
 	for _, token := range selected {
-		isKnown[GetTokenID(token.Hash)] = true
+		// The catalog may have dropped the tombstone of a predecessor or creator.
+		maps.Copy(isKnown, newIDSet(getRelatedIDs(token)))
 	}
 	if index := slices.IndexFunc(request.IDs, func(id string) bool { return !isKnown[id] }); index >= 0 {
 		return adminapi.ErrRefused.WithDetail("the ID at position %d matches no token", index+1)

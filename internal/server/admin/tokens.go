@@ -67,6 +67,11 @@ func getOwnIDs(token wire.Token) []string {
 	return append(token.EarlierIDs.GetIDs(), GetTokenID(token.Hash))
 }
 
+// getRelatedIDs is getOwnIDs with the IDs of the tokens that created token.
+func getRelatedIDs(token wire.Token) []string {
+	return append(getOwnIDs(token), token.Ancestors.GetIDs()...)
+}
+
 // idSet is a set of token IDs.
 type idSet map[string]bool
 
@@ -235,6 +240,9 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 	if !request.IsDryRun {
 		requestedTokens := tokens
 		plan := func(catalog api.Catalog) (api.CatalogUpdate, error) {
+			if request.IsResumed && request.StartVersion < catalog.History.GetHorizonVersion() {
+				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("the catalog has dropped revocations since the first attempt, so it cannot be resumed: create new tokens")
+			}
 			if request.IsResumed {
 				tokens = reconcileTokens(catalog, requestedTokens)
 			}

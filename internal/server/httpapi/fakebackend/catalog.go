@@ -43,3 +43,5 @@ func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
 func (emptyHistory) GetKeyReleaseVersion(wire.PublicKey) wire.Version { return 0 }
 
 func (emptyHistory) GetRetiredKeys() map[wire.NodeID][]byte { return nil }
+
+func (emptyHistory) GetHorizonVersion() wire.Version { return 0 }

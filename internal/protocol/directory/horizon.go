@@ -1,0 +1,71 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// keptTombstoneSize is the size of the newest tombstones, about 150,000, which are never dropped.
+	keptTombstoneSize = 8 << 20
+	// horizonSlackSize is freed beyond the need, so that few creations have to raise the horizon.
+	horizonSlackSize = 1 << 20
+)
+
+// PlanCapacityForTokens returns records, with a horizon that drops the oldest tombstones if they need that space.
+// hasCapacity reports whether they then fit into the catalog without using reservedCatalogSize.
+func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record, hasCapacity bool) {
+	excessSize := reservedCatalogSize - index.MaxCatalogSize
+	c.visitRecords("", func(record wire.Record) { excessSize += index.GetRecordSize(&record) })
+	for _, record := range records {
+		excessSize += index.GetRecordSize(&record)
+	}
+	if excessSize <= 0 {
+		return records, true
+	}
+	horizon := index.Horizon{Version: c.Version, KeptTokens: c.genesisTokens}
+	droppableSize, sizes := -keptTombstoneSize, map[wire.Version]int{}
+	c.visitRecords("", func(record wire.Record) {
+		if horizon.DropsRecord(&record) {
+			droppableSize += index.GetRecordSize(&record)
+			sizes[record.Version] += index.GetRecordSize(&record)
+		}
+	})
+	droppedSize := 0
+	for _, version := range slices.Sorted(maps.Keys(sizes)) {
+		if droppedSize >= excessSize+horizonSlackSize || droppedSize+sizes[version] > droppableSize {
+			break
+		}
+		horizon.Version, droppedSize = version, droppedSize+sizes[version]
+	}
+	if droppedSize < excessSize {
+		return records, false
+	}
+	return append(records, horizon.EncodeRecord()), true
+}
+
+func findHorizon(view *wire.View) index.Horizon {
+	if recordIndex := slices.IndexFunc(view.Records, func(record wire.Record) bool { return record.Key == index.HorizonKey }); recordIndex >= 0 {
+		return index.DecodeHorizon(&view.Records[recordIndex])
+	}
+	return index.Horizon{}
+}
+
+// dropTombstones returns the deletions from the disk.
+func (c *Catalog) dropTombstones(horizon index.Horizon) (mutations []env.Mutation) {
+	if horizon.Version == 0 {
+		return nil
+	}
+	c.records.Copy().Scan(func(key string, record wire.Record) bool {
+		if horizon.DropsRecord(&record) {
+			c.records.Delete(key)
+			mutations = append(mutations, env.Mutation{Kind: env.MutationDelete, Key: []byte(catalogDiskPrefix + key)})
+		}
+		return true
+	})
+	return mutations
+}
