@@ -27,7 +27,7 @@ func (s *Store) detectClockStep(origin wire.Timestamp) {
 	steps, now := &s.clockSteps, s.endpoint.Clock.Now()
 	if step := steps.origin.ToTime().Sub(origin.ToTime()); s.endpoint.HasClusterTime() && step > wire.MaxClockSkew+(now-steps.measuredAt)/clockDriftDivisor {
 		steps.lead = min(steps.lead+min(step, maxClockLead), maxClockLead)
-		s.endpoint.Logger.Warn("the cluster time has stepped backward, so earlier placements count as older by that step", "step", step)
+		s.endpoint.Logger.Debug("the cluster time has stepped backward, so earlier placements count as older by that step", "step", step)
 		defer s.OnClockStep()
 	}
 	// Another node may have committed the same step, so the two leads are not added.
