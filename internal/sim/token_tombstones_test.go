@@ -38,6 +38,7 @@ func TestRevokedTokensLeaveCapacityForNewOnes(t *testing.T) {
 		}
 		f.updateCatalog(api.CatalogUpdate{DeleteTokens: hashes})
 	}
+	f.readCurrentCatalog()
 	f.updateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{created}})
 	f.Restart(2)
 	f.RunFor(30 * time.Second)
