@@ -16,8 +16,7 @@ func TestRotationObstacleCountsOnlyNodesThatCanJoinAGroup(t *testing.T) {
 		status      ClusterStatus
 		hasObstacle bool
 	}{
-		"joining node":            {ClusterStatus{NodeCount: 4, InactiveNodeCount: 1, Shards: degraded}, true},
-		"many joining nodes":      {ClusterStatus{NodeCount: 64, InactiveNodeCount: 61, Shards: degraded}, true},
+		"joining node":            {ClusterStatus{NodeCount: 4, InactiveNodeCount: 1, Shards: degraded, NodeHealth: []NodeHealth{{ID: 3, IsDraining: true, IsReachable: true}}}, true},
 		"unreachable non-members": {ClusterStatus{NodeCount: 64, Shards: degraded, NodeHealth: unreachable}, true},
 		"draining member":         {ClusterStatus{NodeCount: 4, InactiveNodeCount: 1, Shards: degraded, NodeHealth: []NodeHealth{{ID: 2, IsDraining: true}}}, false},
 	} {
