@@ -623,8 +623,8 @@ func (z *Cancel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.ExpectedVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
@@ -644,6 +644,11 @@ func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.PlannedVersion))
 	o = msgp.AppendString(o, string(z.SparedLineages))
 	o = msgp.AppendBool(o, z.IsAuditEntryRestricted)
+	o = msgp.AppendBool(o, z.ChecksConflicts)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DependencyKeys)))
+	for za0005 := range z.DependencyKeys {
+		o = msgp.AppendString(o, z.DependencyKeys[za0005])
+	}
 	return
 }
 
@@ -770,6 +775,35 @@ func (z *CatalogChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChecksConflicts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChecksConflicts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DependencyKeys")
+			return
+		}
+		if cap(z.DependencyKeys) >= int(zb0008) {
+			z.DependencyKeys = (z.DependencyKeys)[:zb0008]
+		} else {
+			z.DependencyKeys = make([]string, zb0008)
+		}
+		for za0005 := range z.DependencyKeys {
+			z.DependencyKeys[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DependencyKeys", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -788,7 +822,10 @@ func (z *CatalogChange) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.AuditEntry) + msgp.ArrayHeaderSize + (len(z.RequiredTokens) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(string(z.RevokedLineages)) + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.SparedLineages)) + msgp.BoolSize
+	s += msgp.BytesPrefixSize + len(z.AuditEntry) + msgp.ArrayHeaderSize + (len(z.RequiredTokens) * (32 * (msgp.ByteSize))) + msgp.StringPrefixSize + len(string(z.RevokedLineages)) + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.SparedLineages)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.DependencyKeys {
+		s += msgp.StringPrefixSize + len(z.DependencyKeys[za0005])
+	}
 	return
 }
 
