@@ -38,7 +38,9 @@ func TestRevokedTokensLeaveCapacityForNewOnes(t *testing.T) {
 		}
 		f.updateCatalog(api.CatalogUpdate{DeleteTokens: hashes})
 	}
-	f.readCurrentCatalog()
+	// As in an action, the node reads the current catalog before it checks the capacity.
+	_, err := runCall(f, f.getLeader(), func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+	f.require(err == nil, "GetCatalog returned %v", err)
 	f.updateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{created}})
 	f.Restart(2)
 	f.RunFor(30 * time.Second)
