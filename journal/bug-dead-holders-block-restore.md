@@ -8,6 +8,8 @@ Fixed. Found by an independent test of client histories: `check-history-dead-hol
 
 **Fix.** If every draining node is unreachable, it waives the copies of the named shards. Their groups must still leave those nodes. While a draining node answers, nothing is waived, because it may have the last copy.
 
+A [later check](bug-lost-shard-removes-running-nodes.md) refuses nodes that are only partitioned.
+
 **Cost.** Such a removal can end before the other objects of the named shards are repaired.
 
 **Test.** `TestUnreachableHoldersOfALostPageCanBeRemoved`.

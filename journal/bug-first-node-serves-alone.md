@@ -18,6 +18,9 @@ insider can stop a cluster of one with a beacon, as they can with a flood. Unaut
 **What remains.** If no beacon arrives, because the node is cut off or was removed, its files and its input equal those of a real cluster of one
 after a restart. No rule can refuse the first and serve the second. It serves old values until a beacon arrives.
 
+The growth cannot leave a mark, because the snapshot precedes it, and clients of plain HTTP carry no state. Two further options were rejected. Asking an operator after
+each restart would stop every real cluster of one. Comparing inode numbers would miss block snapshots, and refuse a directory that was only moved.
+
 For the same reason, a single active node that restarts waits for added nodes that have not started (`tools-joining-node-blocks-recovery`):
 its disk equals a snapshot from just before they joined. That is an explicit error, which their start or `node recover-without` ends.
 

@@ -11,4 +11,4 @@ Fixed. Suspected by an independent test of the reset, and shown in the simulator
 **Cost.** A repeated reset also needs those nodes to answer or be removed.
 
 **Tests.** `TestRepeatedResetKeepsTheStateOfAnotherSurvivor` and `TestRepeatedResetKeepsTheStateOfThePredecessor`.
-The second has the former schedule of `TestResetCanBeRepeatedAfterItsSourceIsLost`, which assumed that no state remained. That test now writes first, so that none does.
+The second keeps the lost group from being established, and checks a value. It comes from `TestResetCanBeRepeatedAfterItsSourceIsLost`, which assumed that no state remained. That test now writes first, so that none does.

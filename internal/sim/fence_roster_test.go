@@ -148,5 +148,17 @@ func TestTwoThirdsWithoutTheResetGiveTheOldGroupNoLease(t *testing.T) {
 	s.Heal()
 	s.separateNodes(slices.Concat(members, others))
 	s.Restart(others...)
+	violation := s.findFalseAbsence(members[0])
+	s.require(violation == nil, "%v", violation)
+}
+
+func TestTwoThirdsWithDisksFromBeforeTheResetGiveTheOldGroupNoLease(t *testing.T) {
+	s, others := startDisjointGroups(t, 1)
+	members, rollBackDisks := s.getMembers(), s.saveDisks(others...)
+	s.separateNodes(members)
+	s.openShardAndWrite(s.removeNodesAndReset(members), "new")
+	s.Heal()
+	s.separateNodes(slices.Concat(members, others))
+	rollBackDisks()
 	knownbug.ExpectFailure(t, "bug-old-disks-renew-lease", s.findFalseAbsence(members[0]))
 }

@@ -57,6 +57,10 @@ undo it with --cancel.`,
 }
 
 func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
+	ids, err := s.omitRemovedNodes(ctx, ids)
+	if err != nil || len(ids) == 0 {
+		return err
+	}
 	if err := s.checkAdminNodeRemains(ctx, ids); err != nil {
 		return err
 	}
@@ -64,6 +68,9 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 		return err
 	}
 	selection := adminapi.NodeSelection{IDs: ids, LostShards: s.lostShards}
+	if err := s.checkLostShards(ctx, selection); err != nil {
+		return err
+	}
 	settings, err := sendAction(ctx, s, adminapi.DrainNodes, selection)
 	if err != nil {
 		return err
@@ -71,6 +78,9 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	s.reportf("Draining nodes %s. Do not stop them yet.", formatNodeIDs(ids))
 	for round := 1; ; round++ {
 		if err = s.waitUntilDrained(ctx, settings); err == nil {
+			err = s.checkLostShards(ctx, selection)
+		}
+		if err == nil {
 			_, err = sendAction(ctx, s, adminapi.RemoveNodes, selection)
 		}
 		if err == nil {
@@ -82,6 +92,39 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 		}
 		s.reportf("Not drained yet: %v", err)
 	}
+}
+
+// omitRemovedNodes returns ids without the nodes that an earlier run has removed.
+func (s *session) omitRemovedNodes(ctx context.Context, ids []wire.NodeID) ([]wire.NodeID, error) {
+	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+	return slices.DeleteFunc(slices.Clone(ids), func(id wire.NodeID) bool {
+		isRemoved := id < roster.NextNodeID && checkNodesExist(roster, []wire.NodeID{id}) != nil
+		if isRemoved {
+			s.reportf("Node %d is already removed. Stop it, and delete its key and data.", id)
+		}
+		return isRemoved
+	}), err
+}
+
+// checkLostShards refuses to skip the checks of a shard for nodes that are running.
+func (s *session) checkLostShards(ctx context.Context, selection adminapi.NodeSelection) error {
+	if len(selection.LostShards) == 0 {
+		return nil
+	}
+	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+	if err != nil {
+		return err
+	}
+	if err := status.CheckSurvivorsRemain(selection); err != nil {
+		return notMetError{err}
+	}
+	// The copies of an available shard are waived while no draining node is reachable, which a partition also causes.
+	if slices.ContainsFunc(status.Shards, func(shard adminapi.ShardStatus) bool {
+		return shard.IsAvailable && slices.Contains(selection.LostShards, shard.Shard)
+	}) {
+		return s.checkWaivedNodes(ctx, selection.IDs)
+	}
+	return nil
 }
 
 // checkAdminNodeRemains refuses to remove the node behind every administration URL. Its peers would drop it before it

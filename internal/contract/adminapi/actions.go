@@ -206,6 +206,8 @@ type Explanation struct {
 type Roster struct {
 	ClusterID string `json:"cluster_id"`
 	Nodes     []Node `json:"nodes"`
+	// Each ID below NextNodeID is in Nodes, or was removed.
+	NextNodeID wire.NodeID `json:"next_node_id,omitempty"`
 }
 
 // ClusterFile is the body of GET /v1/cluster-file.

@@ -13,6 +13,8 @@ type Catalog struct {
 	// Nodes is sorted by ID. NextNodeID is greater than every ID that was ever in the roster.
 	Nodes      []wire.Node
 	NextNodeID wire.NodeID
+	// UnjoinedNodes were added, and have never joined.
+	UnjoinedNodes []wire.NodeID
 	// Tokens decodes the tokens as of Version at each iteration, which any goroutine may start.
 	Tokens   iter.Seq[wire.Token]
 	Settings wire.Settings
@@ -98,6 +100,9 @@ type CatalogUpdate struct {
 	DeleteInitialKeys []wire.PublicKey
 	// RetiredKeys replaces the list of each of its nodes.
 	RetiredKeys []RetiredKeys
+	// AwaitFirstJoins and CompleteFirstJoins change Catalog.UnjoinedNodes.
+	AwaitFirstJoins    []wire.NodeID
+	CompleteFirstJoins []wire.NodeID
 	// StartAbsences and EndAbsences change NodeStatus.AbsentNodes.
 	StartAbsences []wire.NodeID
 	EndAbsences   []wire.NodeID

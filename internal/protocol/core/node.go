@@ -123,6 +123,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 	readServer.OnPagedRead = n.maintainer.CountPagedRead
 	n.fences, n.getGenerationStart = map[wire.GroupAddress]*shardFence{}, config.Genesis.GetGenerationStart
 	n.lease = fence.NewLease(endpoint, shards.Catalog, fence.Hooks{
+		HasNewDisk:     func() bool { return n.hasNewDisk },
 		RefreshCatalog: n.RefreshCatalog, IsSystemLeader: func() bool { return store.GetLedState(wire.SystemShard) != nil },
 	})
 	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: objects.DeleteLater, OnUnstored: n.maintainer.CollectUnstoredValues, CountDemand: readServer.CountDemand, HoldsLease: n.lease.CoversRoster}

@@ -47,7 +47,7 @@ type Catalog struct {
 	Roster   *Roster
 	// FenceVersion is the version of the last node removal or shard reset.
 	FenceVersion wire.Version
-	// RosterVersion is the least version from FenceVersion on whose roster has the same nodes.
+	// RosterVersion is the least version from FenceVersion on whose roster has the same nodes and voters.
 	RosterVersion wire.Version
 	Restore       wire.Restore
 
@@ -59,8 +59,9 @@ type Catalog struct {
 	genesisNodes  []wire.Node
 	genesisTokens []wire.Digest
 	// laterNodes replaces the roster while Version is below laterVersion.
-	laterNodes   []wire.Node
-	laterVersion wire.Version
+	laterNodes    []wire.Node
+	laterVersion  wire.Version
+	unjoinedNodes []wire.NodeID
 	// onChange runs after a merge that changed more than tokens and the audit log.
 	onChange func()
 }
@@ -154,6 +155,12 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	}
 	for _, retired := range update.RetiredKeys {
 		records = append(records, wire.Record{Key: getNodeKey(retiredKeyPrefix, retired.Node), Version: 1, Inline: retired.Fingerprints})
+	}
+	for _, id := range update.AwaitFirstJoins {
+		addRecord(getNodeKey(unjoinedKeyPrefix, id), &id)
+	}
+	for _, id := range update.CompleteFirstJoins {
+		addRecord(getNodeKey(unjoinedKeyPrefix, id), nil)
 	}
 	for _, id := range update.StartAbsences {
 		addRecord(getNodeKey(absenceKeyPrefix, id), &id)
@@ -287,7 +294,7 @@ func (c *Catalog) rebuildRoster() {
 	roster.RelayRegion = roster.Order.GetRelayRegion(c.endpoint.Self)
 	c.setHolders(roster)
 	c.Roster, c.FenceVersion = roster, c.computeFenceVersion()
-	c.RosterVersion = c.computeRosterVersion()
+	c.RosterVersion, c.unjoinedNodes = c.computeRosterVersion(), c.listUnjoinedNodes()
 	c.endpoint.SetRoster(roster.Nodes)
 }
 
@@ -318,9 +325,10 @@ func (c *Catalog) GetSnapshot() api.Catalog {
 	}
 	return api.Catalog{
 		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings, Restore: c.Restore,
-		History:     catalogHistory{records},
-		GetAuditLog: func() api.AuditLog { return getAuditLog(records) },
-		InitialKeys: func(yield func(api.InitialKey) bool) { slices.Values(listInitialKeys(records, c.genesisNodes))(yield) },
+		UnjoinedNodes: c.unjoinedNodes,
+		History:       catalogHistory{records},
+		GetAuditLog:   func() api.AuditLog { return getAuditLog(records) },
+		InitialKeys:   func(yield func(api.InitialKey) bool) { slices.Values(listInitialKeys(records, c.genesisNodes))(yield) },
 	}
 }
 

@@ -39,11 +39,12 @@ func (c *Catalog) computeFenceVersion() (version wire.Version) {
 func (c *Catalog) computeRosterVersion() wire.Version {
 	version := max(c.FenceVersion, c.Version.GetCatalogEpoch().GetFirstCatalogVersion())
 	c.visitRecords(initialKeyPrefix, func(record wire.Record) { version = max(version, record.Version) })
+	c.visitRecords(unjoinedKeyPrefix, func(record wire.Record) { version = max(version, record.Version) })
 	return version
 }
 
-// CompareRoster returns the nodes that have been in the roster since version. totalCount counts the nodes that
-// were in it at any time since then, a replaced node apart from its replacement.
+// CompareRoster returns the nodes that have been voters since version. totalCount counts the nodes that
+// were voters at any time since then, a replaced node apart from its replacement.
 func (c *Catalog) CompareRoster(version wire.Version) (retained []wire.NodeID, totalCount int) {
 	isAdded, previousNextID := map[wire.NodeID]bool{}, wire.NodeID(len(c.genesisNodes))
 	c.visitRecords(initialKeyPrefix, func(record wire.Record) {
@@ -56,14 +57,17 @@ func (c *Catalog) CompareRoster(version wire.Version) (retained []wire.NodeID, t
 		}
 	})
 	for _, node := range c.Roster.Nodes {
-		if !isAdded[node.ID] {
+		if joinVersion, hasJoined := c.getFirstJoin(node.ID); !hasJoined {
+			continue
+		} else if !isAdded[node.ID] && joinVersion <= version {
 			retained = append(retained, node.ID)
-		} else if node.ID < previousNextID {
+		} else if isAdded[node.ID] && node.ID < previousNextID {
 			totalCount++
 		}
 	}
 	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
-		if !record.IsTombstone || record.Version > version {
+		unjoined, exists := c.records.Get(unjoinedKeyPrefix + record.Key[len(nodeKeyPrefix):])
+		if (!exists || unjoined.IsTombstone) && (!record.IsTombstone || record.Version > version) {
 			totalCount++
 		}
 	})

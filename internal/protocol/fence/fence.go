@@ -17,7 +17,7 @@ type Confirmations map[wire.NodeID]wire.Incarnation
 // StopRenewals confirms that no node can create a lease without this catalog's removals and resets, if its roster
 // is that of rosterVersion or later.
 //
-// Of the nodes that are in all those rosters, more must confirm than there are other nodes, removed ones
+// A roster here has only its voters. Of the nodes that are in all those rosters, more must confirm than there are other nodes, removed ones
 // included, that do not. The latter are then less than half of each roster. That must still hold after k confirming
 // nodes have restarted with an old or empty disk, where k is the rollback limit of the current roster's groups.
 func (l *Lease) StopRenewals(rosterVersion wire.Version, done func(Confirmations, error)) {
@@ -38,7 +38,7 @@ func (l *Lease) pollConfirmations(rosterVersion wire.Version, spareCount int, ac
 	fenceVersion, weight := l.catalog.FenceVersion, 0
 	retained, totalCount := l.catalog.CompareRoster(rosterVersion)
 	pollNodes(l.endpoint, poll{
-		nodes: l.catalog.Roster.Nodes, request: wire.LeaseRequest{NeedsSync: true},
+		nodes: l.catalog.ListVoters(), request: wire.LeaseRequest{NeedsSync: true},
 		hasQuorum: func() bool { return weight > totalCount+2*spareCount },
 		countReply: func(node wire.NodeID, reply *wire.LeaseReply) bool {
 			if reply.CatalogVersion < fenceVersion || !acceptProcess(node, reply.Incarnation) {

@@ -26,11 +26,13 @@ const (
 	copyTimeout           = 5 * time.Second
 )
 
-// Hooks connects the system shard.
+// Hooks connects the system shard and the refill.
 type Hooks struct {
 	// RefreshCatalog brings the catalog up to a barrier that starts after the call.
 	RefreshCatalog func(done func(error))
 	IsSystemLeader func() bool
+	// HasNewDisk gives wire.LeaseReply.HasNewDisk.
+	HasNewDisk func() bool
 }
 
 // Lease is one process's lease.
@@ -97,7 +99,7 @@ func (l *Lease) extend(startedAt instant, duration time.Duration, proofVersion w
 func (l *Lease) handleRequest(caller rpc.Caller, request *wire.LeaseRequest) {
 	reply := &wire.LeaseReply{
 		CatalogVersion: l.catalog.Version, FenceVersion: l.catalog.FenceVersion, Remaining: l.getRemaining(),
-		ProofVersion: l.proofVersion, Incarnation: l.endpoint.Incarnation,
+		ProofVersion: l.proofVersion, Incarnation: l.endpoint.Incarnation, HasNewDisk: l.hooks.HasNewDisk(),
 	}
 	if request.NeedsSync {
 		l.endpoint.Disk.Write(nil, func() { caller.Reply(reply) })
@@ -162,19 +164,20 @@ func (l *Lease) renewFromSystemShard() {
 	})
 }
 
-// renewFromRoster needs half of the roster, which shares a node with the quorum of StopRenewals. A process that has
-// held no lease yet may have lost a reset with its disk, so with such processes it needs two thirds.
+// renewFromRoster needs half of the voters, which shares a node with the quorum of StopRenewals. A process that has
+// held no lease yet may have lost a reset with its disk, so with such processes it needs two thirds. On a new disk
+// it has certainly lost any reset, and does not count.
 func (l *Lease) renewFromRoster() {
-	if l.isPolling {
+	startedAt, nodes, version := l.getInstant(), l.catalog.ListVoters(), l.catalog.Version
+	if l.isPolling || len(nodes) == 0 {
 		return
 	}
 	l.isPolling = true
-	startedAt, nodes, version := l.getInstant(), l.catalog.Roster.Nodes, l.catalog.Version
 	replyCount, provenCount := 0, 0
 	pollNodes(l.endpoint, poll{
 		nodes: nodes, hasQuorum: func() bool { return 2*provenCount >= len(nodes) || 3*replyCount >= 2*len(nodes) },
 		countReply: func(_ wire.NodeID, reply *wire.LeaseReply) bool {
-			if reply.FenceVersion > version {
+			if reply.FenceVersion > version || reply.HasNewDisk && reply.ProofVersion == 0 {
 				return false
 			}
 			if replyCount++; reply.ProofVersion != 0 {

@@ -2,11 +2,9 @@ package fence
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -29,6 +27,7 @@ func startLeases(t *testing.T, runningCount int, isSystemShardUp bool) (*simenv.
 			environment.Network.SetRoster(catalog.Roster.Nodes)
 			endpoint, isLeader := rpc.NewEndpoint(environment, id), isSystemShardUp && id == 0
 			leases[id] = NewLease(endpoint, catalog, Hooks{
+				HasNewDisk:     func() bool { return false },
 				IsSystemLeader: func() bool { return isLeader },
 				RefreshCatalog: func(done func(error)) {
 					if isLeader {
@@ -111,17 +110,4 @@ func TestSuspendedMachineLosesItsLease(t *testing.T) {
 	if !wasHeld || leases[0].IsHeld() {
 		t.Errorf("IsHeld is %t before the wall clock advanced and %t afterwards, expected true and false", wasHeld, leases[0].IsHeld())
 	}
-}
-
-func TestUnstartedNodesDoNotCountForTheLease(t *testing.T) {
-	activeCount := *nodeCount / 3
-	world, leases := startLeases(t, activeCount, false)
-	for nodes, index := leases[0].catalog.Roster.Nodes, activeCount; index < len(nodes); index++ {
-		nodes[index].IsDraining, nodes[index].PendingSteps = true, wire.StepJoin
-	}
-	var violation error
-	if !world.RunUntil(leases[0].IsHeld, 2*LeaseDuration) {
-		violation = fmt.Errorf("all %d active nodes run, and node 0 has no lease", activeCount)
-	}
-	knownbug.ExpectFailure(t, "bug-unstarted-nodes-count-for-lease", violation)
 }

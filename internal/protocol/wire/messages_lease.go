@@ -20,4 +20,6 @@ type LeaseReply struct {
 	// ProofVersion is the version of the catalog that created the lease, or zero until the process has held one.
 	ProofVersion Version
 	Incarnation  Incarnation
+	// HasNewDisk reports a disk that replaces another, and has not been refilled.
+	HasNewDisk bool
 }

@@ -56,7 +56,7 @@ func (s *Service) ListNodes(ctx context.Context, _ wire.Token) (adminapi.Roster,
 		return adminapi.Roster{}, err
 	}
 	catalog, err := s.GetCatalog(ctx, true)
-	return adminapi.Roster{ClusterID: hex.EncodeToString(node.ClusterID[:]), Nodes: DescribeNodes(catalog.Nodes)}, err
+	return adminapi.Roster{ClusterID: hex.EncodeToString(node.ClusterID[:]), Nodes: DescribeNodes(catalog.Nodes), NextNodeID: catalog.NextNodeID}, err
 }
 
 // ExportClusterFile returns a cluster file with this node's roster. The roster is current if the system shard
@@ -148,6 +148,7 @@ func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID
 			return nil, update, adminapi.ErrRefused.WithDetail("the cluster has used all %d node IDs", config.MaxNodeCount)
 		default:
 			nextID++
+			update.AwaitFirstJoins = append(update.AwaitFirstJoins, node.ID)
 		}
 		for _, other := range roster {
 			isURLTaken := other.PublicURL == node.PublicURL && !slices.Contains(replaces, other.ID)
@@ -209,6 +210,9 @@ func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime f
 	update.Settings, update.EndAbsences = settings, []wire.NodeID{node.ID}
 	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
 	update.PutNodes = []wire.Node{node}
+	if slices.Contains(catalog.UnjoinedNodes, node.ID) {
+		update.CompleteFirstJoins = []wire.NodeID{node.ID}
+	}
 	return update, nil
 }
 
@@ -308,6 +312,9 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 			return api.CatalogUpdate{}, err
 		}
 		status.SetNodeHealth(health.Nodes)
+		if err := status.CheckSurvivorsRemain(selection); err != nil {
+			return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("%v", err)
+		}
 		return planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)
 	})
 	return selection, err
