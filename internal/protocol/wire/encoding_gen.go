@@ -5449,13 +5449,14 @@ func (z KeyRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LeaseReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.FenceVersion))
 	o = msgp.AppendDuration(o, z.Remaining)
 	o = msgp.AppendUint64(o, uint64(z.ProofVersion))
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	o = msgp.AppendBool(o, z.HasNewDisk)
 	return
 }
 
@@ -5524,6 +5525,14 @@ func (z *LeaseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasNewDisk, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasNewDisk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5538,7 +5547,7 @@ func (z *LeaseReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LeaseReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
