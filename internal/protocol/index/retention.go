@@ -50,10 +50,15 @@ func (s *State) findWriteResult(id wire.WriteID, key string, scope uint64) (reco
 // result would otherwise expire for 0.8 times the outage's duration.
 func (s *State) GetCatchUpFloor() wire.Timestamp {
 	result, exists := s.results.GetAt(s.results.Len() - catchUpResultCount)
-	if !exists || result.ID.GetTimestamp() <= s.Floors.WriteIDTime.Add(maxFloorLag) {
-		return s.Floors.WriteIDTime
+	switch floor, timestamp := s.Floors.WriteIDTime, result.ID.GetTimestamp(); {
+	case exists && timestamp > floor.Add(maxFloorLag+DefaultResultRetention):
+		return timestamp
+	case exists && timestamp > floor.Add(maxFloorLag) && !s.hasRoomForLateResult():
+		// These may be late results above a current floor, so they count only when space is short, and with their original time.
+		return timestamp.Add(-DefaultResultRetention)
+	default:
+		return floor
 	}
-	return result.ID.GetTimestamp()
 }
 
 func (s *State) getResultLimit() int {
