@@ -49,6 +49,13 @@ func isClientCommand(command *wire.Command) bool {
 	return command.Write != nil || command.Cancel != nil || command.Swap != nil && command.Swap.ImportRun != wire.ImportRunID{}
 }
 
+// mayOverlapLostGroup reports that the shard is not known to have opened since its reset. The lost group may save
+// writes until then, so this one must not report any as failed. The opening expires their IDs.
+func (g *group) mayOverlapLostGroup() bool {
+	generation := g.address.Epoch.GetGeneration()
+	return generation > 0 && (g.state == nil || g.state.Floors.RestoredGeneration < generation)
+}
+
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 	g, refusal := s.findActiveGroup(request.Group)
 	sentResult, isAnswered := s.sentResults.Peek(proposalID{request.Group, request.Command.Nonce})
@@ -64,6 +71,8 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Refuse(wire.RefusalUnavailable)
 	// A coordinator with a later catalog may know that the restore has ended.
 	case request.Command.Write != nil && s.directory.Catalog.Restore.RefusesWrites() && request.Command.Write.CatalogVersion <= s.directory.Catalog.Version:
+		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
+	case request.Command.Cancel != nil && g.mayOverlapLostGroup():
 		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
 	case g.refusesInlineValue(&request.Command):
 		caller.Reply(&wire.Result{Status: wire.StatusDiskFull})
