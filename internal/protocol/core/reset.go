@@ -120,14 +120,19 @@ func (n *Node) checkReset(request api.ResetRequest) error {
 	if request.Shard == wire.SystemShard || !n.directory.HasShard(request.Shard) {
 		return api.ErrUnknownShard
 	}
-	if n.hasMajorityInRoster(request.Shard) && !isAwaitingSource(n.directory.GetDescriptor(request.Shard)) {
+	if descriptor := n.directory.GetDescriptor(request.Shard); n.hasMajorityInRoster(descriptor.GetNodes()) && !n.mayLackState(descriptor) {
 		return api.ErrMembersRemain
 	}
 	return nil
 }
 
-func (n *Node) hasMajorityInRoster(shard wire.ShardID) bool {
-	catalog, members := n.directory.Catalog, n.directory.GetMembers(shard)
+// mayLackState reports that the state from which a group starts may have been lost before its members fetched it.
+func (n *Node) mayLackState(descriptor *wire.Descriptor) bool {
+	return isAwaitingSource(descriptor) || !descriptor.IsEstablished && len(descriptor.PredecessorNodes) > 0 && !n.hasMajorityInRoster(descriptor.PredecessorNodes)
+}
+
+func (n *Node) hasMajorityInRoster(members []wire.NodeID) bool {
+	catalog := n.directory.Catalog
 	remaining := slices.DeleteFunc(slices.Clone(members), func(id wire.NodeID) bool { return catalog.Roster.FindNode(id) == nil })
 	return len(remaining) >= placement.GetMajority(len(members))
 }

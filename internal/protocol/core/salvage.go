@@ -62,6 +62,11 @@ func canInstallState(reset *wire.Descriptor, newest *wire.ResetSource) bool {
 	return newest.Group == reset.Group || newest.Group == reset.Source.Group && reset.Source.HasCheckpoint(newest.Checkpoint) && slices.ContainsFunc(newest.Nodes, isAsked)
 }
 
+// hasReachedSeal reports that newest is the sealed state from which successor starts, or a later one.
+func hasReachedSeal(successor *wire.Descriptor, newest *wire.ResetSource) bool {
+	return !successor.IsReset() && (newest.Group == successor.Group || newest.Group == successor.Predecessor && newest.Checkpoint.Position.Index >= successor.Seal.Index)
+}
+
 // isOlderThanBackup reports that source may lack a write that the backup has.
 func isOlderThanBackup(source *wire.ResetSource, request api.ResetRequest) bool {
 	if request.BackupVersion == 0 && request.BackupFinishedAt != 0 {
@@ -75,14 +80,14 @@ func isOlderThanBackup(source *wire.ResetSource, request api.ResetRequest) bool 
 func (n *Node) findResetSource(request api.ResetRequest, done func(*wire.ResetSource, error)) {
 	lost := n.directory.GetDescriptor(request.Shard)
 	n.store.FindSurvivors(request.Shard, func(survivors tstore.Survivors) {
-		source, hasMajority := survivors.Source, n.hasMajorityInRoster(request.Shard)
+		source, hasMajority := survivors.Source, n.hasMajorityInRoster(lost.GetNodes())
 		switch {
 		case n.directory.GetDescriptor(request.Shard).Group != lost.Group:
 			done(nil, api.ErrUnavailable)
-		case hasMajority && !isAwaitingSource(lost):
+		case hasMajority && (!n.mayLackState(lost) || source != nil && hasReachedSeal(lost, source)):
 			done(nil, api.ErrMembersRemain)
 		// A reset group with a majority is replaced only if it can never get its state.
-		case hasMajority && source != nil && canInstallState(lost, source):
+		case hasMajority && source != nil && isAwaitingSource(lost) && canInstallState(lost, source):
 			done(nil, api.ErrResetInProgress)
 		case len(survivors.SilentNodes) > 0 && (hasMajority || request.RequiresAllSurvivors):
 			done(nil, fmt.Errorf("%w: %v", api.ErrSurvivorsSilent, survivors.SilentNodes))
