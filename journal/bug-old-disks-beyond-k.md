@@ -22,11 +22,26 @@ later. Reads gave the old value, and `status --check` exited with 0.
 - A member whose stored position contradicts its peers does not recover, so no leader overwrites its log. It keeps that log, and the shard
   refuses reads, writes and scans, until `cluster acknowledge-divergence`. The system shard stays open, because it authorizes that command.
 
+## Losses that the first fix left silent
+
+The simulator counted 247 shards in 1,000 seeds whose logs had conflicted without a report. An oracle now rebuilds the tree of all applied entries,
+and records which disks had each write at its acknowledgement. It found three more causes, each with an intact disk that knew the write to be committed.
+
+1. Old disks continued a group past a seal that they had forgotten, and restarted before they met its successor. A restarted member compared only its
+   state, which starts at the snapshot, and had forgotten that its recovery was unverified. It now compares its stored checkpoint with the seal, and stores that term.
+2. The ends of terms were in memory, so a snapshot or a restart after a compaction erased them. They are now part of the state, outside its digest,
+   and also serve the comparison within a running group.
+3. Only the member that found the loss kept its log, and only until its restart. Now a member deletes a log at once only if the successor descends from it.
+
+In 2,000 seeds before these fixes, 388 available shards had lost an acknowledged write. Of these, 84 reported it, one of them after its last copy was deleted.
+Three were silent although an intact disk knew of the commit, and in one an intact disk had the entry without that knowledge. In the other 300, every disk that had the write was old.
+
 ## Cost
 
 From 5 to 9 nodes, a power loss with one node that does not return now needs `node recover-without`. So do two simultaneous restarts among
 5 nodes while a third is down. From 10 nodes on, a cluster still returns with 10% blocked. An idle group syncs once more after its
-last write. A descriptor grows by about 20 bytes for each record.
+last write. A descriptor grows by about 20 bytes for each record, and a snapshot by up to 32 positions.
+A member that missed a seal keeps that log at least 4 s longer, and reads from the shard once before it deletes it.
 
 ## What remains
 
@@ -40,5 +55,6 @@ last write. A descriptor grows by about 20 bytes for each record.
 
 ## Tests
 
-`internal/sim/old_disks_test.go` and `divergence_reports_test.go`. `TestNoOldValueIsServedWhileNoIntactHolderRuns` is the expected failure.
+`internal/sim/old_disks_test.go`, `divergence_reports_test.go` and `restarted_holders_test.go`. Every seed past the bound asserts the oracle (`lost_writes.go`).
+`TestNoOldValueIsServedWhileNoIntactHolderRuns` is the expected failure.
 The tests that need a loss moved from 7 to 11 nodes, or waive the intact node, and now also require that the shard closes.

@@ -34,7 +34,7 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	if s.Successor != nil {
 		return Effect{Result: wire.Result{Status: wire.StatusSealed}}
 	}
-	s.Applied = entry.Position
+	s.advancePosition(entry.Position)
 	command, err := wire.DecodeCommand(entry.Command)
 	if err != nil {
 		return Effect{Result: wire.Result{Status: wire.StatusMalformed}}

@@ -13,7 +13,7 @@ func (s *State) hashItem(item wire.Value) uint64 {
 	return xxhash.Sum64(s.encodingBuffer)
 }
 
-// GetCheckpoint returns the applied position, and the digest of everything but Successor, in constant time.
+// GetCheckpoint returns the applied position, and the digest of everything but Successor and TermEnds, in constant time.
 func (s *State) GetCheckpoint() wire.Checkpoint {
 	return wire.Checkpoint{Position: s.Applied, Digest: wire.NewStateDigest(s.hashItem(s.GetHeader()) + s.itemHashSum)}
 }

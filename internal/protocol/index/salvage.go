@@ -14,6 +14,7 @@ func (s *State) StartReset(descriptor *wire.Descriptor) *State {
 	salvage.HasResetSource = true
 	salvage.UndecidedCount += descriptor.Source.UndecidedCount
 	next.Epoch, next.Applied, next.Successor, next.salvage = empty.Epoch, empty.Applied, nil, &salvage
+	next.TermEnds = nil
 	next.storeImportTable(nil)
 	next.applyFloors(&empty.Floors)
 	return next

@@ -24,6 +24,8 @@ type State struct {
 	Watermark wire.Epoch
 	// Successor is not nil once the group is sealed.
 	Successor *wire.Descriptor
+	// TermEnds has the last entry of up to maxTermEndCount terms before that of Applied. It is replaced, never modified.
+	TermEnds []wire.Position
 
 	pages       *btree.Map[string, *wire.Page]
 	recent      *btree.Map[string, *wire.Record]
@@ -80,6 +82,7 @@ func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Floors: snapshot.Floors,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, resultQuota: snapshot.ResultCharges, recentQuota: snapshot.RecentCharges,
+		TermEnds:   snapshot.TermEnds,
 		salvage:    snapshot.Salvage,
 		pages:      new(btree.Map[string, *wire.Page]),
 		tombstones: new(btree.Map[string, *wire.Record]),
@@ -157,6 +160,7 @@ func (s *State) Clone() *State {
 func (s *State) StartSuccessor() *State {
 	next := s.Clone()
 	next.Epoch, next.Applied, next.Successor = s.Successor.Group.Epoch, wire.InitialPosition, nil
+	next.TermEnds = nil
 	return next
 }
 

@@ -47,8 +47,11 @@ func (g *group) detectDivergence(other wire.Checkpoint) bool {
 }
 
 // verifySeal reports a state that has reached the seal's index, and is not the one from which successor starts.
+// After a restart, only the stored checkpoint shows that this member has applied entries beyond that seal.
 func (g *group) verifySeal(successor *wire.Descriptor) {
-	if g.state != nil && g.state.Applied.Index >= successor.Seal.Index && !g.state.IsSealedFor(successor) {
+	applied := g.log.applied.Position
+	if applied.Term > successor.Seal.Term || applied.Index > successor.Seal.Index ||
+		g.state != nil && g.state.Applied.Index >= successor.Seal.Index && !g.state.IsSealedFor(successor) {
 		g.reportDivergence()
 	}
 }

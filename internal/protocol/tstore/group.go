@@ -49,9 +49,7 @@ type group struct {
 	historyBytes int
 	// checkpoints holds the checkpoint before history, and the one after each of its entries.
 	checkpoints []wire.Checkpoint
-	// termEnds holds the last applied entry of each term that has ended since state was replaced.
-	termEnds []wire.Position
-	lagLimit lagLimit
+	lagLimit    lagLimit
 	// fetchLimiters paces the replies to each member's blocked barriers.
 	fetchLimiters []repeatLimiter
 
@@ -136,13 +134,13 @@ func (g *group) applyEntry(entry wire.Entry) {
 		observe(g.address.Shard, g.address.Epoch, entry.Position.Index, entry.Position.Term, entry.Command)
 	}
 	g.lagLimit.advanceTo(g.endpoint.Clock.Now(), g.state.Applied)
-	if entry.Position.Term > g.state.Applied.Term {
-		g.termEnds = keepLastElements(append(g.termEnds, g.state.Applied), wire.MaxTermEndCount)
-	}
 	previousFloor := g.state.Floors.WriteIDTime
 	effect := g.state.Apply(entry)
 	if g.state.Floors.WriteIDTime != previousFloor {
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
+	}
+	if observe := g.store.config.Observer.OnTransition; observe != nil {
+		observe(g.address, g.getCheckpoint(), entry.Command, g.state)
 	}
 	g.checkpoints = append(g.checkpoints, g.state.GetCheckpoint())
 	g.advanceStoredCheckpoint()
@@ -175,7 +173,6 @@ func (g *group) replaceState(state *index.State) {
 	if state.Applied.Index > g.getApplied().Index {
 		g.lagLimit.advanceTo(g.endpoint.Clock.Now(), g.getApplied())
 		g.state, g.history, g.historyBytes, g.checkpoints = state, nil, 0, []wire.Checkpoint{state.GetCheckpoint()}
-		g.termEnds = nil
 		g.advanceStoredCheckpoint()
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}

@@ -50,7 +50,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		}
 		// Any older state can be the next source if descriptor.Source is lost.
 		if (!isPredecessor && descriptor.Source == nil || descriptor.IsEstablished) && !g.mayHaveOnlyStateOutsideZone(descriptor) {
-			g.deleteGroup()
+			g.deleteGroup(descriptor)
 		}
 	}
 	if descriptor.FindMember(s.endpoint.Self) < 0 || s.directory.GetDescriptor(descriptor.Group.Shard) != descriptor {
@@ -119,13 +119,16 @@ func (g *group) scheduleAnnouncement() {
 	})
 }
 
-func (g *group) deleteGroup() {
+// deleteGroup deletes the log at once only if later descends from its state. Any other log may have the last copy of a lost
+// write, and another node may be the one that finds the loss.
+func (g *group) deleteGroup(later *wire.Descriptor) {
 	if g.handover.isDeleted {
 		return
 	}
 	g.handover.isDeleted = true
-	if g.handover.hasDiverged && wire.InitialPosition.IsBefore(g.log.last) {
-		g.deleteAfterAcknowledgement()
+	isEmptyPredecessor := g.address == later.Predecessor && !wire.InitialPosition.IsBefore(g.log.last)
+	if g.state != nil && !isEmptyPredecessor && (g.handover.hasDiverged || !g.state.IsSealedFor(later)) {
+		g.endpoint.Clock.RunAfter(comparisonDelay, g.deleteAfterAcknowledgement)
 	} else {
 		g.log.deleteRecords()
 	}

@@ -55,7 +55,7 @@ func (g *group) listRecoveries(successorID wire.GroupID, seal wire.Position) []w
 		return g.descriptor.Recoveries
 	}
 	record := wire.RecoveryRecord{
-		Epoch: g.address.Epoch, SuccessorID: successorID, TermEnds: keepLastElements(append(slices.Clone(g.termEnds), seal), wire.MaxTermEndCount),
+		Epoch: g.address.Epoch, SuccessorID: successorID, TermEnds: keepLastElements(append(slices.Clone(g.state.TermEnds), seal), wire.MaxTermEndCount),
 	}
 	return keepLastElements(append(slices.Clone(g.descriptor.Recoveries), record), wire.MaxRecoveryRecordCount)
 }
@@ -63,8 +63,8 @@ func (g *group) listRecoveries(successorID wire.GroupID, seal wire.Position) []w
 // verifyRecoveries reports a later descriptor whose history lacks this group, or entries that this member has applied.
 func (g *group) verifyRecoveries(later *wire.Descriptor) {
 	record, isKnown := later.FindRecoveryBefore(g.address.Epoch + 1)
-	applied := g.log.applied.Position
-	isExcluded := g.recovery.unverifiedTerm != 0 && applied.Term >= g.recovery.unverifiedTerm
+	applied, unverifiedTerm := g.log.applied.Position, g.log.hardState.UnverifiedTerm
+	isExcluded := unverifiedTerm != 0 && applied.Term >= unverifiedTerm
 	if record.Epoch == g.address.Epoch {
 		isExcluded = record.ExcludesPosition(applied)
 	}

@@ -44,8 +44,6 @@ type recoveryState struct {
 	awaitedNodes, waivedNodes []wire.NodeID
 	// blankNodes have replied to the same round from another disk than the descriptor's.
 	blankNodes []wire.NodeID
-	// Every leader from unverifiedTerm on, unless that is zero, has unverifiedMarker from a Raise of this member.
-	unverifiedTerm uint64
 }
 
 func (g *group) initializeRecovery() {
@@ -117,7 +115,8 @@ func (g *group) startRecovery() {
 		}
 		g.runRecoveryRound(raise, func(tally *recoveryTally) {
 			if raise.IsUnverified {
-				g.recovery.unverifiedTerm = cmp.Or(g.recovery.unverifiedTerm, tally.highestTerm+1)
+				// Every leader from this term on has unverifiedMarker. The disk gets it no later than a checkpoint of that term.
+				g.log.hardState.UnverifiedTerm = cmp.Or(g.log.hardState.UnverifiedTerm, tally.highestTerm+1)
 			} else if tally.hasUnverifiedRecovery || !tally.isVerified() {
 				g.mergeFenceSet([]wire.Incarnation{unverifiedMarker})
 			}

@@ -26,10 +26,15 @@ type appliedLog struct {
 	address     wire.GroupAddress
 	checkpoints []wire.Checkpoint
 	isSealed    bool
+	// termEnds is index.State.TermEnds, which reaches back before checkpoints.
+	termEnds []wire.Position
 }
 
 func (g *group) getAppliedLog() appliedLog {
-	return appliedLog{g.address, g.checkpoints, g.state != nil && g.state.Successor != nil}
+	if g.state == nil {
+		return appliedLog{address: g.address}
+	}
+	return appliedLog{g.address, g.checkpoints, g.state.Successor != nil, g.state.TermEnds}
 }
 
 func (l appliedLog) getLastCheckpoint() wire.Checkpoint {
@@ -49,7 +54,8 @@ func (l appliedLog) contradictsCheckpoint(other wire.Checkpoint) bool {
 	case other.Position.Index > applied.Index:
 		return other.Position.Term < applied.Term || l.isSealed
 	case applied.Index-other.Position.Index >= uint64(len(l.checkpoints)):
-		return other.Position.Term > l.checkpoints[0].Position.Term
+		return other.Position.Term > l.checkpoints[0].Position.Term ||
+			wire.RecoveryRecord{TermEnds: append(slices.Clip(l.termEnds), applied)}.ExcludesPosition(other.Position)
 	}
 	own := l.checkpoints[len(l.checkpoints)-1-int(applied.Index-other.Position.Index)]
 	return own.Position != other.Position || own.Digest.Contradicts(other.Digest)

@@ -42,6 +42,8 @@ type Config struct {
 type Observer struct {
 	OnLeader func(shard wire.ShardID, epoch wire.Epoch, term uint64)
 	OnApply  func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte)
+	// OnTransition runs after command has changed the state of group from previous to state.
+	OnTransition func(group wire.GroupAddress, previous wire.Checkpoint, command []byte, state *index.State)
 	// OnDivergence runs when this node finds that replicas of shard differ.
 	OnDivergence func(shard wire.ShardID)
 }

@@ -38,7 +38,7 @@ func (w *snapshotWriter) getMutations(maxSize int) (mutations []env.Mutation) {
 		return mutations
 	}
 	header := w.state.GetHeader()
-	header.Successor, header.PieceCount = w.state.Successor, w.pieceCount
+	header.Successor, header.TermEnds, header.PieceCount = w.state.Successor, w.state.TermEnds, w.pieceCount
 	return append(mutations, env.Mutation{Key: w.log.getKey(snapshotSuffix), Value: wire.EncodeDiskRecord(header)})
 }
 

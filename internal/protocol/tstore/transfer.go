@@ -97,7 +97,7 @@ func (s *Store) handleStateRequest(caller rpc.Caller, request *wire.StateRequest
 	}
 	if pieceIndex == 0 {
 		reply.Header, reply.Checkpoint = pin.state.GetHeader(), pin.checkpoint
-		reply.Header.Successor = pin.state.Successor
+		reply.Header.Successor, reply.Header.TermEnds = pin.state.Successor, pin.state.TermEnds
 	}
 	caller.Reply(reply)
 }

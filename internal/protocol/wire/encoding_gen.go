@@ -3948,8 +3948,8 @@ func (z GroupID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HardState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Vote)
 	o, err = z.Applied.MarshalMsg(o)
@@ -3957,6 +3957,7 @@ func (z *HardState) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
+	o = msgp.AppendUint64(o, z.UnverifiedTerm)
 	return
 }
 
@@ -3993,6 +3994,14 @@ func (z *HardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnverifiedTerm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnverifiedTerm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4007,7 +4016,7 @@ func (z *HardState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HardState) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -10093,8 +10102,8 @@ func (z *ShardStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
@@ -10184,6 +10193,13 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Salvage")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TermEnds)))
+	for za0008 := range z.TermEnds {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.TermEnds[za0008].Term)
+		o = msgp.AppendUint64(o, z.TermEnds[za0008].Index)
 	}
 	return
 }
@@ -10547,6 +10563,53 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TermEnds")
+			return
+		}
+		if cap(z.TermEnds) >= int(zb0017) {
+			z.TermEnds = (z.TermEnds)[:zb0017]
+		} else {
+			z.TermEnds = make([]Position, zb0017)
+		}
+		for za0008 := range z.TermEnds {
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TermEnds", za0008)
+				return
+			}
+			for zb0018 > 0 {
+				z.TermEnds[za0008].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TermEnds", za0008, "Term")
+					return
+				}
+				if zb0018--; zb0018 == 0 {
+					break
+				}
+				z.TermEnds[za0008].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TermEnds", za0008, "Index")
+					return
+				}
+				if zb0018--; zb0018 == 0 {
+					break
+				}
+				for ; zb0018 > 0; zb0018-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10593,6 +10656,7 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Salvage.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.TermEnds) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 

@@ -121,6 +121,8 @@ type HardState struct {
 	Vote uint64
 	// Applied is the member's checkpoint when it last wrote its log. It serves only to detect a divergence.
 	Applied Checkpoint
+	// UnverifiedTerm, unless zero, is the first term after this member recovered from disks alone.
+	UnverifiedTerm uint64
 }
 
 // State is a snapshot of a shard's state machine.
@@ -147,4 +149,6 @@ type State struct {
 	Tombstones []Record
 	// Salvage is nil unless a restore has kept or dropped a part of the state.
 	Salvage *Salvage
+	// TermEnds has the last entry of the last terms before that of Applied. It is not part of the digest.
+	TermEnds []Position
 }
