@@ -27,6 +27,9 @@ type damageBudget struct {
 	// than maxLostCopyCount holders, so one of them is intact, whichever they are.
 	lostCopies       map[string][]wire.NodeID
 	maxLostCopyCount int
+
+	// isReserved refuses all damage, while a procedure of the operator uses the budget.
+	isReserved bool
 }
 
 // newDamageBudget requires explicit values of config.Tuning.GroupSize and config.Tuning.CopyCount.
@@ -53,16 +56,23 @@ func (b *damageBudget) tryLoseState(id wire.NodeID, objectKeys []string) bool {
 	if !isDamaged {
 		b.damagedNodes = append(b.damagedNodes, id)
 	}
+	b.postponeRenewal()
+	return true
+}
+
+// postponeRenewal makes hasEveryShardRotated require groups that are drawn from now on.
+func (b *damageBudget) postponeRenewal() {
 	// The newest leader may already have probed the members of its successor. Epoch 1 exists from the start.
 	for shard, progress := range b.progress {
 		b.renewalEpochs[shard] = progress.LeaderEpoch + 2
 	}
-	return true
 }
 
 func (b *damageBudget) hasEveryShardRotated() bool {
 	for shard, progress := range b.progress {
-		if progress.AppliedEpoch < b.renewalEpochs[shard] {
+		// The first two groups after a reset may have been drawn before the damage.
+		generation := progress.AppliedEpoch.GetGeneration()
+		if progress.AppliedEpoch < b.renewalEpochs[shard] || generation > 0 && progress.AppliedEpoch < generation.GetFirstEpoch()+2 {
 			return false
 		}
 	}
@@ -71,6 +81,9 @@ func (b *damageBudget) hasEveryShardRotated() bool {
 
 // tryLoseCopies reports whether node id may lose the given copies, and if so charges the budget.
 func (b *damageBudget) tryLoseCopies(id wire.NodeID, objectKeys []string) bool {
+	if b.isReserved {
+		return false
+	}
 	for _, key := range objectKeys {
 		if losers := b.lostCopies[key]; len(losers) >= b.maxLostCopyCount && !slices.Contains(losers, id) {
 			return false

@@ -10,11 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
@@ -28,6 +30,8 @@ type Config struct {
 	Tuning      core.Tuning
 	CacheSize   int64
 	MemoryLimit int64
+	// ZoneCount, unless zero, distributes the nodes evenly over that many zones.
+	ZoneCount int
 	// GetInitialRecords, unless nil, returns what the disks hold before the first start.
 	GetInitialRecords func(*wire.Genesis) map[wire.NodeID][]env.Mutation
 	// Trace, unless nil, receives the logs of the nodes, the faults and the client operations.
@@ -46,6 +50,8 @@ type Cluster struct {
 	nodes      []*node
 	invariants *invariantChecker
 	log        operationLog
+	// oracle is nil except past the bound.
+	oracle *lossOracle
 	// pastCounters sums the counters of the processes that have ended.
 	pastCounters Counters
 	startCount   int
@@ -61,6 +67,15 @@ type node struct {
 	calls []*call
 	// mayBeUnreadable is set if a key other than an object copy has a flipped bit.
 	mayBeUnreadable bool
+	// hasLatentDamage is set if a copy was damaged after the last start. Only a read or a start finds that.
+	hasLatentDamage bool
+	// isDisabled keeps the fault injector from starting a node that is lost, removed or not added yet.
+	isDisabled bool
+	publicKey  wire.PublicKey
+	zone       string
+	// clusterFile, unless zero, replaces the later roster of Cluster.Genesis.
+	clusterFile clusterFile
+	diskHistory diskHistory
 }
 
 // NewCluster creates a cluster and starts all of its nodes, without advancing the time.
@@ -80,16 +95,29 @@ func NewCluster(config Config) *Cluster {
 	if config.GetInitialRecords != nil {
 		records = config.GetInitialRecords(&cluster.Genesis)
 	}
-	for i := range cluster.Genesis.Nodes {
-		added := &node{machine: world.AddMachine(cluster.Genesis.Nodes[i].PublicKeys[0].GetInitialDiskID())}
-		added.machine.Disk.ApplyDurably(records[added.machine.ID])
-		added.machine.OnCrash = func() { cluster.handleCrash(added) }
-		cluster.nodes = append(cluster.nodes, added)
+	for _, entry := range cluster.Genesis.Nodes {
+		cluster.addNode(entry).machine.Disk.ApplyDurably(records[entry.ID])
 	}
 	for _, id := range cluster.ListNodes() {
 		cluster.Restart(id)
 	}
 	return cluster
+}
+
+// addNode adds a stopped node. entry must have the next ID.
+func (c *Cluster) addNode(entry wire.Node) *node {
+	added := &node{machine: c.AddMachine(entry.PublicKeys[0].GetInitialDiskID()), publicKey: entry.PublicKeys[0], zone: entry.Zone}
+	added.machine.OnCrash = func() { c.handleCrash(added) }
+	c.nodes = append(c.nodes, added)
+	return added
+}
+
+// getZoneName returns the empty name for index 0.
+func getZoneName(index int) string { return strings.Repeat("z", index) }
+
+func createRosterEntry(id wire.NodeID, zone string) wire.Node {
+	host := fmt.Sprintf("192.0.2.%d", id+1)
+	return wire.Node{ID: id, Address: host + ":7000", Host: host, Zone: zone, PublicKeys: []wire.PublicKey{sha256.Sum256([]byte(host))}}
 }
 
 func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
@@ -105,13 +133,7 @@ func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
 	binary.BigEndian.PutUint64(genesis.ClusterID[:], config.Seed)
 	genesis.ClusterID[len(genesis.ClusterID)-1] = 1
 	for index := range config.NodeCount {
-		host := fmt.Sprintf("192.0.2.%d", index+1)
-		genesis.Nodes = append(genesis.Nodes, wire.Node{
-			ID:         wire.NodeID(index),
-			Address:    host + ":7000",
-			Host:       host,
-			PublicKeys: []wire.PublicKey{sha256.Sum256([]byte(host))},
-		})
+		genesis.Nodes = append(genesis.Nodes, createRosterEntry(wire.NodeID(index), getZoneName(index%max(1, config.ZoneCount))))
 	}
 	return genesis
 }
@@ -178,16 +200,27 @@ func (c *Cluster) Restart(ids ...wire.NodeID) {
 func (c *Cluster) Start(id wire.NodeID) error {
 	started := c.nodes[id]
 	c.startCount++
-	started.startIndex = c.startCount
+	started.startIndex, started.hasLatentDamage = c.startCount, false
 	c.Logger.Info("process starts", "node", id)
+	observer := c.invariants.createObserver(processID{node: id, startIndex: c.startCount})
+	observer.OnTransition = func(group wire.GroupAddress, previous wire.Checkpoint, command []byte, state *index.State) {
+		if c.oracle != nil {
+			started.diskHistory.entries = append(started.diskHistory.entries, c.oracle.recordEntry(group, previous, command, state))
+		}
+	}
+	started.dropUnstoredEntries()
+	genesis := c.Genesis
+	if file := started.clusterFile; file.version != 0 {
+		genesis.LaterNodes, genesis.LaterVersion = file.nodes, file.version
+	}
 	return started.machine.Start(func(environment env.Env) (simenv.Handler, error) {
 		protocol, err := core.New(environment, core.Config{
 			NodeID:      id,
-			Genesis:     c.Genesis,
+			Genesis:     genesis,
 			CacheSize:   c.Config.CacheSize,
 			MemoryLimit: c.Config.MemoryLimit,
 			Tuning:      c.Config.Tuning,
-			Observer:    c.invariants.createObserver(processID{node: id, startIndex: c.startCount}),
+			Observer:    observer,
 		})
 		if err != nil {
 			return nil, err

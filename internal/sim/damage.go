@@ -38,26 +38,34 @@ func (f *faultInjector) damageDisk(id wire.NodeID) {
 			f.counts["unreadable_disk"]++
 		}
 	default:
-		f.restoreOldImage(id, current, objectKeys)
+		f.restoreOldImage(id)
 	}
 }
 
 // restoreOldImage prefers recent images, whose groups are still live.
-func (f *faultInjector) restoreOldImage(id wire.NodeID, current DiskImage, objectKeys []string) {
+func (f *faultInjector) restoreOldImage(id wire.NodeID) {
 	images := f.images[id]
 	if len(images) == 0 {
 		return
 	}
 	old := drawElement(f.random, images[max(0, len(images)-drawElement(f.random, 1, 3, len(images))):]...)
-	lostKeys := slices.DeleteFunc(objectKeys, func(key string) bool {
+	f.tryRestoreImage(id, old, "old_disk")
+}
+
+// tryRestoreImage gives a stopped node the image old, and counts that as kind, if the budget allows it.
+func (f *faultInjector) tryRestoreImage(id wire.NodeID, old DiskImage, kind string) bool {
+	current := f.cluster.SaveDiskImage(id)
+	lostKeys := slices.DeleteFunc(current.ListKeys(ObjectKeyPrefix), func(key string) bool {
 		oldValue, exists := old.Get(key)
 		currentValue, _ := current.Get(key)
 		return exists && bytes.Equal(oldValue, currentValue)
 	})
-	if f.budget.tryLoseState(id, lostKeys) {
-		f.counts["old_disk"]++
-		f.cluster.RestoreDiskImage(id, old)
+	if !f.budget.tryLoseState(id, lostKeys) {
+		return false
 	}
+	f.counts[kind]++
+	f.cluster.RestoreDiskImage(id, old)
+	return true
 }
 
 // checkDamageWasDetected runs after a restart, which empties an unreadable disk.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -14,11 +15,14 @@ const ObjectKeyPrefix = "o"
 type DiskImage struct {
 	simenv.Image
 	mayBeUnreadable bool
+	// clusterFile is outside the data directory, so RestoreDiskImage ignores it.
+	clusterFile clusterFile
+	history     diskHistory
 }
 
 // SaveDiskImage returns the durable content of a node's disk, in constant time.
 func (c *Cluster) SaveDiskImage(id wire.NodeID) DiskImage {
-	return DiskImage{Image: c.nodes[id].machine.Disk.SaveImage(), mayBeUnreadable: c.nodes[id].mayBeUnreadable}
+	return DiskImage{Image: c.nodes[id].machine.Disk.SaveImage(), mayBeUnreadable: c.nodes[id].mayBeUnreadable, clusterFile: c.nodes[id].clusterFile, history: c.nodes[id].diskHistory}
 }
 
 // RestoreDiskImage crashes a node and replaces its disk. The node stays stopped.
@@ -37,6 +41,7 @@ func (c *Cluster) replaceDisk(id wire.NodeID, image DiskImage) {
 	c.Crash(id)
 	c.nodes[id].machine.Disk.RestoreImage(image.Image)
 	c.nodes[id].mayBeUnreadable = image.mayBeUnreadable
+	c.nodes[id].diskHistory = diskHistory{slices.Clip(image.history.writes), slices.Clip(image.history.entries)}
 }
 
 // FlipBit inverts a random bit of the durable value of diskKey, on a running or stopped node. It returns
@@ -46,7 +51,9 @@ func (c *Cluster) FlipBit(id wire.NodeID, diskKey string) bool {
 		return false
 	}
 	c.Logger.Info("flip bit", "node", id, "key", diskKey)
-	if !strings.HasPrefix(diskKey, ObjectKeyPrefix) {
+	if strings.HasPrefix(diskKey, ObjectKeyPrefix) {
+		c.nodes[id].hasLatentDamage = true
+	} else {
 		c.nodes[id].mayBeUnreadable = true
 	}
 	return true

@@ -29,7 +29,7 @@ type faultConfig struct {
 	MeanInterval time.Duration
 	// MaxDuration bounds the time for which one fault lasts.
 	MaxDuration time.Duration
-	// Weights is indexed like faultActions.
+	// Weights is indexed like faultActions, followed by diskFaultActions if it is longer.
 	Weights []int
 	// DamageRate is the probability that a crash also damages the disk, if the budget allows it.
 	DamageRate float64
@@ -74,7 +74,7 @@ type faultInjector struct {
 	// counts holds the number of injected faults by kind.
 	counts map[string]int
 
-	isStopped bool
+	isStopped, isSuspended bool
 	// images holds earlier disk images, indexed by node.
 	images [][]DiskImage
 	// holdingSenders lists the nodes whose messages are being held.
@@ -88,19 +88,38 @@ func startFaultInjector(cluster *Cluster, config faultConfig) *faultInjector {
 		random:  simenv.NewRandom(cluster.Config.Seed, faultStream),
 		budget:  newDamageBudget(cluster.Config, cluster.invariants.progress),
 		counts:  map[string]int{},
-		images:  make([][]DiskImage, len(cluster.nodes)),
 	}
 	cluster.Network.Conditions = config.Network
 	cluster.Network.Filter = f.filterMessage
 	for _, target := range cluster.nodes {
-		target.machine.Disk.Conditions = config.Disk
-		target.machine.BatchLatency = config.Batch
+		f.addNode(target)
 	}
 	f.scheduleNextFault()
 	if config.DamageRate > 0 {
 		f.saveImagesPeriodically()
 	}
 	return f
+}
+
+func (f *faultInjector) addNode(target *node) {
+	target.machine.Disk.Conditions, target.machine.BatchLatency = f.config.Disk, f.config.Batch
+	f.images = append(f.images, nil)
+}
+
+// setSuspended stops or resumes new faults, message loss and read errors.
+func (f *faultInjector) setSuspended(isSuspended bool) {
+	if f.isStopped || f.isSuspended == isSuspended {
+		return
+	}
+	f.cluster.Logger.Info("fault suspension changes", "is_suspended", isSuspended)
+	network, readErrorRate := f.config.Network, f.config.Disk.ReadErrorRate
+	if f.isSuspended = isSuspended; isSuspended {
+		network.LossRate, network.Latency.TailRate, readErrorRate = 0, 0, 0
+	}
+	f.cluster.Network.Conditions = network
+	for _, target := range f.cluster.nodes {
+		target.machine.Disk.Conditions.ReadErrorRate = readErrorRate
+	}
 }
 
 // stop ends every fault, and starts the stopped nodes.
@@ -137,7 +156,9 @@ func (f *faultInjector) schedule(delay time.Duration, action func()) {
 
 func (f *faultInjector) scheduleNextFault() {
 	f.schedule(drawInterval(f.random, f.config.MeanInterval), func() {
-		faultActions[drawWeightedIndex(f.random, f.config.Weights)].start(f)
+		if !f.isSuspended {
+			slices.Concat(faultActions, diskFaultActions)[drawWeightedIndex(f.random, f.config.Weights)].start(f)
+		}
 		f.scheduleNextFault()
 	})
 }
@@ -186,7 +207,7 @@ func (f *faultInjector) crashNodes(kind string, count int) {
 }
 
 func (f *faultInjector) startIfStopped(id wire.NodeID) {
-	if !f.cluster.GetMachine(id).IsRunning() {
+	if !f.cluster.GetMachine(id).IsRunning() && !f.cluster.nodes[id].isDisabled {
 		f.cluster.Restart(id)
 		f.checkDamageWasDetected(id)
 	}

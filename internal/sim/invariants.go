@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,6 +40,18 @@ type groupPosition struct {
 type appliedEntry struct {
 	term, commandHash uint64
 	process           processID
+	appliedAt         time.Duration
+}
+
+type shardReplica struct {
+	process processID
+	shard   wire.ShardID
+}
+
+// appliedProgress describes the last entry that a replica has applied. Every write that was acknowledged before committedAt precedes it.
+type appliedProgress struct {
+	epoch       wire.Epoch
+	committedAt time.Duration
 }
 
 func (e appliedEntry) differsFrom(other appliedEntry) bool {
@@ -50,7 +63,8 @@ type invariantChecker struct {
 	world   *simenv.World
 	leaders map[groupPosition]processID
 	// entries holds the first application of each index, or all of them if isPastBound is set.
-	entries map[groupPosition][]appliedEntry
+	entries     map[groupPosition][]appliedEntry
+	lastApplied map[shardReplica]appliedProgress
 	// progress is indexed by shard, including the system shard.
 	progress []ShardProgress
 	// isPastBound records conflicts in conflictingShards, instead of failing. reporters holds the last process
@@ -65,6 +79,7 @@ func newInvariantChecker(world *simenv.World, shardCount int) *invariantChecker 
 		world:             world,
 		leaders:           map[groupPosition]processID{},
 		entries:           map[groupPosition][]appliedEntry{},
+		lastApplied:       map[shardReplica]appliedProgress{},
 		progress:          make([]ShardProgress, shardCount+1),
 		conflictingShards: map[wire.ShardID]bool{},
 		reporters:         map[wire.ShardID]processID{},
@@ -77,11 +92,12 @@ func (c *invariantChecker) createObserver(process processID) core.Observer {
 			c.checkLeader(groupPosition{shard, epoch, term}, process)
 		},
 		OnDivergence: func(shard wire.ShardID) {
+			c.world.Logger.Info("divergence found", "node", process.node, "shard", shard)
 			c.reporters[shard] = process
 			c.recordConflict(shard, fmt.Errorf("node %d found that replicas of shard %d differ", process.node, shard))
 		},
 		OnApply: func(shard wire.ShardID, epoch wire.Epoch, index, term uint64, command []byte) {
-			c.checkEntry(groupPosition{shard, epoch, index}, appliedEntry{term, xxhash.Sum64(command), process})
+			c.checkEntry(groupPosition{shard, epoch, index}, appliedEntry{term, xxhash.Sum64(command), process, c.world.Now()})
 		},
 	}
 }
@@ -108,6 +124,7 @@ func (c *invariantChecker) checkEntry(index groupPosition, entry appliedEntry) {
 	if len(c.entries[index]) == 0 || c.isPastBound {
 		c.entries[index] = append(c.entries[index], entry)
 	}
+	c.lastApplied[shardReplica{entry.process, index.shard}] = appliedProgress{index.epoch, c.entries[index][0].appliedAt}
 	c.progress[index.shard].AppliedEpoch = max(c.progress[index.shard].AppliedEpoch, index.epoch)
 	if earlier := c.entries[index][0]; earlier.differsFrom(entry) {
 		c.recordConflict(index.shard, fmt.Errorf("shard %d, epoch %d, index %d has two applied entries: %+v and %+v",

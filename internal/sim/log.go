@@ -27,6 +27,9 @@ type operationLog struct {
 	valueIDs map[keyVersion]history.ValueID
 	// repetitions maps the value ID of a saved put to the one other put with the same bytes.
 	repetitions map[history.ValueID]repetition
+	// restoredValues has the value ID of each put of a restore, and isRestored the value IDs in their bytes.
+	restoredValues map[restoredValue]history.ValueID
+	isRestored     map[history.ValueID]bool
 }
 
 // repetition tells two puts of equal bytes apart: any version but originalVersion belongs to valueID.
@@ -37,9 +40,11 @@ type repetition struct {
 
 func newOperationLog() operationLog {
 	return operationLog{
-		isKeyListed: map[history.KeyIndex]bool{},
-		valueIDs:    map[keyVersion]history.ValueID{},
-		repetitions: map[history.ValueID]repetition{},
+		isKeyListed:    map[history.KeyIndex]bool{},
+		valueIDs:       map[keyVersion]history.ValueID{},
+		repetitions:    map[history.ValueID]repetition{},
+		restoredValues: map[restoredValue]history.ValueID{},
+		isRestored:     map[history.ValueID]bool{},
 	}
 }
 

@@ -69,6 +69,7 @@ func (f *faultInjector) rollBackDisks() {
 
 func (r *seedRun) runPastBoundPhase() {
 	r.ExceedFaultBound()
+	r.oracle = newLossOracle()
 	if r.scenario.Faults.DamageRate == 0 {
 		r.faults.saveImagesPeriodically()
 	}
@@ -90,6 +91,9 @@ func (r *seedRun) requireConvergenceOrRefusal() {
 		status, err := r.GetShardStatus(r.workload.drawNode(), shard)
 		reporter, wasFound := r.invariants.reporters[shard]
 		index, hasConflict := r.invariants.findConflictingIndex(shard, r.isRunning)
+		if err == nil {
+			r.requireLossReport(shard, status.DivergedEpoch != 0)
+		}
 		switch {
 		case err != nil:
 			r.faults.counts[refusingShardCount]++

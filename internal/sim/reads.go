@@ -52,7 +52,9 @@ func (c *Cluster) setReadResult(operation *history.Operation, result api.ReadRes
 	default:
 		operation.SetReadValue(result.Value)
 		operation.Version = result.Version
-		if repeated, exists := c.log.repetitions[operation.Value]; exists && result.Version != repeated.originalVersion {
+		if valueID, exists := c.log.restoredValues[restoredValue{operation.Value, result.Version}]; exists {
+			operation.Value = valueID
+		} else if repeated, exists := c.log.repetitions[operation.Value]; exists && result.Version != repeated.originalVersion {
 			operation.Value = repeated.valueID
 		}
 		c.log.valueIDs[position] = operation.Value

@@ -14,6 +14,7 @@ const (
 	scenarioStream = iota + 1
 	workloadStream
 	faultStream
+	operatorStream
 )
 
 // From firstLargeBudgetSeed on, recent holds many records through rotations, snapshots and relocations. Such a
@@ -25,6 +26,7 @@ type scenario struct {
 	Config   Config
 	Workload workloadConfig
 	Faults   faultConfig
+	Operator operatorConfig
 	// FaultDuration is the least duration of the fault phase.
 	FaultDuration time.Duration
 	// HasFinalPowerLoss restarts all nodes before the final reads, so that no cache hides a lost object.
@@ -52,7 +54,9 @@ func drawScenario(seed uint64) scenario {
 		// With few keys, every value would be overwritten before it is old enough for a relocation.
 		drawn.Workload.KeyCount *= 4
 	}
-	if seed >= firstPastBoundSeed {
+	if seed >= firstOperatorSeed {
+		drawn.addOperator(random)
+	} else if seed >= firstPastBoundSeed {
 		// With long epochs, the old disks belong to the current group.
 		duration := drawn.Config.Settings.EpochDuration
 		drawn.Config.Settings.EpochDuration = drawElement(random, duration, 4*duration, 1000*duration)

@@ -74,7 +74,9 @@ func RunSeed(seed uint64, options Options) (Report, error) {
 		faults:   startFaultInjector(cluster, drawn.Faults),
 	}
 	phases := []func(){run.runFaultPhase, run.requireProgress, run.readAllKeys, run.waitForCalls}
-	if seed >= firstPastBoundSeed {
+	if seed >= firstOperatorSeed {
+		phases[0] = run.runOperatorPhase
+	} else if seed >= firstPastBoundSeed {
 		phases = []func(){run.runPastBoundPhase, run.waitForCalls, run.requireConvergenceOrRefusal}
 	}
 	for _, runPhase := range phases {
@@ -151,7 +153,9 @@ func (r *seedRun) requireProgress() {
 func (r *seedRun) readAllKeys() {
 	if r.scenario.HasFinalPowerLoss {
 		r.Crash(r.ListNodes()...)
-		r.Restart(r.ListNodes()...)
+		for _, id := range r.ListNodes() {
+			r.faults.startIfStopped(id)
+		}
 	}
 	r.log.phase = history.PhaseFinalRead
 	deadline := r.Now() + progressTimeout

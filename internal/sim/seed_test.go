@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -56,6 +57,11 @@ func TestReplicasConvergeOrRefusePastTheBound(t *testing.T) {
 	t.Errorf("no shard diverged and converged in %d seeds", maxSeedCount)
 }
 
+func runSeedInBubble(t *testing.T, seed uint64, options Options) (report Report, err error) {
+	synctest.Test(t, func(*testing.T) { report, err = RunSeed(seed, options) })
+	return report, err
+}
+
 func runSeeds(t *testing.T, first, count uint64, options Options) Report {
 	// The live heap is small, so the default setting would collect after almost every seed.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
@@ -71,7 +77,7 @@ func runSeeds(t *testing.T, first, count uint64, options Options) Report {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < count; index = startedCount.Add(1) - 1 {
-				report, err := RunSeed(first+index, options)
+				report, err := runSeedInBubble(t, first+index, options)
 				mutex.Lock()
 				total.Add(report)
 				if err != nil {

@@ -184,6 +184,9 @@ func (c *Cluster) recordWriteResult(write *Write, result api.WriteResult, err er
 	operation.Return = c.advanceHistoryTime()
 	switch {
 	case isSaved:
+		if c.oracle != nil {
+			c.recordAcknowledgement(write)
+		}
 		operation.Outcome, operation.Version = history.OutcomeSaved, result.Version
 		if operation.Kind == history.KindPut {
 			c.log.valueIDs[keyVersion{operation.Key, result.Version}] = operation.Value
