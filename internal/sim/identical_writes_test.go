@@ -1,9 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -35,4 +38,24 @@ func TestIdenticalWritesDoNotStarveRelocation(t *testing.T) {
 	f.flush()
 	f.RunFor(deletionTimeout)
 	f.requireValues(writes)
+}
+
+func TestIdenticalWriteSucceedsWhileItsPageIsBlocked(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 40
+	f := startFixture(t, config)
+	write := f.NewPut(0, inlineSize)
+	write.Request.ID, write.Request.IsIDDerived = wire.DeriveWriteID(write.Request.ID, write.Request.Key, write.Request.ComputeFingerprint()), true
+	request := f.save(write).Request
+	// A member would read its own copy without a message.
+	for f.flush(); len(excludeNodes(f.getMembers(), f.getView().Pages[0].Object.Holders.GetNodes()...)) < len(f.getMembers()); {
+		f.rotate(1)
+	}
+	holders := f.getView().Pages[0].Object.Holders.GetNodes()
+	f.Crash(holders...)
+	request.ID[15]++
+	_, err := resetScript{fixture: f, via: f.getLeader()}.write(request)
+	f.Restart(holders...)
+	f.require(err == nil || errors.Is(err, api.ErrWriteIDRequired), "the identical write returned %v, which does not ask for an ID", err)
+	knownbug.ExpectFailure(t, "bug-identical-write-needs-blocked-page", err)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
@@ -18,5 +17,12 @@ func TestWriteIsSavedWhileEverySyncIsVerySlow(t *testing.T) {
 	f.startAttempt(f.getLeader(), f.NewPut(1, inlineSize))
 	f.RunFor(100 * time.Millisecond)
 	_, err := f.Attempt(f.getLeader(), f.NewPut(0, 100_000))
-	knownbug.ExpectFailure(t, "bug-large-write-needs-two-syncs", err)
+	f.require(err == nil, "the first large write returned %v", err)
+	for range 4 {
+		for _, size := range []int{inlineSize, 8000, 100_000} {
+			f.RunFor(2 * syncLatency)
+			_, err := f.Attempt(f.getLeader(), f.NewPut(0, size))
+			f.require(err == nil, "a write of %d bytes returned %v", size, err)
+		}
+	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// maxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
 	maxCurrentIDAge = 3 * time.Minute
+	// From slowSyncTime on, the syncs of a value and of its commit may not fit into WriteTimeout.
+	slowSyncTime = 500 * time.Millisecond
 	// maxWriteRestarts bounds how often a write starts again after a rejection that changed nothing.
 	maxWriteRestarts = 8
 )
@@ -34,6 +36,7 @@ type write struct {
 	isInlineRefused bool
 	// storedValues holds the result of each putValue.
 	storedValues []*wire.Reference
+	putDuration  time.Duration
 	// needsLookup is set once the shard has asked for the key's version, although the write is unconditional.
 	needsLookup bool
 	done        func(api.WriteResult, error)
@@ -134,6 +137,7 @@ func (w *write) storeValue() {
 		stopTimer := w.startObjectWaitTimer()
 		w.putValue(func(reference *wire.Reference, err error) {
 			stopTimer()
+			w.putDuration = w.slot.objectWaitTime
 			if record.Value = reference; err != nil {
 				w.abort(err)
 			} else {
@@ -162,6 +166,11 @@ func (w *write) lookUpVersion() {
 	stopTimer := w.startObjectWaitTimer()
 	w.coordinator.readServer.SendRead(w.operation, wire.ReadRequest{Key: w.request.Key, OmitValue: true}, func(reply *wire.ReadReply) {
 		stopTimer()
+		if reply == nil && w.request.Condition.IsUnconditional() {
+			// With an ID, this write would need no lookup.
+			w.abort(api.ErrWriteIDRequired)
+			return
+		}
 		if reply == nil {
 			w.abort(api.ErrUnavailable)
 			return
@@ -179,7 +188,17 @@ func (w *write) computeFingerprint() uint64 {
 	return w.request.ComputeFingerprint()
 }
 
+// extendDeadline allows for slow disks, on which a commit waits for up to two running syncs before its own.
+func (w *write) extendDeadline() {
+	if syncTime := max(w.putDuration, w.coordinator.groups.GetMeanSyncTime()); syncTime >= slowSyncTime {
+		w.operation.Deadline += min(2*syncTime, WriteTimeout)
+	}
+}
+
 func (w *write) propose() {
+	if !w.hasProposed {
+		w.extendDeadline()
+	}
 	c, command := w.coordinator, w.command
 	command.Fingerprint, w.hasProposed = w.computeFingerprint(), true
 	proposal := wire.Command{Write: &command, Token: wire.GetTokenTag(w.request.TokenHash)}

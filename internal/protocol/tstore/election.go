@@ -42,6 +42,8 @@ type electionState struct {
 	// stallAt is the time by which the commit index must advance, or zero if nothing is expected.
 	stallAt     time.Duration
 	committedAt time.Duration
+	// stallSyncTimeout is the estimate of a sync with which stallAt was computed.
+	stallSyncTimeout time.Duration
 	// idleTermCount counts the terms since the commit index last advanced.
 	idleTermCount int
 	// overdueTermCount counts the consecutive short terms that ended while the rotation was overdue.
@@ -57,7 +59,7 @@ type electionState struct {
 
 // initializeElection lets the first member campaign at once, so that coordinators can guess the leader.
 func (g *group) initializeElection() {
-	g.election = electionState{leaderContactAt: g.openedAt, leaderIndex: len(g.nodes) - 1, stallAt: g.openedAt}
+	g.election = electionState{leaderContactAt: g.openedAt, leaderIndex: len(g.nodes) - 1, stallAt: g.openedAt, stallSyncTimeout: g.store.syncLatency.GetTimeout()}
 	if g.selfIndex > 0 {
 		g.election.stallAt += g.getStallTimeout()
 	}
@@ -68,10 +70,19 @@ func (g *group) getStallTimeout() time.Duration {
 	return minStallTimeout*time.Duration(factor) + 2*g.store.getSyncAllowance() + 2*g.endpoint.GetBackoff()
 }
 
+// getStallExtension applies a sudden slowdown of this member's own disk to a stall timeout that is already running.
+func (g *group) getStallExtension() time.Duration {
+	const minGrowth = 500 * time.Millisecond
+	if growth := g.store.syncLatency.GetTimeout() - g.election.stallSyncTimeout; growth >= minGrowth {
+		return 2 * growth
+	}
+	return 0
+}
+
 func (g *group) getLeaderExpiry() time.Duration {
 	expiry := g.election.leaderContactAt + idleLeaderTimeout
 	if g.election.stallAt != 0 {
-		expiry = min(expiry, g.election.stallAt)
+		expiry = min(expiry, g.election.stallAt+g.getStallExtension())
 	}
 	// In an overload any leader is slow, and none would last long enough to commit a seal.
 	if count := g.election.overdueTermCount; count > 0 && expiry-g.election.termStartedAt < maxShortTerm {
@@ -172,7 +183,7 @@ func (g *group) recordCommitProgress() {
 // expectCommit starts the stall timeout after delay, unless it would end earlier anyway.
 func (g *group) expectCommit(delay time.Duration) {
 	if stallAt := g.endpoint.Clock.Now() + delay + g.getStallTimeout(); g.election.stallAt == 0 || stallAt < g.election.stallAt {
-		g.election.stallAt = stallAt
+		g.election.stallAt, g.election.stallSyncTimeout = stallAt, g.store.syncLatency.GetTimeout()
 	}
 }
 
