@@ -18,3 +18,7 @@ Slow holders still cause spare copies, which are deleted afterwards. An import w
 `TestImportWaitsForSaturatedHolders` fails with the earlier timeout.
 
 Two later runs with syncs of 1 s finished in 84 and 95 s, but wrote 4.9 and 4.1 times the copies. So the import finishes, and the factor of 3.0 was the best case.
+
+**Open: the extra bytes.** A further attempt sent no spare for 4 s for a holder that had reported its copy as received. In the simulator, a value was then sent under 20 times instead of 31.
+On the busy real machine, two runs wrote 6.0 and 5.7 times the copies, and one without it 7.0, which is within the spread above. One stalled disk would also have delayed each value by 4 s, so it was not kept.
+`TestImportSendsNoSpareForAHolderThatIsSyncing` is expected to fail.

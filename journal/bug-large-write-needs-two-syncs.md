@@ -7,11 +7,22 @@
 
 **Fix.** A holder whose sync takes over 50 ms tells the coordinator, and serves the value from memory meanwhile. Only synced copies count, as before.
 A repeated request shares the running sync, since a second one delayed the commit.
-Any write still fails if its copies and its commit together take over 4 s.
 
 **Cost.** One more datagram for each slow copy.
 
 **Tests.** `TestSyncsOfALargeValueOverlap`. `TestSlowDisksReceiveFewSpareCopiesOfALargeValue` in `internal/sim` requires a saved write at 2 s again, now in one attempt.
 
-**Open.** With `--delay-ms=1500`, every write of 8 or 100 KB and half of the small ones end as `outcome-unknown`.
-`TestWriteIsSavedWhileEverySyncIsVerySlow` is expected to fail.
+## Syncs of 1.5 s
+
+With `--delay-ms=1500`, most writes of 8 or 100 KB, and some small ones, still ended as `outcome-unknown`.
+
+| Cause | Fix |
+|---|---|
+| A commit waits for up to two running syncs before its own, after up to two for the copies. A new 4 s for the commit alone was tried, and did not suffice. | If the copies or the node's own syncs take 0.5 s or more, the timeout grows by twice that time, up to 4 s. |
+| A follower kept a stall timeout from before the slowdown, and replaced a healthy leader. | A running timeout grows if the follower's own estimate of a sync grows by 0.5 s or more. |
+
+In two runs, 22 of 24 writes were then saved at their first attempt, and 6 of 12 in one run before. The other two reached the timeout, and were not traced.
+
+**Cost.** Such a write may take 8 s to report `unknown`. A follower whose disk has just become slow waits up to 4 s longer for a stalled leader.
+
+**Test.** `TestWriteIsSavedWhileEverySyncIsVerySlow`.
