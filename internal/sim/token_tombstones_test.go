@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +52,24 @@ func TestRevokedTokensLeaveCapacityForNewOnes(t *testing.T) {
 		hashes := slices.Collect(catalog.History.VisitRevokedTokens)
 		f.require(!slices.Contains(hashes, revoked.Hash) && len(hashes) > 700_000, "node %d has %d tombstones, expected all but the oldest", node, len(hashes))
 	}
+}
+
+// Large tokens stand for many small ones.
+func TestTokenReplacementsLeaveCapacityForTheAuditLog(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 1
+	f := startFixture(t, config)
+	var sequence byte
+	for size := 1 << 20; size >= 16 && sequence < 200; sequence++ {
+		f.readCurrentCatalog()
+		token := wire.Token{Hash: wire.Digest{1, sequence}, Issuer: strings.Repeat("i", size)}
+		_, err := runCall(f, 0, func(operations api.Operations, done func(wire.Version, error)) {
+			operations.UpdateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{token}, DeleteTokens: []wire.Digest{{2}}}, done)
+		})
+		if f.require(err == nil || errors.Is(err, api.ErrShardFull), "the replacement returned %v", err); err != nil {
+			size /= 2
+		}
+	}
+	f.updateCatalog(api.CatalogUpdate{AuditEntry: make([]byte, 1024)})
+	f.updateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{{Hash: wire.Digest{3}}}, DeleteTokens: []wire.Digest{{1, 0}}})
 }

@@ -32,7 +32,8 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 	}
 	if len(update.PutTokens) > 0 {
 		var hasCapacity bool
-		if change.Records, hasCapacity = c.directory.Catalog.PlanCapacityForTokens(change.Records); !hasCapacity && len(update.DeleteTokens) == 0 {
+		change.Records, hasCapacity = c.directory.Catalog.PlanCapacityForTokens(change.Records)
+		if !hasCapacity && (len(update.DeleteTokens) == 0 || !c.directory.Catalog.HasCapacityForReplacement(change.Records)) {
 			done(0, api.ErrShardFull)
 			return
 		}

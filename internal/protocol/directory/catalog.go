@@ -36,7 +36,7 @@ const (
 const maxEpochDuration = 365 * 24 * time.Hour
 
 // reservedCatalogSize is the part of index.MaxCatalogSize that new tokens cannot use. An absent node,
-// a new node and the reset of a shard each need a record, and the audit log takes up to 4.2 MiB.
+// a new node and the reset of a shard each need a record, and the audit log takes up to 6.5 MiB.
 const reservedCatalogSize = 7 << 20
 
 // Catalog is this node's copy of the system shard, as of Version. Tombstones are kept up to an index.Horizon, so any node can

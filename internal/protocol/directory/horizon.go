@@ -3,6 +3,7 @@ package directory
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -14,6 +15,8 @@ const (
 	keptTombstoneSize = 8 << 20
 	// horizonSlackSize is freed beyond the need, so that few creations have to raise the horizon.
 	horizonSlackSize = 1 << 20
+	// replacementReserveSize is the part of reservedCatalogSize that replacements of tokens may use.
+	replacementReserveSize = 256 << 10
 )
 
 // PlanCapacityForTokens returns records, with a horizon that drops the oldest tombstones if they need that space.
@@ -46,6 +49,24 @@ func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record,
 		return records, false
 	}
 	return append(records, horizon.EncodeRecord()), true
+}
+
+// HasCapacityForReplacement reports whether records free space, or leave room for a full audit log. Without that
+// room, no action could be recorded, and so none could run.
+func (c *Catalog) HasCapacityForReplacement(records []wire.Record) bool {
+	size, addedSize := reservedCatalogSize-replacementReserveSize, 0
+	c.visitRecords("", func(record wire.Record) {
+		if !strings.HasPrefix(record.Key, index.AuditKeyPrefix) {
+			size += index.GetRecordSize(&record)
+		}
+	})
+	for _, record := range records {
+		addedSize += index.GetRecordSize(&record)
+		if stored, exists := c.records.Get(record.Key); exists {
+			addedSize -= index.GetRecordSize(&stored)
+		}
+	}
+	return addedSize <= 0 || size+addedSize <= index.MaxCatalogSize
 }
 
 func findHorizon(view *wire.View) index.Horizon {

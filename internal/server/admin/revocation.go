@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -44,6 +45,9 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 		}
 		return update, err
 	})
+	if errors.Is(err, api.ErrShardFull) {
+		return adminapi.Revocation{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke tokens without replacing your own first")
+	}
 	revocation := adminapi.Revocation{Tokens: describeTokens(revoked)}
 	if err != nil || request.IsDryRun {
 		return revocation, err
