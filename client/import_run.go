@@ -79,6 +79,9 @@ func (run *ImportRun) getQuery() url.Values {
 
 // sendRunRequests opens run if action is empty.
 func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, action string) (ImportRunStatus, error) {
+	if len(run.Shards) == 0 {
+		return ImportRunStatus{}, fmt.Errorf("import run %q has no Shards, which its JSON encoding omits", run.ID)
+	}
 	total, method, query := ImportRunStatus{StartVersions: map[int]string{}}, http.MethodGet, run.getQuery()
 	if action != "" {
 		method = http.MethodPost
