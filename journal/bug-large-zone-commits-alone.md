@@ -18,12 +18,14 @@
 - After 2.5 s without a member outside, the leader refuses writes before it appends them.
 - Every group gets a member outside a zone with half of the nodes, if one answers. Otherwise it still rotates, because an attacker could stop rotation by blocking the small zones.
   It rotates again once an outside node answers. Until then, former members outside keep their state.
+- That rotation may keep the group's size in a roster that has grown. Without this, adding a second zone to 5 nodes with one down stopped all writes
+  (independent test of the tools, `test2-tools-zone-confirmation-stops-writes`).
 - Draining nodes do not count, so `node remove` of the lost zones ends the refusals.
 
 The write is then on a surviving disk. Serving it needs a reset, or [the way out for a lost system shard](bug-lost-system-shard-has-no-reset.md).
 Catalog changes do not wait, and a zone with over 63/64 of the nodes is exempt, as for copies.
 
 **Cost.** Only with such a zone: one more round trip and one more sequential sync for each write, and no write or delete while no other zone answers.
-If only the group's outside members fail, writes wait for a rotation, which starts after 2.5 to 10 s.
+If only the group's outside members fail, writes wait for a rotation, which starts after 2.5 to 10 s. If too few nodes answer for one, writes fail until more return or the others are removed.
 
 **Tests.** `TestLoggedValueIsSyncedInTwoZones` and `large_zone_test.go` in `internal/sim`.

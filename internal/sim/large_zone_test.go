@@ -111,3 +111,19 @@ func TestGroupRotatesWithoutTheSmallZoneAndReturnsToIt(t *testing.T) {
 	result, err := f.Attempt(f.getLeader(), f.NewPut(0, inlineSize))
 	f.require(result.Outcome == api.OutcomeSaved, "a write after the return of zone b has error %v", err)
 }
+
+// A group of 6 needs every node, but the successor is no smaller than the current group of 5.
+func TestGroupReachesAJoinedZoneWhileAMemberIsDown(t *testing.T) {
+	config := newCopiesConfig(6)
+	config.Tuning.GroupSize = 0
+	f := startFixture(t, config)
+	f.setDraining(true, 5)
+	f.rotate(2)
+	f.Crash(f.getFollowers()[0])
+	f.setSmallZone(5)
+	f.SetLayoutFrozen(false)
+	f.RunFor(15 * time.Second)
+	f.freezeLayout()
+	result, err := f.Attempt(f.getLeader(), f.NewPut(0, inlineSize))
+	f.require(result.Outcome == api.OutcomeSaved, "a write has error %v, with the members %v", err, f.getMembers())
+}

@@ -94,7 +94,7 @@ func (g *group) considerRotation() {
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
 	drawnAt, order := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt), g.getSuccessorOrder()
-	rotation.race = g.store.newProbeRace(func(members []wire.Member) {
+	rotation.race = g.store.newProbeRaceWithMinimum(g.getMinSuccessorSize(), func(members []wire.Member) {
 		if members != nil {
 			g.precopyState(members, drawnAt, order, false)
 		}
@@ -105,6 +105,10 @@ func (g *group) considerRotation() {
 // newProbeRace returns a race that probes nodes in a fresh random order, and selects from those that answer
 // in that same order, so that a fast reply is no advantage. done receives nil if too few nodes answer.
 func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
+	return s.newProbeRaceWithMinimum(placement.GetMinGroupSize(s.directory.Catalog.Roster.GroupSize), done)
+}
+
+func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Member)) *rpc.Race {
 	roster := s.directory.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
 	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
@@ -126,7 +130,7 @@ func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
 		})
 		if isFull && !isInOneZone || isLastChance {
 			race.Finish()
-			if len(members) < placement.GetMinGroupSize(roster.GroupSize) {
+			if len(members) < minGroupSize {
 				members = nil
 			}
 			done(members)

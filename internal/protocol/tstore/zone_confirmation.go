@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -64,6 +65,15 @@ func (g *group) findIsolatedZone() (zone string, exists bool) {
 	return g.findExclusiveZone(func(member int) bool {
 		return member == g.selfIndex || g.endpoint.Clock.Now()-g.leader.members[member].heardAt <= missingTimeout
 	})
+}
+
+// getMinSuccessorSize lets a group that refuses writes rotate at its current size, although a grown roster calls for more members.
+func (g *group) getMinSuccessorSize() int {
+	size := placement.GetMinGroupSize(g.store.directory.Catalog.Roster.GroupSize)
+	if _, isIsolated := g.findIsolatedZone(); isIsolated {
+		return min(size, len(g.nodes))
+	}
+	return size
 }
 
 // refusesUnconfirmableWrite keeps a write that could not be acknowledged from becoming visible.
