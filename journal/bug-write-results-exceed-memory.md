@@ -13,4 +13,4 @@ Refusing writes at that limit (KB65) is the purpose of the bound: the alternativ
 
 **Tests.** `TestMemoryLimitBoundsWriteResults` in the simulator.
 
-**Not addressed.** KB62 also notes that the other memory budgets add up to more than `memory_limit`. No run has exhausted them together.
+[The sum of all budgets](bug-memory-budgets-exceed-limit.md) is the rest of KB62.

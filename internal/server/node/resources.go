@@ -20,6 +20,8 @@ const (
 	minPublicConnections   = 128
 	// maxDefaultStorageCacheSize keeps a large machine from enlarging Pebble's memtables, whose logs take disk space.
 	maxDefaultStorageCacheSize = 32 << 20
+	// storageMemoryDivisor keeps a large cache_size from also enlarging Pebble, which takes about as much memory again.
+	storageMemoryDivisor = 8
 )
 
 // resources is the division of a node's memory and file descriptors.
@@ -53,7 +55,7 @@ func divideResources(configuration config.Node, nodeCount, descriptorLimit int) 
 	return resources{
 		memoryLimit:         configuration.MemoryLimit,
 		cacheSize:           configuration.CacheSize,
-		storageCacheSize:    cmp.Or(configuredCacheSize, min(configuration.CacheSize, maxDefaultStorageCacheSize)),
+		storageCacheSize:    cmp.Or(min(configuredCacheSize, configuration.MemoryLimit/storageMemoryDivisor), min(configuration.CacheSize, maxDefaultStorageCacheSize)),
 		maxQueuedWriteBytes: configuration.MemoryLimit / 4,
 		maxStorageFiles:     storageFileCount,
 		maxConnections:      min(cmp.Or(configuration.MaxConnections, httpapi.GetDefaultMaxConnections(configuration.MemoryLimit)), connectionCount),
