@@ -10,6 +10,7 @@
 | Compact level 0 at half of the reserve (chosen) | 0 of 16 |
 
 **Cost.** More compactions on file systems under 2.5 GiB, which was not measured. Larger ones have the full reserve of 256 MiB, and are unchanged and were not tried.
-A small disk that an earlier release has filled keeps its large level 0.
+A small disk that 17a5f10 has filled was expected to stay full, but that did not reproduce: deletes freed its space in 3 of 3 upgrades of real processes.
+In a test of the store, the new threshold empties most of level 0 at the start.
 
-**Test.** `TestLevelZeroFitsInTheReserveOfASmallFileSystem` in `internal/server/storage`.
+**Tests.** `TestLevelZeroFitsInTheReserveOfASmallFileSystem` and `TestDeletesFreeASmallFileSystemWithALargeLevelZero` in `internal/server/storage`.

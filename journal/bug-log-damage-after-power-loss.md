@@ -28,6 +28,7 @@ and a power loss after which the last batch is damaged in the log, and also zero
 | 1 | 437, 409, 517 | 565, 708, 779 |
 | 64 | 39, 39, 39 | 38, 39, 39 |
 
-`disks/kb53_large_write_fails_on_slow_disks` still saves every write at 500 and 1,000 ms for each sync. It delays calls independently. A device that serializes flushes can take twice as long, which was not measured.
+`disks/kb53_large_write_fails_on_slow_disks` saves every write at 500 ms for each sync, as before. At 1,000 ms, one run saved 7 of 12 writes against 10 before, and five longer ones 85 of 105 against 82.
+At 1,500 ms, one run saved 4 of 12 against 6. The script delays calls independently. A device that serializes flushes can take twice as long, which was not measured.
 
 **Tests.** `power_loss_damage_test.go` and `log_scan_test.go` in `internal/server/storage`.

@@ -1,6 +1,6 @@
 # A node that is resumed from a memory snapshot forgets votes and repeats nonces
 
-Open: KB25, reasoned in a review of the deployment guide. The node must have run on after the snapshot, or it was only paused.
+The keystream is fixed, and the forgotten vote is open. KB25, reasoned in a review of the deployment guide. The node must have run on after the snapshot, or it was only paused.
 
 **Cause.** Recovery and new sessions follow a new incarnation, and the snapshot restores the old one.
 
@@ -17,8 +17,19 @@ B and C have the same memory, disks, clocks and messages in both runs. They must
 | Restart after a jump of the clock | The snapshot restores the clocks, and the node answers before they are corrected. |
 | Restart when the hypervisor's generation ID changes | It is outside the model above, and works only where the hypervisor provides one. Every message would need a check. |
 | Quorums that intersect in k + 1 members | Safe for k such nodes, but a group of 3 then survives no failure, and larger ones fewer blocked members. |
-| A nonce that depends on the plaintext | It ends the reuse of nonces, for a new packet format and a second pass over each datagram. Only an attacker who reads peer traffic gains from the reuse, which the [threat model](../docs/transport.md#security-argument) excludes. |
 
 These were analysed, not built. [Leases](bug-frozen-clocks-keep-lease.md) have the same limit.
 
-**Test.** The expected failure `TestSessionFromAMemorySnapshotRepeatsNoKeystream`. The simulator cannot copy a process's memory, so no test shows the lost vote.
+**Fix of the keystream.** Datagrams use Tink's AES-SIV (RFC 5297), whose keystream depends on the header and the plaintext. A repeated counter reveals only whether two datagrams are equal.
+TLS repeats its keystream too, so streams apply AES-SIV inside it. Random nonces would not help, because the snapshot also restores the kernel's generator.
+Clients' open TLS connections, and the sizes of stream messages, are not covered.
+
+**Cost.** Transport version 3, with the same datagram size. Processor time in `BenchmarkRoundTrip`, three alternating runs on a busy machine:
+
+| Message | AES-GCM | AES-SIV |
+|---|---|---|
+| 1 KiB | 37, 34, 35 µs | 70, 65, 68 µs |
+| 16 KiB | 315, 301, 317 µs | 678, 724, 619 µs |
+| 1 MiB | 6.4, 6.5, 6.6 ms | 19.5, 20.6, 19.7 ms |
+
+**Tests.** `memory_snapshot_test.go` in `internal/server/transport`. `TestMemberFromAMemorySnapshotVotesOnceInATerm` in `internal/protocol/tstore` is an expected failure.

@@ -10,3 +10,5 @@ second target. The first reply listed the node, and the other target counted as 
 **Fix.** The put skips a drawn node that has a target. It has no cost.
 
 **Test.** `TestPutDeletesNoListedCopy` in `internal/protocol/pstore`. Pausing the zone did not show the bug in the simulator, so a refusal causes the second draw.
+
+The script sometimes leaves the shard unavailable, because it kills 16 or 17 of 40 nodes. That happened in 1 of 3 traced runs, in which they included 10 of the group's 17 members.
