@@ -3,7 +3,7 @@
 **Found by** a review of the [memory limit](memory-limit.md) (the rest of KB69).
 
 **Symptom.** The node exits with code 1 if queued writes exceed a quarter of `memory_limit` while a commit takes 2 s. No acknowledged write is lost.
-Only a test of the store shows it. With 128 MiB and syncs of 20 s, a real node survived all 7 runs of [a mixed load](bug-memory-budgets-exceed-limit.md).
+Only a test of the store shows it. With 128 MiB and syncs of 20 s, a real node survived all 9 runs of [a mixed load](bug-memory-budgets-exceed-limit.md).
 
 **Cause.** `Disk.Write` can neither block nor refuse. A node declines copies and memberships from a quarter of that limit on, but not the entries of its groups.
 

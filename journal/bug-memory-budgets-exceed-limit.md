@@ -8,6 +8,7 @@ The highest resident MiB of a node, in one run each:
 | Build | Default `cache_size` | 64 MiB |
 |---|---|---|
 | f5f1d7e with cgo | 176 | 288 |
+| f5f1d7e with `CGO_ENABLED=0` | 146 | 255 |
 | This version, with `CGO_ENABLED=0` | 132 | 193 |
 
 With cgo, two runs with AES-SIV and the default cache reached 172 and 198.
