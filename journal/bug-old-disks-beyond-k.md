@@ -25,16 +25,22 @@ later. Reads gave the old value, and `status --check` exited with 0.
 ## Losses that the first fix left silent
 
 The simulator counted 247 shards in 1,000 seeds whose logs had conflicted without a report. An oracle now rebuilds the tree of all applied entries,
-and records which disks had each write at its acknowledgement. It found three more causes, each with an intact disk that knew the write to be committed.
+and records which disks had each write at its acknowledgement. It found five more causes.
 
 1. Old disks continued a group past a seal that they had forgotten, and restarted before they met its successor. A restarted member compared only its
    state, which starts at the snapshot, and had forgotten that its recovery was unverified. It now compares its stored checkpoint with the seal, and stores that term.
 2. The ends of terms were in memory, so a snapshot or a restart after a compaction erased them. They are now part of the state, outside its digest,
    and also serve the comparison within a running group.
 3. Only the member that found the loss kept its log, and only until its restart. Now a member deletes a log at once only if the successor descends from it.
+4. If all members had restarted, a holder recovered before any peer had applied the entries that contradict it, and the leader overwrote its log.
+   A member now leaves the group instead of replacing an entry that its stored checkpoint covers.
+5. A node opened two groups of one epoch, which share their disk keys. That damaged the first log, and the node did not start again. It now opens only the first.
 
 In 2,000 seeds before these fixes, 388 available shards had lost an acknowledged write. Of these, 84 reported it, one of them after its last copy was deleted.
 Three were silent although an intact disk knew of the commit, and in one an intact disk had the entry without that knowledge. In the other 300, every disk that had the write was old.
+In 2,200 seeds after them, 127 reported the loss, 292 had no intact disk with the write, and one had only the undecided entry. The other shards with conflicting logs had lost no acknowledged write.
+
+The first oracle was wrong in three ways. It counted a command after a seal as a copy, blamed a member that had handed the write to an established successor, and overlooked snapshots.
 
 ## Cost
 

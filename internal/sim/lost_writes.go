@@ -29,6 +29,7 @@ type committedEntry struct {
 	replicaState
 	parent  *committedEntry
 	command []byte
+	isSeal  bool
 }
 
 // acknowledgedWrite is a write that a client saw saved.
@@ -73,7 +74,7 @@ func (o *lossOracle) recordEntry(group wire.GroupAddress, previous wire.Checkpoi
 		entry.parent = o.seals[group]
 	}
 	if state.Successor != nil {
-		o.seals[state.Successor.Group] = entry
+		o.seals[state.Successor.Group], entry.isSeal = entry, true
 	}
 	o.entries[current], o.shardEntries[group.Shard] = entry, append(o.shardEntries[group.Shard], entry)
 	return entry
@@ -106,6 +107,12 @@ func (n *node) hasLoggedEntry(entry *committedEntry) bool {
 	return bytes.Contains(value, entry.command)
 }
 
+func (n *node) hasSnapshotAt(entry *committedEntry) bool {
+	var header wire.State
+	value, _ := n.machine.Disk.SaveImage().Get(getGroupKeyPrefix(entry.group) + "b")
+	return wire.DecodeDiskRecord(value, &header) == nil && header.Applied == entry.checkpoint.Position && slices.Contains(n.diskHistory.entries, entry)
+}
+
 // getStoredCheckpoint returns what the node's disk knows to be committed in group, and whether it has the log of that epoch.
 func (n *node) getStoredCheckpoint(group wire.GroupAddress) (_ wire.Checkpoint, exists bool) {
 	var hardState wire.HardState
@@ -122,10 +129,19 @@ func (n *node) dropUnstoredEntries() {
 	})
 }
 
+// isInformedHolder reports that the disk of holder has synced and applied write. That ends once it has applied the seal
+// and deleted the log, because the successor then had the write.
+func (o *lossOracle) isInformedHolder(holder *node, write *acknowledgedWrite) bool {
+	applied, group := holder.diskHistory.entries, write.entry.group
+	_, hasLog := holder.getStoredCheckpoint(group)
+	return slices.Contains(holder.diskHistory.writes, write) && slices.Contains(applied, write.entry) &&
+		(hasLog || !slices.ContainsFunc(applied, func(entry *committedEntry) bool { return entry.group == group && entry.isSeal }))
+}
+
 // isStored reports that the disk of holder has the entry of write, or a state that descends from it.
 func (o *lossOracle) isStored(holder *node, write *acknowledgedWrite) bool {
 	return holder.hasLoggedEntry(write.entry) || slices.ContainsFunc(o.shardEntries[write.entry.group.Shard], func(entry *committedEntry) bool {
-		if stored, _ := holder.getStoredCheckpoint(entry.group); stored != entry.checkpoint {
+		if stored, _ := holder.getStoredCheckpoint(entry.group); stored != entry.checkpoint && !holder.hasSnapshotAt(entry) {
 			return false
 		}
 		for entry != nil && entry != write.entry {
@@ -156,7 +172,7 @@ func (o *lossOracle) listLostWrites(shard wire.ShardID) (lost []*acknowledgedWri
 func (r *seedRun) requireLossReport(shard wire.ShardID, isReported bool) {
 	lost, kind := r.oracle.listLostWrites(shard), lossWithoutHolderCount
 	for _, write := range lost {
-		holder := slices.IndexFunc(r.nodes, func(n *node) bool { return slices.Contains(n.diskHistory.entries, write.entry) })
+		holder := slices.IndexFunc(r.nodes, func(n *node) bool { return r.oracle.isInformedHolder(n, write) })
 		switch {
 		case holder < 0:
 			if slices.ContainsFunc(r.nodes, func(n *node) bool { return slices.Contains(n.diskHistory.writes, write) }) {

@@ -72,3 +72,38 @@ func TestUnsealedLogIsKeptIfAnotherNodeFindsTheDivergence(t *testing.T) {
 	f.acknowledgeDivergence()
 	f.require(!hasLog(), "node %d has its log after the acknowledgement", holder)
 }
+
+// Every node restarts, so no peer has applied the entries that contradict the checkpoint of node 0 when it recovers.
+func TestLeaderOverwritesNoEntryThatAnEarlierProcessApplied(t *testing.T) {
+	f := loseWrites(t, func(*fixture) {})
+	f.SetLayoutFrozen(true)
+	f.RunFor(recoveryTimeout)
+	image := f.SaveDiskImage(0)
+	keys := image.ListKeys(string(binary.BigEndian.AppendUint64([]byte{'g', 0, byte(dataShard)}, uint64(f.getEpoch()))) + "e")
+	expected, _ := image.Get(keys[len(keys)-1])
+	f.Restart(f.ListNodes()...)
+	f.Heal()
+	elections := dropMessages(f, func(message, *wire.RaftMessage) bool { return true })
+	f.RunFor(recoveryTimeout)
+	f.removeRules(elections)
+	f.RunFor(recoveryTimeout)
+	actual, _ := f.SaveDiskImage(0).Get(keys[len(keys)-1])
+	f.require(string(actual) == string(expected), "node 0 has replaced or deleted its last entry")
+	f.requireReportedDivergence()
+}
+
+func TestSecondGroupOfOneEpochLeavesTheLogOfTheFirst(t *testing.T) {
+	f := startFixture(t, newConfig())
+	f.ExceedFaultBound()
+	node, current := f.getFollowers()[0], f.getDescriptor()
+	f.Isolate(node)
+	for _, isEstablished := range []bool{false, true} {
+		fork := *current
+		current.Group.ID++
+		fork.Group.Epoch, fork.IsEstablished = current.Group.Epoch+1, isEstablished
+		groupCount := f.GetNode(node).GetNodeStatus().GroupCount
+		f.deliver(message{wire.Envelope{Class: wire.ClassBackground, Body: &wire.DirectoryUpdate{Descriptors: []*wire.Descriptor{&fork}}}, f.getLeader(), node})
+		f.RunFor(time.Second)
+		f.require(f.GetNode(node).GetNodeStatus().GroupCount == groupCount, "node %d has opened two groups of epoch %d", node, fork.Group.Epoch)
+	}
+}

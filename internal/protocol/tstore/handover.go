@@ -58,6 +58,12 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 	}
 	g := s.findGroup(descriptor.Group)
 	if g == nil {
+		// Two groups of one epoch would share their disk keys. The directory reports that fork.
+		if slices.ContainsFunc(s.groups, func(other *group) bool {
+			return other.address.Shard == descriptor.Group.Shard && other.address.Epoch == descriptor.Group.Epoch
+		}) {
+			return
+		}
 		g = s.openGroup(newLog(s.endpoint, descriptor))
 		s.reservations = s.reservations[min(1, len(s.reservations)):]
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -71,6 +73,17 @@ func (g *group) verifyRecoveries(later *wire.Descriptor) {
 	if !g.isRetired && (isExcluded && isKnown || later.ContradictsRecoveries(g.descriptor)) {
 		g.reportDivergence()
 	}
+}
+
+// overwritesStoredCommit reports that entries replace one that was committed before this process started. Within the bound,
+// every leader that a recovered member follows has that entry.
+func (g *group) overwritesStoredCommit(entries []*pb.Entry) bool {
+	stored := g.log.applied.Position
+	if len(entries) == 0 || stored.Index <= g.getApplied().Index || stored.Index > g.log.last.Index || g.log.getTerm(stored.Index) != stored.Term {
+		return false
+	}
+	first := entries[0]
+	return first.GetIndex() <= stored.Index && first.GetTerm() != g.log.getTerm(first.GetIndex())
 }
 
 // getUnacknowledgedEpoch returns the epoch of the newest divergence that no administrator has acknowledged, or zero.

@@ -174,6 +174,10 @@ func (g *group) processReady() {
 }
 
 func (g *group) appendToLog(request *pb.Message) {
+	if g.overwritesStoredCommit(request.GetEntries()) {
+		g.leaveGroup("an append contradicts an entry that an earlier process has applied")
+		return
+	}
 	var base *index.State
 	if !raft.IsEmptySnap(request.GetSnapshot()) {
 		base = g.raft.restoredState
