@@ -23,3 +23,20 @@ Seeds from 3 × 10^12 add an operator. The earlier families draw the same faults
 | 1 | The fence had no quorum. | It counts an earlier removal until the shard has rotated, as documented. The operator now waits for that. |
 
 A first audit also failed on damage that a running node had not read. The simulated disk has no background check, so such nodes restart before the audit.
+
+## Planted bugs
+
+The first audit retried for 2 minutes, and missed the first two of these. It now also runs without retries, after each removal and after damage to an idle cluster.
+
+| Planted bug | Failures in the 100 seeds of CI |
+|---|---|
+| An old disk is not refilled. | 19 |
+| Damaged copies start no refill. | 17 |
+| A lease never expires. | 11 |
+| A reset discards the survivors' state. | 4 |
+| A removal checks neither copy counts nor refills. | 3 |
+| A removal omits only one of those checks. | 0 for each |
+| The fence waits 1 s. | 0 |
+| A lease from an outdated roster counts. | 0 |
+
+So the last three depend on scripted tests. The last two ran only with the first audit.

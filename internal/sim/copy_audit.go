@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -51,6 +52,35 @@ func (o *operator) requireListedCopies() {
 			o.Restart(id)
 		}
 	}
+	// A holder finds a reference that has committed after its rollback only when it next compares its receipt.
+	o.waitForRepairs()
+	o.auditShards(false, o.concatenateCopies)
+	if len(o.activeNodes) >= 3 && o.damageIdleNode() {
+		o.waitForRepairs()
+		o.auditShards(true, o.concatenateCopies)
+	}
+}
+
+// damageIdleNode restarts a node with an old disk or with damaged copies, while no reference is about to commit.
+func (o *operator) damageIdleNode() bool {
+	if !o.reserveDamageBudget() || !retryAction(o, "pause", (*admin.Service).RequestMaintenance, adminapi.MaintenanceRequest{Pause: new(true)}) {
+		return false
+	}
+	o.waitForCalls()
+	o.RunFor(5 * time.Second)
+	id := drawElement(o.random, o.activeNodes...)
+	if images := o.faults.images[id]; len(images) > 0 && o.random.IntN(2) == 0 {
+		o.RestoreDiskImage(id, drawElement(o.random, images...))
+	} else {
+		for _, key := range o.SaveDiskImage(id).ListKeys(ObjectKeyPrefix) {
+			o.FlipBit(id, key)
+		}
+	}
+	o.Restart(id)
+	return true
+}
+
+func (o *operator) waitForRepairs() {
 	o.retryStep("repair and refill", func(via wire.NodeID) error {
 		status, err := o.getClusterStatus(via)
 		if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReady }); err == nil && len(ids) > 0 {
@@ -63,27 +93,35 @@ func (o *operator) requireListedCopies() {
 		}
 		return cmp.Or(err, status.CheckCopies())
 	})
+}
+
+// auditShards applies checkCopies to a scan of each shard. Unless isStrict is set, it retries after a violation.
+func (o *operator) auditShards(isStrict bool, getContents func() map[wire.NodeID][]byte) {
 	for shard := wire.ShardID(1); int(shard) <= o.Config.ShardCount; shard++ {
-		// A holder finds a reference that has committed after its rollback only when it next compares its receipt.
-		o.retryStep(fmt.Sprint("audit the copies of shard ", shard), func(via wire.NodeID) error { return o.auditCopies(via, shard) })
+		o.retryStep(fmt.Sprint("audit the copies of shard ", shard), func(via wire.NodeID) error {
+			var result api.ScanResult
+			if err := o.continueScan(via, api.ScanRequest{Shard: shard}, &result); err != nil {
+				return err
+			}
+			violation := o.checkCopies(result.Entries, getContents())
+			if violation != nil && isStrict {
+				o.Fail(violation)
+			}
+			return violation
+		})
 	}
 }
 
-func (o *operator) auditCopies(via wire.NodeID, shard wire.ShardID) error {
-	var result api.ScanResult
-	if err := o.continueScan(via, api.ScanRequest{Shard: shard}, &result); err != nil {
-		return err
-	}
-	contents, copyCount := o.concatenateCopies(), 0
-	for _, entry := range result.Entries {
+// checkCopies requires each reference to list a majority of the active nodes. Unless contents is nil, they must have the value.
+func (o *operator) checkCopies(entries []api.ScanEntry, contents map[wire.NodeID][]byte) error {
+	for _, entry := range entries {
 		holders := slices.DeleteFunc(slices.Clone(entry.ValueHolders), func(id wire.NodeID) bool { return !slices.Contains(o.activeNodes, id) })
-		missing := slices.DeleteFunc(slices.Clone(holders), func(id wire.NodeID) bool { return bytes.Contains(contents[id], entry.Value) })
+		missing := slices.DeleteFunc(slices.Clone(holders), func(id wire.NodeID) bool { return contents == nil || bytes.Contains(contents[id], entry.Value) })
 		if len(missing) > 0 || len(entry.ValueHolders) > 0 && 2*len(holders) <= min(len(o.activeNodes), o.Config.Tuning.CopyCount) {
 			return fmt.Errorf("version %d of %s lists %v of the active nodes %v, and %v lack it", entry.Version, entry.Key, holders, o.activeNodes, missing)
 		}
-		copyCount += len(holders)
+		o.faults.counts[auditedCopyCount] += len(holders)
 	}
-	o.faults.counts[auditedCopyCount] += copyCount
 	return nil
 }
 

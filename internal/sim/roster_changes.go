@@ -116,6 +116,9 @@ func (o *operator) tryRemoveNodes(ids []wire.NodeID) bool {
 	selection := adminapi.NodeSelection{IDs: ids}
 	isComplete := o.drainNodes(selection) && retryAction(o, "remove", (*admin.Service).RemoveNodes, selection)
 	o.Schedule(drawElement(o.random, 0, time.Second, 10*time.Second), func() { o.disableNodes(ids...) })
+	if isComplete {
+		o.auditShards(true, func() map[wire.NodeID][]byte { return nil })
+	}
 	return o.countCompletion(removalCount, isComplete)
 }
 
