@@ -20,6 +20,7 @@
   It rotates again once an outside node answers. Until then, former members outside keep their state.
 - That rotation may keep the group's size in a roster that has grown. Without this, adding a second zone to 5 nodes with one down stopped all writes
   (independent test of the tools, `test2-tools-zone-confirmation-stops-writes`).
+- `status --check` exits with 2 while a data shard has no active member outside.
 - Draining nodes do not count, so `node remove` of the lost zones ends the refusals.
 
 The write is then on a surviving disk. Serving it needs a reset, or [the way out for a lost system shard](bug-lost-system-shard-has-no-reset.md).

@@ -46,7 +46,7 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 	if len(status.NodeHealth) > 0 && len(trusted) == 0 {
 		return errors.New("every node that answered has an expired TLS certificate")
 	}
-	return errors.Join(status.CheckDisksAcceptWrites(), status.CheckZonesAcceptWrites())
+	return errors.Join(status.CheckDisksAcceptWrites(), status.CheckZonesAcceptWrites(), status.CheckGroupsConfirmWrites())
 }
 
 func printNodeHealth(table io.Writer, status adminapi.ClusterStatus) {
