@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
@@ -17,6 +18,8 @@ const (
 	maxConcurrentBatches = 4
 	// maxBatchResultSize allows for a value of which JSON escapes every byte.
 	maxBatchResultSize = 7 * MaxValueSize
+	// minTruncationDelay separates a download that has exceeded the transfer timeout from a connection that failed.
+	minTruncationDelay = 5 * time.Second
 )
 
 // GetResult is what Get would have returned for one key.
@@ -64,16 +67,17 @@ type batchKey struct {
 // It calls releaseSlot at the first unavailable key, whose retries must not delay other batches.
 func (client *Client) readBatch(ctx context.Context, missing []batchKey, releaseSlot func()) {
 	defer releaseSlot()
-	maxKeyCount := len(missing)
+	maxKeyCount, requestChangedAt := len(missing), time.Now()
 	call := client.startCall(ctx, newBatchRequest(missing))
 	defer call.stop()
 	_, err := call.awaitAnswer(func(reply *reply) bool {
 		var response publicapi.BatchResponse
 		if reply.status != http.StatusOK || json.Unmarshal(reply.body, &response) != nil {
-			if reply.status == 0 && call.download.getLeadingSize() > 0 && !errors.Is(reply.networkError, errDuplicateDownload) {
+			if reply.status == 0 && call.download.getLeadingSize() > 0 && !errors.Is(reply.networkError, errDuplicateDownload) &&
+				time.Since(requestChangedAt) > minTruncationDelay {
 				// The response may be too large for the transfer timeout.
 				maxKeyCount = (min(maxKeyCount, len(missing)) + 1) / 2
-				call.request = newBatchRequest(missing[:maxKeyCount])
+				call.request, requestChangedAt = newBatchRequest(missing[:maxKeyCount]), time.Now()
 			}
 			return false
 		}
@@ -94,7 +98,7 @@ func (client *Client) readBatch(ctx context.Context, missing []batchKey, release
 				return entry.key == result.GetKey()
 			})
 		}
-		call.request = newBatchRequest(missing[:min(maxKeyCount, len(missing))])
+		call.request, requestChangedAt = newBatchRequest(missing[:min(maxKeyCount, len(missing))]), time.Now()
 		return len(missing) == 0
 	})
 	for _, entry := range missing {

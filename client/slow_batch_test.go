@@ -31,3 +31,29 @@ func TestGetManyDividesABatchOfMediumValues(t *testing.T) {
 		}
 	})
 }
+
+func TestBriefOutageDoesNotDivideABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 10, func(received receivedRequest) behaviour {
+			return func(writer http.ResponseWriter, request *http.Request) {
+				body := encodeBatchResponse(request, strings.Repeat("v", 4000))
+				if received.index == 0 {
+					_, _ = writer.Write(body[:len(body)/2])
+				}
+				if received.index < 5 {
+					dropConnection(writer, request)
+				}
+				sendAtRate(body, 10_000_000)(writer, request)
+			}
+		})
+		keys := make([]string, 32)
+		for index := range keys {
+			keys[index] = strconv.Itoa(index)
+		}
+		for index, result := range network.client.GetMany(t.Context(), keys) {
+			if result.Err != nil {
+				t.Fatalf("key %q got %v", keys[index], result.Err)
+			}
+		}
+	})
+}

@@ -13,4 +13,5 @@
 **Tests.** `TestGetManyAnswersEveryAvailableKey`, and `sdk/js/test/slow-network.test.ts`.
 
 A later independent test of the clients (`medium-batch-never-completes`) found that both clients halved a batch only after receiving over 1 MiB of it, which no link below 560 kbit/s does in time.
-They now halve it after any truncated download. `TestGetManyDividesABatchOfMediumValues` and its JavaScript equivalent show it.
+They now halve it after a download of any size that is truncated after 5 s. `TestGetManyDividesABatchOfMediumValues` and its JavaScript equivalent show it.
+A first attempt in Go had no such delay, so a brief outage shrank a batch to one key (`brief-outage-shrinks-batch`, `TestBriefOutageDoesNotDivideABatch`).
