@@ -156,6 +156,7 @@ at the address of an old one takes over that ID at once: use this when a node ha
 	}
 	paths := command.Flags().StringArray("roster", nil, "roster `FILE` with the new nodes; repeatable")
 	cobra.CheckErr(command.MarkFlagRequired("roster"))
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "replace a lost node at its address even if it had the last copies, and do not wait for the refill")
 	outputPath := addClusterFileFlag(command)
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) (err error) {
 		var request adminapi.AddNodesRequest
@@ -165,12 +166,12 @@ at the address of an old one takes over that ID at once: use this when a node ha
 		if request.Nodes, err = loadRosterFiles(*paths); err != nil {
 			return err
 		}
-		return s.replaceNodes(ctx, request, *outputPath)
+		return s.replaceNodes(ctx, request, *outputPath, *acceptsDataLoss)
 	})
 }
 
-func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesRequest, outputPath string) error {
-	if err := s.checkReplacement(ctx, request); err != nil {
+func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesRequest, outputPath string, acceptsDataLoss bool) error {
+	if err := s.checkReplacement(ctx, request, acceptsDataLoss); err != nil {
 		return err
 	}
 	added, err := s.addNodes(ctx, request, outputPath)
@@ -183,10 +184,14 @@ func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesReq
 	if old := slices.DeleteFunc(request.Replaces, func(id wire.NodeID) bool { return slices.Contains(added, id) }); len(old) > 0 {
 		return s.removeNodes(ctx, old)
 	}
-	if err := s.rotateGroups(ctx); err != nil {
+	// The refill of a lost object ends only with a restore.
+	if err := s.rotateGroups(ctx); err != nil || acceptsDataLoss {
 		return err
 	}
 	return s.waitUntil(ctx, func() (bool, string, error) {
+		if _, err := s.getRosterWithNodes(ctx, added); err != nil {
+			return false, "", err
+		}
 		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
 		pending := slices.DeleteFunc(slices.Clone(added), func(id wire.NodeID) bool {
 			return slices.ContainsFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return node.ID == id && node.IsReachable && !node.IsRefilling })
@@ -196,11 +201,8 @@ func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesReq
 }
 
 // checkReplacement bounds the nodes that are replaced at their own address, which lose their disks undrained.
-func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNodesRequest) error {
-	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-	if err == nil {
-		err = checkNodesExist(roster, request.Replaces)
-	}
+func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNodesRequest, acceptsDataLoss bool) error {
+	roster, err := s.getRosterWithNodes(ctx, request.Replaces)
 	if err != nil {
 		return err
 	}
@@ -215,12 +217,12 @@ func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNode
 	if limit := placement.GetUndrainedLimit(len(selectIDs(roster, isActive))); len(undrained) > limit {
 		return fmt.Errorf("%d nodes would lose their disks at once, and the limit in this cluster is %d: replace fewer at a time", len(undrained), limit)
 	}
-	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
-	if err != nil {
-		return err
+	if acceptsDataLoss {
+		if err := s.checkWaivedNodes(ctx, undrained); err != nil {
+			return err
+		}
 	}
-	if err := checkGroupsCanSpare(status, undrained); err != nil {
-		return notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", formatNodeIDs(undrained), err)}
-	}
-	return nil
+	return s.waitUntilReplaceable(ctx, undrained, acceptsDataLoss, func() (adminapi.ClusterStatus, error) {
+		return callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+	})
 }

@@ -148,10 +148,7 @@ func (s *session) checkAdminNodeRemains(ctx context.Context, ids []wire.NodeID) 
 
 // checkRemainingNodes refuses a drain after which too few nodes would be up to store a value or form a group.
 func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) error {
-	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-	if err == nil {
-		err = checkNodesExist(roster, ids)
-	}
+	roster, err := s.getRosterWithNodes(ctx, ids)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ that every other node has verified or refilled its copies since its start, that 
 half of its copies, that writes keep a second zone, and that at most 12% of the nodes would be down.
 
 The exit code is 0 if so, 2 if not, and 1 after an error. A member is not active while it recovers
-from a restart, or lags. The answer is not a lock: stop nodes from one place at a time.`,
+from a restart, lags, or has no peer TCP. The answer is not a lock: stop nodes from one place at a time.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
@@ -32,14 +32,15 @@ from a restart, or lags. The answer is not a lock: stop nodes from one place at 
 		if err != nil {
 			return err
 		}
-		roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-		if err == nil {
-			err = checkNodesExist(roster, ids)
-		}
-		if err != nil {
+		// A wait outlasts connection errors, so a wrong URL must fail before it.
+		if _, err := s.getRosterWithNodes(ctx, ids); err != nil {
 			return err
 		}
 		check := func() (bool, string, error) {
+			roster, err := s.getRosterWithNodes(ctx, ids)
+			if err != nil {
+				return false, "", err
+			}
 			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
 			if zoneErr := status.CheckZonesCanSpare(ids); err == nil && zoneErr != nil && checkRosterZonesCanSpare(status, ids) != nil {
 				return false, "", notMetError{fmt.Errorf("not safe: %w", zoneErr)}
@@ -66,6 +67,15 @@ from a restart, or lags. The answer is not a lock: stop nodes from one place at 
 	})
 }
 
+// getRosterWithNodes returns the current roster, or an error if it lacks a node of ids.
+func (s *session) getRosterWithNodes(ctx context.Context, ids []wire.NodeID) (adminapi.Roster, error) {
+	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+	if err == nil {
+		err = checkNodesExist(roster, ids)
+	}
+	return roster, err
+}
+
 func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error {
 	if status.IsPlacementOmitted {
 		return adminapi.ErrPlacementOmitted
@@ -73,11 +83,13 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 	if err := status.CheckRefills(ids...); err != nil {
 		return err
 	}
+	// A member without peer TCP receives no large value and no snapshot.
+	excluded := append(status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked }), ids...)
 	for _, shard := range status.Shards {
 		if !shard.IsAvailable {
 			return fmt.Errorf("shard %d is unavailable", shard.Shard)
 		}
-		remaining := slices.DeleteFunc(slices.Clone(shard.ActiveMembers), func(member wire.NodeID) bool { return slices.Contains(ids, member) })
+		remaining := slices.DeleteFunc(slices.Clone(shard.ActiveMembers), func(member wire.NodeID) bool { return slices.Contains(excluded, member) })
 		if requiredCount := placement.GetQuorums(len(shard.Members), shard.RollbackLimit).Maintenance; shard.HasAnyMember(ids) && len(remaining) < requiredCount {
 			return fmt.Errorf("shard %d would have %d of %d members active, and needs %d", shard.Shard, len(remaining), len(shard.Members), requiredCount)
 		}
@@ -95,16 +107,17 @@ func checkRosterZonesCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) 
 	return healthy.CheckZonesCanSpare(ids)
 }
 
-// markUnreachableNodes counts a node as down if it did not report on its copies, even if it has become ready since.
+// markUnreachableNodes counts a node as down if it did not report on its copies, even if it has become ready since,
+// or if its peer TCP is blocked.
 // A node that reported is running, even if its public URL does not answer this machine.
 func markUnreachableNodes(nodes []probedNode, health []adminapi.NodeHealth) []probedNode {
-	isReachable := map[wire.NodeID]bool{}
+	reports := map[wire.NodeID]adminapi.NodeHealth{}
 	for _, node := range health {
-		isReachable[node.ID] = node.IsReachable
+		reports[node.ID] = node
 	}
 	for index, node := range nodes {
-		nodes[index].IsReady = node.IsReady && isReachable[node.ID]
-		nodes[index].isRunning = node.isRunning || isReachable[node.ID]
+		nodes[index].IsReady = node.IsReady && reports[node.ID].IsReachable && !reports[node.ID].AreStreamsBlocked
+		nodes[index].isRunning = node.isRunning || reports[node.ID].IsReachable
 	}
 	return nodes
 }
@@ -125,7 +138,7 @@ func checkDownShare(nodes []probedNode, ids []wire.NodeID) error {
 		}
 	}
 	if limit := int(math.Ceil(float64(nodeCount) * placement.DownShare)); stopsRunningNode && downCount+stoppedCount > limit {
-		return fmt.Errorf(`%d of %d nodes would be down, and the limit is %d: see "shiftkv node list"`, downCount+stoppedCount, nodeCount, limit)
+		return fmt.Errorf(`%d of %d nodes would be down, and the limit is %d: see "shiftkv node list" and "shiftkv status"`, downCount+stoppedCount, nodeCount, limit)
 	}
 	return nil
 }

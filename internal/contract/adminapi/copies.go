@@ -9,6 +9,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// ErrCopiesUncounted marks an error of CheckCopies that a count of the copies can end.
+var ErrCopiesUncounted = errors.New("have not been counted since the last node change")
+
 // CopySummary is wire.CopySummary in JSON.
 type CopySummary struct {
 	HolderVersion            wire.Version `json:"holder_version,string"`
@@ -69,19 +72,21 @@ func (status ClusterStatus) CheckCopies(ignored ...wire.NodeID) error {
 	if count := status.SummarizeCopies().MinCopyCount; count < placement.GetMajority(status.GetCopyCount()) {
 		return fmt.Errorf("an object has only %d of %d copies", count, status.GetCopyCount())
 	}
-	reachable := status.SelectNodes(func(node NodeHealth) bool { return node.IsReachable && slices.Contains(ignored, node.ID) })
 	switch count := status.SummarizeCopies().UncountedPageCount; {
-	case len(ignored) > 0 && len(reachable) == 0:
-		// Stopping or replacing a node that is already unreachable costs no further copy.
-		return nil
 	case count > 0:
-		return fmt.Errorf("the copies in %d pages have not been counted since the last node change", count)
+		// This holds for an unreachable node too: the pages that only it has stay uncounted.
+		return fmt.Errorf("the copies in %d pages %w", count, ErrCopiesUncounted)
 	case slices.ContainsFunc(status.Shards, status.hasOutdatedCopyCount):
-		return errors.New("the copies of a shard have not been counted since the last node change")
-	case len(ignored) > 0:
+		return fmt.Errorf("the copies of a shard %w", ErrCopiesUncounted)
+	case status.HasReachableNode(ignored):
 		return status.checkUnreachableShare()
 	}
 	return nil
+}
+
+// HasReachableNode reports whether any node of ids is reachable.
+func (status ClusterStatus) HasReachableNode(ids []wire.NodeID) bool {
+	return slices.ContainsFunc(status.NodeHealth, func(node NodeHealth) bool { return node.IsReachable && slices.Contains(ids, node.ID) })
 }
 
 // hasOutdatedCopyCount reports that the member that answered for shard may still count copies on absent or draining nodes.

@@ -7,9 +7,10 @@ func TestUncountedPagesDoNotPassAsReplicated(t *testing.T) {
 		NodeCount: 3, Shards: []ShardStatus{{IsAvailable: true, Copies: CopySummary{MinCopyCount: 3, UncountedPageCount: 1}}},
 		NodeHealth: []NodeHealth{{ID: 0, IsReachable: true}, {ID: 1, IsReachable: true}, {ID: 2}},
 	}
-	if status.CheckCopies() == nil || status.CheckCopies(0) == nil {
+	if status.CheckCopies() == nil || status.CheckCopies(0) == nil || status.CheckCopies(2) == nil {
 		t.Error("a page that was not counted passed the check")
 	}
+	status.Shards[0].Copies.UncountedPageCount = 0
 	if err := status.CheckCopies(2); err != nil {
 		t.Errorf("the replacement of an unreachable node was refused: %v", err)
 	}

@@ -1,0 +1,53 @@
+package manage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// copyCountStallTimeout ends the wait for a count that makes no progress. A page without a reachable copy is never counted.
+const copyCountStallTimeout = 15 * time.Second
+
+// waitUntilReplaceable returns an error unless the cluster can spare the disks of ids. It waits only for a count of the
+// copies, which the absence of a lost node starts. acceptsDataLoss waives the copies if no node of ids is reachable.
+func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, acceptsDataLoss bool, getStatus func() (adminapi.ClusterStatus, error)) error {
+	lastUncountedCount, progressedAt := 0, time.Now()
+	return s.waitUntil(ctx, func() (bool, string, error) {
+		status, err := getStatus()
+		if err != nil {
+			return false, "", err
+		}
+		obstacle := checkGroupsCanSpare(status, ids)
+		if obstacle == nil {
+			return true, "it is safe to replace nodes " + formatNodeIDs(ids), nil
+		}
+		isWaivable := !status.HasReachableNode(ids) && checkGroupsCanSpare(omitCopyCounts(status), ids) == nil
+		if isWaivable && acceptsDataLoss {
+			return true, fmt.Sprintf("%v: restore a backup if keys stay unavailable", obstacle), nil
+		}
+		if count := status.SummarizeCopies().UncountedPageCount; count != lastUncountedCount {
+			lastUncountedCount, progressedAt = count, time.Now()
+		}
+		if errors.Is(obstacle, adminapi.ErrCopiesUncounted) && time.Since(progressedAt) < copyCountStallTimeout {
+			return false, obstacle.Error(), nil
+		}
+		if isWaivable {
+			obstacle = fmt.Errorf("%w. These nodes may have the last copies: bring them back, or pass --accept-data-loss if their disks are lost", obstacle)
+		}
+		return false, "", notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", formatNodeIDs(ids), obstacle)}
+	})
+}
+
+func omitCopyCounts(status adminapi.ClusterStatus) adminapi.ClusterStatus {
+	status.Shards = slices.Clone(status.Shards)
+	for index := range status.Shards {
+		status.Shards[index].Copies = adminapi.CopySummary{HolderVersion: status.HolderVersion}
+	}
+	return status
+}

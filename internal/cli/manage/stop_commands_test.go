@@ -1,0 +1,79 @@
+package manage
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/auth"
+)
+
+// runOKToStop runs the command against a server that reports status. The first staleRosterCount rosters give node 0
+// a public URL that does not answer.
+func runOKToStop(t *testing.T, status adminapi.ClusterStatus, staleRosterCount int64, arguments ...string) error {
+	var rosterCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var document any
+		switch request.URL.Path {
+		case publicapi.ReadinessPath:
+		case adminapi.StatusPath:
+			document = status
+		case adminapi.HealthPath:
+			document = adminapi.ClusterHealth{Nodes: status.NodeHealth}
+		case adminapi.RosterPath:
+			var roster adminapi.Roster
+			for _, node := range status.NodeHealth {
+				roster.Nodes = append(roster.Nodes, adminapi.Node{ID: node.ID, PublicURL: "http://" + request.Host})
+			}
+			if rosterCount.Add(1) <= staleRosterCount {
+				roster.Nodes[0].PublicURL += "/stale"
+			}
+			document = roster
+		default:
+			writer.WriteHeader(http.StatusNotFound)
+		}
+		if err := json.NewEncoder(writer).Encode(document); err != nil {
+			t.Error(err)
+		}
+	}))
+	defer server.Close()
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	if err := os.WriteFile(tokenPath, []byte(auth.NewSecret(strings.Repeat("0", 32))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	command := newOKToStopCommand()
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	command.SetArgs(append(arguments, "--admin-url", server.URL, "--token-file", tokenPath))
+	return command.ExecuteContext(t.Context())
+}
+
+func TestWaitForAStopFollowsTheRoster(t *testing.T) {
+	if err := runOKToStop(t, newStatusWithZones("aaa", 3), 2, "1", "--wait", "--wait-timeout", "15s"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestNodeWithBlockedPeerTCPCountsAsDown(t *testing.T) {
+	status := newStatusWithZones("aaa", 3)
+	status.NodeHealth[0].AreStreamsBlocked = true
+	if err := runOKToStop(t, status, 0, "1"); err == nil || !strings.Contains(err.Error(), "2 of 3 nodes would be down") {
+		t.Errorf("got %v, expected the limit on nodes that are down", err)
+	}
+	status.Shards = []adminapi.ShardStatus{{IsAvailable: true, Members: []wire.NodeID{0, 1, 2}, ActiveMembers: []wire.NodeID{0, 1, 2}}}
+	if err := runOKToStop(t, status, 0, "1"); err == nil || !strings.Contains(err.Error(), "1 of 3 members active") {
+		t.Errorf("got %v, expected the missing quorum", err)
+	}
+	if err := runOKToStop(t, status, 0, "0"); err != nil {
+		t.Errorf("the stop of the blocked node was refused: %v", err)
+	}
+}
