@@ -3,9 +3,8 @@ package admin
 import (
 	"context"
 	"encoding/hex"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -15,23 +14,32 @@ import (
 
 const (
 	maxConcurrentShardQueries = 32
+	// maxShardQueryDelay bounds the time for which the queries of unavailable shards delay those of the others.
+	maxShardQueryDelay = 250 * time.Millisecond
+	// minShardQueryInterval takes precedence from 800 shards on, and bounds the rate of unanswered queries.
+	minShardQueryInterval = 10 * time.Millisecond
 	// clusterStatusTimeout is shorter than the default timeout of "shiftkv status".
 	clusterStatusTimeout = 8 * time.Second
 	// diagnosisAllowance is the part of it that is reserved for the diagnosis of unavailable shards.
 	diagnosisAllowance = time.Second
 )
 
-// visitShards calls visit concurrently for the shards from first to last, and waits for the calls.
+// visitShards calls visit concurrently for the shards from first to last, and waits for the calls. A slow call stops
+// counting towards maxConcurrentShardQueries, so that every call starts within maxShardQueryDelay.
 func visitShards(first, last int, visit func(wire.ShardID)) {
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentShardQueries)
+	var calls sync.WaitGroup
+	semaphore := make(chan struct{}, maxConcurrentShardQueries)
+	holdTimeout := max(maxShardQueryDelay/time.Duration(last/maxConcurrentShardQueries+1), minShardQueryInterval)
 	for shard := first; shard <= last; shard++ {
-		calls.Go(func() error {
+		semaphore <- struct{}{}
+		calls.Go(func() {
+			releaseSemaphore := sync.OnceFunc(func() { <-semaphore })
+			defer releaseSemaphore()
+			defer time.AfterFunc(holdTimeout, releaseSemaphore).Stop()
 			visit(wire.ShardID(shard))
-			return nil
 		})
 	}
-	_ = calls.Wait() // No call returns an error.
+	calls.Wait()
 }
 
 // GetClusterStatus asks every shard for its status.
