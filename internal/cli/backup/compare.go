@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 )
+
+// checkpointScanTimeout ends a scan before the client retries it key by key, with a long wait at each key before a lost value.
+const checkpointScanTimeout = 8 * time.Second
 
 // cursor passes over the backup's entries of one shard, in key order.
 type cursor struct {
@@ -43,7 +47,10 @@ func (c *cursor) seekKey(key string) (err error) {
 	return err
 }
 
-var errOtherData = errors.New("the cluster has other data than the backup")
+var (
+	errOtherData        = errors.New("the cluster has other data than the backup")
+	errCheckpointPassed = errors.New("the scan has passed every key that the checkpoint can skip")
+)
 
 func newOtherDataError(key, difference string) error {
 	return fmt.Errorf("%w (the key %q %s); --overwrite restores over it", errOtherData, key, difference)
@@ -67,10 +74,10 @@ func (job *restorer) checkContent(ctx context.Context) error {
 		if !job.isPartial[shard] {
 			checkpoint.LimitKeyCount(shard, 0)
 		}
-		if job.options.MayOverwrite && checkpoint.GetKeyCount(shard) == 0 {
-			return nil
+		if job.options.MayOverwrite {
+			return job.verifyCheckpoint(ctx, shard)
 		}
-		result, err := job.compareShard(ctx, shard)
+		result, err := job.compareShard(ctx, shard, job.cluster.RequestTimeout)
 		if err != nil {
 			return err
 		}
@@ -87,13 +94,28 @@ func (job *restorer) checkContent(ctx context.Context) error {
 	return err
 }
 
-func (job *restorer) compareShard(ctx context.Context, shard int) (result comparison, err error) {
+// verifyCheckpoint limits the checkpoint to the leading values that are readable and equal. The import overwrites the rest.
+func (job *restorer) verifyCheckpoint(ctx context.Context, shard int) error {
+	if job.options.Checkpoint.GetKeyCount(shard) == 0 {
+		return nil
+	}
+	// equalCount is valid after an error too, and an error that is not from a lost value also fails a later step.
+	result, _ := job.compareShard(ctx, shard, min(job.cluster.RequestTimeout, checkpointScanTimeout))
+	if ctx.Err() == nil {
+		job.options.Checkpoint.LimitKeyCount(shard, result.equalCount)
+	}
+	return ctx.Err()
+}
+
+func (job *restorer) compareShard(ctx context.Context, shard int, requestTimeout time.Duration) (result comparison, err error) {
+	cluster := job.cluster
+	cluster.RequestTimeout = requestTimeout
 	saved, err := job.newCursor(shard)
 	if err != nil {
 		return result, err
 	}
 	result.absentKey = saved.entry.Key
-	err = job.cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IncludeValues: true, IsForRestore: true}, func(entries []client.Entry) (err error) {
+	err = cluster.ScanShard(ctx, client.ScanRequest{Shard: shard, IncludeValues: true, IsForRestore: true}, func(entries []client.Entry) (err error) {
 		result.hasKeys = true
 		for _, entry := range entries {
 			err = saved.seekKey(entry.Key)
@@ -101,6 +123,8 @@ func (job *restorer) compareShard(ctx context.Context, shard int) (result compar
 			case err != nil:
 			case !isEqual && !job.options.MayOverwrite:
 				err = newOtherDataError(entry.Key, "has a value that the backup lacks")
+			case job.options.MayOverwrite && (!isEqual || entry.Key != result.absentKey || result.equalCount >= job.options.Checkpoint.GetKeyCount(shard)):
+				err = errCheckpointPassed
 			case isEqual && entry.Key == result.absentKey:
 				err = saved.readNextEntry()
 				result.equalCount, result.absentKey = result.equalCount+1, saved.entry.Key

@@ -50,6 +50,8 @@ type restorer struct {
 	sorter  *shardsort.Sorter
 	options RestoreOptions
 	run     client.RestoreRun
+	// previous is the cluster's record before run.
+	previous client.RestoreRecord
 	// isPartial is indexed by shard, and reports that an earlier run may have imported a part of its keys.
 	isPartial  []bool
 	lostRanges LostRanges
@@ -62,7 +64,7 @@ func Restore(ctx context.Context, cluster bulk.Cluster, summary Summary, sorter 
 	options.MayOverwrite = options.MayOverwrite || options.DeleteExtraKeys
 	job := &restorer{cluster: cluster, summary: summary, sorter: sorter, options: options}
 	if err := job.prepareRun(ctx); err != nil {
-		return RestoreTotals{}, fmt.Errorf("%w: %w", ErrNothingRestored, err)
+		return RestoreTotals{}, fmt.Errorf("%w: %w", ErrNothingRestored, errors.Join(err, job.undoPreviousRun(ctx, err)))
 	}
 	totals := RestoreTotals{Generation: job.run.Generation, WasImported: job.run.Phase == wire.RestoreOpening}
 	var err error
@@ -97,6 +99,7 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 		job.run = record.Run
 		return nil
 	}
+	job.previous = record
 	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
 	job.run.DeletesExtraKeys = job.options.DeleteExtraKeys
 	for _, state := range states {
@@ -114,6 +117,21 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 		return err
 	}
 	return job.checkPages(ctx)
+}
+
+// undoPreviousRun follows the refusal of prepareRun. If the same job was interrupted before it changed a key, and has now
+// found other data, it reopens the shards. It returns an error if an earlier run keeps the cluster closed.
+func (job *restorer) undoPreviousRun(ctx context.Context, refusal error) (err error) {
+	previous := job.previous.Run
+	if previous.Phase != wire.RestoreClosing && previous.Phase != wire.RestoreImporting {
+		return nil
+	}
+	if errors.Is(refusal, errOtherData) && previous.Job == job.run.Job && previous.Phase == wire.RestoreClosing && job.run.Phase == wire.RestoreClosing {
+		if _, err = abortRun(ctx, job.cluster, job.previous); err == nil {
+			return nil
+		}
+	}
+	return errors.Join(err, errors.New(`an earlier restore keeps the cluster closed: complete it, or open the shards as they are with "shiftkv backup abort-restore --accept-data-loss"`))
 }
 
 func getRestorableStates(ctx context.Context, cluster bulk.Cluster) ([]client.RestoreState, error) {

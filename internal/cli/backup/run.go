@@ -74,6 +74,11 @@ func AbortRestore(ctx context.Context, cluster bulk.Cluster) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	return abortRun(ctx, cluster, record)
+}
+
+// abortRun changes nothing unless record is still the cluster's.
+func abortRun(ctx context.Context, cluster bulk.Cluster, record client.RestoreRecord) (int64, error) {
 	// A new run refuses the delayed requests of every earlier one.
 	run := newRun(record, 0, record.Run.Job, cmp.Or(record.Run.Phase, wire.RestoreEnded))
 	if err := commitPhase(ctx, cluster, run, run.Phase); err != nil {
