@@ -14,6 +14,9 @@ type identity struct {
 	privateKey ed25519.PrivateKey
 	genesis    wire.Genesis
 	self       wire.Node
+	moves      addressMoves
+	// addresses is peer_addresses or, without that setting, the pending ones of moves.
+	addresses config.PeerAddresses
 }
 
 func loadIdentity(configuration config.Node) (identity, error) {
@@ -30,13 +33,20 @@ func loadIdentity(configuration config.Node) (identity, error) {
 		return identity{}, fmt.Errorf(`no node in %s has the public key %s of %s: unless the node was removed, copy the output of "shiftkv cluster export" there`,
 			configuration.ClusterFile, config.FormatPublicKey(config.GetPublicKey(privateKey)), configuration.KeyFile)
 	}
+	moves, err := loadAddressMoves(configuration.ClusterFile, genesis.ClusterID, self.ID)
+	if err != nil {
+		return identity{}, err
+	}
+	if len(configuration.PeerAddresses) == 0 {
+		configuration.PeerAddresses = moves.getPendingAddresses(config.GetLatestRoster(genesis))
+	}
 	self.Address = configuration.PeerAddresses.GetAddress(self)
 	if configuration.PeerAddresses != nil {
 		if err := config.CheckAddressFamily(configuration.PeerAddresses.ApplyToRoster(config.GetLatestRoster(genesis))); err != nil {
 			return identity{}, fmt.Errorf("peer_addresses: %w", err)
 		}
 	}
-	return identity{privateKey, genesis, self}, nil
+	return identity{privateKey, genesis, self, moves, configuration.PeerAddresses}, nil
 }
 
 // FindRosterEntry returns the node that has privateKey in the newest roster of a cluster file.

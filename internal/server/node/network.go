@@ -36,9 +36,16 @@ func (n *batchedNetwork) releaseMessages() {
 type readdressedNetwork struct {
 	env.Network
 	addresses config.PeerAddresses
+	roster    []wire.Node
 }
 
 // SetRoster implements env.Network.
-func (n readdressedNetwork) SetRoster(nodes []wire.Node) {
+func (n *readdressedNetwork) SetRoster(nodes []wire.Node) {
+	n.roster = nodes
 	n.Network.SetRoster(n.addresses.ApplyToRoster(nodes))
+}
+
+func (n *readdressedNetwork) resetAddresses() {
+	n.addresses = nil
+	n.SetRoster(n.roster)
 }

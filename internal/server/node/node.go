@@ -108,7 +108,11 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		return err
 	}
 	n.served.store = n.store
-	n.network.Network = readdressedNetwork{n.transport, configuration.PeerAddresses}
+	network := &readdressedNetwork{Network: n.transport, addresses: loaded.addresses}
+	if len(configuration.PeerAddresses) == 0 && len(loaded.addresses) > 0 {
+		loaded.moves.resetAddresses = func() { n.loop.Run(network.resetAddresses) }
+	}
+	n.network.Network, configuration.PeerAddresses = network, loaded.addresses
 	if err := n.startCore(configuration, loaded); err != nil {
 		return err
 	}
@@ -136,7 +140,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		n.isListening.Store(true)
 		n.startAgent(loaded.self.ID, &rosterAgent{
 			service: service, configuration: configuration, logger: n.logger, privateKey: loaded.privateKey, setPrivateKey: n.transport.SetPrivateKey,
-			setRetiredKeys: n.transport.SetRetiredKeys,
+			setRetiredKeys: n.transport.SetRetiredKeys, moves: loaded.moves,
 		})
 	}
 	return err

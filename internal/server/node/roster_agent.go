@@ -48,6 +48,7 @@ type rosterAgent struct {
 	polledVersion wire.Version
 	changedAt     time.Time
 	barrier       stepBarrier
+	moves         addressMoves
 }
 
 // run returns when ctx ends.
@@ -88,7 +89,10 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 	}
 	self, _ := admin.FindNode(status.Nodes, status.ID)
 	step := getNextStep(self)
-	updateErr = errors.Join(updateErr, a.correctOwnEntry(ctx, status))
+	if err = a.updateAddressMoves(ctx, status); err == nil {
+		err = a.correctOwnEntry(ctx, status)
+	}
+	updateErr = errors.Join(updateErr, err)
 	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
 		return updateErr
 	}
