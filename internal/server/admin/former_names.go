@@ -25,25 +25,41 @@ func hasIssuerChain(token wire.Token, chain string) bool {
 	return chain != "" && strings.HasPrefix(token.Issuer+issuerSeparator, chain+issuerSeparator)
 }
 
+// mayHaveFormerNames reports whether token may have been renamed without a FormerChain. A replacement under format
+// version 2 kept UnnamedOrigin, so that may be a predecessor unless it is in validIDs.
+func mayHaveFormerNames(token wire.Token, validIDs idSet) bool {
+	return token.FormerChain == "" && (hasChangedNames(token) || token.Ancestors == "" && token.UnnamedOrigin != "" && !validIDs[token.UnnamedOrigin])
+}
+
 // checkFormerNames refuses a revocation by ID that may miss tokens, because a selected one was renamed before format
-// version 4. Each renaming added at most one issuer, but which of those was its holder is unknown.
+// version 4. The number of renamings is unknown, so every issuer after the first may have been its holder.
 func checkFormerNames(stored, selected []wire.Token, actor wire.Token) error {
+	isSelected, validIDs := map[wire.Digest]bool{}, idSet{}
+	for _, token := range selected {
+		isSelected[token.Hash] = true
+	}
+	var candidates []wire.Token
+	for _, token := range stored {
+		for _, id := range getOwnIDs(token) {
+			validIDs[id] = true
+		}
+		if token.Ancestors == "" && token != actor && !isSelected[token.Hash] {
+			candidates = append(candidates, token)
+		}
+	}
 	for _, parent := range selected {
-		issuers := getIssuers(parent)
-		if !hasChangedNames(parent) || parent.FormerChain != "" || parent.Roles&wire.RoleAdmin == 0 || len(issuers) < 2 {
+		if parent.Roles&wire.RoleAdmin == 0 || !mayHaveFormerNames(parent, validIDs) {
 			continue
 		}
-		chain := issuers[:max(2, len(issuers)+1-max(1, len(parent.EarlierIDs.GetIDs())))]
-		isSelected := map[wire.Digest]bool{}
-		for _, token := range selected {
-			isSelected[token.Hash] = true
-		}
-		if index := slices.IndexFunc(stored, func(token wire.Token) bool {
-			return token.Ancestors == "" && token != actor && !isSelected[token.Hash] &&
-				hasIssuerChain(token, strings.Join(chain, issuerSeparator)) && checkRights(token, parent) == nil
-		}); index >= 0 {
-			return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have created others, such as %s, under an earlier name: add --holder '%s' to revoke them, or --keep-created",
-				GetTokenID(parent.Hash), GetTokenID(stored[index].Hash), chain[len(chain)-1])
+		for names := getIssuers(parent); len(names) >= 2; names = names[:len(names)-1] {
+			chain := strings.Join(names, issuerSeparator)
+			if index := slices.IndexFunc(candidates, func(token wire.Token) bool {
+				return hasIssuerChain(token, chain) && checkRights(token, parent) == nil
+			}); index >= 0 {
+				return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have created others, such as %s, under an earlier name: "+
+					"add --holder '%s' to revoke them, or --keep-created. If it never had that name, revoke by --holder without the ID",
+					GetTokenID(parent.Hash), GetTokenID(candidates[index].Hash), names[len(names)-1])
+			}
 		}
 	}
 	return nil

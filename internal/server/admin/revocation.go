@@ -120,7 +120,8 @@ func buildReplacement(actor wire.Token, request adminapi.RevokeTokensRequest, no
 	if len(remaining) < len(issuers) {
 		token.UnnamedOrigin = GetTokenID(token.Hash)
 	}
-	if hasChangedNames(token) && !hasChangedNames(actor) {
+	// An UnnamedOrigin may be a renamed predecessor, so the names of actor need not be its first ones.
+	if hasChangedNames(token) && actor.UnnamedOrigin == "" {
 		token.FormerChain = getStoredChain(actor)
 	}
 	token.Issuer, token.CreatedAt = strings.Join(remaining, issuerSeparator), now
