@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"context"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -31,6 +32,16 @@ func (cutoff layoutCutoff) resolveTime(settings adminapi.Settings, localTime tim
 		cutoff.time = cutoff.time.Add(lead)
 	}
 	return cutoff
+}
+
+// resolveLocalCutoff parses the value of --cutoff, and converts it to the cluster time.
+func (s *session) resolveLocalCutoff(ctx context.Context, text string) (time.Time, error) {
+	cutoff, err := parseCutoff(text)
+	if err != nil {
+		return cutoff, err
+	}
+	settings, err := callAdmin(ctx, s, (*adminapi.Client).GetSettings)
+	return layoutCutoff{time: cutoff, isLocal: true}.resolveTime(settings, time.Now()).time, err
 }
 
 func (cutoff layoutCutoff) isShardRotated(shard adminapi.ShardStatus) bool {

@@ -75,7 +75,7 @@ being relocated, the prefix moves first, and the rest follows.`,
 	isWaiting := command.Flags().Bool("wait", false, "show the progress until it is complete")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, _ []string) (err error) {
 		if command.Flags().Changed("cutoff") {
-			if request.Cutoff, err = parseCutoff(*cutoff); err != nil {
+			if request.Cutoff, err = s.resolveLocalCutoff(ctx, *cutoff); err != nil {
 				return err
 			}
 		}
@@ -179,7 +179,7 @@ func (state exposure) String() string {
 	switch settings := state.settings; {
 	case !state.IsExposed:
 		return text + "."
-	case settings.RelocateBefore.Before(state.Cutoff) || settings.RelocatePrefix != "":
+	case settings.RelocateBefore.Before(state.Cutoff) && !state.Cutoff.Equal(settings.RelayoutCutoff) || settings.RelocatePrefix != "":
 		text += `. Only the periodic scan covers all data: "shiftkv relocation start" is faster`
 	default:
 		text += fmt.Sprintf("; pages to relocate: %d", state.PendingPageCount)

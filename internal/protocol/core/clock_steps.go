@@ -19,6 +19,8 @@ func (n *Node) commitClockStep() {
 	settings, version := n.directory.Catalog.Settings, n.directory.Catalog.Version
 	settings.ClockLead, settings.ClockStepVersion, settings.RotationVersion = lead, version+1, version+1
 	settings.RotateBefore = n.endpoint.GetTimestamp().Add(wire.MaxClockSkew)
+	// A cutoff from before the step would suspend its relocation until the cluster time reaches it again.
+	settings.RelocateBefore = min(settings.RelocateBefore, settings.RotateBefore)
 	if version != 0 { // ExpectedVersion zero would overwrite any settings.
 		n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: version, ChecksConflicts: true, Settings: &settings}, func(wire.Version, error) {})
 	}

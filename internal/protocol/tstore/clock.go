@@ -109,8 +109,11 @@ func (s *Store) handleClock(caller rpc.Caller, _ *wire.ClockRequest) {
 }
 
 func (s *Store) setClusterTime(origin wire.Timestamp) {
-	s.detectClockStep(origin)
+	hasStepped := s.detectClockStep(origin)
 	s.endpoint.SetClockOrigin(origin)
+	if hasStepped {
+		s.OnClockStep()
+	}
 	clockError := s.endpoint.GetClockError()
 	isSkewed := clockError.Abs() > wire.MaxClockSkew
 	if isSkewed && !s.hasLoggedClockError {

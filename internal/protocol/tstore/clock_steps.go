@@ -23,15 +23,16 @@ type clockSteps struct {
 	lead time.Duration
 }
 
-func (s *Store) detectClockStep(origin wire.Timestamp) {
+func (s *Store) detectClockStep(origin wire.Timestamp) (hasStepped bool) {
 	steps, now := &s.clockSteps, s.endpoint.Clock.Now()
 	if step := steps.origin.ToTime().Sub(origin.ToTime()); s.endpoint.HasClusterTime() && step > wire.MaxClockSkew+(now-steps.measuredAt)/clockDriftDivisor {
 		steps.lead = min(steps.lead+min(step, maxClockLead), maxClockLead)
 		s.endpoint.Logger.Debug("the cluster time has stepped backward, so earlier placements count as older by that step", "step", step)
-		defer s.OnClockStep()
+		hasStepped = true
 	}
 	// Another node may have committed the same step, so the two leads are not added.
 	*steps = clockSteps{origin: origin, measuredAt: now, lead: max(steps.lead, s.directory.Catalog.Settings.ClockLead)}
+	return hasStepped
 }
 
 // hasMissedClockStep reports whether the catalog has a step that may follow this node's last measurement.
