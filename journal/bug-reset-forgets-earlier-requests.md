@@ -8,7 +8,7 @@ So each passed as new, and could overwrite a write that followed the restore.
 | Request | Fix | Cost |
 |---|---|---|
 | A part of a divided import that started before a reset | Parts also open their run in the system shard. A shard that was reset after the start there refuses each remaining part. | One more commit and catalog read for each command of a part, which now needs the system shard |
-| A proxy's copy of a write without an ID, after a reset | The shard answers 428 to every such write for 16 minutes. | Plain HTTP writers must send an ID, or wait. |
+| A proxy's copy of a write without an ID, after a reset | For 16 minutes, the shard answers 428 [where a copy could do harm](bug-reset-refuses-plain-writes.md). | Those writers must send an ID, or wait. |
 | The same, after a restore of all shards | The restore moves those results up to its floor. | Identical requests are refused for up to 20 minutes from the restore, and their results count against the shard's limit. |
 | An import or a write whose ID is from a clock that is ahead, after a reset | The catalog records the greatest lead before a shard gets such an ID, and the reset waits for it. | A reset takes 2 s longer, or up to 5 minutes once a writer's clock was that far ahead. An ID that exceeds the record needs the system shard. |
 

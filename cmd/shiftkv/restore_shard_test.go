@@ -114,6 +114,9 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 		t.Fatalf("the export has %d lines, and differs from the %d of the input", strings.Count(exported, "\n"), keyCount)
 	}
 	start("get k%d", lastIndex).requireExit(t, 0, "")
+	if code, body := sendRequest(http.MethodPut, fmt.Sprint(cluster.Nodes[survivor].URL, "/v1/kv/k", lastIndex), cluster.Token, "plain"); code != http.StatusOK {
+		t.Errorf("a write without an ID of an unchanged key returned %d: %s", code, body)
+	}
 	start("put k%d new", lastIndex).requireExit(t, 0, "")
 
 	// The reset shard cannot tell these from requests that started before it lost its state.

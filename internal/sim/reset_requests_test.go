@@ -113,3 +113,15 @@ func TestCopyOfAWriteWithoutIDHasNoEffectAfterARestore(t *testing.T) {
 	s.require(errors.Is(err, api.ErrWriteIDRequired), "the second copy returned %v", err)
 	s.requireValue("key", []byte("later"))
 }
+
+func TestCatalogRecordsTheCancellationOfADerivedID(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	id := wire.DeriveWriteID(s.newLeadingID(0), "key", 1)
+	result, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.WriteResult, error)) {
+		operations.Resolve(api.ResolveRequest{ID: id, Key: "key", TokenHash: s.Genesis.Tokens[0].Hash}, done)
+	})
+	s.require(result.Outcome == api.OutcomeFailed, "Resolve returned %+v and %v", result, err)
+	s.loseAndOpenShard()
+	catalog, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+	s.require(err == nil && catalog.Restore.DerivedIDResolvedAt >= id.GetTimestamp(), "the catalog has %+v, with error %v", catalog.Restore, err)
+}

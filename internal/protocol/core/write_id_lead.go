@@ -18,10 +18,15 @@ const (
 	maxLeadConflicts = 4
 )
 
-// leadWaiter waits until the catalog covers lead.
+// leadWaiter waits until the catalog covers lead and resolvedAt.
 type leadWaiter struct {
-	lead time.Duration
-	done func(error)
+	lead       time.Duration
+	resolvedAt wire.Timestamp
+	done       func(error)
+}
+
+func (n *Node) isWaiterCovered(waiter leadWaiter) bool {
+	return waiter.lead <= n.getMaxWriteIDLead() && waiter.resolvedAt <= n.directory.Catalog.Restore.DerivedIDResolvedAt
 }
 
 func (n *Node) getMaxWriteIDLead() time.Duration {
@@ -30,29 +35,33 @@ func (n *Node) getMaxWriteIDLead() time.Duration {
 
 // recordWriteIDLead succeeds once the catalog covers the lead of ids over the cluster time.
 func (n *Node) recordWriteIDLead(ids []wire.WriteID, done func(error)) {
-	lead, now := time.Duration(0), n.endpoint.GetTimestamp().ToTime()
+	n.addLeadWaiter(ids, leadWaiter{done: done})
+}
+
+func (n *Node) addLeadWaiter(ids []wire.WriteID, waiter leadWaiter) {
+	now := n.endpoint.GetTimestamp().ToTime()
 	for _, id := range ids {
-		lead = max(lead, id.GetTimestamp().ToTime().Sub(now))
+		waiter.lead = max(waiter.lead, id.GetTimestamp().ToTime().Sub(now))
 	}
-	if lead <= n.getMaxWriteIDLead() {
-		done(nil)
+	if n.isWaiterCovered(waiter) {
+		waiter.done(nil)
 		return
 	}
 	if err := n.CheckWriteIDs(ids...); err != nil {
-		done(err)
+		waiter.done(err)
 		return
 	}
-	if n.leadWaiters = append(n.leadWaiters, leadWaiter{lead: lead, done: done}); len(n.leadWaiters) == 1 {
+	if n.leadWaiters = append(n.leadWaiters, waiter); len(n.leadWaiters) == 1 {
 		n.serveLeadWaiters()
 	}
 }
 
 // serveLeadWaiters keeps one commit in progress while n.leadWaiters is not empty.
 func (n *Node) serveLeadWaiters() {
-	n.commitWriteIDLead(n.leadWaiters[0].lead, 0, func(err error) {
+	n.commitWriteIDLead(n.leadWaiters[0], 0, func(err error) {
 		var finished []leadWaiter
 		n.leadWaiters = slices.DeleteFunc(n.leadWaiters, func(waiter leadWaiter) bool {
-			isFinished := err != nil || waiter.lead <= n.getMaxWriteIDLead()
+			isFinished := err != nil || n.isWaiterCovered(waiter)
 			if isFinished {
 				finished = append(finished, waiter)
 			}
@@ -67,22 +76,25 @@ func (n *Node) serveLeadWaiters() {
 	})
 }
 
-// commitWriteIDLead succeeds once this node's catalog covers lead.
-func (n *Node) commitWriteIDLead(lead time.Duration, attemptCount int, done func(error)) {
+// commitWriteIDLead succeeds once this node's catalog covers waiter.
+func (n *Node) commitWriteIDLead(waiter leadWaiter, attemptCount int, done func(error)) {
 	n.RefreshCatalog(func(err error) {
 		switch restore := n.directory.Catalog.Restore; {
-		case lead <= n.getMaxWriteIDLead():
+		case n.isWaiterCovered(waiter):
 			done(nil)
 		case err != nil || attemptCount > maxLeadConflicts:
 			done(api.ErrUnavailable)
 		default:
-			// The margin limits a cluster to 43 such commits.
-			restore.MaxWriteIDLead = max(lead, min(lead+lead/8, wire.MaxWriteIDLead))
+			if lead := waiter.lead; lead > n.getMaxWriteIDLead() {
+				// The margin limits a cluster to 43 such commits.
+				restore.MaxWriteIDLead = max(lead, min(lead+lead/8, wire.MaxWriteIDLead))
+			}
+			restore.DerivedIDResolvedAt = max(restore.DerivedIDResolvedAt, waiter.resolvedAt)
 			n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: n.directory.Catalog.Version, Restore: &restore}, func(_ wire.Version, err error) {
 				if err != nil && !errors.Is(err, api.ErrPreconditionFailed) {
 					done(api.ErrUnavailable)
 				} else {
-					n.commitWriteIDLead(lead, attemptCount+1, done)
+					n.commitWriteIDLead(waiter, attemptCount+1, done)
 				}
 			})
 		}
@@ -91,11 +103,16 @@ func (n *Node) commitWriteIDLead(lead time.Duration, attemptCount int, done func
 
 // Resolve implements api.Operations.
 func (n *Node) Resolve(request api.ResolveRequest, done func(api.WriteResult, error)) {
-	n.recordWriteIDLead([]wire.WriteID{request.ID}, func(err error) {
+	waiter := leadWaiter{done: func(err error) {
 		if err != nil {
 			done(api.WriteResult{Outcome: api.OutcomeUnknown}, err)
 		} else {
 			n.Coordinator.Resolve(request, done)
 		}
-	})
+	}}
+	if request.ID.MayBeDerived() {
+		// A reset may lose this cancellation, and must then still refuse the copies of its request.
+		waiter.resolvedAt = request.ID.WithTimestamp(n.endpoint.GetTimestamp()).GetIntervalEnd()
+	}
+	n.addLeadWaiter([]wire.WriteID{request.ID}, waiter)
 }

@@ -138,6 +138,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 }
 
 func (s *State) applyFloors(floors *wire.Floors) {
+	s.applyDerivedIDTime(floors)
 	s.Floors.CatalogVersion = max(s.Floors.CatalogVersion, floors.CatalogVersion)
 	s.Floors.Version = max(s.Floors.Version, floors.Version)
 	s.Floors.RestoringGeneration = max(s.Floors.RestoringGeneration, floors.RestoringGeneration)
@@ -150,7 +151,6 @@ func (s *State) applyFloors(floors *wire.Floors) {
 		s.Floors.Version = max(s.Floors.Version, s.Floors.DivergedEpoch.GetFirstCatalogVersion())
 	}
 	s.Floors.AcknowledgedEpoch = max(s.Floors.AcknowledgedEpoch, floors.AcknowledgedEpoch)
-	s.Floors.DerivedIDTime = max(s.Floors.DerivedIDTime, floors.DerivedIDTime)
 	if s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime); floors.RetainsDerivedResults {
 		s.renewDerivedResults()
 	}

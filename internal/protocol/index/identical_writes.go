@@ -9,13 +9,18 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// findIdenticalResult returns a result, from the newest interval that has one, of a derived ID with the same hash as the scoped id.
-// Any such result stands for all, because decideIdenticalWrite and selectCancelStatus record none that contradicts another.
+// findIdenticalResult is findRecordedIdenticalResult, but returns an expired result if a reset may have lost one.
 func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord, isFound bool) {
-	const window = DefaultResultRetention + wire.DerivedIDInterval
-	if id.GetTimestamp() < s.Floors.DerivedIDTime {
+	if identical, isFound = s.findRecordedIdenticalResult(id); !isFound && id.GetTimestamp() < s.Floors.DerivedIDTime {
 		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
 	}
+	return identical, isFound
+}
+
+// findRecordedIdenticalResult returns a result, from the newest interval that has one, of a derived ID with the same hash as the scoped id.
+// Any such result stands for all, because decideIdenticalWrite and selectCancelStatus record none that contradicts another.
+func (s *State) findRecordedIdenticalResult(id wire.WriteID) (identical wire.WriteRecord, isFound bool) {
+	const window = DefaultResultRetention + wire.DerivedIDInterval
 	newest, hasResults := s.results.Max()
 	if !hasResults {
 		return identical, false
@@ -40,7 +45,7 @@ func (s *State) renewDerivedResults() {
 	s.results.Copy().Descend(wire.WriteRecord{ID: floor}, func(record wire.WriteRecord) bool {
 		if record.ID.MayBeDerived() {
 			record.ID = record.ID.WithTimestamp(floor.GetIntervalEnd())
-			if _, isFound := s.findIdenticalResult(record.ID); !isFound {
+			if _, isFound := s.findRecordedIdenticalResult(record.ID); !isFound {
 				s.recordResult(record)
 			}
 		}

@@ -74,7 +74,7 @@ func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
 	const restoredAt = DefaultResultRetention + 2*time.Minute
 	now := wire.Timestamp(0).Add(restoredAt)
 	for name, floors := range map[string]wire.Floors{
-		"reset":                 {WriteIDTime: now, DerivedIDTime: now.Add(16 * time.Minute)},
+		"reset":                 {WriteIDTime: now, DerivedIDTime: now.Add(16 * time.Minute), RestoredGeneration: 1},
 		"restore of all shards": {WriteIDTime: now, RetainsDerivedResults: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,6 +82,7 @@ func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
 			f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(1, DefaultResultRetention, "x", wire.Condition{})})
 			if floors.DerivedIDTime != 0 {
 				f.resetShard()
+				f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{RestoringGeneration: 1}})
 			}
 			f.requireStatus(wire.StatusApplied, wire.Command{Floors: &floors})
 			if floors.RetainsDerivedResults {

@@ -40,10 +40,19 @@ func (s *State) findWriteResult(id wire.WriteID, key string, scope uint64) (reco
 	scoped := applyIDScope(id, key, scope)
 	for _, resultID := range [...]wire.WriteID{scoped, getLateResultID(scoped)} {
 		if recorded, isSettled = s.results.Get(wire.WriteRecord{ID: resultID}); isSettled {
-			return recorded, true
+			return s.expireRestoredResult(recorded), true
 		}
 	}
 	return s.findResult(scopeWriteID(id, key))
+}
+
+// expireRestoredResult expires a write that was saved before the last restore, which may have erased it. The restore's
+// write ID floor misses late results, and those of IDs that are ahead of it.
+func (s *State) expireRestoredResult(recorded wire.WriteRecord) wire.WriteRecord {
+	if recorded.Status == wire.StatusApplied && recorded.Version.GetGeneration() < max(s.Epoch.GetGeneration(), s.Floors.RestoringGeneration) {
+		return wire.WriteRecord{Status: wire.StatusIDExpired}
+	}
+	return recorded
 }
 
 // GetCatchUpFloor returns how far the write ID floor may advance at once, if the clocks agree. After an outage, no new

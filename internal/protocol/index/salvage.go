@@ -11,6 +11,8 @@ func (s *State) StartReset(descriptor *wire.Descriptor) *State {
 	next, empty, salvage := s.Clone(), NewResetState(descriptor), s.copySalvage()
 	// A restore that was overwriting s has left it without some of the backup's keys.
 	salvage.KeepsRecords = !descriptor.Source.IsOutdated && (salvage.KeepsRecords || !s.IsRestoring())
+	empty.Floors.RetainsDerivedResults = descriptor.Source.RetainsDerivedResults
+	salvage.KeepsDerivedResults = salvage.KeepsRecords && descriptor.Source.RetainsDerivedResults && (salvage.KeepsDerivedResults || !s.IsRestoring())
 	salvage.HasResetSource = true
 	salvage.UndecidedCount += descriptor.Source.UndecidedCount
 	next.Epoch, next.Applied, next.Successor, next.salvage = empty.Epoch, empty.Applied, nil, &salvage

@@ -76,7 +76,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	}
 	outcome := wire.WriteRecord{ID: getResultID(write), Fingerprint: write.Fingerprint}
 	switch {
-	case hasIdentical && !s.needsNewTombstone(write, identical, current):
+	case hasIdentical && !s.needsNewTombstone(write, identical, current) && !s.mayApplyLostCopy(write, current):
 		result := s.decideIdenticalWrite(write, identical, current)
 		// A recorded refusal would prolong the refusal of each retry.
 		if result.Status == wire.StatusConflictOrCopy || result.Status == wire.StatusIDRequired {
@@ -102,7 +102,9 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		effect.addSuperseded(s.storeRecord(&record))
 		s.retainTombstone(&record)
 	}
-	s.recordResult(outcome)
+	if s.recordResult(outcome); outcome.Status == wire.StatusApplied {
+		s.recordDeletionAfterReset(&record)
+	}
 	return wire.MergedResult{Status: outcome.Status, Version: outcome.Version}
 }
 

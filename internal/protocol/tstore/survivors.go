@@ -42,7 +42,7 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 		reply.UndecidedChanges = g.listUndecidedChanges()
 		reply.Source = wire.ResetSource{
 			Group: g.address, Checkpoint: g.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.state.Floors.Version, Watermark: g.state.Watermark,
-			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.state.IsRestoring(),
+			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.state.IsRestoring(), RetainsDerivedResults: true,
 		}
 	}
 	reply.Descriptor = s.directory.GetDescriptor(shard)

@@ -107,10 +107,14 @@ type Floors struct {
 	AcknowledgedEpoch Epoch
 	// RestoringGeneration closes the shard to clients until RestoredGeneration reaches it.
 	RestoringGeneration Generation
-	// DerivedIDTime refuses the derived IDs that are older, because a reset may have lost an identical request's result.
+	// A derived ID before DerivedIDTime may belong to a copy of a request whose result a reset has lost.
 	DerivedIDTime Timestamp
 	// RetainsDerivedResults is set only in a command. It renews the results of the derived IDs that WriteIDTime expires.
 	RetainsDerivedResults bool
+	// StrictDerivedIDTime refuses the older ones of those IDs even for a key that is unchanged since the reset.
+	StrictDerivedIDTime Timestamp
+	// OpeningVersion is set only in a state. It is the version counter at the end of the last reset's restore.
+	OpeningVersion Version
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

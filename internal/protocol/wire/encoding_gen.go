@@ -3078,8 +3078,8 @@ func (z *FetchCopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
@@ -3089,6 +3089,8 @@ func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.RestoringGeneration))
 	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
 	o = msgp.AppendBool(o, z.RetainsDerivedResults)
+	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
+	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
 	return
 }
 
@@ -3205,6 +3207,30 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0010 int64
+			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StrictDerivedIDTime")
+				return
+			}
+			z.StrictDerivedIDTime = Timestamp(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OpeningVersion")
+				return
+			}
+			z.OpeningVersion = Version(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3219,7 +3245,7 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Floors) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
@@ -8668,8 +8694,8 @@ func (z *RepairRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -8701,6 +8727,7 @@ func (z *ResetSource) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.UndecidedRanges[za0003].Start)
 		o = msgp.AppendString(o, z.UndecidedRanges[za0003].End)
 	}
+	o = msgp.AppendBool(o, z.RetainsDerivedResults)
 	return
 }
 
@@ -8886,6 +8913,14 @@ func (z *ResetSource) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetainsDerivedResults, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetainsDerivedResults")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8904,14 +8939,15 @@ func (z *ResetSource) Msgsize() (s int) {
 	for za0003 := range z.UndecidedRanges {
 		s += 1 + msgp.StringPrefixSize + len(z.UndecidedRanges[za0003].Start) + msgp.StringPrefixSize + len(z.UndecidedRanges[za0003].End)
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.MaxGeneration))
 	o = msgp.AppendInt64(o, int64(z.RaisedAt))
 	o = msgp.AppendUint32(o, uint32(z.Generation))
@@ -8921,6 +8957,7 @@ func (z *Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.ImportedGeneration))
 	o = msgp.AppendUint32(o, uint32(z.ReplacedGeneration))
 	o = msgp.AppendDuration(o, z.MaxWriteIDLead)
+	o = msgp.AppendInt64(o, int64(z.DerivedIDResolvedAt))
 	return
 }
 
@@ -9029,6 +9066,18 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0008 int64
+			zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DerivedIDResolvedAt")
+				return
+			}
+			z.DerivedIDResolvedAt = Timestamp(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9043,7 +9092,7 @@ func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Restore) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.RunID) + msgp.StringPrefixSize + len(z.Job) + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize + msgp.Int64Size
 	return
 }
 
@@ -9316,8 +9365,8 @@ func (z Roles) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Salvage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.HasResetSource)
 	o = msgp.AppendBool(o, z.KeepsRecords)
 	o = msgp.AppendUint64(o, z.UndecidedCount)
@@ -9328,6 +9377,7 @@ func (z *Salvage) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.LostRanges[za0001].Start)
 		o = msgp.AppendString(o, z.LostRanges[za0001].End)
 	}
+	o = msgp.AppendBool(o, z.KeepsDerivedResults)
 	return
 }
 
@@ -9411,6 +9461,14 @@ func (z *Salvage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepsDerivedResults, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepsDerivedResults")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9429,6 +9487,7 @@ func (z *Salvage) Msgsize() (s int) {
 	for za0001 := range z.LostRanges {
 		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0001].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0001].End)
 	}
+	s += msgp.BoolSize
 	return
 }
 

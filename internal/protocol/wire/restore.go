@@ -34,6 +34,8 @@ type Restore struct {
 	ReplacedGeneration Generation
 	// MaxWriteIDLead is at least the time by which any client's ID was ahead of the cluster time, if that was over 2 s.
 	MaxWriteIDLead time.Duration
+	// DerivedIDResolvedAt is the end of the last DerivedIDInterval in which a client has resolved a derived ID.
+	DerivedIDResolvedAt Timestamp
 }
 
 // AdvancePhase raises the Phase of the current run to phase.

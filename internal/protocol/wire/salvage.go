@@ -25,6 +25,8 @@ type Salvage struct {
 	UndecidedCount uint64
 	// LostRanges covers the pages and values that were dropped, because no holder had a copy.
 	LostRanges []KeyRange
+	// KeepsDerivedResults means that the state has the result of every recent request without an ID that precedes one of its records.
+	KeepsDerivedResults bool
 }
 
 // ResetSource names the committed state of a lost group from which a reset group starts.
@@ -45,6 +47,8 @@ type ResetSource struct {
 	IsOutdated bool
 	// UndecidedRanges covers the keys that the entries of UndecidedCount would change.
 	UndecidedRanges []KeyRange
+	// RetainsDerivedResults is that of Floors, for the reset. It is false in a descriptor of format 3.
+	RetainsDerivedResults bool
 }
 
 // PrecedesRestore reports whether the state is from before the end of the restore in generation.

@@ -166,6 +166,10 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 		}
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
 		floors.WriteIDTime, floors.DerivedIDTime = max(request.Time, now), now.Add(derivedIDRefusalDuration)
+		if catalog, err = s.GetCatalog(ctx, true); err != nil {
+			return request, err
+		}
+		floors.StrictDerivedIDTime = min(catalog.Restore.DerivedIDResolvedAt, now).Add(derivedIDRefusalDuration)
 	}
 	return request, s.raiseFloors(ctx, request.Shard, floors)
 }

@@ -1,0 +1,59 @@
+package index
+
+import (
+	"crypto/sha256"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// A reset loses the results of the entries after its source. Until Floors.DerivedIDTime, any request without an ID may be
+// a copy of one of those. They follow every kept write, so such a copy can undo only a write from after the reset.
+
+// applyDerivedIDTime precedes the other changes of floors, because it needs the salvage that an opening deletes.
+func (s *State) applyDerivedIDTime(floors *wire.Floors) {
+	if floors.Version.GetGeneration() > s.Floors.Version.GetGeneration() {
+		// Another restore makes the writes since the last reset indistinguishable from earlier ones.
+		s.Floors.StrictDerivedIDTime = s.Floors.DerivedIDTime
+	}
+	if floors.DerivedIDTime == 0 || !s.IsRestoring() {
+		return
+	}
+	s.Floors.DerivedIDTime, s.Floors.OpeningVersion = max(s.Floors.DerivedIDTime, floors.DerivedIDTime), s.Floors.Version
+	s.Floors.StrictDerivedIDTime = max(s.Floors.StrictDerivedIDTime, floors.StrictDerivedIDTime)
+	if !s.copySalvage().KeepsDerivedResults {
+		// A copy may precede a write of the backup.
+		s.Floors.StrictDerivedIDTime = s.Floors.DerivedIDTime
+	}
+}
+
+// getDeletionMarkerID returns the ID of the result that records a deletion of key after the reset, because a flush
+// drops the tombstone. It expires with the last derived ID that needs it.
+func (s *State) getDeletionMarkerID(key string) wire.WriteID {
+	hash := sha256.Sum256([]byte(key))
+	return wire.WriteID(hash[:]).WithTimestamp(s.Floors.DerivedIDTime)
+}
+
+// recordDeletionAfterReset follows each acknowledged write of record.
+func (s *State) recordDeletionAfterReset(record *wire.Record) {
+	if !record.IsTombstone || s.Floors.DerivedIDTime == 0 || s.Floors.DerivedIDTime <= s.Floors.WriteIDTime || s.isDeletedAfterReset(record.Key) {
+		return
+	}
+	s.recordResult(wire.WriteRecord{ID: s.getDeletionMarkerID(record.Key)})
+}
+
+func (s *State) isDeletedAfterReset(key string) bool {
+	_, isDeleted := s.results.Get(wire.WriteRecord{ID: s.getDeletionMarkerID(key)})
+	return isDeleted
+}
+
+// mayApplyLostCopy reports whether write, which has a derived ID, may take effect although it may be a copy of a request
+// whose result a reset has lost. current is the key's version, or zero if it is absent. A conditional request may have
+// been reported as failed.
+func (s *State) mayApplyLostCopy(write *wire.Write, current wire.Version) bool {
+	timestamp, key := write.ID.GetTimestamp(), write.Record.Key
+	if timestamp >= s.Floors.DerivedIDTime || timestamp < s.Floors.StrictDerivedIDTime || !write.Condition.IsUnconditional() {
+		return false
+	}
+	_, hasResult := s.findRecordedIdenticalResult(applyIDScope(write.ID, key, write.IDScope))
+	return !hasResult && current <= s.Floors.OpeningVersion && !s.isDeletedAfterReset(key)
+}
