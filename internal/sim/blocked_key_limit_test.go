@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
@@ -33,5 +32,5 @@ func TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes(t *testing.T) {
 		}
 	}
 	f.RunFor(2 * time.Second)
-	knownbug.ExpectFailure(t, "bug-blocked-key-fills-read-limit", violation)
+	f.require(violation == nil, "%v", violation)
 }

@@ -41,6 +41,7 @@ type Coordinator struct {
 
 	reads, smallWrites, largeWrites *admission
 	readLimit                       *readLimit
+	peers                           peerMonitor
 	budgets                         forwardingBudgets
 	refresher                       refresher
 	relay                           writeRelay
@@ -55,9 +56,10 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		reads:       newAdmission(endpoint, shards.GetShardCount(), readClass),
 		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
 		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),
-		readLimit:   newReadLimit(endpoint),
+		peers:       peerMonitor{Endpoint: endpoint, readServer: readServer},
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
+	c.readLimit = newReadLimit(&c.peers)
 	c.initializeRefresher()
 	c.values.checkAdmissionUntil = make([]time.Duration, shards.GetShardCount()+1)
 	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: make([]inlineBudget, c.directory.GetShardCount()+1)}

@@ -46,6 +46,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		r.done(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
+	c.peers.lastReadShard = r.operation.Shard
 	c.readLimit.recordStart(acquired.admittedAt)
 	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
 	c.readServer.SendClientRead(r.operation, lookup, func(reply *wire.ReadReply) {

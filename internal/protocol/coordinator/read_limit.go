@@ -23,17 +23,19 @@ const (
 	// limitDuration outlasts the congestion, because the limit itself hides it.
 	limitDuration = 2 * time.Second
 	// Pings confirm a congestion too late. So the limit also applies for provisionalDuration, at most once in each
-	// provisionalInterval, if overdue reads fill it and round trips have provisionalQueueDelay. Anyone can make reads
-	// overdue, so it ends before a refused client's next round of attempts.
+	// provisionalInterval, if overdue reads fill it and round trips have provisionalQueueDelay. Reads of blocked keys
+	// are overdue too, so it also needs a slow shard check, and ends before a refused client's next round of attempts.
 	provisionalDuration   = 400 * time.Millisecond
 	provisionalInterval   = 4 * time.Second
 	provisionalQueueDelay = time.Millisecond
 )
 
-// congestionMonitor is implemented by rpc.Endpoint.
+// congestionMonitor is implemented by peerMonitor.
 type congestionMonitor interface {
 	CheckCongestion() bool
 	GetQueueDelay() time.Duration
+	// isShardCheckSlow reports whether a read that needs no copy takes maxLatency too.
+	isShardCheckSlow(maxLatency time.Duration) bool
 }
 
 // readLimit is the number of reads, of all shards together, that this node should have in progress while its peers lack
@@ -66,13 +68,16 @@ func (l *readLimit) countFreeSlots(now, baseRoundTrip time.Duration) int {
 	expiredCount, _ := slices.BinarySearch(l.startTimes, now-maxAgeFactor*target)
 	l.startTimes = l.startTimes[expiredCount:]
 	overdueCount, _ := slices.BinarySearch(l.startTimes, now-target)
+	// The check starts early enough to have a result when these reads are overdue.
+	slowCount, _ := slices.BinarySearch(l.startTimes, now-target/2)
 	limit := minReadLimit + int(l.answers.Add(now, 0)*target.Seconds())
 	switch {
 	// A check may cost a ping, so none follows a recent confirmation.
 	case len(l.startTimes) >= limit && now >= l.limitedUntil-limitDuration/2 && l.peers.CheckCongestion():
 		l.limitedUntil = now + limitDuration
 	case now < l.limitedUntil:
-	case overdueCount >= limit && now >= l.nextProvisionalAt && l.peers.GetQueueDelay() > provisionalQueueDelay:
+	case slowCount >= limit && now >= l.nextProvisionalAt && l.peers.GetQueueDelay() > provisionalQueueDelay &&
+		l.peers.isShardCheckSlow(target/2) && overdueCount >= limit:
 		l.limitedUntil, l.nextProvisionalAt = now+provisionalDuration, now+provisionalInterval
 	default:
 		return math.MaxInt

@@ -14,6 +14,8 @@ type fixedCongestion struct {
 func (c *fixedCongestion) CheckCongestion() bool        { return c.isConfirmed }
 func (c *fixedCongestion) GetQueueDelay() time.Duration { return c.queueDelay }
 
+func (c *fixedCongestion) isShardCheckSlow(time.Duration) bool { return true }
+
 func newFullReadLimit(peers *fixedCongestion) *readLimit {
 	limit := newReadLimit(peers)
 	fillReadLimit(limit, 0)

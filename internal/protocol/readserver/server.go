@@ -62,7 +62,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 	// NewLRU fails only for a size that is not positive.
 	s.hotKeys, _ = simplelru.NewLRU[wire.KeyHash, *hotKey](maxHotKeyCount, nil)
 	rpc.Handle(endpoint, s.handleRead)
-	groups.SetShardCheck(s.startShardCheck)
+	groups.SetShardCheck(func(shard wire.ShardID) { s.CheckShard(shard, func() {}) })
 	return s
 }
 

@@ -11,14 +11,14 @@ import (
 // checkKey is no valid key. Its read passes a barrier, and needs neither a page nor a value.
 const checkKey = ""
 
-// startShardCheck reads checkKey. Only the breaker of shard uses the result.
-func (s *Server) startShardCheck(shard wire.ShardID) {
+// CheckShard reads checkKey, and calls done after the answer or the timeout. The breaker of shard records which it was.
+func (s *Server) CheckShard(shard wire.ShardID, done func()) {
 	s.groups.CallMember(tstore.MemberCall{
 		Shard: shard, Class: wire.ClassRead, Deadline: s.getDeadline(api.ReadTimeout),
 		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
 			return &wire.ReadRequest{Group: group, Key: checkKey}
 		},
-		Done: func(wire.Value) {},
+		Done: func(wire.Value) { done() },
 	})
 }
 
