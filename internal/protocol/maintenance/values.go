@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
@@ -11,6 +12,9 @@ import (
 
 // valueBatchSize bounds the bytes of the values whose puts start together, and so share datagrams and syncs.
 const valueBatchSize = 48 << 10
+
+// maxCopyDuration lets a relocation commit its copies within relocateTimeout, after which a flush may replace its page.
+const maxCopyDuration = 4 * stepTimeout
 
 // selectBatches divides the selected records into runs of at most valueBatchSize bytes of values, or of one value.
 func selectBatches(records []wire.Record, isSelected func(*wire.Record) bool) (batches [][]*wire.Record) {
@@ -84,8 +88,16 @@ func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComple
 	batches := selectBatches(r.records, func(record *wire.Record) bool {
 		return record.Value != nil && (record.Value.Epoch < minEpoch || bounds.Correct(record.Value.PlacedAt) < placedBefore || r.isOffRoots(record))
 	})
+	// The page's seed selects the first batch, so that successive partial relocations cover all of them.
+	clock, first := r.maintainer.endpoint.Clock, int(binary.BigEndian.Uint16(r.view.Pages[0].Object.Seed[:]))
+	lastStartAt, isPartial := clock.Now()+maxCopyDuration, false
 	rpc.RunParallel(len(batches), r.parallelism, func(index int, done func(error)) {
-		r.fetchValues(batches[index], func(records []*wire.Record, values [][]byte) {
+		if clock.Now() > lastStartAt {
+			isPartial = true
+			done(nil)
+			return
+		}
+		r.fetchValues(batches[(first+index)%len(batches)], func(records []*wire.Record, values [][]byte) {
 			r.maintainer.putValues(r.maintainer.newOperation(r.view.Shard), records, values, func(stored, replaced []*wire.Reference, err error) {
 				if r.superseded, r.relocated = append(r.superseded, replaced...), append(r.relocated, stored...); err != nil {
 					r.copyFailureCount++
@@ -93,7 +105,7 @@ func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComple
 				done(nil)
 			})
 		})
-	}, func(error) { done(r.copyFailureCount == 0) })
+	}, func(error) { done(r.copyFailureCount == 0 && !isPartial) })
 }
 
 // fetchValues passes done the records of batch whose values it could read, and those values.
