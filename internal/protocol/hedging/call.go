@@ -16,6 +16,8 @@ const (
 	freeRetryInterval = time.Second
 	// lastEarlyRound ends at twice the maximum delay, however long the rounds before it were.
 	lastEarlyRound = 2
+	// firstWideRound is the first round with several attempts.
+	firstWideRound = 4
 	// backoffDuration, divided by the number of nodes in use, follows a declined hedge, or a refusal after a failure.
 	backoffDuration    = 5 * time.Second
 	freeIntervalGrowth = 2.5
@@ -306,9 +308,11 @@ func (c *Call) recordLoss(lost *attempt) {
 // Retry-After: the client then neither multiplies an overload nor leaves the cluster idle.
 func (c *Call) selectNode(now time.Duration) (node string, isFound bool) {
 	hasUntriedNode := len(c.attempts) < len(c.selector.nodes)
+	// A single URL may be a load balancer, which sends each attempt to another node.
+	mayRepeat := len(c.selector.nodes) == 1 && c.round >= firstWideRound && c.bodySize < minUploadSampleSize
 	return c.selector.selectNode(now, func(node string) bool {
 		return len(c.attempts) == 0 || now >= c.class.busyUntil[node] && !slices.ContainsFunc(c.attempts, func(earlier attempt) bool {
-			return earlier.node == node && (hasUntriedNode || now < earlier.repeatAt)
+			return earlier.node == node && (hasUntriedNode || now < earlier.repeatAt && !mayRepeat)
 		})
 	})
 }

@@ -273,3 +273,9 @@ test("getMany gives each occurrence of a key its own buffer", async (t) => {
   first!.value.fill(0);
   assert.deepEqual(second!.value, Uint8Array.of(97));
 });
+
+test("an unanswered read through one URL makes at least 12 attempts within 2 s", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, () => undefined, { endpoints: listEndpoints(1) });
+  await assert.rejects(runUntilSettled(client.get("key", { timeoutMs: 2000 })), { code: "timeout" });
+  assert.ok(requests.length >= 12, `${requests.length} attempts`);
+});

@@ -4,6 +4,7 @@ import { RETRY_CAPACITY, type TrafficClass } from "./traffic-class.js";
 const MAX_IMMEDIATE_RETRIES = 3;
 const ERROR_RESERVE = 4;
 const LAST_EARLY_ROUND = 2;
+const FIRST_WIDE_ROUND = 4;
 const BACKOFF_DURATION_MS = 5000;
 const FREE_INTERVAL_GROWTH = 2.5;
 const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
@@ -227,8 +228,12 @@ export class CallPolicy {
   private isEligible(node: string, now: number): boolean {
     const { busyUntil, schedule } = this.trafficClass;
     const hasUntriedNode = this.attempts.length < this.selector.nodes.length;
+    // A single URL may be a load balancer, which sends each attempt to another node.
+    const mayRepeat =
+      this.selector.nodes.length === 1 && this.round >= FIRST_WIDE_ROUND && this.bodySize < MIN_UPLOAD_SAMPLE_SIZE;
     const excludesNode = (earlier: PlannedAttempt) =>
-      earlier.node === node && (hasUntriedNode || (!earlier.isFailed && now < earlier.startedAt + schedule.maxDelay));
+      earlier.node === node &&
+      (hasUntriedNode || (!mayRepeat && !earlier.isFailed && now < earlier.startedAt + schedule.maxDelay));
     return this.attempts.length === 0 || (now >= (busyUntil.get(node) ?? 0) && !this.attempts.some(excludesNode));
   }
 }
