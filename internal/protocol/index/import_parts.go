@@ -40,8 +40,22 @@ func (s *State) isPartOutdated(run wire.ImportRun, parts wire.ImportParts) bool 
 // hasUndecidedPart reports whether a live run that is assumed to have another input may still prove to have that of parts.
 func (s *State) hasUndecidedPart(parts wire.ImportParts, headDigest uint64) bool {
 	return parts.InputDigest != 0 && slices.ContainsFunc(s.imports.Runs, func(run wire.ImportRun) bool {
-		return run.IsInputAssumed && run.Parts != parts && mayHaveEqualInput(&run, parts, headDigest) && !s.isIdle(run)
+		return s.isPartUndecided(run, parts, headDigest) && !run.IsImportOver
 	})
+}
+
+func (s *State) isPartUndecided(run wire.ImportRun, parts wire.ImportParts, headDigest uint64) bool {
+	return run.IsInputAssumed && run.Parts != parts && mayHaveEqualInput(&run, parts, headDigest) && !s.isIdle(run)
+}
+
+// assumeLeftoverStarts lowers the start of run to that of each undecided part whose assumed import is over. Such a part
+// was probably killed, so run does not wait for it. That start is unconfirmed.
+func (s *State) assumeLeftoverStarts(table *wire.ImportTable, run *wire.ImportRun) {
+	for _, other := range table.Runs {
+		if other.IsImportOver && s.isPartUndecided(other, run.Parts, run.HeadDigest) {
+			run.ConfirmedVersion, run.StartVersion = cmp.Or(run.ConfirmedVersion, run.StartVersion), min(run.StartVersion, other.StartVersion)
+		}
+	}
 }
 
 // recordClosedPart keeps the start version of a divided import for its remaining parts. The import is over once each
@@ -70,7 +84,7 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	for index := range table.Runs {
 		if run := &table.Runs[index]; run.Parts == parts {
 			// No later part joins this digest.
-			run.Parts.InputDigest = ^parts.InputDigest
+			run.Parts.InputDigest, run.IsImportOver = ^parts.InputDigest, command.ConfirmsStart
 		}
 	}
 }

@@ -121,11 +121,12 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 	run.Run, run.IsSuspended, run.RenewedAt = command.Run, false, s.Floors.WriteIDTime
 	if command.HeadDigest != 0 {
 		if run.HeadDigest = command.HeadDigest; run.IsInputAssumed {
-			run.Parts.InputDigest, run.IsInputAssumed = 0, false
+			run.Parts.InputDigest, run.IsInputAssumed, run.IsImportOver = 0, false, false
 		}
 	}
 	if command.Parts.InputDigest != 0 {
 		joinParts(table, run, command.Parts)
+		s.assumeLeftoverStarts(table, run)
 	}
 	if run.StartVersion < table.MinStartVersion {
 		return wire.Result{Status: wire.StatusImportOutdated}

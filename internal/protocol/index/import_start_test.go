@@ -112,3 +112,25 @@ func TestImportRaisesTheVersionCounterAfterAConcurrentWrite(t *testing.T) {
 		t.Errorf("the counter is still %d after the import", version)
 	}
 }
+
+func TestKilledPartOfACompleteImportDelaysNoOtherImport(t *testing.T) {
+	f := newImportFixture(t)
+	expected := f.changeRun(wire.StatusApplied, f.newPartCommand(1, 0)).Version
+	f.completePart(1, 7)
+	f.completePart(2, 7)
+	f.deleteKey("key")
+	// The first part may instead be a slow reader of input 8 or 9.
+	if version := f.completePart(1, 8); version != expected {
+		t.Errorf("start version = %d, expected %d", version, expected)
+	}
+	command := f.newPartCommand(2, 9)
+	f.changeRun(wire.StatusApplied, command)
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRecordSkip, Run: command.Run, SkippedVersion: f.state.Floors.Version})
+	command.Action = wire.ImportComplete
+	f.changeRun(wire.StatusOutdated, command)
+	f.advanceTime(minEvictionAge)
+	f.changeRun(wire.StatusImportUnconfirmed, command)
+	if version := f.completePart(1, 10); version != f.state.Floors.Version {
+		t.Errorf("start version = %d once the killed part is idle, expected %d", version, f.state.Floors.Version)
+	}
+}

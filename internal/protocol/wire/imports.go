@@ -91,6 +91,8 @@ type ImportRun struct {
 	MinSkippedVersion Version
 	// IsComplete marks a complete part that has such a key.
 	IsComplete bool
+	// IsImportOver means, with IsInputAssumed, that the assumed import was completed without this run.
+	IsImportOver bool
 }
 
 // ImportTable exists while a shard retains tombstones for imports.
