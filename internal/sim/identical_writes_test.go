@@ -1,12 +1,9 @@
 package sim_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
-	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -56,6 +53,5 @@ func TestIdenticalWriteSucceedsWhileItsPageIsBlocked(t *testing.T) {
 	request.ID[15]++
 	_, err := resetScript{fixture: f, via: f.getLeader()}.write(request)
 	f.Restart(holders...)
-	f.require(err == nil || errors.Is(err, api.ErrWriteIDRequired), "the identical write returned %v, which does not ask for an ID", err)
-	knownbug.ExpectFailure(t, "bug-identical-write-needs-blocked-page", err)
+	f.require(err == nil, "the identical write returned %v", err)
 }

@@ -246,6 +246,9 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 		}
 		s.Floors.Version = max(s.Floors.Version, swap.Version+1)
 		s.recordImportSwap(swap)
+		for _, hash := range swap.ImportedKeys {
+			s.deleteKeyMarker(hash)
+		}
 	}
 	return wire.StatusApplied
 }

@@ -72,7 +72,10 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	} else if !write.Condition.IsUnconditional() && s.FindPage(record.Key).Object.Seed != write.PageSeed {
 		return wire.MergedResult{Status: wire.StatusOutdated}
 	} else if hasIdentical && s.FindPage(record.Key).Object.Seed != write.PageSeed {
-		return wire.MergedResult{Status: wire.StatusLookupRequired}
+		if !s.hasKeyMarker(record.Key, identical) {
+			return wire.MergedResult{Status: wire.StatusLookupRequired}
+		}
+		current = identical.Version
 	}
 	outcome := wire.WriteRecord{ID: getResultID(write), Fingerprint: write.Fingerprint}
 	switch {
@@ -101,6 +104,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		record.Version, outcome.Version = s.Floors.Version, s.Floors.Version
 		effect.addSuperseded(s.storeRecord(&record))
 		s.retainTombstone(&record)
+		s.updateKeyMarker(write)
 	}
 	if s.recordResult(outcome); outcome.Status == wire.StatusApplied {
 		s.recordDeletionAfterReset(&record)

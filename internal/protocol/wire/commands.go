@@ -115,6 +115,8 @@ type Floors struct {
 	StrictDerivedIDTime Timestamp
 	// OpeningVersion is set only in a state. It is the version counter at the end of the last reset's restore.
 	OpeningVersion Version
+	// KeyMarkerTime is set only in a state. It is the time in the ID of the newest key marker.
+	KeyMarkerTime Timestamp
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

@@ -3078,8 +3078,8 @@ func (z *FetchCopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
@@ -3091,6 +3091,7 @@ func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.RetainsDerivedResults)
 	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
 	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
+	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
 	return
 }
 
@@ -3231,6 +3232,18 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0012 int64
+			zb0012, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyMarkerTime")
+				return
+			}
+			z.KeyMarkerTime = Timestamp(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3245,7 +3258,7 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Floors) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -4507,8 +4520,8 @@ func (z ImportParts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Run.ID)[:])
@@ -4536,6 +4549,7 @@ func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.ConfirmedVersion))
 	o = msgp.AppendUint64(o, uint64(z.MinSkippedVersion))
 	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendBool(o, z.IsImportOver)
 	return
 }
 
@@ -4745,6 +4759,14 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsImportOver, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsImportOver")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4759,7 +4781,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

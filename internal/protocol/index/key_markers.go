@@ -1,0 +1,53 @@
+package index
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// A key marker is a result with the version of a write without an ID. Any later change of the key deletes it, so it
+// proves to an identical request that the key is unchanged. Without one, that request needs the key's page.
+const (
+	keyMarkerInterval = wire.Timestamp(4 * time.Minute / time.Millisecond)
+	// keyMarkerIntervalCount intervals cover the lifetime of a result.
+	keyMarkerIntervalCount = 7
+)
+
+func getKeyMarkerID(hash wire.KeyHash, timestamp wire.Timestamp) (id wire.WriteID) {
+	binary.BigEndian.PutUint64(id[8:], uint64(hash))
+	return id.WithTimestamp(timestamp)
+}
+
+func (s *State) findKeyMarker(hash wire.KeyHash) (marker wire.WriteRecord, isFound bool) {
+	oldest := max(1, s.Floors.WriteIDTime, s.Floors.KeyMarkerTime-(keyMarkerIntervalCount-1)*keyMarkerInterval)
+	for timestamp := s.Floors.KeyMarkerTime; timestamp >= oldest && !isFound; timestamp -= keyMarkerInterval {
+		marker, isFound = s.results.Get(wire.WriteRecord{ID: getKeyMarkerID(hash, timestamp)})
+	}
+	return marker, isFound
+}
+
+func (s *State) deleteKeyMarker(hash wire.KeyHash) {
+	if marker, isFound := s.findKeyMarker(hash); isFound {
+		s.results.Delete(marker)
+		s.itemHashSum -= s.hashItem(&marker)
+	}
+}
+
+// updateKeyMarker follows a write that has stored the newest version. Markers take at most 1/16 of the result limit.
+func (s *State) updateKeyMarker(write *wire.Write) {
+	hash := wire.HashKey(write.Record.Key)
+	s.deleteKeyMarker(hash)
+	if !write.RenewsRecord || s.results.Len() >= s.getResultLimit()/8 || !write.ID.IsDerivedFrom(write.Record.Key, write.Fingerprint) {
+		return
+	}
+	s.Floors.KeyMarkerTime = max(s.Floors.KeyMarkerTime, (write.ID.GetTimestamp()/keyMarkerInterval+1)*keyMarkerInterval)
+	s.recordResult(wire.WriteRecord{ID: getKeyMarkerID(hash, s.Floors.KeyMarkerTime), Version: s.Floors.Version})
+}
+
+// hasKeyMarker reports whether a marker proves that identical is still the last change of key.
+func (s *State) hasKeyMarker(key string, identical wire.WriteRecord) bool {
+	marker, isFound := s.findKeyMarker(wire.HashKey(key))
+	return isFound && marker.Version == identical.Version && marker.Version.GetGeneration() == s.Floors.Version.GetGeneration()
+}
