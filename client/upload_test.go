@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestExclusiveUploadEndsWhenItsNodeStopsAnswering(t *testing.T) {
@@ -76,4 +78,35 @@ func TestImportRequestSharesNoMemoryWithItsCaller(t *testing.T) {
 			t.Errorf("the body for a value of %d bytes changed with the caller's buffer", size)
 		}
 	}
+}
+
+func TestSlowHedgeOutlastsAFloodedNode(t *testing.T) {
+	if err := putThroughFloodedNode(t, 4*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestVerySlowHedgeOutlastsAFloodedNode(t *testing.T) {
+	knownbug.ExpectFailure(t, "bug-exclusive-upload-keeps-slow-node", putThroughFloodedNode(t, 9*time.Second))
+}
+
+// putThroughFloodedNode starts at a node that answers probes, but never receives the whole upload.
+func putThroughFloodedNode(t *testing.T, uploadDuration time.Duration) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasUpload atomic.Bool
+		network := startFakeNetwork(t, 10, func(request receivedRequest) behaviour {
+			switch {
+			case request.method == http.MethodHead:
+				return sendValue
+			case request.method != http.MethodPut || !hasUpload.Swap(true):
+				return dropRequest
+			}
+			return func(writer http.ResponseWriter, request *http.Request) {
+				time.Sleep(uploadDuration)
+				sendOutcome(publicapi.OutcomeSaved)(writer, request)
+			}
+		})
+		_, err = network.client.Put(t.Context(), "key", make([]byte, MaxValueSize))
+	})
+	return err
 }

@@ -12,7 +12,9 @@ const (
 	MinUploadSize = minUploadSampleSize
 	// maxDuplicateDuration is the time that a hedge gets to answer.
 	maxDuplicateDuration = 2 * time.Second
-	probeInterval        = time.Second
+	// A hedge whose node answers probes too gets longer, because a flooded node or a load balancer also answers them.
+	maxResponsiveDuplicateDuration = 5 * time.Second
+	probeInterval                  = time.Second
 	// ProbeTimeout allows for the queue of a full link. An answered probe counts for as long.
 	ProbeTimeout = 4 * time.Second
 )
@@ -29,10 +31,12 @@ func (c *Call) ReviewUploads(now time.Duration) (probedIndexes, abortedIndexes [
 			pendingIndexes = append(pendingIndexes, index)
 		}
 	}
-	position := slices.IndexFunc(pendingIndexes, func(index int) bool { return now < c.attempts[index].responsiveUntil })
-	if position >= 0 && len(pendingIndexes) > 1 && now >= c.attempts[pendingIndexes[1]].startedAt+maxDuplicateDuration {
-		c.attempts[pendingIndexes[position]].isExclusive = true
-		abortedIndexes = slices.Delete(slices.Clone(pendingIndexes), position, position+1)
+	if keptIndexes := c.selectExclusiveUploads(pendingIndexes, now); len(keptIndexes) > 0 {
+		for _, index := range pendingIndexes {
+			if c.attempts[index].isExclusive = slices.Contains(keptIndexes, index); !c.attempts[index].isExclusive {
+				abortedIndexes = append(abortedIndexes, index)
+			}
+		}
 	}
 	for _, index := range pendingIndexes {
 		switch attempt := &c.attempts[index]; {
@@ -44,6 +48,18 @@ func (c *Call) ReviewUploads(now time.Duration) (probedIndexes, abortedIndexes [
 		}
 	}
 	return probedIndexes, abortedIndexes
+}
+
+// selectExclusiveUploads returns the oldest of pendingIndexes whose nodes answer, or none while all may continue.
+func (c *Call) selectExclusiveUploads(pendingIndexes []int, now time.Duration) []int {
+	if len(pendingIndexes) < 2 || now < c.attempts[pendingIndexes[1]].startedAt+maxDuplicateDuration {
+		return nil
+	}
+	responsive := slices.DeleteFunc(slices.Clone(pendingIndexes), func(index int) bool { return now >= c.attempts[index].responsiveUntil })
+	if len(responsive) > 1 && now < c.attempts[responsive[1]].startedAt+maxResponsiveDuplicateDuration {
+		return responsive[:2]
+	}
+	return responsive[:min(1, len(responsive))]
 }
 
 // RecordProbeAnswer counts an answer from the node of an attempt.

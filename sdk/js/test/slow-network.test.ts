@@ -125,3 +125,14 @@ test("a large write is saved over a link that needs 8.2 s for one upload", async
   );
   assert.equal((await runUntilSettled(client.put("key", new Uint8Array(MAX_VALUE_SIZE)))).version, 9n);
 });
+
+test("a hedge of 4 s outlasts a flooded node that answers probes", async (t) => {
+  const { client, runUntilSettled } = createFakeNetwork(t, async ({ method }, index) => {
+    if (method !== "PUT") {
+      return createOutcomeResponse("failed");
+    }
+    await sleepFor(4000);
+    return index === 0 ? undefined : createOutcomeResponse("saved", "9");
+  });
+  assert.equal((await runUntilSettled(client.put("key", new Uint8Array(MAX_VALUE_SIZE)))).version, 9n);
+});

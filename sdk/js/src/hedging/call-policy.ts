@@ -12,6 +12,8 @@ const MIN_UPLOAD_SAMPLE_SIZE = 64 << 10;
 const UPLOAD_TIME_FACTOR = 4;
 const FREE_RETRY_INTERVAL_MS = 1000;
 const MAX_DUPLICATE_DURATION_MS = 2000;
+/** A flooded node or a load balancer also answers probes, so a hedge whose node answers them gets longer. */
+const MAX_RESPONSIVE_DUPLICATE_DURATION_MS = 5000;
 const PROBE_INTERVAL_MS = 1000;
 export const PROBE_TIMEOUT_MS = 4000;
 
@@ -30,6 +32,16 @@ export interface PlannedAttempt {
 
 function isResponsive({ isFailed, responsiveUntil = 0 }: PlannedAttempt, now: number): boolean {
   return !isFailed && now < responsiveUntil;
+}
+
+/** Returns the oldest of `pending` whose nodes answer, or none while all may continue. */
+function selectExclusiveUploads(pending: PlannedAttempt[], now: number): PlannedAttempt[] {
+  if (!pending[1] || now < pending[1].startedAt + MAX_DUPLICATE_DURATION_MS) {
+    return [];
+  }
+  const responsive = pending.filter((attempt) => isResponsive(attempt, now));
+  const keepsHedge = responsive[1] && now < responsive[1].startedAt + MAX_RESPONSIVE_DUPLICATE_DURATION_MS;
+  return responsive.slice(0, keepsHedge ? 2 : 1);
 }
 
 /** Decides when the attempts of one request start, and where they go. */
@@ -93,12 +105,9 @@ export class CallPolicy {
   reviewUploads(now: number): { probed: PlannedAttempt[]; aborted: PlannedAttempt[] } {
     const isHedgedUpload = this.bodySize >= MIN_UPLOAD_SAMPLE_SIZE && this.attempts.length > 1;
     const pending = this.attempts.filter(({ isFailed }) => isHedgedUpload && !isFailed);
-    const exclusive = pending.find((attempt) => isResponsive(attempt, now));
-    let aborted: PlannedAttempt[] = [];
-    if (exclusive && pending[1] && now >= pending[1].startedAt + MAX_DUPLICATE_DURATION_MS) {
-      exclusive.isExclusive = true;
-      aborted = pending.filter((attempt) => attempt !== exclusive);
-    }
+    const exclusive = selectExclusiveUploads(pending, now);
+    exclusive.forEach((attempt) => (attempt.isExclusive = true));
+    const aborted = pending.filter((attempt) => exclusive.length > 0 && !exclusive.includes(attempt));
     for (const attempt of aborted) {
       this.markFailed(attempt);
       attempt.isScored = true;
