@@ -63,3 +63,40 @@ func TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput(t *testing.T)
 		})
 	}
 }
+
+func TestPartThatTimedOutAtItsEndKeepsItsStartWithoutACheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster, values := startBulkCluster(t, 3), map[string]string{}
+	for _, key := range "abcdefghijklmnopqrstuvwxyz" {
+		values[string(key)] = "imported"
+	}
+	sharding, err := cluster.client.GetSharding(t.Context())
+	requireNoError(t, err)
+	skippedKey := "k"
+	for sharding.GetShard(skippedKey) != min(2, sharding.ShardCount) {
+		skippedKey += "k"
+	}
+	values[skippedKey] = "imported"
+	lines := formatLines(t, values)
+	slow, pipe := cluster.startReadingPart()
+	cluster.requireRun(0, "", "put", skippedKey, "changed")
+	arguments := []string{"import", cluster.writeFile("input", formatLines(t, paddingValues)+lines), "--part", "2/2"}
+	cluster.requireRun(1, "has skipped keys", append(arguments, "--timeout", "8s")...)
+	_, err = pipe.WriteString(lines)
+	requireNoError(t, err)
+	requireNoError(t, pipe.Close())
+	slow.requireExit(t, 0, "")
+	expected := maps.Clone(paddingValues)
+	for key := range values {
+		requirePut(t, cluster.Nodes[0].URL, cluster.Token, key, "later")
+		expected[key] = "later"
+	}
+	cluster.requireRun(0, "", arguments...)
+	cluster.requireContent(expected)
+	// The import has ended in every shard, so the next one overwrites all keys.
+	for _, part := range []string{"1/2", "2/2"} {
+		cluster.requireRun(0, "", "import", arguments[1], "--part", part)
+	}
+	maps.Copy(expected, values)
+	cluster.requireContent(expected)
+}

@@ -222,6 +222,9 @@ func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError er
 	err := run.cluster.RunRequest(ctx, suspendRun)
 	if err == nil {
 		err = run.cluster.RunRequest(ctx, run.completeInShards)
+		if err != nil && checkpoint.path == "" {
+			err = fmt.Errorf("%w; if a shard has completed the run, the same command may start a new import, which overwrites later writes", err)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("all keys were processed, but completing the run failed: %w", err)

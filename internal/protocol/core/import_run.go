@@ -14,10 +14,29 @@ func (n *Node) UpdateImportRun(request api.ImportRunRequest, done func(api.Impor
 		switch {
 		case err != nil:
 			done(api.ImportRunResult{}, err)
+		case request.Command.Parts.Count > 1 && request.Command.Action == wire.ImportComplete:
+			n.completePartRun(request, done)
 		case request.Command.Parts.Count > 1:
 			n.updatePartRun(request, done)
 		default:
 			n.maintainer.UpdateImportRun(request, done)
+		}
+	})
+}
+
+// completePartRun changes no shard while any must wait for another part. A part that gives up waiting is repeated, and
+// would be a new import in each shard that had counted it as complete.
+func (n *Node) completePartRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	check := request
+	check.Command.Action, check.Shards = wire.ImportCheckSkips, nil
+	for shard := range n.directory.GetShardCount() {
+		check.Shards = append(check.Shards, wire.ShardID(shard+1))
+	}
+	n.maintainer.UpdateImportRun(check, func(result api.ImportRunResult, err error) {
+		if err != nil {
+			done(result, err)
+		} else {
+			n.updatePartRun(request, done)
 		}
 	})
 }

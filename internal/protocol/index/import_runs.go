@@ -73,6 +73,11 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	switch isStart := command.Action == wire.ImportOpen || command.Action == wire.ImportRetainTombstones; {
 	case isStart && s.IsRestoring():
 		result.Status = wire.StatusRestoring
+	case command.Action == wire.ImportCheckSkips:
+		if run != nil && !run.IsComplete && hasUnconfirmedSkip(run) && s.mayConfirmSkip(table, run) {
+			result.Status = wire.StatusOutdated
+		}
+		return result
 	case command.Action == wire.ImportRetainTombstones:
 		result.Version, table.RetainedUntil = s.Floors.Version, s.Floors.WriteIDTime.Add(ImportRunTimeout)
 		table.MaxStartVersion = s.Floors.Version

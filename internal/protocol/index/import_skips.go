@@ -37,19 +37,25 @@ func recordSkip(table *wire.ImportTable, command *wire.ImportCommand) wire.Statu
 	return wire.StatusApplied
 }
 
-// completeUnconfirmedRun counts the part of run as complete. The run stays, so that a repeated command gets the same status.
-func (s *State) completeUnconfirmedRun(table *wire.ImportTable, run *wire.ImportRun, command *wire.ImportCommand) wire.Status {
-	wasComplete := run.IsComplete
-	run.Run, run.IsSuspended, run.IsComplete = command.Run, true, true
-	mayBeConfirmed := slices.ContainsFunc(table.Runs, func(other wire.ImportRun) bool {
+// mayConfirmSkip reports whether a part that is still reading may confirm the start of run.
+func (s *State) mayConfirmSkip(table *wire.ImportTable, run *wire.ImportRun) bool {
+	return slices.ContainsFunc(table.Runs, func(other wire.ImportRun) bool {
 		isReading := (other.IsInputAssumed || other.Parts.InputDigest == 0) && !other.IsSuspended && !s.isIdle(other)
 		return isReading && other.StartVersion < run.MinSkippedVersion && mayHaveEqualInput(&other, run.Parts, run.HeadDigest)
 	})
-	if !wasComplete {
-		s.recordClosedPart(table, *run, command)
-	}
-	if s.storeImportTable(table); mayBeConfirmed {
+}
+
+// completeUnconfirmedRun counts the part of run as complete once its refusal is final. The run stays, so that a repeated
+// command gets the same status.
+func (s *State) completeUnconfirmedRun(table *wire.ImportTable, run *wire.ImportRun, command *wire.ImportCommand) wire.Status {
+	defer s.storeImportTable(table)
+	switch run.Run, run.IsSuspended = command.Run, true; {
+	case run.IsComplete:
+	case s.mayConfirmSkip(table, run):
 		return wire.StatusOutdated
+	default:
+		run.IsComplete = true
+		s.recordClosedPart(table, *run, command)
 	}
 	return wire.StatusImportUnconfirmed
 }

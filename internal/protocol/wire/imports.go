@@ -20,6 +20,8 @@ const (
 	ImportCancelAttempts
 	// ImportRecordSkip records that the run skips a key whose last change has SkippedVersion.
 	ImportRecordSkip
+	// ImportCheckSkips changes nothing. It gets StatusOutdated if ImportComplete would have to wait for another part.
+	ImportCheckSkips
 )
 
 // ImportRunID names a run. Fence is a fencing token, which each resumption raises.
