@@ -57,6 +57,7 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	case command.Import != nil:
 		effect.Result = s.applyImportCommand(command.Import, command.Token)
 	case command.Floors != nil:
+		s.replaceGenesisFloor(command.Floors)
 		s.applyFloors(command.Floors)
 		s.applyFloorsToImports()
 	case command.Catalog != nil:

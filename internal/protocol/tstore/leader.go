@@ -38,6 +38,8 @@ type leaderState struct {
 	lastIndex uint64
 	// floorChangedAt is when this member last saw the write ID floor change, or received the state.
 	floorChangedAt time.Duration
+	// hasProposedFloorCorrection limits correctGenesisFloor to one proposal.
+	hasProposedFloorCorrection bool
 }
 
 type memberProgress struct {
@@ -97,6 +99,7 @@ func (g *group) runLeaderTick() {
 	if age := now - g.leader.floorChangedAt; age >= g.store.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.state.GetCatchUpFloor() > g.state.Floors.WriteIDTime {
 		g.advanceWriteIDFloor()
 	}
+	g.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
 	g.probeOtherZones()
 	g.considerRotation()
 	g.store.Hooks.OnLeaderProgress(g.state)
@@ -120,6 +123,7 @@ func (g *group) recordResponse(member int, response *wire.RaftMessage) {
 	now, progress := g.endpoint.Clock.Now(), &g.leader.members[member]
 	progress.heardAt, progress.isRecovering = now, false
 	progress.clockOffset = time.Duration(response.SentAt)*time.Millisecond - now
+	g.correctGenesisFloor(response.SentAt)
 	progress.needsAppendProbe = response.IsReject || pb.MessageType(response.Type) == pb.MsgHeartbeatResp
 	if !progress.needsAppendProbe {
 		progress.snapshotCount = 0
@@ -225,16 +229,10 @@ func (g *group) checkEstablished() {
 // recorded write IDs confirm that it lags.
 func (g *group) advanceWriteIDFloor() {
 	now := g.endpoint.Clock.Now()
-	clocks := []wire.Timestamp{g.endpoint.GetLocalTimestamp()}
-	for _, progress := range g.leader.members {
-		if progress.clockOffset != 0 {
-			clocks = append(clocks, wire.Timestamp((progress.clockOffset + now).Milliseconds()))
-		}
-	}
+	clocks := g.listMemberClocks()
 	if len(clocks) < g.majority {
 		return
 	}
-	slices.Sort(clocks)
 	current := g.state.Floors.WriteIDTime
 	maxFloor := max(current.Add((now-g.leader.floorChangedAt)*5/4), g.state.GetCatchUpFloor())
 	floor := min(clocks[len(clocks)-g.majority].Add(-g.store.config.ResultRetention), maxFloor)
@@ -243,4 +241,17 @@ func (g *group) advanceWriteIDFloor() {
 	} else {
 		g.leader.floorChangedAt = now
 	}
+}
+
+// listMemberClocks returns the known wall times of the members, in ascending order.
+func (g *group) listMemberClocks() []wire.Timestamp {
+	now := g.endpoint.Clock.Now()
+	clocks := []wire.Timestamp{g.endpoint.GetLocalTimestamp()}
+	for _, progress := range g.leader.members {
+		if progress.clockOffset != 0 {
+			clocks = append(clocks, wire.Timestamp((progress.clockOffset + now).Milliseconds()))
+		}
+	}
+	slices.Sort(clocks)
+	return clocks
 }

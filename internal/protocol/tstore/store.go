@@ -72,6 +72,7 @@ type Store struct {
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
 	config    Config
+	createdAt wire.Timestamp
 	// groups holds few groups: about two, and the predecessors of those that are not established.
 	groups      []*group
 	pins        []*pinnedState
@@ -109,6 +110,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 
 // Start opens the groups on the disk and in the directory, and registers the handlers.
 func (s *Store) Start(genesis *wire.Genesis) error {
+	s.createdAt = genesis.CreatedAt
 	logs, err := loadLogs(s.endpoint)
 	if err != nil {
 		return err

@@ -117,6 +117,8 @@ type Floors struct {
 	OpeningVersion Version
 	// KeyMarkerTime is set only in a state. It is the time in the ID of the newest key marker.
 	KeyMarkerTime Timestamp
+	// ReplacedWriteIDTime in a command lowers a floor of exactly this time to WriteIDTime. A state records it, and accepts no second one.
+	ReplacedWriteIDTime Timestamp
 }
 
 // CatalogChange stores Records in the system shard, under one new version.
