@@ -66,11 +66,11 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | disks/full_node_never_collects_missed_deletes | fixed | [missed-deletions](bug-missed-deletions.md) |
 | disks/kb13_damaged_log_opens_silently | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md) |
 | disks/kb14_kb16_minority_or_restart_stops_shards (no flag): the wait itself | impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
-| disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority;: system shard | open | [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
+| disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority | the way out is fixed; the script also expects a minority to serve, which is impossible | [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
 | disks/kb4_first_node_serves_alone | fixed; impossible while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | disks/kb50_small_disks_stay_full | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
 | disks/kb53_large_write_fails_on_slow_disks | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
-| disks/kb53_large_write_fails_on_slow_disks --delay-ms=1500 | open | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| disks/kb53_large_write_fails_on_slow_disks --delay-ms=1500 | fixed; 2 of 24 first attempts still timed out, untraced | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
 | disks/kb5_damaged_copies_survive_restart | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
 | disks/kb69_flipped_bit_stops_node (damage; its exit on a full write queue is unchanged) | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
 | disks/kb6_late_reference_lists_missing_copy | fixed | [late-reference-lists-missing-copy](bug-late-reference-lists-missing-copy.md) |
@@ -101,26 +101,26 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB6 | fixed | [late-reference-lists-missing-copy](bug-late-reference-lists-missing-copy.md) |
 | KB7 | fixed; a disk that ignores fsync: impossible | [running-node-ignores-overwritten-files](bug-running-node-ignores-overwritten-files.md) |
 | KB8 | fixed; a zone with over 63/64 of the nodes: impossible | [all-copies-in-one-zone](bug-all-copies-in-one-zone.md) |
-| KB9 | open, not examined | [planted-bugs](planted-bugs.md) |
+| KB9 | the search covers node changes, resets and damage; its seeds in CI find 5 of 9 planted bugs | [operator-search](operator-search.md) |
 | KB10 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB11 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB12 | fixed below 10 nodes; impossible from 10 on while every intact holder is down | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
-| KB13 | fixed; the last second before a power loss: open | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md), [log-damage-after-power-loss](bug-log-damage-after-power-loss.md) |
+| KB13 | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md), [log-damage-after-power-loss](bug-log-damage-after-power-loss.md) |
 | KB14 | recover-without loses a running node's writes: fixed; the wait itself: impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
-| KB15 | fixed; logged values while one zone has half of the nodes: open | [all-copies-in-one-zone](bug-all-copies-in-one-zone.md), [large-zone-commits-alone](bug-large-zone-commits-alone.md) |
-| KB16 | committed state of a data shard: fixed; entries that no survivor knows to be committed: impossible; --lost-majority; system shard: open | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
+| KB15 | fixed | [all-copies-in-one-zone](bug-all-copies-in-one-zone.md), [large-zone-commits-alone](bug-large-zone-commits-alone.md) |
+| KB16 | committed state: fixed; entries that no survivor knows to be committed: impossible, and their keys are listed | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
 | KB17 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB18 | impossible | [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
-| KB19 | fixed below two thirds of the roster, open from there | [old-disks-renew-lease](bug-old-disks-renew-lease.md) |
+| KB19 | fixed for empty disks, and below two thirds of old ones; impossible from there | [old-disks-renew-lease](bug-old-disks-renew-lease.md) |
 | KB20 | fixed | [reset-repeats-versions](bug-reset-repeats-versions.md) |
 | KB21 | fixed | [refusal-taken-as-failure](bug-refusal-taken-as-failure.md) |
 | KB22 | fixed | [import-counts-after-retry](bug-import-counts-after-retry.md) |
 | KB23 | fixed | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
-| KB24 | fixed below two thirds of the roster, open from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
-| KB25 | votes: impossible with majority quorums; nonces: open | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
-| KB26 | open | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
+| KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
+| KB25 | votes: impossible with majority quorums; the peers' keystream: fixed; clients' open TLS connections: open | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
+| KB26 | fixed; impossible after a correction that no node saw | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
-| KB28 | open | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
+| KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
 | KB30 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB31 | fixed | [expired-token-before-cluster-time](bug-expired-token-before-cluster-time.md) |
@@ -128,40 +128,40 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB33 | fixed; a member that restarted after its refill: open | [membership-leaks](bug-membership-leaks.md), [awaited-member-revealed](bug-awaited-member-revealed.md) |
 | KB34 | fixed | [membership-leaks](bug-membership-leaks.md) |
 | KB35 | fixed | [membership-leaks](bug-membership-leaks.md) |
-| KB36 | open (fixed for tokens with a prefix) | [audit-log-eviction](bug-audit-log-eviction.md) |
+| KB36 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
 | KB37 | fixed | [token-prefix-covers-longer-names](bug-token-prefix-covers-longer-names.md) |
 | KB38 | open (need features; documented; no test) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
 | KB39 | open | [probing-finds-group](bug-probing-finds-group.md) |
 | KB40 | fixed (simulator only) | [election-discards-rotation](bug-election-discards-rotation.md) |
 | KB41 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
 | KB42 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
-| KB43 | open | [stopped-node-keeps-key](bug-stopped-node-keeps-key.md) |
+| KB43 | impossible | [stopped-node-keeps-key](bug-stopped-node-keeps-key.md) |
 | KB44 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
 | KB45 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
-| KB46 | open (fixed for tokens with a prefix) | [audit-log-eviction](bug-audit-log-eviction.md) |
+| KB46 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
 | KB47 | open (need features; documented; no test) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
 | KB48 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB49 | impossible (by argument; not traced per seed) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB50 | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
-| KB51 | open | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
+| KB51 | fixed; an import is still refused | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB52 | recover-without loses a running node's writes: fixed; the wait itself: impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
 | KB53 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
-| KB54 | open | [token-tombstones](bug-token-tombstones.md) |
-| KB55 | committed state of a data shard: fixed; entries that no survivor knows to be committed: impossible; --lost-majority; system shard: open | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
+| KB54 | fixed | [token-tombstones](bug-token-tombstones.md) |
+| KB55 | committed state: fixed; entries that no survivor knows to be committed: impossible, and their keys are listed | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
 | KB56 | fixed | [down-hosts-fill-send-buffer](bug-down-hosts-fill-send-buffer.md) |
 | KB57 | open | [ok-to-stop-is-no-lock](bug-ok-to-stop-is-no-lock.md) |
 | KB58 | open, not examined | [independent-check-1](independent-check-1.md) |
 | KB59 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
 | KB60 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
 | KB61 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
-| KB62 | fixed for write results; the sum of the other budgets is open (never reproduced, no test) | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
-| KB63 | fixed: the import finishes, but still writes 3 to 5 times its copies | [import-on-saturated-disks](bug-import-on-saturated-disks.md) |
-| KB64 | open | [token-tombstones](bug-token-tombstones.md) |
+| KB62 | write results: fixed; the sum of the budgets: open | [write-results-exceed-memory](bug-write-results-exceed-memory.md), [memory-budgets-exceed-limit](bug-memory-budgets-exceed-limit.md) |
+| KB63 | the import finishes; its extra bytes: open | [import-on-saturated-disks](bug-import-on-saturated-disks.md) |
+| KB64 | fixed | [token-tombstones](bug-token-tombstones.md) |
 | KB65 | impossible: a bounded shard must refuse, or drop promised results; unchanged | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
 | KB66 | fixed: every state has a way out. A failed restore still keeps the shards closed, by design | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
 | KB67 | open | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md) |
 | KB68 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
-| KB69 | damage; its exit on a full write queue is unchanged: fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md) |
+| KB69 | damage: fixed; a full write queue: open | [damaged-block-stops-node](bug-damaged-block-stops-node.md), [full-write-queue-stops-node](bug-full-write-queue-stops-node.md) |
 | KB70 | shown not to occur (simulator, 256 and 1,024 nodes) | [equally-hot-keys](bug-equally-hot-keys.md) |
 | KB71 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
 | KB72 | open, not examined | [safety-runs](safety-runs.md) |
@@ -187,7 +187,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB92 | fixed | [breaker-opened-by-blocked-key](bug-breaker-opened-by-blocked-key.md) |
 | KB93 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
 | KB94 | fixed (slow clocks, `fetchSendsOnce`); outcomes without a time limit are impossible in bounded memory | [old-write-id-outcome](bug-old-write-id-outcome.md) |
-| KB95 | token file with --output: fixed; without --output: open | [token-file-duplicates](bug-token-file-duplicates.md), [token-file-without-output-duplicates](bug-token-file-without-output-duplicates.md) |
+| KB95 | fixed | [token-file-duplicates](bug-token-file-duplicates.md), [token-file-without-output-duplicates](bug-token-file-without-output-duplicates.md) |
 | KB96 | open: one limit restored, seven are expected failures | [loosened-tests](bug-loosened-tests.md), [slow-hedges-lengthen-tail](bug-slow-hedges-lengthen-tail.md) |
 | KB97 | open: 1,480 ms is an expected failure; the slot counts stay | [loosened-tests](bug-loosened-tests.md) |
 | KB98 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
@@ -197,7 +197,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB102 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
 | KB103 | fixed: restored, or the replacement is named | [loosened-tests](bug-loosened-tests.md) |
 | KB104 | fixed for the hidden collapse; open, not examined: the flood's rate, `density`, the final read at 80 ms, the 457 ms tolerance | [invalid-run-hides-collapse](bug-invalid-run-hides-collapse.md) |
-| KB105 | open, not examined | [simulator](../docs/simulator.md) |
+| KB105 | fixed for roster changes, resets and damage | [operator-search](operator-search.md) |
 | KB106 | shown to hide no failure at small sizes: TestSkewedReads and TestBulkWrites (128 nodes), TestScale (256, 1 full shard), TestMeasureReads (1,024) and TestMeasureCoverage (256) passed once. The last two only measure. They still need flags. Skips for the environment were not examined. |  |
 
 ## Later finds
@@ -211,7 +211,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Early failure deletes checkpoint | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | Floor catch up restarts run | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | Later part forgets start | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
-| Parts join unrelated import | open (the script passes; a variant remains) | [import-part-joins-other-input](bug-import-part-joins-other-input.md) |
+| Parts join unrelated import | fixed | [import-part-joins-other-input](bug-import-part-joins-other-input.md) |
 | Refused import attempt overwrites write | fixed | [uncancelled-import-attempt](bug-uncancelled-import-attempt.md) |
 | Unpaired surrogate in a JavaScript value | fixed | [unpaired-surrogate-value](bug-unpaired-surrogate-value.md) |
 | Shared buffer in `getMany` | fixed | [shared-batch-buffer](bug-shared-batch-buffer.md) |
@@ -228,7 +228,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Download hedges starve read | fixed | [download-hedges-starve-read](bug-download-hedges-starve-read.md) |
 | Offline period exhausts retries | fixed | [offline-period-exhausts-retries](bug-offline-period-exhausts-retries.md) |
 | Refused upload is unknown | fixed (names the 401; stays `unknown` by design) | [refused-upload-hides-cause](bug-refused-upload-hides-cause.md) |
-| Upload hedges starve write | open | [upload-hedges-starve-write](bug-upload-hedges-starve-write.md) |
+| Upload hedges starve write | fixed | [upload-hedges-starve-write](bug-upload-hedges-starve-write.md) |
 | Status --check 0 with blocked peer TCP (no script) | fixed | [status-ignores-blocked-streams](bug-status-ignores-blocked-streams.md) |
 | Status --check 0 while a shard refuses writes (no script) | fixed | [status-ignores-full-shard](bug-status-ignores-full-shard.md) |
 | Stale roster write on removed nodes | fixed | [stale-roster-places-on-removed-nodes](bug-stale-roster-places-on-removed-nodes.md) |
@@ -251,14 +251,14 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | New import keeps old start | fixed, except with an equal first 4 KiB | [failed-import-lends-start](bug-failed-import-lends-start.md) |
 | Eviction of the parts' shared record | fixed | [eviction-loses-import-start](bug-eviction-loses-import-start.md) |
 | Import tombstones across a reset | shown not to occur, with correct client clocks | [reset-forgets-earlier-requests](bug-reset-forgets-earlier-requests.md) |
-| A part or a write without an ID across a reset | open | [reset-forgets-earlier-requests](bug-reset-forgets-earlier-requests.md) |
+| A part or a write without an ID across a reset | fixed | [reset-forgets-earlier-requests](bug-reset-forgets-earlier-requests.md) |
 | `ErrImportUnsettled` after a short deadline | fixed | [import-deadline-skips-cleanup](bug-import-deadline-skips-cleanup.md) |
 | `import -` ignores SIGTERM | fixed | [idle-input-ignores-signal](bug-idle-input-ignores-signal.md) |
 | Overlapping `backup create` | fixed | [older-backup-replaces-newer](bug-older-backup-replaces-newer.md) |
 | Failed old id expires at once | fixed | [old-write-id-outcome](bug-old-write-id-outcome.md) |
 | A lost 412 | fixed | [resolved-conflict-has-no-reason](bug-resolved-conflict-has-no-reason.md) |
 | A restore onto full disks | fixed | [restore-closes-full-cluster](bug-restore-closes-full-cluster.md) |
-| Unstarted nodes in the lease and the fence | open | [unstarted-nodes-count-for-lease](bug-unstarted-nodes-count-for-lease.md) |
+| Unstarted nodes in the lease and the fence | fixed | [unstarted-nodes-count-for-lease](bug-unstarted-nodes-count-for-lease.md) |
 | Restore stops at lost page | fixed | [restore-stops-at-lost-page](bug-restore-stops-at-lost-page.md) |
 | Listed copy is deleted | fixed | [put-deletes-listed-copy](bug-put-deletes-listed-copy.md) |
 | Ok-to-stop ignores zones | fixed | [ok-to-stop-ignores-zones](bug-ok-to-stop-ignores-zones.md) |
@@ -270,15 +270,15 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Code review: imports into a diverged shard | fixed | [diverged-shard-accepts-imports](bug-diverged-shard-accepts-imports.md) |
 | Token file repetition deletes output | fixed | [token-file-repetition-deletes-output](bug-token-file-repetition-deletes-output.md) |
 | Rekeyed removed key is accepted | fixed | [removed-key-accepted](bug-removed-key-accepted.md) |
-| A key from between two replacements (new, no script) | open | [intermediate-key-accepted](bug-intermediate-key-accepted.md) |
-| An action without a ticket that a proxy delays | open | [delayed-action-without-ticket](bug-delayed-action-without-ticket.md) |
+| A key from between two replacements (new, no script) | fixed | [intermediate-key-accepted](bug-intermediate-key-accepted.md) |
+| An action without a ticket that a proxy delays | fixed | [delayed-action-without-ticket](bug-delayed-action-without-ticket.md) |
 | Reset keeps stale state | fixed | [reset-undoes-completed-restore](bug-reset-undoes-completed-restore.md) |
 | Stale survivor overrides backup; reset ignores old backup | fixed | [reset-prefers-stale-state-to-old-backup](bug-reset-prefers-stale-state-to-old-backup.md) |
 | A repeated reset ignores other survivors | fixed | [repeated-reset-ignores-other-survivors](bug-repeated-reset-ignores-other-survivors.md) |
 | Dead holders block restore | fixed | [dead-holders-block-restore](bug-dead-holders-block-restore.md) |
 | Slow link blocks restore | fixed | [slow-links-block-shard-restore](bug-slow-links-block-shard-restore.md) |
 | A reset loses writes from the time of the backup | fixed | [reset-loses-writes-during-backup](bug-reset-loses-writes-during-backup.md) |
-| Stored descendants of a renamed token | open | [renamed-token-keeps-stored-descendants](bug-renamed-token-keeps-stored-descendants.md) |
-| A small disk that an earlier release has filled | open, by reasoning | [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
+| Stored descendants of a renamed token | fixed | [renamed-token-keeps-stored-descendants](bug-renamed-token-keeps-stored-descendants.md) |
+| A small disk that an earlier release has filled | did not occur in three upgrades | [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
 | A member that lags at a rotation | fixed | [member-lags-across-rotation](bug-member-lags-across-rotation.md) |
 | A reset loses an import that the backup has | fixed | [import-keeps-version-counter](bug-import-keeps-version-counter.md) |
