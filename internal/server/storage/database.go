@@ -26,6 +26,8 @@ const (
 	// flushedTableSize is the size of a table in level 0. New copies have ascending keys, so most small tables
 	// overlap no older one, and move down the levels without being rewritten. See journal/speed.md.
 	flushedTableSize = 1 << 20
+	// maxManifestSize is the size from which Pebble may rotate its manifest.
+	maxManifestSize = 4 << 20
 )
 
 func (s *Store) getDatabasePath() string {
@@ -115,7 +117,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		L0StopWritesThreshold: 24,
 		LBaseMaxBytes:         8 * memTableSize,
 		FlushSplitBytes:       flushedTableSize,
-		MaxManifestFileSize:   4 << 20,
+		MaxManifestFileSize:   maxManifestSize,
 		Logger:                pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			// Pebble retries a failed flush or compaction at once and without limit.

@@ -120,7 +120,7 @@ func (s *Store) loadInventory(hasIdentity bool) error {
 			}
 		}
 	}
-	if hasIdentity && !slices.ContainsFunc(names, isLogName) {
+	if hasIdentity && !slices.ContainsFunc(names, isLogName) && !s.isOpenInterrupted() {
 		return errMissingLog
 	}
 	return nil

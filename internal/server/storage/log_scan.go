@@ -20,20 +20,31 @@ const (
 	chunkTypeOffset      = 6
 	chunkLogNumberOffset = 7
 	chunkHeaderSize      = 19
-	chunkTypes           = "\x09\x0a\x0b\x0c"
+	chunkTypes           = shortChunkTypes + "\x09\x0a\x0b\x0c"
+	// The chunks of a database's first log have no sync offset.
+	shortChunkHeaderSize = 11
+	shortChunkTypes      = "\x05\x06\x07\x08"
 	// logTrailerPrefix and the next log's number end a log that was closed.
 	logTrailerPrefix = "\x00\x00\x00\x00\x00\x00\x05"
 	// A manifest record can start with these fields, in this order.
 	manifestComparerTag, manifestLogNumberTag = 1, 2
 )
 
+var errInvalidNewestLog = fmt.Errorf("its newest log is missing or has an invalid record, so %w. "+
+	"If the node has crashed or lost power, and its disk is intact, start and stop the previous release once instead", errLostData)
+
 // checkNewestLog replaces checkSyncedPosition in a directory from before firstPositionFormat. It cannot tell a torn
 // write from damage, and refuses both. A log that was cut exactly after a chunk equals that of an earlier kill, and passes.
 func (s *Store) checkNewestLog() error {
 	logs, err := wal.Scan(wal.Dir{FS: s.fileSystem, Dirname: s.getDatabasePath()})
-	if err != nil || len(logs) == 0 {
-		// loadInventory reports a directory without logs.
+	if err != nil {
 		return err
+	}
+	if logNumber, manifestNumber := s.readUnflushedLogNumber(); len(logs) == 0 || uint64(logs[len(logs)-1].Num) < logNumber {
+		if s.isOpenInterrupted() && !s.hasFullManifest(manifestNumber) {
+			return nil
+		}
+		return errInvalidNewestLog
 	}
 	newest := logs[len(logs)-1]
 	_, path := newest.SegmentLocation(0)
@@ -41,18 +52,18 @@ func (s *Store) checkNewestLog() error {
 	if err != nil {
 		return err
 	}
-	if isLogDamaged(content, uint32(newest.Num)) || uint64(newest.Num) < s.readUnflushedLogNumber() {
-		return fmt.Errorf("its newest log is missing or has an invalid record, so %w. "+
-			"If the node has crashed or lost power, and its disk is intact, start and stop the previous release once instead", errLostData)
+	if isLogDamaged(content, uint32(newest.Num)) {
+		return errInvalidNewestLog
 	}
 	return nil
 }
 
-// readUnflushedLogNumber returns the number of the oldest log that the manifest needs. pebble.Open reports any error.
-func (s *Store) readUnflushedLogNumber() (logNumber uint64) {
+// readUnflushedLogNumber returns the number of the oldest log that the manifest needs, and that of the manifest.
+// pebble.Open reports any error.
+func (s *Store) readUnflushedLogNumber() (logNumber, manifestNumber uint64) {
 	description, err := pebble.Peek(s.getDatabasePath(), s.fileSystem)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	content, _ := readWholeFile(s.fileSystem, description.ManifestFilename)
 	records := record.NewReader(bytes.NewReader(content), 0)
@@ -63,7 +74,7 @@ func (s *Store) readUnflushedLogNumber() (logNumber uint64) {
 			logNumber, _ = binary.Uvarint(field)
 		}
 	}
-	return logNumber
+	return logNumber, parseFileNumber(s.fileSystem.PathBase(description.ManifestFilename), manifestPrefix)
 }
 
 // hasChunkHeader reports that content starts with a chunk type and logNumber at their offsets.
@@ -72,12 +83,19 @@ func hasChunkHeader(content []byte, logNumber uint32) bool {
 		slices.Contains([]byte(chunkTypes), content[chunkTypeOffset])
 }
 
+func getChunkHeaderSize(chunk []byte) int {
+	if slices.Contains([]byte(shortChunkTypes), chunk[chunkTypeOffset]) {
+		return shortChunkHeaderSize
+	}
+	return chunkHeaderSize
+}
+
 // getChunkSize returns the size of the intact chunk of logNumber at the start of content, or zero.
 func getChunkSize(content []byte, logNumber uint32) int {
 	if !hasChunkHeader(content, logNumber) {
 		return 0
 	}
-	size := chunkHeaderSize + int(binary.LittleEndian.Uint16(content[crc32.Size:]))
+	size := getChunkHeaderSize(content) + int(binary.LittleEndian.Uint16(content[crc32.Size:]))
 	if size > len(content) || binary.LittleEndian.Uint32(content) != computeBlockChecksum(content[chunkTypeOffset:size]) {
 		return 0
 	}
@@ -88,8 +106,9 @@ func getChunkSize(content []byte, logNumber uint32) int {
 func isLogDamaged(content []byte, logNumber uint32) bool {
 	offset := 0
 	for size := getChunkSize(content, logNumber); size > 0; size = getChunkSize(content[offset:], logNumber) {
+		headerSize := getChunkHeaderSize(content[offset:])
 		offset += size
-		if paddingSize := logBlockSize - offset%logBlockSize; paddingSize < chunkHeaderSize {
+		if paddingSize := logBlockSize - offset%logBlockSize; paddingSize < headerSize {
 			offset = min(offset+paddingSize, len(content))
 		}
 	}

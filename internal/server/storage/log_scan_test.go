@@ -51,10 +51,16 @@ func TestDamagedLogOfAnEarlierFormatIsRefused(t *testing.T) {
 }
 
 func TestLogScanFindsAFlippedBitInEveryByte(t *testing.T) {
+	t.Run("first log", func(t *testing.T) { checkFlippedBitsAreFound(t, shortChunkHeaderSize) })
+	t.Run("later log", func(t *testing.T) { checkFlippedBitsAreFound(t, chunkHeaderSize) })
+}
+
+func checkFlippedBitsAreFound(t *testing.T, headerSize int) {
+	t.Helper()
 	const logNumber = 7
 	var closedLog bytes.Buffer
-	writer := record.NewLogWriter(&closedLog, logNumber, record.LogWriterConfig{WriteWALSyncOffsets: func() bool { return true }})
-	for _, size := range []int{logBlockSize - chunkHeaderSize - 5, 100, 50} {
+	writer := record.NewLogWriter(&closedLog, logNumber, record.LogWriterConfig{WriteWALSyncOffsets: func() bool { return headerSize == chunkHeaderSize }})
+	for _, size := range []int{logBlockSize - headerSize - 5, 100, 50} {
 		_, err := writer.WriteRecord(make([]byte, size))
 		requireNoError(t, err)
 	}
