@@ -113,8 +113,13 @@ groups:
           summary: The disk is nearly full or too slow, so the node declines new copies.
           runbook: docs/runbook.md#lost-disk
 
+      # A node verifies its disk at its start, and increase() misses what it counts before its first scrape.
       - alert: ShiftkvDiskDamaged
-        expr: increase(shiftkv_storage_failed_reads_total[1h]) > 0 or increase(shiftkv_damaged_copies_total[1h]) > 0
+        expr: |
+          increase(shiftkv_storage_failed_reads_total[1h]) > 0
+          or increase(shiftkv_damaged_copies_total[1h]) > 0
+          or increase(shiftkv_storage_repaired_blocks_total[1h]) > 0
+          or (shiftkv_storage_repaired_blocks_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: The node has found damaged data within the last hour.
@@ -142,6 +147,21 @@ groups:
         annotations:
           summary: At least one shard is unavailable.
           runbook: docs/runbook.md#unavailable-shard
+
+      - alert: ShiftkvShardsDiverged
+        expr: max by (job) (shiftkv_diverged_shards) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The replicas of a shard have diverged, so acknowledged writes may be lost.
+          runbook: docs/runbook.md#diverged-shard
+
+      - alert: ShiftkvShardsFull
+        expr: max by (job) (shiftkv_full_shards) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A shard is at its limit, and refuses the writes of at least one token.
+          runbook: docs/guarantees.md#bounds
 
       # 10 times the default epoch of 60 s. Scale it with the epoch of the cluster.
       - alert: ShiftkvGroupNotRotating

@@ -311,3 +311,59 @@ tests:
         exp_samples:
           - {labels: '{alertname="ShiftkvCertificateExpiring", instance="a"}', value: 1}
           - {labels: '{alertname="ShiftkvVersionsDiffer"}', value: 1}
+
+  # Node a finds damage before its first scrape, and node b long after its start.
+  - interval: 1m
+    input_series:
+      - series: shiftkv_storage_repaired_blocks_total{job="shiftkv", instance="a"}
+        values: 1x80
+      - series: process_start_time_seconds{job="shiftkv", instance="a"}
+        values: 0x80
+      - series: shiftkv_storage_repaired_blocks_total{job="shiftkv", instance="b"}
+        values: 0x70 1x9
+      - series: process_start_time_seconds{job="shiftkv", instance="b"}
+        values: 0x80
+    alert_rule_test:
+      - {alertname: ShiftkvDiskDamaged, eval_time: 65m, exp_alerts: []}
+      - alertname: ShiftkvDiskDamaged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node has found damaged data within the last hour.
+              runbook: docs/runbook.md#lost-disk
+      - alertname: ShiftkvDiskDamaged
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: b, severity: warning}
+            exp_annotations:
+              summary: The node has found damaged data within the last hour.
+              runbook: docs/runbook.md#lost-disk
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_diverged_shards{job="shiftkv", instance="a"}
+        values: 0x10 1x20
+    alert_rule_test:
+      - {alertname: ShiftkvShardsDiverged, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvShardsDiverged
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: The replicas of a shard have diverged, so acknowledged writes may be lost.
+              runbook: docs/runbook.md#diverged-shard
+
+  - interval: 1m
+    input_series:
+      - series: shiftkv_full_shards{job="shiftkv", instance="a"}
+        values: 0x10 1x20
+    alert_rule_test:
+      - {alertname: ShiftkvShardsFull, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvShardsFull
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, severity: critical}
+            exp_annotations:
+              summary: A shard is at its limit, and refuses the writes of at least one token.
+              runbook: docs/guarantees.md#bounds

@@ -52,21 +52,36 @@ func (c *clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink := metricSink(metrics)
 	sink.addFlag("relocation_paused", "1 if relocation is paused.", status.IsRelocationPaused)
 	sink.addGauge("clock_error_seconds", "How far this node's wall clock is ahead of the majority's.", status.ClockError.Seconds())
-	if !status.IsReady {
-		return
+	if status.IsReady {
+		oldestAge := 0.0
+		for _, group := range status.Directory {
+			oldestAge = max(oldestAge, status.Time.ToTime().Sub(group.DrawnAt.ToTime()).Seconds())
+		}
+		sink.addGauge("oldest_group_age_seconds", "Age of the oldest group in this node's directory.", oldestAge)
 	}
-	oldestAge := 0.0
-	for _, group := range status.Directory {
-		oldestAge = max(oldestAge, status.Time.ToTime().Sub(group.DrawnAt.ToTime()).Seconds())
-	}
-	sink.addGauge("oldest_group_age_seconds", "Age of the oldest group in this node's directory.", oldestAge)
+	// An unready node surveys too, because no node is ready while all shards wait for a recovery.
 	c.runSurveyIfDue(ctx, len(status.Nodes))
 	c.surveyMutex.Lock()
 	defer c.surveyMutex.Unlock()
-	if age := time.Since(c.surveyedAt); age < surveyLifetime {
-		sink.addGauge("exposure_age_seconds", "Age of the oldest live placement, at this node's last survey. Aggregate with max.", c.survey.ExposureAgeSeconds)
-		sink.addGauge("unavailable_shards", "Shards that did not answer this node's last survey.", float64(c.survey.UnavailableShardCount))
+	if time.Since(c.surveyedAt) < surveyLifetime {
+		sink.addSurvey(c.survey)
 	}
+}
+
+func (sink metricSink) addSurvey(survey adminapi.ClusterStatus) {
+	// An unavailable shard may have the oldest placement.
+	if survey.UnavailableShardCount == 0 {
+		sink.addGauge("exposure_age_seconds", "Age of the oldest live placement, at this node's last survey. Aggregate with max.", survey.ExposureAgeSeconds)
+	}
+	fullCount := 0
+	for _, shard := range survey.Shards {
+		if shard.IsFull {
+			fullCount++
+		}
+	}
+	sink.addGauge("unavailable_shards", "Shards that did not answer this node's last survey.", float64(survey.UnavailableShardCount))
+	sink.addGauge("diverged_shards", "Shards with an unacknowledged divergence, at this node's last survey.", float64(len(survey.ListDivergedShards())))
+	sink.addGauge("full_shards", "Shards that refuse the writes of at least one token, at this node's last survey.", float64(fullCount))
 }
 
 // runSurveyIfDue waits for the survey until ctx ends. A slower one serves the next scrape.

@@ -67,6 +67,7 @@ func (sink metricSink) addStorage(statistics storage.Statistics) {
 	sink.addCounter("storage_reads_total", "Point reads executed.", statistics.ReadCount)
 	sink.addCounter("storage_refused_reads_total", "Point reads refused because the queue was full.", statistics.RefusedReadCount)
 	sink.addCounter("storage_failed_reads_total", "Point reads of a damaged or unreadable value.", statistics.FailedReadCount)
+	sink.addCounter("storage_repaired_blocks_total", "Damaged blocks that were replaced.", statistics.RepairedBlockCount)
 	sink.addGauge("storage_queued_write_bytes", "Size of the writes that wait for the disk.", float64(statistics.QueuedWriteBytes))
 	sink.addGauge("storage_disk_bytes", "Size of the database's files.", float64(statistics.DiskBytes))
 	sink.addFlag("storage_overloaded", "1 if free space is low or the write queue is full or stalled.", statistics.IsOverloaded)

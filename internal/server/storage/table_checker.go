@@ -133,6 +133,7 @@ func (s *Store) checkTables(queued map[string]error) error {
 		case err != nil:
 			return err
 		case repairCount > 0:
+			s.counters.repairedBlocks.Add(uint64(repairCount))
 			delete(s.checker.intactCheckCounts, name)
 			s.logger.Error("the node repaired damaged blocks, and refills their copies: check the disk", "directory", s.directory, "file", name, "block_count", repairCount)
 		case cause != nil:

@@ -126,6 +126,19 @@ func TestDamagedBlockLosesOnlyItsOwnCopies(t *testing.T) {
 	}
 }
 
+func TestDamageThatNoReadFindsIsCounted(t *testing.T) {
+	store, mutations := createStoreWithCopies(t, 100, 8000)
+	requireNoError(t, store.Close())
+	damageValue(t, store.directory, mutations[50].Value, 0xff)
+	store, err := openAt(nil, store.directory, testOwner)
+	requireNoError(t, err)
+	receiveValue(t, watchDamage(store))
+	if count := store.GetStatistics().RepairedBlockCount; count != 1 {
+		t.Errorf("RepairedBlockCount = %d, expected 1", count)
+	}
+	requireNoError(t, store.Close())
+}
+
 // Damage of several bits can have the checksum of one flipped bit, so a correction could invent a record.
 func TestOneFlippedBitInARecordIsNotCorrected(t *testing.T) {
 	store, mutations := createStoreWithCopies(t, 10, 1000)

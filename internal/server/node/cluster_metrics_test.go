@@ -1,0 +1,57 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
+)
+
+func gatherClusterGauges(t *testing.T, configure func(*fakebackend.Backend)) map[string]float64 {
+	gauges := map[string]float64{}
+	synctest.Test(t, func(t *testing.T) {
+		backend, registry := fakebackend.New(), prometheus.NewRegistry()
+		configure(backend)
+		registry.MustRegister(&clusterCollector{service: &admin.Service{Backend: backend}})
+		families, err := registry.Gather()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, family := range families {
+			gauges[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+		}
+	})
+	return gauges
+}
+
+func TestEachShardFaultRaisesOnlyItsGauge(t *testing.T) {
+	faults := map[string]func(*fakebackend.Backend){
+		"shiftkv_unavailable_shards": func(backend *fakebackend.Backend) { backend.Shards[1], backend.Status.IsReady = nil, false },
+		"shiftkv_diverged_shards":    func(backend *fakebackend.Backend) { backend.Shards[1].DivergedEpoch = 2 },
+		"shiftkv_full_shards":        func(backend *fakebackend.Backend) { backend.Shards[1].IsFull = true },
+	}
+	for raisedName, injectFault := range faults {
+		gauges, expected := gatherClusterGauges(t, injectFault), map[string]float64{raisedName: 1}
+		for name := range faults {
+			if actual, exists := gauges[name]; !exists || actual != expected[name] {
+				t.Errorf("with the fault of %s, %s = %g and exists = %t, expected %g", raisedName, name, actual, exists, expected[name])
+			}
+		}
+	}
+}
+
+func TestExposureAgeIsExportedOnlyIfEveryShardAnswers(t *testing.T) {
+	for _, isAvailable := range []bool{true, false} {
+		gauges := gatherClusterGauges(t, func(backend *fakebackend.Backend) {
+			if !isAvailable {
+				backend.Shards[2] = nil
+			}
+		})
+		if _, exists := gauges["shiftkv_exposure_age_seconds"]; exists != isAvailable {
+			t.Errorf("with isAvailable = %t for the shard with the oldest placement, exists = %t", isAvailable, exists)
+		}
+	}
+}
