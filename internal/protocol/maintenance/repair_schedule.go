@@ -43,8 +43,12 @@ func (r *repairSchedule) orderPages(shortfall index.CopyShortfall, random *rand.
 }
 
 // isRepairUrgent reports whether an operator waits for the repair of page, after a drain or a join.
+// While relocation is paused, every repair keeps to the rate limit.
 func (m *Maintainer) isRepairUrgent(page *wire.Page) bool {
 	catalog := m.directory.Catalog
+	if catalog.Settings.IsRelocationPaused {
+		return false
+	}
 	return catalog.Roster.HasLeavingNode || len(catalog.Roster.AbsentNodes) == 0 && page.OldestPlacedAt < catalog.Settings.RepairBefore
 }
 
@@ -55,9 +59,6 @@ func (m *Maintainer) scheduleRepairs(s *schedule, state *index.State) {
 		return
 	}
 	uncounted, pages := s.repair.orderPages(state.GetCopyShortfall(catalog.Roster.Holders), m.endpoint.Random)
-	if catalog.Settings.IsRelocationPaused {
-		pages = nil
-	}
 	interval, parallelism := repairPlanInterval, 1
 	if urgent := slices.DeleteFunc(slices.Clone(pages), func(page *wire.Page) bool { return !m.isRepairUrgent(page) }); len(urgent) > 0 || slices.ContainsFunc(uncounted, m.isRepairUrgent) {
 		pages, interval, parallelism = urgent, planInterval, maxRelocationJobs
