@@ -70,6 +70,14 @@ func TestThreeNodesRotateWhileOneIsDown(t *testing.T) {
 	f := startFixture(t, newThreeNodeConfig())
 	f.SetLayoutFrozen(false)
 	f.Crash(f.getFollowers()[0])
+	epoch := f.getEpoch()
+	f.require(f.RunUntil(func() bool { return f.getEpoch() > epoch }, time.Minute), "the shard did not rotate in 30 epochs")
+}
+
+func TestThreeNodesRotateWhileOneHasNoSpace(t *testing.T) {
+	f := startFixture(t, newThreeNodeConfig())
+	f.setSpaceLevel(env.SpaceVeryLow, f.getFollowers()[:1])
+	f.SetLayoutFrozen(false)
 	var violation error
 	if epoch := f.getEpoch(); !f.RunUntil(func() bool { return f.getEpoch() > epoch }, time.Minute) {
 		violation = errors.New("the shard did not rotate in 30 epochs")

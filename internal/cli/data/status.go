@@ -112,7 +112,7 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationObstacle() != "":
-		return exitError{errors.New("no group can rotate"), checkWarning}
+		return exitError{errors.New("no group can complete a handover"), checkWarning}
 	case status.CheckReachableCopies() != nil:
 		return exitError{status.CheckReachableCopies(), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:

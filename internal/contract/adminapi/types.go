@@ -102,7 +102,7 @@ func (status ClusterStatus) DescribeRotationObstacle() string {
 	if len(inactive) == 0 || activeCount >= requiredCount {
 		return ""
 	}
-	return fmt.Sprintf(`At most %d nodes are active, and a new group needs %d. If the others are down, no group rotates until you start them or run "shiftkv node remove".`,
+	return fmt.Sprintf(`At most %d nodes are active, and a new group needs %d. If the others are down, no group completes a handover until you start them or run "shiftkv node remove".`,
 		activeCount, requiredCount)
 }
 

@@ -21,6 +21,9 @@ const (
 
 // precopy is a leader's attempt to have each future member copy the state from a random current one.
 type precopy struct {
+	// retainedCount is the number of members that stay in the group without a copy.
+	retainedCount int
+
 	group   *group
 	race    rpc.Race
 	members []wire.Member
@@ -34,11 +37,11 @@ type precopy struct {
 }
 
 // precopyState proposes the seal, with the members that have a copy first, once all have one, or majority + 2k after the first round.
-func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, order wire.DrawOrder, isResumed bool) {
+func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, order wire.DrawOrder, isResumed bool, retainedCount int) {
 	now := g.endpoint.Clock.Now()
 	p := &precopy{
 		group: g, members: members, hasCopy: make([]bool, len(members)), isAdvancing: make([]bool, len(members)),
-		maxDeadline: now + maxPrecopyDuration, isResumed: isResumed,
+		maxDeadline: now + maxPrecopyDuration, isResumed: isResumed, retainedCount: retainedCount,
 	}
 	p.race = rpc.Race{Class: wire.ClassMaintenance, Delay: precopyInterval, Deadline: now + precopyTimeout, RunRound: p.runRound}
 	p.race.OnTimeout = func() {
@@ -69,7 +72,7 @@ func (g *group) handlePrecopyNotice(_ rpc.Caller, _ int, notice *wire.PrecopyNot
 }
 
 func (p *precopy) getQuorum() int {
-	return placement.GetQuorums(len(p.members), int(p.group.store.getRollbackLimit())).Handover
+	return placement.GetQuorums(len(p.members), int(p.group.store.getRollbackLimit())).Handover - p.retainedCount
 }
 
 func countTrue(flags []bool) (count int) {

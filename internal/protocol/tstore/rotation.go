@@ -53,7 +53,6 @@ func (g *group) isRotationOverdue() bool {
 }
 
 func (g *group) isRotationDue() bool {
-	settings := g.store.directory.Catalog.Settings
 	age := g.endpoint.Clock.Now() - g.openedAt
 	restartedCount, missingCount := g.countUnhealthyMembers()
 	switch {
@@ -63,6 +62,14 @@ func (g *group) isRotationDue() bool {
 		return true
 	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.endpoint.Clock.Now() < g.zones.candidateExpiry) && age >= minAgeWhenMissing:
 		return true
+	}
+	return g.isRotationScheduled()
+}
+
+// isRotationScheduled reports that the epoch has ended, or that an administrator has requested a rotation.
+func (g *group) isRotationScheduled() bool {
+	settings, age := g.store.directory.Catalog.Settings, g.endpoint.Clock.Now()-g.openedAt
+	switch {
 	case g.getSuccessorOrder() != g.descriptor.Order:
 		return true
 	case g.endpoint.HasPassed(settings.RotateBefore) && g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
@@ -85,7 +92,7 @@ func (g *group) considerRotation() {
 		if plan := rotation.plan; plan.IsComplete {
 			g.proposeSeal(plan.Members, plan.DrawnAt, plan.Order)
 		} else {
-			g.precopyState(plan.Members, plan.DrawnAt, plan.Order, true)
+			g.precopyState(plan.Members, plan.DrawnAt, plan.Order, true, 0)
 		}
 		return
 	}
@@ -94,9 +101,16 @@ func (g *group) considerRotation() {
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
 	drawnAt, order := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt), g.getSuccessorOrder()
-	rotation.race = g.store.newProbeRaceWithMinimum(g.getMinSuccessorSize(), func(members []wire.Member) {
-		if members != nil {
-			g.precopyState(members, drawnAt, order, false)
+	minSize := g.getMinSuccessorSize()
+	minReplyCount := minSize
+	if g.canRetainMember() {
+		minReplyCount--
+	}
+	rotation.race = g.store.newProbeRaceWithMinimum(minReplyCount, func(members []wire.Member) {
+		if len(members) >= minSize {
+			g.precopyState(members, drawnAt, order, false, 0)
+		} else if retained, isRetained := g.findRetainedMember(members); isRetained {
+			g.precopyState(append(members, retained), drawnAt, order, false, 1)
 		}
 	})
 	g.endpoint.StartRace(rotation.race)
