@@ -59,8 +59,22 @@ A member that missed a seal keeps that log at least 4 s longer, and reads from t
 | In that case, the holder also crashed within 1 s of the commit. | Its entry looks like one that never committed, which any power loss leaves, so it reports nothing. |
 | In that case, 4 later groups also recover unverified, and all peers restart, before the holder returns. | Its record is gone. A descriptor must fit a datagram. |
 
+### No rule can report an entry whose holder never stored its commit
+
+Take two runs of 11 nodes. In each, one follower syncs an entry, and crashes before it learns of a commit. The other ten restart and recover without it.
+
+1. The leader and four more followers also synced the entry, so the write was acknowledged. Those five return with disks from before it.
+2. Those four followers had crashed first, so nothing was acknowledged. Only the leader's disk is old, which is within k.
+
+Each disk has the same entries in both runs, so no node can tell them apart. In the second, the shard must serve while that follower is blocked, and can only give the earlier value.
+A report on its return would close a shard that lost nothing, as it would after any power loss in which a blocked leader has an unsent entry. Applying the entry then would make a write visible
+that may have been resolved as failed. So the first run stays silent.
+
+Storing the commit on a majority before the acknowledgement would cost every write a second sync, and only move the case: the same two runs exist once that majority's disks are old, which is one more than here.
+
 ## Tests
 
 `internal/sim/old_disks_test.go`, `divergence_reports_test.go` and `restarted_holders_test.go`. Every seed past the bound asserts the oracle (`lost_writes.go`).
-`TestNoOldValueIsServedWhileNoIntactHolderRuns` is the expected failure.
+`TestNoOldValueIsServedWhileNoIntactHolderRuns` and `TestLossIsReportedIfTheOnlyHolderNeverLearnedOfTheCommit` are the expected failures.
+`undecided_holder_test.go` forces both runs of the proof.
 The tests that need a loss moved from 7 to 11 nodes, or waive the intact node, and now also require that the shard closes.
