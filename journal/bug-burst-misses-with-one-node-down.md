@@ -12,7 +12,7 @@ The kill came 0.1 s before the first. The machine's load average was 27 to 60 on
 | 1 | None | 7,159 | 3,076 ms |
 | 1 | Node 0, 1, 2 | 11,632, 13,752, 16,856 | 2,238 to 4,588 ms |
 
-**Cause.** On one core, the misses need no fault, and the third burst misses about as many as the first, so they are no failure to avoid the dead node.
+**Cause.** On one core, the misses need no fault, and with one they continue in all three bursts.
 The client itself was starved: calls returned seconds after their deadline, some without an attempt. That is [an overload](bug-overload-collapse.md).
 
 **Undecided.** The 49 misses were all in the second burst, and most had a refusal for congestion. Whether idle cores give any, and why the loss of one node doubles the median, could not be measured on the busy machine.
