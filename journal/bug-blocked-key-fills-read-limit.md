@@ -1,6 +1,6 @@
 # On busy machines, reads of a blocked key made a node refuse other reads
 
-Fixed. **Found by** a repetition of `liveness/blocked_key_fails_healthy_keys`, in which 1 of 15 reads failed.
+Fixed, except in a confirmed congestion. **Found by** a repetition of `liveness/blocked_key_fails_healthy_keys`, in which 1 of 15 reads failed.
 
 **Symptom.** With 160 nodes and 12 busy processes on 6 cores, 1 of 30 reads of a healthy key got `overloaded` after 4 ms.
 
@@ -13,4 +13,4 @@ So in a confirmed congestion, with 20 ms of queueing, reads of blocked keys stil
 
 **Cost.** Up to 10 checks a second on a node whose reads are slow. The overload measurements on real nodes were not repeated.
 
-**Test.** `TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes`.
+**Tests.** `TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes`. `TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes` is expected to fail.

@@ -5,11 +5,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 func TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes(t *testing.T) {
+	if err := checkReadSlotsWithBlockedKey(t, 8*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes(t *testing.T) {
+	knownbug.ExpectFailure(t, "bug-blocked-key-fills-read-limit", checkReadSlotsWithBlockedKey(t, 40*time.Millisecond))
+}
+
+func checkReadSlotsWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) error {
 	config := newConfig()
 	config.NodeCount = 40
 	f := startFixture(t, config)
@@ -18,7 +29,7 @@ func TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes(t *testing.T) {
 		f.rotate(1)
 	}
 	for _, node := range f.ListNodes() {
-		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: 8 * time.Millisecond}
+		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: maxBatchLatency}
 	}
 	f.RunFor(4 * time.Second)
 	via := f.getNonMembers()[0]
@@ -32,5 +43,5 @@ func TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes(t *testing.T) {
 		}
 	}
 	f.RunFor(2 * time.Second)
-	f.require(violation == nil, "%v", violation)
+	return violation
 }
