@@ -16,7 +16,7 @@
 Each sector has a checksum, so a damaged copy differs from a torn one, and damage to both the log and the copy is refused.
 A file has at most 16 MiB, or 1/160 of a small file system. A commit that does not fit syncs `SYNCED` after the log.
 
-In format 1 or 2, the first start scans the newest log. It refuses a missing log, and any invalid or truncated record, even a torn one: the previous release can still open that.
+In format 1 or 2, the first start scans the newest log. It refuses a missing log, and any invalid record that [a torn write](bug-torn-log-blocks-upgrade.md) does not explain.
 
 **What no fix can detect.** These directories equal those of an earlier crash byte for byte, so they are [old disks](bug-old-disks-beyond-k.md): a log of format 1 or 2 that is cut or zeroed exactly after a chunk,
 and a power loss after which the last batch is damaged in the log, and also zeroed or cut from its copy.

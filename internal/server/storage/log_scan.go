@@ -33,8 +33,8 @@ const (
 var errInvalidNewestLog = fmt.Errorf("its newest log is missing or has an invalid record, so %w. "+
 	"If the node has crashed or lost power, and its disk is intact, start and stop the previous release once instead", errLostData)
 
-// checkNewestLog replaces checkSyncedPosition in a directory from before firstPositionFormat. It cannot tell a torn
-// write from damage, and refuses both. A log that was cut exactly after a chunk equals that of an earlier kill, and passes.
+// checkNewestLog replaces checkSyncedPosition in a directory from before firstPositionFormat. It accepts a log that
+// a kill or a power loss can have left, and so also any damage with the same result.
 func (s *Store) checkNewestLog() error {
 	logs, err := wal.Scan(wal.Dir{FS: s.fileSystem, Dirname: s.getDatabasePath()})
 	if err != nil {
@@ -90,19 +90,23 @@ func getChunkHeaderSize(chunk []byte) int {
 	return chunkHeaderSize
 }
 
+func getDeclaredChunkSize(chunk []byte) int {
+	return getChunkHeaderSize(chunk) + int(binary.LittleEndian.Uint16(chunk[crc32.Size:]))
+}
+
 // getChunkSize returns the size of the intact chunk of logNumber at the start of content, or zero.
 func getChunkSize(content []byte, logNumber uint32) int {
 	if !hasChunkHeader(content, logNumber) {
 		return 0
 	}
-	size := getChunkHeaderSize(content) + int(binary.LittleEndian.Uint16(content[crc32.Size:]))
+	size := getDeclaredChunkSize(content)
 	if size > len(content) || binary.LittleEndian.Uint32(content) != computeBlockChecksum(content[chunkTypeOffset:size]) {
 		return 0
 	}
 	return size
 }
 
-// isLogDamaged reports data of logNumber after the last readable chunk. Other data there is from before the file was reused.
+// isLogDamaged reports data after the last readable chunk that neither a torn write nor the reuse of the file explains.
 func isLogDamaged(content []byte, logNumber uint32) bool {
 	offset := 0
 	for size := getChunkSize(content, logNumber); size > 0; size = getChunkSize(content[offset:], logNumber) {
@@ -116,16 +120,5 @@ func isLogDamaged(content []byte, logNumber uint32) bool {
 	if trailerOffset := bytes.Index(tail, binary.LittleEndian.AppendUint32([]byte(logTrailerPrefix), logNumber+1)); trailerOffset >= 0 {
 		return trailerOffset > 0
 	}
-	for index := range tail {
-		if getChunkSize(tail[index:], logNumber) > 0 {
-			return true
-		}
-	}
-	// The last chunk is damaged either in its type or log number, or elsewhere.
-	return hasChunkHeader(tail, logNumber) || len(tail) >= chunkHeaderSize && slices.ContainsFunc([]byte(chunkTypes), func(chunkType byte) bool {
-		corrected := slices.Clone(tail[:min(len(tail), logBlockSize)])
-		corrected[chunkTypeOffset] = chunkType
-		binary.LittleEndian.PutUint32(corrected[chunkLogNumberOffset:], logNumber)
-		return getChunkSize(corrected, logNumber) > 0
-	})
+	return !mayBeTorn(content, offset, logNumber) || hasFlippedBit(tail, logNumber)
 }
