@@ -108,3 +108,18 @@ func TestSurvivorScanFollowsAGroupThatStillCommits(t *testing.T) {
 	})
 	s.require(err == nil && len(total.LostRanges) == 0 && bytes.Equal(values["b"], second), "got %.10q, the lost ranges %q and error %v", values, total.LostRanges, err)
 }
+
+func TestSurvivorScanDiscardsNoStateForABackupWithoutVersions(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	finishedAt := s.Genesis.CreatedAt.Add(s.Now())
+	s.saveValue("key", []byte("new"))
+	scanWithBackup := func(finishedAt wire.Timestamp) (api.SurvivorScanResult, error) {
+		return callNode(s.fixture, s.via, func(operations api.Operations, done func(api.SurvivorScanResult, error)) {
+			operations.ScanSurvivors(api.SurvivorScanRequest{ScanID: 1, Shard: dataShard, BackupFinishedAt: finishedAt}, done)
+		})
+	}
+	result, err := scanWithBackup(finishedAt)
+	s.require(errors.Is(err, api.ErrBackupOrderUnknown), "with a recent backup, got %+v and error %v, expected ErrBackupOrderUnknown", result, err)
+	result, err = scanWithBackup(finishedAt.Add(-time.Hour))
+	s.require(err == nil && len(result.Entries) == 1, "with an earlier backup, got %+v and error %v, expected one entry", result, err)
+}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,6 +71,14 @@ func (report *SalvageReport) FormatLines() string {
 		fmt.Fprintf(&text, "The backup of %s supplied %d keys.\n", report.FallbackStartedAt.Format(time.RFC3339), report.FallbackKeyCount)
 	}
 	return text.String()
+}
+
+// finishWithLosses is finish for a salvaged backup, whose summary frame omits losses.
+func (w *writer) finishWithLosses(losses []Loss) error {
+	w.summary.Salvage.Losses = nil
+	err := errors.Join(w.addLosses(losses), w.finish())
+	w.summary.Salvage.Losses = losses
+	return err
 }
 
 func (w *writer) addLosses(losses []Loss) error {

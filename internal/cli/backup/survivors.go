@@ -78,6 +78,11 @@ func CreateFromSurvivors(ctx context.Context, survivors Survivors, path string) 
 	if err := job.writeBackup(ctx); err != nil {
 		return Summary{}, err
 	}
+	if report := job.output.summary.Salvage; report.FallbackKeyCount > 0 && slices.ContainsFunc(report.Losses, func(loss Loss) bool { return loss.Cause == causeRestoring }) {
+		if job.output, err = removeOverwrittenEntries(ctx, file.File); err != nil {
+			return Summary{}, err
+		}
+	}
 	unlock, err := lockReplacement(path)
 	if err != nil {
 		return Summary{}, err
@@ -109,9 +114,7 @@ func (job *salvager) writeBackup(ctx context.Context) (err error) {
 		losses = append(losses, shard.losses...)
 	}
 	summary.FinishedAt = time.Now().UTC()
-	err = errors.Join(job.output.addLosses(losses), job.output.finish())
-	report.Losses = losses
-	return err
+	return job.output.finishWithLosses(losses)
 }
 
 // readFallback returns a zero summary if there is no fallback.

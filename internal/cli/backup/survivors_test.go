@@ -77,6 +77,9 @@ func TestFallbackSuppliesOnlyUnreadableKeys(t *testing.T) {
 			if !maps.Equal(values, test.expected) || summary.Salvage.Losses[0].Cause != cause || !reflect.DeepEqual(summary.Salvage.Losses, created.Salvage.Losses) {
 				t.Errorf("got %v and %+v, expected %v and %+v", values, summary.Salvage, test.expected, created.Salvage)
 			}
+			if count := int64(len(values)); created.KeyCount != count || summary.KeyCount != count {
+				t.Errorf("KeyCount is %d in the result and %d in the file, expected %d", created.KeyCount, summary.KeyCount, count)
+			}
 			file[len(magic)] = formatVersion
 			if _, _, err := decodeBackup(file); err == nil {
 				t.Error("the file was accepted with the version of a complete backup")

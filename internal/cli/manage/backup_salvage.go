@@ -14,24 +14,28 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 func newBackupSalvageCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "salvage FILE [LOST_ID...]",
+		Use:   "salvage FILE [LOST_ID...] --survivors IDS",
 		Short: "Write what the remaining nodes of a lost cluster have to a file",
 		Long: `Write the newest committed state that the remaining nodes have of each shard to a new file, for a
 restore into a new cluster. It needs no quorum, and changes nothing. The token needs the role admin.
 
-Name the nodes that are lost. All others must run and reach the node of --admin-url. If no shard can
-confirm your token, the command names a file that you must create on that node.
+Name the nodes that are lost, and in --survivors every node that still has its disk. Take those IDs
+from the machines, where each node logs its ID at its start: a survivor's roster may lack later nodes.
+All survivors must run and reach the node of --admin-url. If no shard can confirm your token, the
+command names a file that you must create on that node.
 
 The backup lacks the writes that only the lost nodes had. It lists the keys that were unreadable or
 have an undecided write, and the exit code is then 2. Its restore needs --accept-data-loss.`,
-		Example: "  shiftkv backup salvage salvaged.backup 1 2 --fallback registry.backup",
+		Example: "  shiftkv backup salvage salvaged.backup 1 2 --survivors 0 --fallback registry.backup",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	fallbackPath := command.Flags().String("fallback", "", "take the unreadable keys from this earlier backup `FILE` of the cluster")
+	survivorLists := command.Flags().StringArray("survivors", nil, "`IDS` of all nodes that still have their disks, such as 0,5-7 (required)")
 	isJSON := addJSONFlag(command)
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		if arguments[0] == "-" {
@@ -41,7 +45,14 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 		if err != nil {
 			return err
 		}
-		summary, err := s.salvageBackup(ctx, arguments[0], backup.Survivors{LostNodes: ids, FallbackPath: *fallbackPath})
+		if len(*survivorLists) == 0 {
+			return errors.New("--survivors must name every node that still has its disk, because a survivor's roster may lack later nodes; each node logs its ID at its start")
+		}
+		survivorIDs, err := parseNodeIDs(*survivorLists)
+		if err != nil {
+			return err
+		}
+		summary, err := s.salvageBackup(ctx, arguments[0], survivorIDs, backup.Survivors{LostNodes: ids, FallbackPath: *fallbackPath})
 		if err != nil {
 			return fmt.Errorf("salvage backup: %w", err)
 		}
@@ -57,7 +68,7 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 	})
 }
 
-func (s *session) salvageBackup(ctx context.Context, path string, survivors backup.Survivors) (_ backup.Summary, err error) {
+func (s *session) salvageBackup(ctx context.Context, path string, survivorIDs []wire.NodeID, survivors backup.Survivors) (_ backup.Summary, err error) {
 	// The proof of access and the cached states are those of one node.
 	s.pinnedClient, err = callAdmin(ctx, s, func(admin *adminapi.Client, _ context.Context) (*adminapi.Client, error) { return admin, nil })
 	if err != nil {
@@ -65,6 +76,9 @@ func (s *session) salvageBackup(ctx context.Context, path string, survivors back
 	}
 	defer s.pinnedClient.Close()
 	genesis, err := s.fetchGenesis(ctx)
+	if err == nil {
+		err = checkSalvageRoster(config.GetLatestRoster(genesis), survivorIDs, survivors.LostNodes)
+	}
 	if err == nil {
 		err = s.checkLostNodes(ctx, genesis, survivors.LostNodes)
 	}
@@ -85,19 +99,38 @@ func (s *session) salvageBackup(ctx context.Context, path string, survivors back
 	return backup.CreateFromSurvivors(ctx, survivors, path)
 }
 
+// checkSalvageRoster requires that survivorIDs and lostIDs partition roster, whose nodes are the only ones that a scan asks.
+// A node that was down during a join cannot detect that: it refuses the added nodes as unknown peers.
+func checkSalvageRoster(roster []wire.Node, survivorIDs, lostIDs []wire.NodeID) error {
+	unknownIDs := slices.Concat(survivorIDs, lostIDs)
+	var unnamedIDs []wire.NodeID
+	for _, node := range roster {
+		switch isSurvivor, isLost := slices.Contains(survivorIDs, node.ID), slices.Contains(lostIDs, node.ID); {
+		case isSurvivor && isLost:
+			return fmt.Errorf("node %d is named both as lost and in --survivors", node.ID)
+		case !isSurvivor && !isLost:
+			unnamedIDs = append(unnamedIDs, node.ID)
+		}
+		unknownIDs = slices.DeleteFunc(unknownIDs, func(id wire.NodeID) bool { return id == node.ID })
+	}
+	if len(unknownIDs) > 0 {
+		return fmt.Errorf("the roster of the node of --admin-url lacks nodes %s: omit any that were removed; %s", formatNodeIDs(unknownIDs), adminapi.OutdatedRosterHint)
+	}
+	if len(unnamedIDs) > 0 {
+		return fmt.Errorf("nodes %s of the roster are named neither as lost nor in --survivors", formatNodeIDs(unnamedIDs))
+	}
+	return nil
+}
+
 // checkLostNodes refuses a node of ids that answers its peers or this command.
 func (s *session) checkLostNodes(ctx context.Context, genesis wire.Genesis, ids []wire.NodeID) error {
-	roster := selectGenesisNodes(genesis, ids)
-	if err := checkNodesExist(roster, ids); err != nil {
-		return err
-	}
 	cluster, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
 	if err != nil {
 		return err
 	}
 	var running []wire.NodeID
-	for _, node := range s.probeNodes(ctx, roster) {
-		if node.isRunning || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsReachable }) {
+	for _, node := range s.probeNodes(ctx, selectGenesisNodes(genesis, ids)) {
+		if node.hasAnsweredProbe() || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsReachable }) {
 			running = append(running, node.ID)
 		}
 	}

@@ -88,7 +88,11 @@ type probedNode struct {
 	Health adminapi.NodeHealth `json:"health"`
 	// isRunning also covers a node that reports itself not ready because a third of its peers are down.
 	isRunning bool
+	// isOtherResponder means that IsReady and isRunning describe another node with this public URL, such as a replacement.
+	isOtherResponder bool
 }
+
+func (node probedNode) hasAnsweredProbe() bool { return node.isRunning && !node.isOtherResponder }
 
 // probeNodes requests /readyz at each node's public URL, without a token. A node of another cluster refuses the request.
 func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []probedNode {
@@ -111,6 +115,8 @@ func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []prob
 			}
 			nodes[index].IsReady = response.StatusCode == http.StatusOK
 			nodes[index].isRunning = nodes[index].IsReady || response.Header.Get(publicapi.ProblemHeader) == publicapi.ErrNotReady.Type
+			responderID := response.Header.Get(publicapi.NodeIDHeader)
+			nodes[index].isOtherResponder = responderID != "" && responderID != strconv.Itoa(int(node.ID))
 			return response.Body.Close()
 		})
 	}
@@ -147,6 +153,9 @@ func newNodeListCommand() *cobra.Command {
 		for _, reported := range health.Nodes {
 			if index, exists := slices.BinarySearchFunc(nodes, reported.ID, func(node probedNode, id wire.NodeID) int { return cmp.Compare(node.ID, id) }); exists {
 				nodes[index].Health = reported
+				if nodes[index].isOtherResponder {
+					nodes[index].IsReady = reported.IsReady
+				}
 			}
 		}
 		if *isJSON {

@@ -68,7 +68,7 @@ func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error
 	if err != nil {
 		return err
 	}
-	running := slices.DeleteFunc(s.probeNodes(ctx, selectGenesisNodes(genesis, ids)), func(node probedNode) bool { return !node.isRunning })
+	running := slices.DeleteFunc(s.probeNodes(ctx, selectGenesisNodes(genesis, ids)), func(node probedNode) bool { return !node.hasAnsweredProbe() })
 	if len(running) == 0 {
 		return nil
 	}

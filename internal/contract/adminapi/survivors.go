@@ -11,6 +11,9 @@ import (
 // SurvivorScanPath is the route that reads a shard without a quorum. It changes nothing, so it needs no ticket.
 const SurvivorScanPath = "/v1/shards/scan-survivors"
 
+// OutdatedRosterHint is the remedy for a survivor whose roster lacks other survivors.
+const OutdatedRosterHint = "if a survivor was down while nodes were added, restart it with the cluster.yaml of the last added survivor"
+
 // ErrTokenUnconfirmed is the answer to a SurvivorScan if no shard can confirm the token. Its detail names a file to create.
 var ErrTokenUnconfirmed = &publicapi.Problem{
 	Type: "urn:shiftkv:problem:token-unconfirmed", Status: http.StatusServiceUnavailable, Title: "No shard can confirm the token, so it needs proof of access to this node",

@@ -39,6 +39,8 @@ const (
 	AttemptHeader = "Shiftkv-Attempt"
 	// ClusterIDHeader names the cluster that a request is for, or that a response is from.
 	ClusterIDHeader = "Shiftkv-Cluster-Id"
+	// NodeIDHeader names the node that answers at ReadinessPath. A node and its replacement may share a public URL.
+	NodeIDHeader = "Shiftkv-Node-Id"
 	// SizeHeader is the length of a body, before any Content-Encoding. Unlike Content-Length, a proxy does not change it.
 	SizeHeader = "Shiftkv-Size"
 )

@@ -51,8 +51,13 @@ func (step *survivorScanStep) readState(state *tstore.SurvivorState, err error) 
 		return
 	}
 	restore, backup := n.directory.Catalog.Restore, api.ResetRequest{BackupVersion: request.BackupVersion, BackupFinishedAt: request.BackupFinishedAt}
-	if state == nil || isOlderThanBackup(state.Source, backup) || state.Source.PrecedesRestore(restore.ReplacedGeneration) {
+	if state == nil || state.Source.Version < request.BackupVersion || state.Source.PrecedesRestore(restore.ReplacedGeneration) {
 		step.returnResult(api.SurvivorScanResult{LostRanges: []wire.KeyRange{{Start: request.Start}}})
+		return
+	}
+	// Without a BackupVersion, the comparison of times can prove only that the state is newer.
+	if isOlderThanBackup(state.Source, backup) {
+		step.done(api.SurvivorScanResult{}, api.ErrBackupOrderUnknown)
 		return
 	}
 	view := state.GetView(request.Start, 1, 0)

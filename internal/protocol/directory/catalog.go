@@ -304,11 +304,11 @@ func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Toke
 	if !decodeRecord(record, &token) || token.ExpiresAt != 0 && token.ExpiresAt <= c.endpoint.GetTimestamp() {
 		return wire.Token{}, api.ErrUnauthenticated
 	}
-	if token.ExpiresAt != 0 && !c.endpoint.HasClusterTime() {
-		return wire.Token{}, api.ErrNoClusterTime // This node's own clock may be behind.
-	}
 	if token.Roles&roles == 0 {
 		return wire.Token{}, api.ErrForbidden
+	}
+	if token.ExpiresAt != 0 && !c.endpoint.HasClusterTime() {
+		return wire.Token{}, &api.UnverifiedExpiryError{Token: token} // This node's own clock may be behind.
 	}
 	return token, nil
 }

@@ -24,7 +24,9 @@ func (s *Service) ScanSurvivors(ctx context.Context, scan adminapi.SurvivorScan)
 		operations.ScanSurvivors(request, done)
 	})
 	if errors.Is(err, api.ErrSurvivorsSilent) {
-		err = publicapi.ErrUnavailable.WithDetail("%v; start them, repair their peer links, or name them as lost", err)
+		err = publicapi.ErrUnavailable.WithDetail("%v; start them, repair their peer links, or name them as lost; %s", err, adminapi.OutdatedRosterHint)
+	} else if errors.Is(err, api.ErrBackupOrderUnknown) {
+		err = adminapi.ErrRefused.WithDetail("%v; salvage with an earlier --fallback, or with none", err)
 	}
 	page := adminapi.SurvivorPage{
 		NextStart: []byte(result.NextStart), LostRanges: publicapi.DescribeKeyRanges(result.LostRanges), UndecidedRanges: publicapi.DescribeKeyRanges(result.UndecidedRanges),

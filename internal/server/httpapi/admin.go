@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -87,9 +89,12 @@ func (handler *adminHandler) serveRequest(request *request) response {
 	if request.method != route.method {
 		return newMethodNotAllowedResponse(route.method)
 	}
-	token, problem := handler.authorizer.authorizeRequest(request, route.roles)
-	if problem != nil {
-		return newProblemResponse(problem)
+	token, err := handler.authorizer.findRequestToken(request, route.roles)
+	if unverified, isUnverified := errors.AsType[*api.UnverifiedExpiryError](err); isUnverified && slices.Contains(salvagePaths, string(path)) {
+		token, err = unverified.Token, nil
+	}
+	if err != nil {
+		return newResultResponse(nil, err)
 	}
 	return route.serve(request, token)
 }

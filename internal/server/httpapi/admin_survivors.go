@@ -16,6 +16,10 @@ const (
 	salvageIdleTimeout = time.Minute
 )
 
+// salvagePaths are the routes that a salvage uses. They admit the token of an api.UnverifiedExpiryError, because a minority
+// cannot measure the cluster time. Its confirmation fails with the same error, so each of them requires an accessProof.
+var salvagePaths = []string{adminapi.NodePath, adminapi.ClusterFilePath, adminapi.HealthPath, adminapi.SurvivorScanPath}
+
 // salvageSession has the times of one token's scans.
 type salvageSession struct {
 	mutex sync.Mutex

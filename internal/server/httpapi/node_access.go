@@ -84,6 +84,15 @@ func newAuthorizer(node *nodeAccess) authorizer {
 
 // authorizeRequest returns the request's token, if it has one of roles in this node's catalog, which may be stale.
 func (authorizer authorizer) authorizeRequest(request *request, roles wire.Roles) (wire.Token, *publicapi.Problem) {
+	token, err := authorizer.findRequestToken(request, roles)
+	if err != nil {
+		return wire.Token{}, getAdminProblem(err)
+	}
+	return token, nil
+}
+
+// findRequestToken is authorizeRequest without the conversion of the backend's error to a problem.
+func (authorizer authorizer) findRequestToken(request *request, roles wire.Roles) (wire.Token, error) {
 	header, isPresent := request.headers.getHeader("Authorization")
 	if isPresent && !request.connection.isConfidential && !authorizer.node.allowPlaintextTokens {
 		return wire.Token{}, publicapi.ErrPlaintextToken.WithDetail("use https, and revoke this token if the network is not trusted")
@@ -96,7 +105,7 @@ func (authorizer authorizer) authorizeRequest(request *request, roles wire.Roles
 		return wire.Token{}, publicapi.ErrOverloaded
 	}
 	client := request.connection.client
-	token, err := callWithTimeout(authorizer.node, func(operations api.Operations, done func(wire.Token, error)) {
+	return callWithTimeout(authorizer.node, func(operations api.Operations, done func(wire.Token, error)) {
 		switch {
 		case operations.IsTokenKnown(hash):
 			operations.Authorize(hash, roles, done)
@@ -109,8 +118,4 @@ func (authorizer authorizer) authorizeRequest(request *request, roles wire.Roles
 			done(wire.Token{}, api.ErrOverloaded)
 		}
 	})
-	if err != nil {
-		return wire.Token{}, getProblem(err)
-	}
-	return token, nil
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -122,8 +123,14 @@ func (*publicHandler) serveLiveness(*request) response {
 }
 
 func (handler *publicHandler) serveReadiness(request *request) response {
-	if status, err := handler.node.getCachedStatus(); err != nil || !status.IsReady || request.connection.table.isDraining.Load() {
+	status, err := handler.node.getCachedStatus()
+	if err != nil {
 		return newProblemResponse(publicapi.ErrNotReady)
 	}
-	return handler.serveLiveness(request)
+	result := handler.serveLiveness(request)
+	if !status.IsReady || request.connection.table.isDraining.Load() {
+		result = newProblemResponse(publicapi.ErrNotReady)
+	}
+	result.extraHeaders = append(result.extraHeaders, header{publicapi.NodeIDHeader, strconv.Itoa(int(status.ID))})
+	return result
 }

@@ -102,17 +102,17 @@ func TestEveryTokenRouteHasARow(t *testing.T) {
 
 // A route outside the two route tables would escape TestEveryTokenRouteHasARow.
 func TestOnlyWritesAndResolutionsAuthorizeOutsideTheRouteTables(t *testing.T) {
-	const expectedCount = 4 // A write, a resolution, and one call for each table.
+	const expectedCount = 5 // A write, a resolution, one call for each table, and that in authorizeRequest.
 	paths, err := filepath.Glob("*.go")
 	requireNoError(t, err)
 	callCount := 0
 	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
 		source, err := os.ReadFile(path)
 		requireNoError(t, err)
-		callCount += strings.Count(string(source), ".authorizeRequest(")
+		callCount += strings.Count(string(source), ".authorizeRequest(") + strings.Count(string(source), ".findRequestToken(")
 	}
 	if callCount != expectedCount {
-		t.Errorf("found %d calls of authorizeRequest, expected %d: add a new route to bulkRoutes, which confirms its token", callCount, expectedCount)
+		t.Errorf("found %d calls of authorizeRequest and findRequestToken, expected %d: add a new route to bulkRoutes, which confirms its token", callCount, expectedCount)
 	}
 }
 
