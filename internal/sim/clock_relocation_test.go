@@ -25,3 +25,25 @@ func TestRelocationContinuesAfterAClockCorrection(t *testing.T) {
 		f.require(settings.RotateBefore.ToTime().Before(f.GetWallTime()), "RotateBefore = %v, expected a past time", settings.RotateBefore.ToTime())
 	})
 }
+
+// One node's measurements fail, so it keeps the cluster time from before the correction.
+func TestNodeThatMissedAClockStepRecordsNoLateTime(t *testing.T) {
+	for name, offset := range map[string]wire.NodeID{"leader": 0, "follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			f := startFastClockFixture(t)
+			f.SetLayoutFrozen(false)
+			staleNode := (f.getLeader() + offset) % wire.NodeID(f.Config.NodeCount)
+			dropped := dropMessages(f, func(sent message, _ *wire.ClockRequest) bool { return sent.from == staleNode })
+			f.stepClocks(-time.Minute, f.ListNodes()...)
+			f.RunFor(15 * time.Second)
+			f.SetLayoutFrozen(true)
+			f.saveVia(staleNode, f.NewPut(0, objectSize))
+			latestTime, descriptor := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew)), f.getDescriptor()
+			placedAt := max(descriptor.DrawnAt, f.getEntry(0).PlacedAt)
+			f.require(descriptor.Order.ClockStepEpoch == 0 || placedAt <= latestTime, "a placement after ClockStepEpoch has the time %d, expected at most %d", placedAt, latestTime)
+			f.removeRules(dropped)
+			f.SetLayoutFrozen(false)
+			f.pollUntil("the rotation for the step", func() bool { return f.getDescriptor().Order.ClockStepEpoch != 0 })
+		})
+	}
+}

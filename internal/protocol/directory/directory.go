@@ -25,6 +25,8 @@ type Directory struct {
 	OnChange func(descriptor *wire.Descriptor, source wire.NodeID)
 	// OnFork runs when a descriptor proves that shard has had two groups in one epoch.
 	OnFork func(shard wire.ShardID)
+	// MeasuredStepVersion is Settings.ClockStepVersion at the start of this node's last measurement of the cluster time.
+	MeasuredStepVersion wire.Version
 
 	endpoint     *rpc.Endpoint
 	descriptors  []*wire.Descriptor

@@ -9,12 +9,27 @@ func (d *Directory) GetOrderedBounds(order wire.DrawOrder) wire.PlacementBounds 
 	return bounds
 }
 
+// HasMissedClockStep reports whether the catalog has a step that may follow this node's last measurement.
+func (d *Directory) HasMissedClockStep() bool {
+	return d.Catalog.Settings.ClockStepVersion != d.MeasuredStepVersion
+}
+
+// GetPlacementTime returns the time to record for an object or the successor of descriptor. No step that its Order covers is
+// subtracted from that time, so a node that may not have measured since such a step cannot exceed DrawnAt.
+func (d *Directory) GetPlacementTime(descriptor *wire.Descriptor) wire.Timestamp {
+	placedAt := d.endpoint.GetPlacementTime(descriptor.DrawnAt)
+	if order := descriptor.Order; order.ClockStepEpoch != 0 && (d.HasMissedClockStep() || d.Catalog.Version < order.RotationVersion) {
+		return min(placedAt, descriptor.DrawnAt)
+	}
+	return placedAt
+}
+
 // GetSuccessorOrder returns the order of a group that is drawn now for epoch. A request counts once its cutoff has
-// passed, or at once if that cutoff is too far ahead to be from a correct clock.
+// passed, or at once if that cutoff is too far ahead to be from a correct clock. None counts while HasMissedClockStep.
 func (d *Directory) GetSuccessorOrder(predecessor *wire.Descriptor, epoch wire.Epoch) wire.DrawOrder {
 	settings := d.Catalog.Settings
 	isCutoffWrong := d.endpoint.HasClusterTime() && settings.RotateBefore > d.endpoint.GetTimestamp().Add(3*wire.MaxClockSkew)
-	if !isCutoffWrong && !d.endpoint.HasPassed(settings.RotateBefore) {
+	if d.HasMissedClockStep() || !isCutoffWrong && !d.endpoint.HasPassed(settings.RotateBefore) {
 		return predecessor.Order
 	}
 	return predecessor.Order.AddRequests(settings, epoch)

@@ -36,7 +36,7 @@ func (s *Store) StartClockMeasurements() {
 		var measureIfDue func()
 		measureIfDue = func() {
 			age := clock.Now() - finishedAt
-			if !s.endpoint.HasClusterTime() || age >= interval || s.hasMissedClockStep() || age >= wrongClockInterval && s.endpoint.IsClockWrong() {
+			if !s.endpoint.HasClusterTime() || age >= interval || s.directory.HasMissedClockStep() || age >= wrongClockInterval && s.endpoint.IsClockWrong() {
 				s.StartClockMeasurements()
 			} else {
 				clock.RunAfter(clockCheckInterval, measureIfDue)
@@ -77,6 +77,7 @@ func (s *Store) drawClockSample() []wire.NodeID {
 // measureClocks sets the endpoint's cluster time, if the wall clocks of nodes determine it before the timeout.
 func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done func(isMeasured bool)) {
 	clock := s.endpoint.Clock
+	stepVersion := s.directory.Catalog.Settings.ClockStepVersion
 	// origins holds each node's wall clock at this process's monotonic time zero.
 	origins := map[wire.NodeID]wire.Timestamp{}
 	race := &rpc.Race{Class: wire.ClassBackground, Delay: timeout / clockRoundCount, Deadline: clock.Now() + timeout}
@@ -95,6 +96,7 @@ func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done f
 				origins[node] = reply.WallTime.Add(-(sentAt + clock.Now()) / 2)
 				if origin, exists := findMajorityTime(slices.Collect(maps.Values(origins)), len(nodes)); exists {
 					race.Finish()
+					s.directory.MeasuredStepVersion = stepVersion
 					s.setClusterTime(origin)
 					done(true)
 				}

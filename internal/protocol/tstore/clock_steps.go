@@ -35,11 +35,6 @@ func (s *Store) detectClockStep(origin wire.Timestamp) (hasStepped bool) {
 	return hasStepped
 }
 
-// hasMissedClockStep reports whether the catalog has a step that may follow this node's last measurement.
-func (s *Store) hasMissedClockStep() bool {
-	return s.directory.Catalog.Settings.ClockLead > s.clockSteps.lead
-}
-
 // GetUncommittedClockLead returns the value for Settings.ClockLead, if the catalog lacks a step that this node has measured.
 func (s *Store) GetUncommittedClockLead() (_ time.Duration, exists bool) {
 	return s.clockSteps.lead, s.clockSteps.lead > s.directory.Catalog.Settings.ClockLead+wire.MaxClockSkew

@@ -72,7 +72,8 @@ func (g *group) isRotationScheduled() bool {
 	switch {
 	case g.getSuccessorOrder() != g.descriptor.Order:
 		return true
-	case g.endpoint.HasPassed(settings.RotateBefore) && g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
+	case g.endpoint.HasPassed(settings.RotateBefore) && !g.store.directory.HasMissedClockStep() &&
+		g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
 		return true
 	}
 	return age >= time.Duration(float64(settings.EpochDuration)*g.rotation.epochShare)
@@ -100,7 +101,7 @@ func (g *group) considerRotation() {
 		return
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
-	drawnAt, order := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt), g.getSuccessorOrder()
+	drawnAt, order := g.store.directory.GetPlacementTime(g.descriptor), g.getSuccessorOrder()
 	minSize := g.getMinSuccessorSize()
 	minReplyCount := minSize
 	if g.canRetainMember() {
