@@ -37,6 +37,13 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 			done(0, api.ErrShardFull)
 			return
 		}
+		// Concurrent updates have planned with the same free space, so the system shard checks it again.
+		if change.SizeLimit = directory.CreationSizeLimit; len(update.DeleteTokens) > 0 {
+			change.SizeLimit = directory.ReplacementSizeLimit
+		}
+	} else if len(change.Records) == 0 {
+		// The audit log is bounded, and a revocation needs its entry even if an earlier release has filled the catalog.
+		change.SizeLimit = directory.CreationSizeLimit
 	}
 	binary.BigEndian.PutUint64(change.ID[:], uint64(c.endpoint.GetTimestamp())<<16)
 	binary.BigEndian.PutUint64(change.ID[8:], c.endpoint.Random.Uint64())

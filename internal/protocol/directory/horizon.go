@@ -15,14 +15,16 @@ const (
 	keptTombstoneSize = 8 << 20
 	// horizonSlackSize is freed beyond the need, so that few creations have to raise the horizon.
 	horizonSlackSize = 1 << 20
-	// replacementReserveSize is the part of reservedCatalogSize that replacements of tokens may use.
-	replacementReserveSize = 256 << 10
+	// CreationSizeLimit is the size up to which new tokens may grow the catalog.
+	CreationSizeLimit = index.MaxCatalogSize - reservedCatalogSize
+	// ReplacementSizeLimit adds the part of reservedCatalogSize that replacements of tokens may use.
+	ReplacementSizeLimit = CreationSizeLimit + 256<<10
 )
 
 // PlanCapacityForTokens returns records, with a horizon that drops the oldest tombstones if they need that space.
 // hasCapacity reports whether they then fit into the catalog without using reservedCatalogSize.
 func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record, hasCapacity bool) {
-	excessSize := reservedCatalogSize - index.MaxCatalogSize
+	excessSize := -CreationSizeLimit
 	c.visitRecords("", func(record wire.Record) { excessSize += index.GetRecordSize(&record) })
 	for _, record := range records {
 		excessSize += index.GetRecordSize(&record)
@@ -54,7 +56,7 @@ func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record,
 // HasCapacityForReplacement reports whether records free space, or leave room for a full audit log. Without that
 // room, no action could be recorded, and so none could run.
 func (c *Catalog) HasCapacityForReplacement(records []wire.Record) bool {
-	size, addedSize := reservedCatalogSize-replacementReserveSize, 0
+	size, addedSize := 0, 0
 	c.visitRecords("", func(record wire.Record) {
 		if !strings.HasPrefix(record.Key, index.AuditKeyPrefix) {
 			size += index.GetRecordSize(&record)
@@ -66,7 +68,7 @@ func (c *Catalog) HasCapacityForReplacement(records []wire.Record) bool {
 			addedSize -= index.GetRecordSize(&stored)
 		}
 	}
-	return addedSize <= 0 || size+addedSize <= index.MaxCatalogSize
+	return addedSize <= 0 || size+addedSize <= ReplacementSizeLimit
 }
 
 func findHorizon(view *wire.View) index.Horizon {

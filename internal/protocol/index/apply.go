@@ -118,7 +118,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 		return getResult(recorded)
 	}
 	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version || !s.hasTokens(change.RequiredTokens) ||
-		change.ChecksConflicts && s.hasCatalogConflict(change) {
+		change.ChecksConflicts && s.hasCatalogConflict(change) || s.exceedsSizeLimit(change) {
 		return s.recordResult(wire.WriteRecord{ID: change.ID, Status: wire.StatusPreconditionFailed})
 	}
 	addedSize, records := 0, slices.Concat(change.Records, s.getLineageTombstones(change), s.getAuditRecords(change.AuditEntry, GetAuditRing(change.IsAuditEntryRestricted)))
@@ -127,7 +127,7 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 			addedSize += GetRecordSize(record)
 		}
 	}
-	if addedSize > 0 && s.recentSize+addedSize > MaxCatalogSize {
+	if change.SizeLimit == 0 && addedSize > 0 && s.recentSize+addedSize > MaxCatalogSize {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	s.Floors.Version++

@@ -19,7 +19,7 @@ func (s *State) hasCatalogConflict(change *wire.CatalogChange) bool {
 	start := ""
 	for _, skipped := range slices.Sorted(slices.Values([]string{AuditKeyPrefix, HolderKeyPrefix, TokenKeyPrefix})) {
 		s.visitRecent(start, skipped, checkRecord)
-		start = strings.TrimSuffix(skipped, "/") + string(rune('/'+1))
+		start = getKeyAfterPrefix(skipped)
 	}
 	s.visitRecent(start, "", checkRecord)
 	for _, record := range change.Records {
@@ -29,4 +29,35 @@ func (s *State) hasCatalogConflict(change *wire.CatalogChange) bool {
 		checkRecord(s.FindRecent(key))
 	}
 	return hasConflict
+}
+
+// exceedsSizeLimit implements wire.CatalogChange.SizeLimit.
+func (s *State) exceedsSizeLimit(change *wire.CatalogChange) bool {
+	if change.SizeLimit == 0 {
+		return false
+	}
+	addedSize := 0
+	for _, record := range change.Records {
+		if horizon := DecodeHorizon(&record); horizon.Version != 0 {
+			for _, dropped := range s.selectDroppedRecords(horizon) {
+				addedSize -= GetRecordSize(dropped)
+			}
+			continue
+		}
+		addedSize += GetRecordSize(&record)
+		if stored := s.FindRecent(record.Key); stored != nil {
+			addedSize -= GetRecordSize(stored)
+		}
+	}
+	size := s.recentSize + addedSize
+	if addedSize <= 0 || size <= change.SizeLimit {
+		return false
+	}
+	s.visitRecent(AuditKeyPrefix, getKeyAfterPrefix(AuditKeyPrefix), func(record *wire.Record) { size -= GetRecordSize(record) })
+	return size > change.SizeLimit
+}
+
+// getKeyAfterPrefix returns the least key after all that start with prefix, which must end with a slash.
+func getKeyAfterPrefix(prefix string) string {
+	return strings.TrimSuffix(prefix, "/") + string(rune('/'+1))
 }

@@ -57,15 +57,18 @@ func (s *State) storeCatalogRecord(record *wire.Record) {
 		if horizon.Version < DecodeHorizon(s.FindRecent(HorizonKey)).Version {
 			return
 		}
-		var dropped []*wire.Record
-		s.visitRecent("", "", func(stored *wire.Record) {
-			if horizon.DropsRecord(stored) {
-				dropped = append(dropped, stored)
-			}
-		})
-		for _, stored := range dropped {
+		for _, stored := range s.selectDroppedRecords(horizon) {
 			s.deleteRecord(stored)
 		}
 	}
 	s.storeRecord(record)
+}
+
+func (s *State) selectDroppedRecords(horizon Horizon) (dropped []*wire.Record) {
+	s.visitRecent("", "", func(stored *wire.Record) {
+		if horizon.DropsRecord(stored) {
+			dropped = append(dropped, stored)
+		}
+	})
+	return dropped
 }

@@ -143,6 +143,9 @@ type CatalogChange struct {
 	// tokens and holders outside Records and DependencyKeys, because any administrator can change those continually.
 	ChecksConflicts bool
 	DependencyKeys  []string
+	// SizeLimit, unless zero, replaces the limit on the whole catalog. It fails the change like ExpectedVersion, if
+	// Records would grow the catalog without its audit log beyond this size.
+	SizeLimit int
 }
 
 // Status is the result of a command.

@@ -623,8 +623,8 @@ func (z *Cancel) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.ExpectedVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
@@ -649,6 +649,7 @@ func (z *CatalogChange) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.DependencyKeys {
 		o = msgp.AppendString(o, z.DependencyKeys[za0005])
 	}
+	o = msgp.AppendInt(o, z.SizeLimit)
 	return
 }
 
@@ -804,6 +805,14 @@ func (z *CatalogChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SizeLimit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SizeLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -826,6 +835,7 @@ func (z *CatalogChange) Msgsize() (s int) {
 	for za0005 := range z.DependencyKeys {
 		s += msgp.StringPrefixSize + len(z.DependencyKeys[za0005])
 	}
+	s += msgp.IntSize
 	return
 }
 
