@@ -27,7 +27,7 @@ func (status ClusterStatus) CheckGroupsConfirmWrites() error {
 		}
 		for _, zone := range sizes.ListCriticalZones(memberZones) {
 			if !slices.ContainsFunc(shard.ActiveMembers, func(member wire.NodeID) bool { return nodeZones[member] != zone }) {
-				return fmt.Errorf("shard %d has no active member outside zone %q, and refuses writes: if that lasts, start or remove the nodes that are down", shard.Shard, zone)
+				return fmt.Errorf("shard %d has no active member outside zone %q, and refuses writes: if that lasts, start or remove the nodes that are down, and free space on full ones", shard.Shard, zone)
 			}
 		}
 	}

@@ -129,6 +129,8 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Membe
 	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone)
 	var replies []*wire.ProbeReply
+	// exclusiveZones are the large zones outside which no node has accepted.
+	var exclusiveZones []string
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: 4 * s.endpoint.RoundTrip.GetTimeout(), Deadline: s.endpoint.Clock.Now() + precopyTimeout}
 	finishIfEnough := func(isLastChance bool) {
 		var candidates []placement.Candidate
@@ -140,10 +142,10 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Membe
 		candidates = placement.LimitZones(candidates, roster.GroupSize, roster.Nodes)
 		members, preferredCount := placement.SelectMembers(candidates, roster.GroupSize, roster.HostCount, roster.ZoneCount, roster.Zones.LargeZones...)
 		isFull := preferredCount == roster.GroupSize || len(members) == roster.GroupSize && len(replies) == len(nodes)
-		isInOneZone := slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
-			return !slices.ContainsFunc(members, func(member wire.Member) bool { return roster.GetZone(member.Node) != zone })
+		exclusiveZones = slices.DeleteFunc(slices.Clone(roster.Zones.LargeZones), func(zone string) bool {
+			return slices.ContainsFunc(members, func(member wire.Member) bool { return roster.GetZone(member.Node) != zone })
 		})
-		if isFull && !isInOneZone || isLastChance {
+		if isFull && len(exclusiveZones) == 0 || isLastChance {
 			race.Finish()
 			if len(members) < minGroupSize {
 				members = nil
@@ -160,7 +162,8 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Membe
 			if replies[index] != nil {
 				continue
 			}
-			race.Call(node, &wire.ProbeRequest{}, func(body wire.Value) {
+			isForZone := round >= probeRoundCount/2 && slices.ContainsFunc(exclusiveZones, func(zone string) bool { return roster.GetZone(node) != zone })
+			race.Call(node, &wire.ProbeRequest{IsForZone: isForZone}, func(body wire.Value) {
 				if reply, isReply := body.(*wire.ProbeReply); isReply && reply.Member.Node == node {
 					if replies[index] = reply; !slices.Contains(replies, nil) {
 						finishIfEnough(false)
@@ -178,11 +181,11 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Membe
 // A node with a full disk comes last. It must not decline, because only a rotation raises the watermark that frees its space.
 func (s *Store) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
 	level := s.endpoint.Disk.GetSpaceLevel()
-	if level > env.SpaceLow {
+	if level == env.SpaceExhausted || level == env.SpaceVeryLow && !request.IsForZone {
 		caller.Refuse(wire.RefusalDiskFull)
 		return
 	}
-	isDiskFull := level == env.SpaceLow
+	isDiskFull := level != env.SpaceSufficient
 	if !isDiskFull && s.endpoint.Disk.IsOverloaded() {
 		caller.Refuse(wire.RefusalOverloaded)
 		return

@@ -150,6 +150,7 @@ func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, (*group).handleBarrierRequest)
 	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, (*group).handleRecoveryRequest)
 	handleFromMember(s, func(m *wire.CheckpointSyncRequest) wire.GroupAddress { return m.Group }, (*group).handleCheckpointSync)
+	handleFromMember(s, func(m *wire.RelayProbeRequest) wire.GroupAddress { return m.Group }, (*group).handleRelayProbe)
 	rpc.Handle(s.endpoint, s.handlePropose)
 	rpc.Handle(s.endpoint, s.handleFollow)
 	rpc.Handle(s.endpoint, s.handleStateRequest)

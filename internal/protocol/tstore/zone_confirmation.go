@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -131,7 +132,10 @@ func (g *group) confirmResults() {
 				continue
 			}
 			race.Poll(node, request, func(body wire.Value) {
-				if _, isConfirmed := body.(*wire.Acknowledgement); isConfirmed {
+				if reply, isConfirmed := body.(*wire.CheckpointSyncReply); isConfirmed {
+					if reply.IsDiskFull {
+						g.store.ReportFullDisks(g.address.Shard)
+					}
 					hasConfirmed[member] = true
 					finishIfConfirmed()
 				}
@@ -153,39 +157,11 @@ func (g *group) handleCheckpointSync(caller rpc.Caller, _ int, request *wire.Che
 		g.applyThrough(position)
 		hasEntries := log.getTerm(position.Index) == position.Term || log.base != nil && log.base.Applied.Index >= position.Index
 		if hasEntries && !g.isRetired && !g.detectDivergence(request.Applied) && log.applied.Position.Index >= position.Index {
-			log.writeCheckpoint(func() { caller.Reply(&wire.Acknowledgement{}) })
-		}
-	})
-}
-
-// probeOtherZones looks for a node that can end the isolation of a zone. It reserves no membership, so that an
-// outage of the other zones causes neither rotations nor busy nodes.
-func (g *group) probeOtherZones() {
-	zone, isIsolated := g.findIsolatedZone()
-	if !isIsolated {
-		g.zones.candidateExpiry = 0
-	}
-	if !isIsolated || g.zones.probe.IsRunning() {
-		return
-	}
-	roster := g.zones.roster
-	nodes := slices.DeleteFunc(slices.Clone(roster.Order), func(node wire.NodeID) bool { return roster.GetZone(node) == zone })
-	g.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: idleHeartbeatInterval, Deadline: g.endpoint.Clock.Now() + idleHeartbeatInterval}
-	race.RunRound = func(round int) {
-		if round > 0 {
-			return
-		}
-		for _, node := range nodes[:min(len(nodes), zoneProbeCount)] {
-			race.Call(node, &wire.ProbeRequest{IsForJob: true}, func(body wire.Value) {
-				if _, isAccepted := body.(*wire.ProbeReply); isAccepted {
-					g.zones.candidateExpiry = g.endpoint.Clock.Now() + missingTimeout
-				}
+			log.writeCheckpoint(func() {
+				caller.Reply(&wire.CheckpointSyncReply{IsDiskFull: g.endpoint.Disk.GetSpaceLevel() > env.SpaceLow})
 			})
 		}
-	}
-	g.zones.probe = race
-	g.endpoint.StartRace(race)
+	})
 }
 
 // mayHaveOnlyStateOutsideZone reports that this node is outside a large zone, and that no member of the later group is

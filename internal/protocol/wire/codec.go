@@ -118,6 +118,7 @@ var messageTypes = []Value{
 	new(AdmissionRequest), new(ReleaseValueRequest),
 	new(SurvivorRequest), new(SurvivorReply),
 	new(CheckpointSyncRequest),
+	new(CheckpointSyncReply), new(RelayProbeRequest),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

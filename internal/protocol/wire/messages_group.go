@@ -136,6 +136,8 @@ type RecoveryReply struct {
 type ProbeRequest struct {
 	// IsForJob means that the node reserves no membership.
 	IsForJob bool
+	// IsForZone means that the group has no other candidate outside a large zone, so the node accepts with less free space.
+	IsForZone bool
 }
 
 // ProbeReply accepts a probe.
