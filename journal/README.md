@@ -150,7 +150,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB55 | committed state: fixed; entries that no survivor knows to be committed: impossible, and their keys are listed | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
 | KB56 | fixed | [down-hosts-fill-send-buffer](bug-down-hosts-fill-send-buffer.md) |
 | KB57 | open | [ok-to-stop-is-no-lock](bug-ok-to-stop-is-no-lock.md) |
-| KB58 | open, not examined | [independent-check-1](independent-check-1.md) |
+| KB58 | shown not to occur | [immediate-503-around-restarts](bug-immediate-503-around-restarts.md) |
 | KB59 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
 | KB60 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
 | KB61 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
@@ -159,19 +159,19 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB64 | fixed | [token-tombstones](bug-token-tombstones.md) |
 | KB65 | impossible: a bounded shard must refuse, or drop promised results; unchanged | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
 | KB66 | fixed: every state has a way out. A failed restore still keeps the shards closed, by design | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
-| KB67 | open | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md) |
+| KB67 | a down node among 3, 5 or 6, and paused repairs: fixed; a full node, and one that is down during a join or drain or alone in its zone: open | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md), [pause-stops-repairs](bug-pause-stops-repairs.md) |
 | KB68 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB69 | damage: fixed; a full write queue: open | [damaged-block-stops-node](bug-damaged-block-stops-node.md), [full-write-queue-stops-node](bug-full-write-queue-stops-node.md) |
 | KB70 | shown not to occur (simulator, 256 and 1,024 nodes) | [equally-hot-keys](bug-equally-hot-keys.md) |
 | KB71 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
-| KB72 | open, not examined | [safety-runs](safety-runs.md) |
-| KB73 | open, not examined | [independent-check-9](independent-check-9.md) |
+| KB72 | shown not to occur with killed processes | [slow-recovery-after-power-loss](bug-slow-recovery-after-power-loss.md) |
+| KB73 | the disk stall: shown not to occur; shared cores: undecided | [unhealthy-during-disk-stall](bug-unhealthy-during-disk-stall.md) |
 | KB74 | fixed | [old-write-id-outcome](bug-old-write-id-outcome.md) |
 | KB75 | fixed for an import with a result; impossible for a killed or cut-off one. Imports stay non-atomic, and backups are no snapshots, as documented | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB76 | fixed | [missed-deletions](bug-missed-deletions.md) |
-| KB77 | open, not examined | [independent-check-7](independent-check-7.md) |
+| KB77 | open, as an overload | [burst-misses-with-one-node-down](bug-burst-misses-with-one-node-down.md) |
 | KB78 | lockout; duration at 4096 nodes unmeasured: fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
-| KB79 | open, not examined | [operations-runs](operations-runs.md) |
+| KB79 | the alerts: fixed; Grafana, `LimitNOFILE` and the neighbor table: not verified | [alerts-miss-faults](bug-alerts-miss-faults.md) |
 | KB80 | open, not examined | [release-runs](release-runs.md) |
 | KB81 | open, not examined | [release-runs](release-runs.md) |
 | KB82 | open: not run; stated in docs/performance.md | [full-scale](full-scale.md) |
