@@ -32,6 +32,14 @@ type committedEntry struct {
 	isSeal  bool
 }
 
+// descendsFrom reports that ancestor is entry, or precedes it in its branch.
+func (entry *committedEntry) descendsFrom(ancestor *committedEntry) bool {
+	for entry != nil && entry != ancestor {
+		entry = entry.parent
+	}
+	return entry != nil
+}
+
 // acknowledgedWrite is a write that a client saw saved.
 type acknowledgedWrite struct {
 	id wire.WriteID
@@ -129,26 +137,31 @@ func (n *node) dropUnstoredEntries() {
 	})
 }
 
-// isInformedHolder reports that the disk of holder has synced and applied write. That ends once it has applied the seal
-// and deleted the log, because the successor then had the write.
+// isInformedHolder reports that the disk of holder has a state with write, or has synced and applied it. The latter ends
+// once it has applied a seal that descends from write and deleted the log, because the successor then had the write.
 func (o *lossOracle) isInformedHolder(holder *node, write *acknowledgedWrite) bool {
 	applied, group := holder.diskHistory.entries, write.entry.group
 	_, hasLog := holder.getStoredCheckpoint(group)
-	return slices.Contains(holder.diskHistory.writes, write) && slices.Contains(applied, write.entry) &&
-		(hasLog || !slices.ContainsFunc(applied, func(entry *committedEntry) bool { return entry.group == group && entry.isSeal }))
+	isTransferred := !hasLog && slices.ContainsFunc(applied, func(entry *committedEntry) bool {
+		return entry.group == group && entry.isSeal && entry.descendsFrom(write.entry)
+	})
+	return slices.Contains(holder.diskHistory.writes, write) && slices.Contains(applied, write.entry) && !isTransferred || o.hasStateWith(holder, write)
+}
+
+// hasStateWith reports that a stored checkpoint or snapshot of holder, in any group, descends from write.
+func (o *lossOracle) hasStateWith(holder *node, write *acknowledgedWrite) bool {
+	return slices.ContainsFunc(o.shardEntries[write.entry.group.Shard], func(entry *committedEntry) bool {
+		if !entry.descendsFrom(write.entry) {
+			return false
+		}
+		stored, _ := holder.getStoredCheckpoint(entry.group)
+		return stored == entry.checkpoint || holder.hasSnapshotAt(entry)
+	})
 }
 
 // isStored reports that the disk of holder has the entry of write, or a state that descends from it.
 func (o *lossOracle) isStored(holder *node, write *acknowledgedWrite) bool {
-	return holder.hasLoggedEntry(write.entry) || slices.ContainsFunc(o.shardEntries[write.entry.group.Shard], func(entry *committedEntry) bool {
-		if stored, _ := holder.getStoredCheckpoint(entry.group); stored != entry.checkpoint && !holder.hasSnapshotAt(entry) {
-			return false
-		}
-		for entry != nil && entry != write.entry {
-			entry = entry.parent
-		}
-		return entry != nil
-	})
+	return holder.hasLoggedEntry(write.entry) || o.hasStateWith(holder, write)
 }
 
 // listLostWrites returns the acknowledged writes of shard that no ancestor of its last entry has.
