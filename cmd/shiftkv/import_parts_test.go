@@ -22,6 +22,16 @@ func (c *bulkCluster) startReadingPart() (*process, *os.File) {
 	return importer, pipe
 }
 
+// requireConfirmationTimeout runs a part that must time out while it waits for the reading part. The message names only
+// the last failure of an attempt, which can be a transient one, so the part runs until it names the skipped keys.
+func (c *bulkCluster) requireConfirmationTimeout(arguments []string) {
+	waitUntil(c.T, "the part reports its skipped keys", func() bool {
+		part := c.startCommand(append(arguments, "--timeout", "8s")...)
+		part.requireExit(c.T, 1, "")
+		return strings.Contains(part.stderr.String(), "has skipped keys")
+	})
+}
+
 func TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -41,7 +51,7 @@ func TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput(t *testing.T)
 			slow, pipe := cluster.startReadingPart()
 			cluster.requireRun(0, "", append([]string{test.change[0], key}, test.change[1:]...)...)
 			arguments := []string{"import", cluster.writeFile("input", formatLines(t, paddingValues)+line), "--part", "2/2", "--checkpoint", cluster.getPath("checkpoint")}
-			cluster.requireRun(1, "has skipped keys", append(arguments, "--timeout", "8s")...)
+			cluster.requireConfirmationTimeout(arguments)
 			if test.isSameInput {
 				_, err = pipe.WriteString(line)
 				requireNoError(t, err)
@@ -81,7 +91,7 @@ func TestPartThatTimedOutAtItsEndKeepsItsStartWithoutACheckpoint(t *testing.T) {
 	slow, pipe := cluster.startReadingPart()
 	cluster.requireRun(0, "", "put", skippedKey, "changed")
 	arguments := []string{"import", cluster.writeFile("input", formatLines(t, paddingValues)+lines), "--part", "2/2"}
-	cluster.requireRun(1, "has skipped keys", append(arguments, "--timeout", "8s")...)
+	cluster.requireConfirmationTimeout(arguments)
 	_, err = pipe.WriteString(lines)
 	requireNoError(t, err)
 	requireNoError(t, pipe.Close())

@@ -60,13 +60,15 @@ func (c *testCluster) killOffboardingAfter(step int32, token, flags string, befo
 	defer close(killed)
 	offboard := c.startCommandAt(c.startAdminProxy(func(request adminRequest) (int, []byte) {
 		if request.isChange() {
-			beforeAction(actionCount.Add(1))
+			beforeAction(actionCount.Load() + 1)
 		}
 		status, body := request.sendTo(c, 0)
-		if request.isChange() {
+		// The command repeats an attempt that fails, as one can while the blocked node leads the system shard.
+		isCompletedAction := request.isChange() && status == http.StatusOK
+		if isCompletedAction {
 			request.sendTo(c, 1)
 		}
-		if request.isChange() && actionCount.Load() == step || request.target == adminapi.StatusPath {
+		if isCompletedAction && actionCount.Add(1) == step || request.target == adminapi.StatusPath {
 			close(reached)
 			<-killed
 		}
