@@ -42,3 +42,36 @@ Every test failed, with two exceptions:
 | The longer key of a placeholder block | No block of `TestEveryCopyOfATableCanBeReplaced` needed it. | `TestPlaceholderExistsForEveryBlockSizeNear64KiB` |
 
 Another independent reader checked a later change. `TestResetCanBeRepeatedAfterItsSourceIsLost` keeps every assertion, and its old schedule is now `TestRepeatedResetKeepsTheStateOfThePredecessor`.
+
+# Review of the tests that changed after f5f1d7e
+
+Again, the reviewer wrote none of the changes. Expected failures that became ordinary tests with the same schedule are not listed.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `isInformedHolder` in the loss oracle | **Too loose** | It excused a holder after the seal of any branch, and then held no member of the successor responsible. The seal must now descend from the write, and every stored state with the write counts. 2,100 seeds past the bound pass. |
+| `hasSnapshotAt` | Correct | It needs the stored position, and that this disk applied that very entry. |
+| `TestResetRenewsLargeValuesOverSlowLinks` read at full link speed | **Loosened** | Restored, and passes. A read with two hops exceeds its timeout there, so a change of timing can fail it. |
+| `TestLargeWriteIsSavedOverASlowLink` drops aborted uploads | As strict | A real link does too, and a duplicate that is not aborted still takes its share. |
+| Tickets in three tests, the chunk key, the keystream test, the count of authorizing calls, seeds in a synctest bubble | As strict | The keystream tests fail with a fixed keystream. |
+| Uncounted pages, the intermediate key, the repeated reset, very slow syncs, and the tests of tombstones and unstarted nodes that moved to the simulator | Stricter | |
+| A lost system shard is read by a salvage; refusals of a repeated token file, of a part or a copy after a reset, and of a part with an equal head | Changed contract | Each case requires one exact outcome. |
+
+| Adapted script | Verdict |
+|---|---|
+| `kb16_lost_majority_is_salvaged` | **Loosened**: it waited 3 s before the loss. A write directly before it must now be restored or listed, which passes. |
+| `parts_join_equal_head` | **Too loose**: any failure passed. It now requires the message about skipped keys, and passes; 1 at f5f1d7e. Parts that timed out need two repetitions. |
+| The reset scripts with write IDs, the salvage scripts with `--survivors`, `all_addresses_changed` with `peer_addresses` | Changed contract, with the same checks or stricter ones |
+| Three `disks_` scripts, `tools-replace-lost-only-holder`, `remainder_rotation_without_one_node` | New, and they replace none |
+| `remainder_alerts`, `remainder_untraced` | Measurements, whose exit code shows nothing |
+
+Each new test that nobody had seen fail did so once its fix was disabled: removals, first joins, assumed starts, the resumed part, the import buffer,
+exclusive uploads, the large cache, doublewrite files, the log scan, repaired blocks and retained members.
+The refusal of an old token checkpoint had no test, and now has `TestCreationFromBeforeTheHorizonCannotBeResumed`.
+
+| Process test | Dependence on timing, now removed |
+|---|---|
+| `TestSurvivorsOfALostClusterAreSalvagedIntoANewOne` | It failed in 1 of 24 runs under load, with an unexpected loss. Slow syncs reproduce that: the survivor gets no copy of a large value. The first node now stops before the writes. |
+| `TestExpiringTokenSalvagesARestartedSurvivor` | By reading: nothing forced the survivor to store the commit. |
+| `TestRepetitionCompletesEachInterruptedOffboarding` | By reading: a failed attempt counted as a step. |
+| Two tests of parts that time out | By reading: the message names only the last failure, which can be a transient one. |

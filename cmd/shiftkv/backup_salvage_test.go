@@ -20,13 +20,14 @@ import (
 func TestSurvivorsOfALostClusterAreSalvagedIntoANewOne(t *testing.T) {
 	t.Parallel()
 	lost, values := startCluster(t, 3), map[string]string{}
+	// With 3 running nodes, a slow sync would leave node 0 without a copy of a large value.
+	killProcesses(t, lost.nodes[2:3])
 	for index := range 6 {
 		key := fmt.Sprint("k", index)
 		values[key] = strings.Repeat(key, 1<<(3*index))
 		requirePut(t, lost.getURL(0), lost.token, key, values[key])
 	}
-	requireNoError(t, lost.nodes[2].command.Process.Kill())
-	// Each commit now needs node 0, so its entry tells that node that the first write is committed.
+	// Each commit needs node 0, so its entry tells that node that the first write is committed.
 	for key, value := range values {
 		requirePut(t, lost.getURL(0), lost.token, key+"-marker", value)
 	}
@@ -98,8 +99,10 @@ func TestExpiringTokenSalvagesARestartedSurvivor(t *testing.T) {
 	c := startCluster(t, 2)
 	token := c.runCommand("token create --role admin --holder operator --expires 90d")
 	requireStatus(t, http.StatusOK, http.MethodGet, c.getAdminURL(0)+adminapi.RosterPath, c.token)
-	requirePut(t, c.getURL(0), c.token, "key", "surviving value")
-	requirePut(t, c.getURL(0), c.token, "marker", "")
+	// Node 0 learns of the first commit with the shard's second entry, and stores that with the third.
+	for index := range 3 {
+		requirePut(t, c.getURL(0), c.token, "key", fmt.Sprint("surviving value ", index))
+	}
 	killProcesses(t, c.nodes[1:2])
 	c.nodes[0].stop(t)
 	c.startNode(0)
