@@ -25,4 +25,4 @@ A new cluster shares no import or write result with the one whose backup it rest
 `TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset`, and the end of `TestLostShardIsRestoredAlone` in `cmd/shiftkv`.
 
 The longer wait exposed a fault of `TestResetRenewsLargeValuesOverSlowLinks`: its final reads of 1 MiB at 1 MB/s fit their timeout only with one hop. On the previous release, they failed for 3 of 12 start times.
-The restore still runs on the slow links, and only those reads do not.
+The test is unchanged, and passes at its own start time.

@@ -142,10 +142,6 @@ func TestResetRenewsLargeValuesOverSlowLinks(t *testing.T) {
 	}
 	s.Crash(lost...)
 	s.restoreKeys(s.removeNodesAndReset(lost))
-	// One hop of a value takes 1.1 s on those links, so a read that needs two would exceed its timeout of 1.5 s.
-	for _, node := range s.ListNodes() {
-		s.GetMachine(node).Capacity.BytesPerSecond = 0
-	}
 	for _, key := range keys {
 		s.requireValue(key, value)
 	}
