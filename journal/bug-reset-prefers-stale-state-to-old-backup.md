@@ -8,7 +8,7 @@ Fixed. Found by two independent tests of the reset: `check-salvage-stale-survivo
 
 **Fix.** A state has every commit from before its group was drawn. With such a backup, it is kept only if that was at least 5 minutes after the backup's end. The margin covers the clock of the backup's machine.
 
-**Cost.** If the shard is lost within 5 minutes and one epoch of such a backup, the writes since then are lost, as in the release that made it, and the output says so.
+**Cost.** If the shard is lost within 5 minutes and one epoch of such a backup, the reset [refuses that backup](bug-old-backup-discards-survivor-state.md).
 A backup whose clock was further behind can still be taken as older than a stale state: the file has no other evidence of its age.
 
 **Test.** `TestResetComparesTheTimeOfABackupWithoutVersions`.

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -63,7 +64,7 @@ func TestResetKeepsWritesAfterACompletedRestore(t *testing.T) {
 }
 
 func TestResetComparesTheTimeOfABackupWithoutVersions(t *testing.T) {
-	for backupAge, expected := range map[time.Duration][]byte{0: backupValue, 4 * time.Minute: backupValue, time.Hour: []byte("kept")} {
+	for backupAge, expectedError := range map[time.Duration]error{0: api.ErrBackupOrderUnknown, 4 * time.Minute: api.ErrBackupOrderUnknown, time.Hour: nil} {
 		t.Run(backupAge.String(), func(t *testing.T) {
 			s, _ := startDisjointGroups(t, 1)
 			s.saveValue("key", []byte("kept"))
@@ -71,12 +72,18 @@ func TestResetComparesTheTimeOfABackupWithoutVersions(t *testing.T) {
 			lost := s.getMembers()[:3]
 			s.Crash(lost...)
 			s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})
-			generation, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
+			resetShard := func(operations api.Operations, done func(wire.Generation, error)) {
 				operations.ResetShard(request, done)
-			})
-			s.require(err == nil, "ResetShard: %v", err)
+			}
+			generation, err := callNode(s.fixture, s.via, resetShard)
+			s.require(errors.Is(err, expectedError), "ResetShard returned %v, expected %v", err, expectedError)
+			if err != nil {
+				request.BackupFinishedAt = request.BackupFinishedAt.Add(-time.Hour)
+				generation, err = callNode(s.fixture, s.via, resetShard)
+				s.require(err == nil, "ResetShard with an earlier backup: %v", err)
+			}
 			s.restoreKeys(generation, "key")
-			s.requireValue("key", expected)
+			s.requireValue("key", []byte("kept"))
 		})
 	}
 }

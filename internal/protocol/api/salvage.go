@@ -10,7 +10,7 @@ import (
 // ErrSurvivorsSilent refuses a reset that could discard a newer state than it keeps.
 var ErrSurvivorsSilent = errors.New("nodes of the roster that may have the shard's newest state do not answer")
 
-// ErrBackupOrderUnknown refuses a survivor scan that could prefer an older backup to a newer state.
+// ErrBackupOrderUnknown refuses a reset or a survivor scan that could prefer an older backup to a newer state.
 var ErrBackupOrderUnknown = errors.New("the backup has no shard_versions, and the survivors' state may be newer or older than it")
 
 // ErrResetInProgress refuses a reset while the group of the last one is fetching its state.

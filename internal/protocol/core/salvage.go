@@ -91,8 +91,11 @@ func (n *Node) findResetSource(request api.ResetRequest, done func(*wire.ResetSo
 			done(nil, api.ErrResetInProgress)
 		case len(survivors.SilentNodes) > 0 && (hasMajority || request.RequiresAllSurvivors):
 			done(nil, fmt.Errorf("%w: %v", api.ErrSurvivorsSilent, survivors.SilentNodes))
-		case source == nil || isOlderThanBackup(source, request) || source.PrecedesRestore(n.directory.Catalog.Restore.ReplacedGeneration):
+		case source == nil || source.Version < request.BackupVersion || source.PrecedesRestore(n.directory.Catalog.Restore.ReplacedGeneration):
 			done(nil, nil)
+		// Without a BackupVersion, the comparison of times can prove only that the state is newer.
+		case isOlderThanBackup(source, request):
+			done(nil, api.ErrBackupOrderUnknown)
 		default:
 			source.IsOutdated = source.PrecedesRestore(n.directory.Catalog.Restore.ImportedGeneration)
 			source.UndecidedRanges = wire.MergeKeyRanges(n.listUndecidedRanges(source), maxUndecidedKeyBytes)

@@ -93,6 +93,9 @@ func (s *Service) resetShard(
 		err = adminapi.ErrRefused.WithDetail("%v; repeat the command when the shard is restoring", err)
 	case errors.Is(err, api.ErrSurvivorsSilent):
 		err = adminapi.ErrRefused.WithDetail(`%v; start them, or remove them with "shiftkv node remove --lost-shard %d --accept-data-loss"`, err, request.Shard)
+	case errors.Is(err, api.ErrBackupOrderUnknown):
+		err = adminapi.ErrRefused.WithDetail(`%v; to keep that state, restore shard %d from an earlier backup, or from a file of "shiftkv backup salvage". `+
+			"Keep this backup, which may have writes that the state lacks", err, request.Shard)
 	case errors.Is(err, api.ErrMembersRemain):
 		err = adminapi.ErrRefused.WithDetail(`%v; remove the lost ones of nodes %v with "shiftkv node remove --lost-shard %d --accept-data-loss"`,
 			err, status.Shards[request.Shard].Members, request.Shard)
