@@ -48,6 +48,9 @@ func checkFormerNames(stored, selected []wire.Token, actor wire.Token) error {
 		}
 	}
 	for _, parent := range selected {
+		if err := checkUnnamedPredecessors(parent, candidates, validIDs); err != nil {
+			return err
+		}
 		if parent.Roles&wire.RoleAdmin == 0 || !mayHaveFormerNames(parent, validIDs) {
 			continue
 		}
@@ -60,6 +63,22 @@ func checkFormerNames(stored, selected []wire.Token, actor wire.Token) error {
 					"add --holder '%s' to revoke them, or --keep-created. If it never had that name, revoke by --holder without the ID",
 					GetTokenID(parent.Hash), GetTokenID(candidates[index].Hash), names[len(names)-1])
 			}
+		}
+	}
+	return nil
+}
+
+// checkUnnamedPredecessors refuses the revocation of an unnamed parent if one of candidates may descend from a token that
+// parent replaced under format version 2, which recorded no EarlierIDs. Such a candidate's UnnamedOrigin is not in validIDs.
+func checkUnnamedPredecessors(parent wire.Token, candidates []wire.Token, validIDs idSet) error {
+	isUnnamed := parent.FormerChain == issuerSeparator || parent.FormerChain == "" && containsPerson(getIssuers(parent), parent.Holder)
+	if parent.Roles&wire.RoleAdmin == 0 || parent.Ancestors != "" || !isUnnamed {
+		return nil
+	}
+	for _, token := range candidates {
+		if token.UnnamedOrigin != "" && !validIDs[token.UnnamedOrigin] && hasIssuerChain(token, parent.Issuer) && checkRights(token, parent) == nil {
+			return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have replaced the creator of others, such as %s: "+
+				"add their IDs to revoke them, or --keep-created", GetTokenID(parent.Hash), GetTokenID(token.Hash))
 		}
 	}
 	return nil

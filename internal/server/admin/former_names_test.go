@@ -55,3 +55,22 @@ func TestRevocationOfAChildOfAValidUnnamedTokenKeepsItsSiblings(t *testing.T) {
 		t.Errorf("revoked %+v with error %v, expected only the named token", revoked, err)
 	}
 }
+
+func TestRevocationFindsChildrenOfAnUnnamedPredecessor(t *testing.T) {
+	for issuer, holder := range map[string]string{"root": "root", "root\nalice": "alice"} {
+		replacement := wire.Token{Hash: wire.Digest{2}, Roles: wire.AllRoles, Holder: holder, Issuer: issuer}
+		child := wire.Token{Hash: wire.Digest{3}, Roles: wire.RoleWrite, Holder: "deploy-bot", Issuer: issuer, UnnamedOrigin: GetTokenID(wire.Digest{5})}
+		sibling := wire.Token{Hash: wire.Digest{4}, Roles: wire.RoleWrite, Holder: "herald", Issuer: issuer}
+		for _, token := range []wire.Token{replacement, replaceOwnToken(t, replacement, adminapi.RevokeTokensRequest{ReplacementHolder: "alias"})} {
+			catalog := api.Catalog{Tokens: slices.Values([]wire.Token{rootToken, token, child, sibling})}
+			request := adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(token.Hash)}}
+			if _, _, err := planRevocation(catalog, rootToken, request, testTime); err == nil || !strings.Contains(err.Error(), GetTokenID(child.Hash)) {
+				t.Errorf("issuer %q, holder %q: got the error %v, expected a refusal with the child's ID", issuer, token.Holder, err)
+			}
+			request.IDs = append(request.IDs, GetTokenID(child.Hash))
+			if revoked, _, err := planRevocation(catalog, rootToken, request, testTime); !slices.Equal(revoked, []wire.Token{token, child}) {
+				t.Errorf("issuer %q, holder %q: revoked %+v with error %v, expected the token and the child", issuer, token.Holder, revoked, err)
+			}
+		}
+	}
+}
