@@ -211,7 +211,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Early failure deletes checkpoint | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | Floor catch up restarts run | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | Later part forgets start | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
-| Parts join unrelated import | fixed | [import-part-joins-other-input](bug-import-part-joins-other-input.md) |
+| Parts join unrelated import | fixed with `--checkpoint`, open without | [import-part-joins-other-input](bug-import-part-joins-other-input.md) |
 | Refused import attempt overwrites write | fixed | [uncancelled-import-attempt](bug-uncancelled-import-attempt.md) |
 | Unpaired surrogate in a JavaScript value | fixed | [unpaired-surrogate-value](bug-unpaired-surrogate-value.md) |
 | Shared buffer in `getMany` | fixed | [shared-batch-buffer](bug-shared-batch-buffer.md) |

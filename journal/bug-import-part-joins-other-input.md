@@ -1,6 +1,6 @@
 # A part took the start of an import of another input
 
-Fixed. An independent test of [import runs](bug-import-undoes-later-write.md) found it (`parts-join-unrelated-import`), and that fix caused it.
+Fixed with `--checkpoint`, and open without. An independent test of [import runs](bug-import-undoes-later-write.md) found it (`parts-join-unrelated-import`), and that fix caused it.
 
 **Symptom and cause.** A part takes the start of every part with the same N whose input digest is still unknown. With another file's part still reading, or killed while reading, it skipped
 keys that were written before its own import started, and exited with 0.
@@ -18,5 +18,9 @@ Reading for this fix showed another way to an old start: a resumed part that one
 
 **Cost.** A few commits in a shard that has such keys. A part with one waits at its end for the slower part, and exits with 1 if that was killed, or reads for longer than `--timeout` more, although the files may be equal.
 It has stored all other keys by then. With `--checkpoint`, the same command only asks again.
+
+**Undone without a checkpoint.** An independent test of this fix (`interrupted-part-ends-import`) interrupted the reading part. Both parts then failed but counted as complete, and their repetitions undid 48 of 48 acknowledged writes.
+That is worse than the skipped keys, so such a part now reports them and exits with 0 (`TestPartsThatAreRepeatedAfterAnInterruptionKeepLaterWrites`). `TestPartWithoutACheckpointSkipsNoKeyForAnotherInput` is the expected failure.
+A checkpoint by default is left to try.
 
 **Tests.** `TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput` and `TestNewImportTakesNoStartFromAFailedOne` in `cmd/shiftkv`, and `TestSkipAtAnAssumedStartSucceedsOnlyOnceConfirmed`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 )
 
 // runRenewalInterval keeps a run from expiring in the shards that get no keys for a long time.
@@ -222,7 +223,10 @@ func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError er
 	err := run.cluster.RunRequest(ctx, suspendRun)
 	if err == nil {
 		err = run.cluster.RunRequest(ctx, run.completeInShards)
-		if err != nil && checkpoint.path == "" {
+		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Detail == api.ErrImportUnconfirmed.Error() && checkpoint.path == "" {
+			// The part counts as complete. After a failure, its repetition would be a new import, which overwrites later writes.
+			totals.IsStartUnconfirmed, err = true, nil
+		} else if err != nil && checkpoint.path == "" {
 			err = fmt.Errorf("%w; if a shard has completed the run, the same command may start a new import, which overwrites later writes", err)
 		}
 	}

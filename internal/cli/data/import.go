@@ -147,6 +147,9 @@ func describeImportTotals(totals bulk.ImportTotals) string {
 	if totals.SkippedCount > 0 {
 		fmt.Fprintf(&text, "Skipped %d keys that were written or deleted during the import, or that exist with --if-absent.\n", totals.SkippedCount)
 	}
+	if totals.IsStartUnconfirmed {
+		text.WriteString("Some of them changed after the start of an earlier part, which did not confirm this file. If that part had another file, import again.\n")
+	}
 	if totals.RepeatedCount > 0 {
 		fmt.Fprintf(&text, "Skipped %d lines whose key has a later line.\n", totals.RepeatedCount)
 	}
