@@ -66,7 +66,7 @@ Again, the reviewer wrote none of the changes. Expected failures that became ord
 | `remainder_alerts`, `remainder_untraced` | Measurements, whose exit code shows nothing |
 
 Each new test that nobody had seen fail did so once its fix was disabled: removals, first joins, assumed starts, the resumed part, the import buffer,
-exclusive uploads, the large cache, doublewrite files, the log scan, repaired blocks, retained members, killed parts, the catalog's size limit, and two JavaScript tests of hedges.
+exclusive uploads, the large cache, doublewrite files, the log scan, repaired blocks and retained members.
 The refusal of an old token checkpoint had no test, and now has `TestCreationFromBeforeTheHorizonCannotBeResumed`.
 
 | Process test | Dependence on timing, now removed |
@@ -75,4 +75,3 @@ The refusal of an old token checkpoint had no test, and now has `TestCreationFro
 | `TestExpiringTokenSalvagesARestartedSurvivor` | By reading: nothing forced the survivor to store the commit. |
 | `TestRepetitionCompletesEachInterruptedOffboarding` | By reading: a failed attempt counted as a step. |
 | Two tests of parts that time out | By reading: the message names only the last failure, which can be a transient one. |
-| `TestLostShardIsRestoredAlone` | In 1 of 8 runs on 4 overloaded cores, `status --check` warned of blocked TCP, which nothing blocked. The test now repeats the check after that warning alone, and still requires exit code 0. The false warning remains in the product. |

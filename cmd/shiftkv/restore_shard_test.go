@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -17,8 +16,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
-
-var tcpWarningPattern = regexp.MustCompile(`^shiftkv: nodes \[[\d ]+\] cannot reach their peers over TCP\n$`)
 
 // selectLostNodes returns a majority of a data shard's group that leaves every other shard its majority.
 func selectLostNodes(t *testing.T, status adminapi.ClusterStatus) (wire.ShardID, []wire.NodeID) {
@@ -111,14 +108,7 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	requireContains(t, start("%s", restore).requireExit(t, 0, ""), "Kept the newest committed state")
 	// A request that the interrupted run left in the network must not take effect in the open shard.
 	start("put k%d late --write-id %s", lastIndex, interruptedID).requireExit(t, 6, "HTTP 410")
-	// On a busy machine, a node's TCP probe can time out. Only that warning repeats the check.
-	var check *process
-	waitUntil(t, "every TCP probe is answered", func() bool {
-		check = start("status --check")
-		waitUntil(t, "the check exits", check.hasExited)
-		return check.command.ProcessState.ExitCode() != 1 || !tcpWarningPattern.Match(check.stderr.Bytes())
-	})
-	check.requireExit(t, 0, "")
+	start("status --check").requireExit(t, 0, "")
 	exported := start("export").requireExit(t, 0, "")
 	if !slices.Equal(slices.Sorted(strings.Lines(exported)), slices.Sorted(strings.Lines(expected))) {
 		t.Fatalf("the export has %d lines, and differs from the %d of the input", strings.Count(exported, "\n"), keyCount)

@@ -2,10 +2,12 @@ package sim_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 func TestOneNodeCollectsReportsWhileNoShardIsAvailable(t *testing.T) {
@@ -34,4 +36,22 @@ func TestReportNamesTheNodeWhoseStreamsAreBlocked(t *testing.T) {
 	for _, node := range nodes {
 		f.require(node.Report != nil && node.Report.AreStreamsBlocked == (node.ID == blocked), "node %d reported %+v", node.ID, node.Report)
 	}
+}
+
+// Each datagram ping takes at least 300 ms, so the round trips of a new stream exceed the check's timeout.
+func TestSlowNodeDoesNotReportBlockedStreams(t *testing.T) {
+	const slow = 3
+	f := startFixture(t, newConfig())
+	pings := dropMessages(f, func(sent message, ping *wire.PingRequest) bool { return sent.from == slow && len(ping.Padding) == 0 })
+	streamPings := dropMessages(f, func(sent message, ping *wire.PingRequest) bool { return sent.from == slow && len(ping.Padding) > 0 })
+	var report *wire.NodeReport
+	sim.StartCall(f.Cluster, 0, api.Operations.CollectNodeReports, func(nodes []api.ReportedNode, _ error) { report = nodes[slow].Report })
+	for range 10 {
+		f.RunFor(50 * time.Millisecond)
+		delayed := pings.messages
+		pings.messages = nil
+		f.RunFor(300 * time.Millisecond)
+		f.deliver(delayed...)
+	}
+	f.require(len(streamPings.messages) > 0 && report != nil && !report.AreStreamsBlocked, "after %d stream pings, the report is %+v", len(streamPings.messages), report)
 }

@@ -11,6 +11,8 @@ import (
 const (
 	streamCheckTimeout    = time.Second
 	streamCheckRetryDelay = 100 * time.Millisecond
+	// streamRoundTripCount covers the handshakes of a new stream, and the transfer of streamPing.
+	streamRoundTripCount = 5
 )
 
 // streamPing is too large for datagrams.
@@ -30,10 +32,17 @@ func (n *Node) reportStreams(report *wire.NodeReport, done func()) {
 		return
 	}
 	race := &rpc.Race{Class: wire.ClassBackground, Delay: streamCheckRetryDelay, Deadline: n.endpoint.Clock.Now() + streamCheckTimeout, OnTimeout: done}
+	var firstAnswerAt, roundTripSum time.Duration
+	answerCount := 0
 	race.RunRound = func(round int) {
-		peer := peers[round%len(peers)]
+		peer, sentAt := peers[round%len(peers)], n.endpoint.Clock.Now()
 		race.Poll(peer, &wire.PingRequest{}, func(wire.Value) {
-			report.AreStreamsBlocked = true
+			now := n.endpoint.Clock.Now()
+			if answerCount++; answerCount == 1 {
+				firstAnswerAt = now
+			}
+			roundTripSum += now - sentAt
+			report.AreStreamsBlocked = now-firstAnswerAt > streamRoundTripCount*roundTripSum/time.Duration(answerCount)
 			race.Poll(peer, streamPing, func(wire.Value) {
 				race.Finish()
 				report.AreStreamsBlocked = false
