@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -16,6 +17,9 @@ import (
 
 // ErrNothingRestored marks the failure of a restore that has not changed the cluster.
 var ErrNothingRestored = errors.New("nothing was restored")
+
+// overwriteRunPrefix starts the ID of a run with MayOverwrite, for which other data is no reason to abort.
+const overwriteRunPrefix = "overwrite-"
 
 // RestoreOptions modify Restore.
 type RestoreOptions struct {
@@ -102,6 +106,9 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	job.previous = record
 	job.run = newRun(record, max(job.summary.Generation, getMaxGeneration(states))+1, name, wire.RestoreClosing)
 	job.run.DeletesExtraKeys = job.options.DeleteExtraKeys
+	if job.options.MayOverwrite {
+		job.run.ID = overwriteRunPrefix + job.run.ID
+	}
 	for _, state := range states {
 		job.isPartial = append(job.isPartial, isPartlyImported(state, record.Run))
 	}
@@ -126,7 +133,8 @@ func (job *restorer) undoPreviousRun(ctx context.Context, refusal error) (err er
 	if previous.Phase != wire.RestoreClosing && previous.Phase != wire.RestoreImporting {
 		return nil
 	}
-	if errors.Is(refusal, errOtherData) && previous.Job == job.run.Job && previous.Phase == wire.RestoreClosing && job.run.Phase == wire.RestoreClosing {
+	isSameJob := previous.Job == job.run.Job && !strings.HasPrefix(previous.ID, overwriteRunPrefix)
+	if errors.Is(refusal, errOtherData) && isSameJob && previous.Phase == wire.RestoreClosing && job.run.Phase == wire.RestoreClosing {
 		if _, err = abortRun(ctx, job.cluster, job.previous); err == nil {
 			return nil
 		}
