@@ -115,7 +115,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB20 | fixed | [reset-repeats-versions](bug-reset-repeats-versions.md) |
 | KB21 | fixed | [refusal-taken-as-failure](bug-refusal-taken-as-failure.md) |
 | KB22 | fixed | [import-counts-after-retry](bug-import-counts-after-retry.md) |
-| KB23 | fixed | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
+| KB23 | fixed, except for empty output | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
 | KB25 | votes: impossible with majority quorums; the peers' keystream: fixed; clients' open TLS connections: open | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
 | KB26 | fixed; impossible after a correction that no node saw | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
@@ -125,7 +125,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB30 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB31 | fixed | [expired-token-before-cluster-time](bug-expired-token-before-cluster-time.md) |
 | KB32 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
-| KB33 | fixed; a member that restarted after its refill: open | [membership-leaks](bug-membership-leaks.md), [awaited-member-revealed](bug-awaited-member-revealed.md) |
+| KB33 | fixed | [membership-leaks](bug-membership-leaks.md), [awaited-member-revealed](bug-awaited-member-revealed.md) |
 | KB34 | fixed | [membership-leaks](bug-membership-leaks.md) |
 | KB35 | fixed | [membership-leaks](bug-membership-leaks.md) |
 | KB36 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
@@ -282,3 +282,65 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A small disk that an earlier release has filled | did not occur in three upgrades | [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
 | A member that lags at a rotation | fixed | [member-lags-across-rotation](bug-member-lags-across-rotation.md) |
 | A reset loses an import that the backup has | fixed | [import-keeps-version-counter](bug-import-keeps-version-counter.md) |
+| An abandoned address change blocks a restart of all nodes | open, in whole or in part | [abandoned-move-blocks-restart](bug-abandoned-move-blocks-restart.md) |
+| From 32 shards on, a backup did not replace its predecessor | fixed | [backup-summary-exceeds-tail](bug-backup-summary-exceeds-tail.md) |
+| On busy machines, reads of a blocked key made a node refuse other reads | open, in whole or in part | [blocked-key-fills-read-limit](bug-blocked-key-fills-read-limit.md) |
+| One broken link to the small zone stopped a shard's writes | fixed | [broken-link-stops-zone-writes](bug-broken-link-stops-zone-writes.md) |
+| Any administrator token could starve changes to the cluster | fixed | [catalog-update-starved](bug-catalog-update-starved.md) |
+| After a restore had undone an import, its checkpoint still passed as complete | fixed | [complete-checkpoint-survives-restore](bug-complete-checkpoint-survives-restore.md) |
+| Concurrent token creations blocked every action | fixed | [concurrent-creations-fill-catalog](bug-concurrent-creations-fill-catalog.md) |
+| A fast clock at `cluster init` expired every write | fixed | [creation-clock-expires-writes](bug-creation-clock-expires-writes.md) |
+| Reads timed out for up to 20 s after a NAT lost its state | fixed | [dead-idle-connections](bug-dead-idle-connections.md) |
+| A large write aborted its healthy hedge | open, in whole or in part | [exclusive-upload-keeps-slow-node](bug-exclusive-upload-keeps-slow-node.md) |
+| A token with an expiry could not salvage a restarted survivor | fixed | [expiring-token-blocks-salvage](bug-expiring-token-blocks-salvage.md) |
+| A part that fails while closing may count as complete | open, in whole or in part | [failed-last-part-ends-import](bug-failed-last-part-ends-import.md) |
+| A large fetch hedged into its own full link | fixed | [fetch-hedges-into-full-link](bug-fetch-hedges-into-full-link.md) |
+| The upgrade refused a directory that still had its first log | fixed | [first-log-counts-as-damaged](bug-first-log-counts-as-damaged.md) |
+| Flushes starved a relocation that took over 30 s | fixed | [flushes-starve-slow-relocation](bug-flushes-starve-slow-relocation.md) |
+| Full disks in the small zone stopped every delete | open, in whole or in part | [full-zone-refuses-deletes](bug-full-zone-refuses-deletes.md) |
+| Revocations by holder can overfill the catalog | open, in whole or in part | [holder-tombstones-fill-catalog](bug-holder-tombstones-fill-catalog.md) |
+| A repeated write without an ID failed while its page was blocked | fixed | [identical-write-needs-blocked-page](bug-identical-write-needs-blocked-page.md) |
+| Repeated writes without an ID stopped the relocation of their page | fixed | [identical-writes-starve-swaps](bug-identical-writes-starve-swaps.md) |
+| The Go client's import read the caller's buffer after it had returned | fixed | [import-reads-buffer-after-return](bug-import-reads-buffer-after-return.md) |
+| Closing a decoded import run did nothing, and succeeded | fixed | [import-run-without-shards](bug-import-run-without-shards.md) |
+| On a slow uplink, an import or a restore stored nothing | fixed | [import-slow-uplink](bug-import-slow-uplink.md) |
+| A killed part blocked the divided imports of other files | fixed | [killed-part-blocks-other-imports](bug-killed-part-blocks-other-imports.md) |
+| A kill during a start left an intact directory that was refused | fixed | [killed-start-is-refused](bug-killed-start-is-refused.md) |
+| A write that a restore had erased was reported as saved | fixed | [late-result-survives-restore](bug-late-result-survives-restore.md) |
+| A brief jump of the clocks stopped all writes | fixed | [late-results-disable-floor-limit](bug-late-results-disable-floor-limit.md) |
+| Behind a load balancer, one blocked node failed a busy client's reads | fixed | [losing-attempts-fill-connections](bug-losing-attempts-fill-connections.md) |
+| `node remove --lost-shard` removed running nodes without their data | fixed | [lost-shard-removes-running-nodes](bug-lost-shard-removes-running-nodes.md) |
+| A moved node restarted at its old address | fixed | [moved-node-forgets-addresses](bug-moved-node-forgets-addresses.md) |
+| `ok-to-stop` counted a node without peer TCP as healthy | fixed | [ok-to-stop-ignores-blocked-tcp](bug-ok-to-stop-ignores-blocked-tcp.md) |
+| `ok-to-stop --wait` probed the nodes of an old roster | fixed | [ok-to-stop-waits-on-old-roster](bug-ok-to-stop-waits-on-old-roster.md) |
+| A reset with a recent backup of an earlier release discarded a newer state | fixed | [old-backup-discards-survivor-state](bug-old-backup-discards-survivor-state.md) |
+| A recent fallback of an earlier release replaced the survivors' newer state | fixed | [old-fallback-discards-survivor-state](bug-old-fallback-discards-survivor-state.md) |
+| A read through one URL made only 5 attempts in 2 s | fixed | [one-url-makes-few-attempts](bug-one-url-makes-few-attempts.md) |
+| An export of large values fails on a slow link | open, in whole or in part | [parallel-scans-share-slow-link](bug-parallel-scans-share-slow-link.md) |
+| A refused restore aborted a running one with `--overwrite` | fixed | [refused-restore-aborts-running-restore](bug-refused-restore-aborts-running-restore.md) |
+| A relocation under fast clocks stalled, or moved nothing | fixed | [relocation-depends-on-clocks](bug-relocation-depends-on-clocks.md) |
+| `relocation start --wait` trusted a member with old settings | fixed | [relocation-wait-trusts-stale-member](bug-relocation-wait-trusts-stale-member.md) |
+| A repeated delete without an ID returned a version below an earlier write's | fixed | [repeated-delete-returns-old-version](bug-repeated-delete-returns-old-version.md) |
+| A repeated `node remove` failed after the removal | fixed | [repeated-removal-fails](bug-repeated-removal-fails.md) |
+| A refused repetition of a restore left the cluster closed | fixed | [repeated-restore-stays-closed](bug-repeated-restore-stays-closed.md) |
+| A token grew with each replacement | fixed | [replaced-token-grows](bug-replaced-token-grows.md) |
+| `node replace` refused a new machine with the old public URL | fixed | [replacement-with-old-url](bug-replacement-with-old-url.md) |
+| Token replacements could block every action | fixed | [replacements-block-audit](bug-replacements-block-audit.md) |
+| A restoring shard reported a write as failed that the lost group saved | fixed | [reset-group-fails-saved-write](bug-reset-group-fails-saved-write.md) |
+| A reset shard refused every write without an ID | fixed | [reset-refuses-plain-writes](bug-reset-refuses-plain-writes.md) |
+| A resumed restore failed at a lost value | fixed | [resumed-restore-reads-lost-value](bug-resumed-restore-reads-lost-value.md) |
+| `status` missed that no group can rotate | fixed | [rotation-obstacle-miscounted](bug-rotation-obstacle-miscounted.md) |
+| A salvage counted a key twice | fixed | [salvage-counts-repeated-keys](bug-salvage-counts-repeated-keys.md) |
+| A salvage omitted the survivors that its node's roster lacked | fixed | [salvage-ignores-added-survivors](bug-salvage-ignores-added-survivors.md) |
+| A node at a stopped node's address could not be corrected | fixed | [shared-address-blocks-correction](bug-shared-address-blocks-correction.md) |
+| A dead node counted as running while its replacement had its public URL | fixed | [shared-url-marks-lost-node-running](bug-shared-url-marks-lost-node-running.md) |
+| A slow node reported its peer TCP as blocked | fixed | [slow-node-reports-blocked-tcp](bug-slow-node-reports-blocked-tcp.md) |
+| A shard that was lost during a rotation could not be restored | fixed | [stateless-successor-refuses-reset](bug-stateless-successor-refuses-reset.md) |
+| A torn log of format 1 or 2 was refused | fixed | [torn-log-blocks-upgrade](bug-torn-log-blocks-upgrade.md) |
+| Revoking a token that was renamed twice missed its children | fixed | [twice-renamed-token-keeps-descendants](bug-twice-renamed-token-keeps-descendants.md) |
+| Unavailable shards used up the time of `status` | fixed | [unavailable-shards-delay-status](bug-unavailable-shards-delay-status.md) |
+| Revoking a replaced unnamed token missed its predecessor's children | fixed | [unnamed-predecessor-keeps-descendants](bug-unnamed-predecessor-keeps-descendants.md) |
+| An upgrade kept a reset group from installing its source | fixed | [upgrade-interrupts-reset](bug-upgrade-interrupts-reset.md) |
+| A part that timed out at its end undid writes when it was repeated | fixed | [waiting-part-counts-as-complete](bug-waiting-part-counts-as-complete.md) |
+| Values written during a clock correction escaped `exposure` | fixed | [write-during-clock-correction](bug-write-during-clock-correction.md) |
+| A process could not write after its fast clock was corrected | fixed | [write-ids-keep-fast-clock](bug-write-ids-keep-fast-clock.md) |

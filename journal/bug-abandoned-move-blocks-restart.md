@@ -8,4 +8,4 @@ Open. Found by an independent test of address changes: `check2-rotation-abandone
 
 **Options.** None was tried. Save only addresses that have answered, or try both addresses while unready.
 
-**Test.** None yet.
+**Test.** `TestRemovedEntryOfANodeThatNeverMovedHasNoEffectAfterARestart` is an expected failure.

@@ -13,3 +13,4 @@ Acknowledging deletes in one zone was rejected: the loss of that zone would brin
 Below 8 MiB a node still declines, because a failed disk write would stop it. If all outside nodes do, deletes fail until one has space or they are removed.
 
 **Tests.** `TestFullSmallZoneConfirmsDeletesAndRefusesValues` and `TestFullNodeIsNoMemberWhileItsZoneHasAnother`.
+The unknown outcome is open (`full-zone-times-out-small-writes`): `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` is an expected failure.

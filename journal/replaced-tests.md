@@ -75,3 +75,5 @@ The refusal of an old token checkpoint had no test, and now has `TestCreationFro
 | `TestExpiringTokenSalvagesARestartedSurvivor` | By reading: nothing forced the survivor to store the commit. |
 | `TestRepetitionCompletesEachInterruptedOffboarding` | By reading: a failed attempt counted as a step. |
 | Two tests of parts that time out | By reading: the message names only the last failure, which can be a transient one. |
+
+`TestResetComparesTheTimeOfABackupWithoutVersions` is stricter: it expected the loss of the survivors' value, and now expects a refusal and then that value.

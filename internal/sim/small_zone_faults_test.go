@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -74,4 +75,20 @@ func TestLeaderStaysWhileNoMemberReachesTheSmallZone(t *testing.T) {
 		f.RunFor(time.Second)
 		f.require(f.getLeader() == leader, "node %d has replaced the leader %d", f.getLeader(), leader)
 	}
+}
+
+func TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(4))
+	outside := f.getFollowers()[0]
+	f.setSmallZone(outside)
+	f.putKeys(1, objectSize)
+	f.setSpaceLevel(env.SpaceVeryLow, []wire.NodeID{outside})
+	f.rotate(2)
+	var violation error
+	for _, coordinator := range slices.Repeat(f.ListNodes(), 2) {
+		if result, err := f.Attempt(coordinator, f.NewPut(0, inlineSize)); result.Outcome == api.OutcomeUnknown {
+			violation = errors.Join(errors.New("the outcome of a small write is unknown"), err)
+		}
+	}
+	knownbug.ExpectFailure(t, "bug-full-zone-refuses-deletes", violation)
 }
