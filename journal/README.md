@@ -117,7 +117,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB22 | fixed | [import-counts-after-retry](bug-import-counts-after-retry.md) |
 | KB23 | fixed, except for empty output | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
-| KB25 | votes: impossible with majority quorums; the peers' keystream: fixed; clients' open TLS connections: open | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
+| KB25 | votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
 | KB26 | fixed; impossible after a correction that no node saw | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |

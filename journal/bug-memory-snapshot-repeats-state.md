@@ -1,6 +1,6 @@
 # A node that is resumed from a memory snapshot forgets votes and repeats nonces
 
-The keystream is fixed, and the forgotten vote is open. KB25, reasoned in a review of the deployment guide. The node must have run on after the snapshot, or it was only paused.
+Open: KB25, reasoned in a review of the deployment guide. The node must have run on after the snapshot, or it was only paused.
 
 **Cause.** Recovery and new sessions follow a new incarnation, and the snapshot restores the old one.
 
@@ -20,7 +20,7 @@ B and C have the same memory, disks, clocks and messages in both runs. They must
 
 These were analysed, not built. [Leases](bug-frozen-clocks-keep-lease.md) have the same limit.
 
-**Fix of the keystream.** Datagrams use Tink's AES-SIV (RFC 5297), whose keystream depends on the header and the plaintext. A repeated counter reveals only whether two datagrams are equal.
+**An undone fix of the keystream,** `d3b7f2b`. Datagrams use Tink's AES-SIV (RFC 5297), whose keystream depends on the header and the plaintext. A repeated counter reveals only whether two datagrams are equal.
 TLS repeats its keystream too, so streams apply AES-SIV inside it. Random nonces would not help, because the snapshot also restores the kernel's generator.
 Clients' open TLS connections, and the sizes of stream messages, are not covered.
 
@@ -32,4 +32,6 @@ Clients' open TLS connections, and the sizes of stream messages, are not covered
 | 16 KiB | 315, 301, 317 µs | 678, 724, 619 µs |
 | 1 MiB | 6.4, 6.5, 6.6 ms | 19.5, 20.6, 19.7 ms |
 
-**Tests.** `memory_snapshot_test.go` in `internal/server/transport`. `TestMemberFromAMemorySnapshotVotesOnceInATerm` in `internal/protocol/tstore` is an expected failure.
+It was undone because `flood` [collapsed with it](bug-overload-collapse.md#256-nodes-on-one-machine). Only an attacker who reads peer traffic gains from the reuse, which the [threat model](../docs/transport.md#security-argument) excludes.
+
+**Tests.** The expected failures `TestSessionFromAMemorySnapshotRepeatsNoKeystream` and `TestMemberFromAMemorySnapshotVotesOnceInATerm`.

@@ -13,3 +13,20 @@
 
 **Tests.** `TestAttackOnABusyNetworkCausesNoHedgeStorm` and the `overload-2x` rows of `TestPolicyMeetsTheStricterLimits`, in `internal/protocol/hedging`, are expected failures.
 They run the client's policy against a model of the nodes. In the first, 84 and 88% of the reads miss.
+
+## 256 nodes on one machine
+
+`flood` and `hot-shard` nearly fill 32 cores. These single runs are in order of time. The host's share varied, so they suggest, and do not prove, that [AES-SIV](bug-memory-snapshot-repeats-state.md) tipped `flood`.
+Only the runs with at most one miss were valid.
+
+| Scenario and seed | Version | Missed reads (A1) | A3 | Host steal |
+|---|---|---|---|---|
+| `probing`, 51 | Format 4 with AES-SIV | 0 | 3.58 | 1.4% |
+| `hot-shard`, 52 | The same | 94,328 | 3.81 | 4.8% |
+| `flood`, 53, beside a compiler | The same | 73,092 | 9.51 | 6.5% |
+| `hot-shard`, 52 | `f5f1d7e` | 35,114 | 2.58 | 5.5% |
+| `flood`, 53 | `f5f1d7e` | 1 | 2.74 | 6.9% |
+| `flood`, 53 | Format 4 with AES-SIV | 155,677 | 7.35 | 14.4% |
+| `flood`, 53 | Format 4 without it | 0 | 2.82 | 8.9% |
+
+Before the attack, a read cost 1,883 µs of processor time in the last run, and 1,483 with `f5f1d7e`. That difference is untraced.

@@ -114,7 +114,7 @@ func (a Attempt) Run(ctx context.Context) (Result, error) {
 // dialWithoutSession sends a stream preamble with a random session ID, and counts the bytes of the reply. The
 // transport itself never dials before it has a session.
 func (a Attempt) dialWithoutSession(ctx context.Context, address string) Result {
-	const protocolVersion = 3
+	const protocolVersion = 2
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: a.Address.Addr().AsSlice()}}
 	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

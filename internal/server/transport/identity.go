@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -12,8 +14,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tink-crypto/tink-go/v2/daead/subtle"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -23,7 +23,7 @@ const (
 
 	credentialContext = "shiftkv transport 1 credential\x00"
 	sessionContext    = "shiftkv transport 1 session\x00"
-	sessionKeySize    = subtle.AESSIVKeySize
+	sessionKeySize    = 32
 )
 
 var errUnknownKey = errors.New("the peer did not sign with one of its roster keys for this cluster")
@@ -85,7 +85,11 @@ func (local *identity) deriveSession(peerID wire.NodeID, peerKeys []wire.PublicK
 	if err != nil {
 		return nil, err
 	}
-	aead, err := subtle.NewAESSIV(secrets[:sessionKeySize])
+	blockCipher, err := aes.NewCipher(secrets[:sessionKeySize])
+	if err != nil {
+		return nil, err
+	}
+	aead, err := cipher.NewGCM(blockCipher)
 	if err != nil {
 		return nil, err
 	}

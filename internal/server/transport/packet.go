@@ -8,7 +8,7 @@ import (
 )
 
 // protocolVersion is the first byte of every datagram and every stream.
-const protocolVersion = 3
+const protocolVersion = 2
 
 const (
 	// maxDatagramSize fits a 1,500-byte MTU with IPv6 and UDP headers.

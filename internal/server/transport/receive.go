@@ -89,7 +89,7 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 			return
 		}
 	}
-	plaintext, isAuthentic := s.openPacket(received)
+	plaintext, isAuthentic := s.openPacket(received, p.id)
 	if !isAuthentic {
 		r.counters.addDrops(DropAuthentication, 1)
 		return
@@ -146,7 +146,7 @@ func (r *receiver) handleReturnedPacket(p *peer, returned *packet) {
 		return
 	}
 	appendPacketPrefix(returned.header[:0], returned.kind, r.nodeID) // Restores the original header in place.
-	plaintext, isAuthentic := s.openPacket(returned)
+	plaintext, isAuthentic := s.openPacket(returned, r.nodeID)
 	if !isAuthentic {
 		r.counters.addDrops(DropAuthentication, 1)
 		return
@@ -159,7 +159,7 @@ func (r *receiver) handleReturnedPacket(p *peer, returned *packet) {
 		return
 	}
 	p.responses = responseTracker{}
-	r.visitFrames(plaintext, func(decoded frame) { r.enqueueFrame(p, decoded) })
+	r.visitFrames(bytes.Clone(plaintext), func(decoded frame) { r.enqueueFrame(p, decoded) })
 }
 
 func (r *receiver) visitFrames(plaintext []byte, visit func(frame)) {

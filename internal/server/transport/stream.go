@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tink-crypto/tink-go/v2/daead/subtle"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -21,8 +19,6 @@ const (
 	// A stream fails if one chunk of streamChunkSize bytes takes longer than streamProgressTimeout.
 	streamProgressTimeout = 5 * time.Second
 	streamChunkSize       = 256 << 10
-	// encryptedChunkSize and a tag fill one TLS record.
-	encryptedChunkSize = 16<<10 - tagSize
 	// streamIdleTimeout is the time after which the sender closes an unused stream.
 	streamIdleTimeout = 5 * time.Second
 
@@ -41,10 +37,6 @@ type streamState struct {
 // streamConnection is an authenticated TLS connection. Messages flow only from the node that dialed.
 type streamConnection struct {
 	tls *tls.Conn
-	// aead encrypts each chunk inside TLS, whose keystream repeats in a process that resumes from a memory snapshot.
-	aead *subtle.AESSIV
-	// chunkCount counts the chunks that were written or read.
-	chunkCount uint64
 	// sessionKey and certificateKey differ if the peer replaced its key after the UDP handshake.
 	sessionKey, certificateKey wire.PublicKey
 }
@@ -67,20 +59,14 @@ func (t *Transport) unregisterConnection(p *peer, connection *streamConnection) 
 	p.connections = slices.DeleteFunc(p.connections, func(other *streamConnection) bool { return other == connection })
 }
 
-// takeChunkContext returns the additional data of the next chunk.
-func (c *streamConnection) takeChunkContext(messageSize int) []byte {
-	c.chunkCount++
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, c.chunkCount), uint32(messageSize))
-}
-
-// transferChunks calls transfer for each chunk of payload, and setDeadline before each streamChunkSize bytes.
-func transferChunks(payload []byte, setDeadline func(time.Time) error, transfer func(chunk []byte) error) error {
-	for part := range slices.Chunk(payload, streamChunkSize) {
-		if err := setDeadline(time.Now().Add(streamProgressTimeout)); err != nil {
-			return err
-		}
-		for chunk := range slices.Chunk(part, encryptedChunkSize) {
-			if err := transfer(chunk); err != nil {
+func (c *streamConnection) writeMessage(payload []byte) error {
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
+	for _, part := range [][]byte{header, payload} {
+		for chunk := range slices.Chunk(part, streamChunkSize) {
+			if err := c.tls.SetWriteDeadline(time.Now().Add(streamProgressTimeout)); err != nil {
+				return err
+			}
+			if _, err := c.tls.Write(chunk); err != nil {
 				return err
 			}
 		}
@@ -88,30 +74,16 @@ func transferChunks(payload []byte, setDeadline func(time.Time) error, transfer 
 	return nil
 }
 
-func (c *streamConnection) writeMessage(payload []byte) error {
-	if err := c.tls.SetWriteDeadline(time.Now().Add(streamProgressTimeout)); err != nil {
-		return err
-	}
-	if _, err := c.tls.Write(binary.BigEndian.AppendUint32(nil, uint32(len(payload)))); err != nil {
-		return err
-	}
-	return transferChunks(payload, c.tls.SetWriteDeadline, func(chunk []byte) error {
-		_, err := c.tls.Write(encryptBytes(c.aead, chunk, c.takeChunkContext(len(payload))))
-		return err
-	})
-}
-
 func (c *streamConnection) readPayload(payload []byte) error {
-	buffer := make([]byte, encryptedChunkSize+tagSize)
-	return transferChunks(payload, c.tls.SetReadDeadline, func(chunk []byte) error {
-		ciphertext := buffer[:len(chunk)+tagSize]
-		if _, err := io.ReadFull(c.tls, ciphertext); err != nil {
+	for chunk := range slices.Chunk(payload, streamChunkSize) {
+		if err := c.tls.SetReadDeadline(time.Now().Add(streamProgressTimeout)); err != nil {
 			return err
 		}
-		plaintext, err := c.aead.DecryptDeterministically(ciphertext, c.takeChunkContext(len(payload)))
-		copy(chunk, plaintext)
-		return err
-	})
+		if _, err := io.ReadFull(c.tls, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func readMessageSize(reader io.Reader) (int, error) {

@@ -15,15 +15,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tink-crypto/tink-go/v2/daead/subtle"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-const (
-	streamExporterLabel   = "EXPORTER-shiftkv-stream-1"
-	chunkKeyExporterLabel = "EXPORTER-shiftkv-chunk-key-1"
-)
+const streamExporterLabel = "EXPORTER-shiftkv-stream-1"
 
 var errInvalidStreamProof = errors.New("the stream's peer does not have the key of the UDP session")
 
@@ -84,9 +79,6 @@ func (t *Transport) authenticateStream(socket net.Conn, p *peer, s *session, wra
 	if err := exchangeStreamProofs(connection.tls, s, t.nodeID, p.id); err != nil {
 		return nil, err
 	}
-	if connection.aead, err = deriveChunkCipher(connection.tls); err != nil {
-		return nil, err
-	}
 	if err := socket.SetDeadline(time.Time{}); err != nil {
 		return nil, err
 	}
@@ -97,15 +89,6 @@ func (t *Transport) authenticateStream(socket net.Conn, p *peer, s *session, wra
 	}
 	p.connections = append(p.connections, connection)
 	return connection, nil
-}
-
-func deriveChunkCipher(connection *tls.Conn) (*subtle.AESSIV, error) {
-	state := connection.ConnectionState()
-	key, err := state.ExportKeyingMaterial(chunkKeyExporterLabel, nil, subtle.AESSIVKeySize)
-	if err != nil {
-		return nil, err
-	}
-	return subtle.NewAESSIV(key)
 }
 
 // exchangeStreamProofs shows that both ends of this TLS connection have s, and therefore receive at their
