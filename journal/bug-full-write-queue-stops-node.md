@@ -1,12 +1,17 @@
-# A node exits when its write queue is full during a slow sync (open)
+# A node exited when its write queue was full during a slow sync
 
 **Found by** a review of the [memory limit](memory-limit.md) (the rest of KB69).
 
-**Symptom.** The node exits with code 1 if queued writes exceed a quarter of `memory_limit` while a commit takes 2 s. No acknowledged write is lost.
-Only a test of the store shows it. With 128 MiB and syncs of 20 s, a real node survived all 9 runs of [a mixed load](bug-memory-budgets-exceed-limit.md).
+**Symptom.** The node exited with code 1 if queued writes exceeded their limit while a commit took 2 s. No acknowledged write was lost.
+Only a test of the store showed it. With 128 MiB and syncs of 20 s, a real node survived all 9 runs of [a mixed load](bug-memory-budgets-exceed-limit.md).
 
-**Cause.** `Disk.Write` can neither block nor refuse. A node declines copies and memberships from a quarter of that limit on, but not the entries of its groups.
+**Cause.** `Disk.Write` can neither block nor refuse. A node declines copies and memberships while its queue is long, but not log entries, deletions, descriptors or catalog changes.
+So only the exit kept a hung disk from exhausting the memory.
 
-**Options.** Neither was built. Without the exit, a hung disk could exhaust the memory. Members could drop appends while the queue is full, but every other writer would need its own bound too.
+**Fix.** Under the same condition, the node now drops every message, its own too, and fails `/readyz`. Its peers treat it as cut off, and its clients get errors.
+A bound for each of the writers was rejected: each would need its own refusal, while every sender already tolerates a lost message.
 
-**Test.** The expected failure `TestStoreSurvivesAFullQueueDuringASlowSync`.
+**Cost.** Such a node serves no reads either. It continues when the sync returns, but systemd no longer restarts it.
+
+**Tests.** `TestStoreSurvivesAFullQueueDuringASlowSync` and `TestFullWriteQueueStopsGrowingUntilTheSyncReturns`.
+`TestHungDiskOverloadsAndThenFillsTheQueueWithoutBlockingWrite` required the exit, and now requires `IsQueueFull` at the same point, and the recovery.

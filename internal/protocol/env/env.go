@@ -88,9 +88,12 @@ type Disk interface {
 	SetDamageHandler(onDamage func(firstKey, lastKey []byte))
 	// IsVerifying reports that the disk has not yet verified its checksums since the start, or has damage to report.
 	IsVerifying() bool
-	// IsOverloaded reports that free space is low or the write queue is full or stalled. The node then
+	// IsOverloaded reports that free space is low or the write queue is long or stalled. The node then
 	// declines new copies, and avoids new groups.
 	IsOverloaded() bool
+	// IsQueueFull reports that the queued writes exceed their memory budget during a slow sync. Write can neither
+	// block nor refuse, so the node then drops every message, including its own.
+	IsQueueFull() bool
 	// GetSpaceLevel returns the result of a recent measurement of free space.
 	GetSpaceLevel() SpaceLevel
 	// IsNearlyFull reports that at most a few times the reserve is free. A full disk alternates between two levels.

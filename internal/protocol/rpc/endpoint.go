@@ -172,6 +172,10 @@ func countOperations(body wire.Value) uint64 {
 }
 
 func (e *Endpoint) dispatch(from wire.NodeID, envelope wire.Envelope) {
+	// Replies cause writes too, such as those of descriptors. Every sender tolerates the loss of a message.
+	if e.Disk.IsQueueFull() {
+		return
+	}
 	if envelope.IsReply && envelope.RequestID != 0 {
 		e.completeCall(from, envelope)
 	} else if handler := e.handlers[reflect.TypeOf(envelope.Body)]; handler != nil {

@@ -25,7 +25,7 @@ type servedOperations struct {
 func (s *servedOperations) GetNodeStatus() api.NodeStatus {
 	status := s.Node.GetNodeStatus()
 	_, isInRoster := admin.FindNode(status.Nodes, status.ID)
-	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load() && !s.store.IsStalled()
+	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load() && !s.store.IsStalled() && !s.store.IsQueueFull()
 	return status
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 )
 
@@ -14,5 +13,5 @@ func TestStoreSurvivesAFullQueueDuringASlowSync(t *testing.T) {
 	store := newStore(Options{FileSystem: vfs.NewMem(), MaxQueuedWriteBytes: 1 << 20})
 	store.commitStartTime.Store(new(time.Now().Add(-fullQueueTimeout)))
 	store.Write([]env.Mutation{newSet("key", make([]byte, 1<<20))}, nil)
-	knownbug.ExpectFailure(t, "bug-full-write-queue-stops-node", store.GetFailure())
+	requireNoError(t, store.GetFailure())
 }

@@ -103,7 +103,7 @@ func newBlockingInjector(matches func(errorfs.Op) bool) *blockingInjector {
 	return injector
 }
 
-func TestHungDiskOverloadsAndThenFailsTheStoreWithoutBlockingWrite(t *testing.T) {
+func TestHungDiskOverloadsAndThenFillsTheQueueWithoutBlockingWrite(t *testing.T) {
 	injector := newBlockingInjector(isSync)
 	store := mustOpen(t, errorfs.Wrap(vfs.NewMem(), injector))
 	injector.isBlocking.Store(true)
@@ -111,7 +111,11 @@ func TestHungDiskOverloadsAndThenFailsTheStoreWithoutBlockingWrite(t *testing.T)
 	queueWrites := func(byteCount int) {
 		store.loop.Run(func() {
 			for range byteCount / len(value) {
-				store.Write([]env.Mutation{newSet("k", value)}, func() { t.Error("a write became durable without a sync") })
+				store.Write([]env.Mutation{newSet("k", value)}, func() {
+					if injector.isBlocking.Load() {
+						t.Error("a write became durable without a sync")
+					}
+				})
 			}
 		})
 	}
@@ -128,10 +132,21 @@ func TestHungDiskOverloadsAndThenFailsTheStoreWithoutBlockingWrite(t *testing.T)
 	}
 	store.commitStartTime.Store(new(time.Now().Add(time.Hour)))
 	queueWrites(defaultMaxQueuedWriteBytes)
-	requireNoError(t, store.GetFailure())
+	if store.IsQueueFull() {
+		t.Error("IsQueueFull is true before fullQueueTimeout")
+	}
 	store.commitStartTime.Store(new(time.Now().Add(-fullQueueTimeout)))
 	queueWrites(len(value))
-	requireStorageError(t, store.Close(), 1, "waiting for the disk")
+	if !store.IsQueueFull() {
+		t.Error("IsQueueFull is false after fullQueueTimeout")
+	}
+	injector.isBlocking.Store(false)
+	injector.unblock()
+	mustWrite(t, store, newSet("k", value))
+	if store.IsQueueFull() {
+		t.Error("IsQueueFull is true after the queue has drained")
+	}
+	requireNoError(t, store.Close())
 }
 
 func TestHungSyncStallsTheStoreUntilItReturns(t *testing.T) {

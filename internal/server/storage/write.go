@@ -15,8 +15,8 @@ const (
 	defaultMaxQueuedWriteBytes = 64 << 20
 	// IsOverloaded becomes true when the write queue has maxOverloadedWriteBytes, or a quarter of its limit.
 	maxOverloadedWriteBytes = 16 << 20
-	// fullQueueTimeout is how long a commit may take while the write queue is above its limit. Then the store fails:
-	// Write can neither block nor refuse, so this is what limits memory when the disk hangs. A fast disk survives a burst.
+	// fullQueueTimeout is how long a commit may take while the write queue is above its limit. Then IsQueueFull
+	// becomes true. A burst on a fast disk drains before that.
 	fullQueueTimeout = 2 * time.Second
 	// requestOverheadBytes approximates the memory of a request or a mutation, without its keys and value.
 	requestOverheadBytes = 96
@@ -44,10 +44,7 @@ func (s *Store) Write(mutations []env.Mutation, onDurable func()) {
 		size += int64(requestOverheadBytes + len(mutation.Key) + len(mutation.Value) + len(mutation.End))
 	}
 	s.freeSpace.pendingBytes.Add(size)
-	if s.queuedWriteBytes.Add(size) > s.maxQueuedWriteBytes && s.getCommitDuration() >= fullQueueTimeout {
-		s.failure.fail(&Error{Kind: KindUnavailable,
-			Cause: fmt.Errorf("more than %d MiB of writes are waiting for the disk: use a faster disk, or raise memory_limit", s.maxQueuedWriteBytes>>20)})
-	}
+	s.queuedWriteBytes.Add(size)
 	if s.GetFailure() == nil {
 		s.writes.add(writeRequest{mutations: mutations, onDurable: onDurable, size: size})
 	}
@@ -61,6 +58,11 @@ func (s *Store) Probe(onDurable func()) {
 // IsOverloaded implements env.Disk.
 func (s *Store) IsOverloaded() bool {
 	return s.GetSpaceLevel() != env.SpaceSufficient || s.queuedWriteBytes.Load() >= min(maxOverloadedWriteBytes, s.maxQueuedWriteBytes/4) || s.IsStalled()
+}
+
+// IsQueueFull implements env.Disk.
+func (s *Store) IsQueueFull() bool {
+	return s.queuedWriteBytes.Load() > s.maxQueuedWriteBytes && s.getCommitDuration() >= fullQueueTimeout
 }
 
 // IsStalled reports that a commit has been waiting for the disk for stallTimeout. It is safe on any goroutine.

@@ -33,6 +33,8 @@ type Disk struct {
 	Conditions DiskConditions
 	// IsOverloaded is the result of env.Disk.IsOverloaded.
 	IsOverloaded bool
+	// MaxPendingWriteCount, unless zero, is the number of pending writes above which env.Disk.IsQueueFull is true during a sync.
+	MaxPendingWriteCount int
 	// SpaceLevel is the result of env.Disk.GetSpaceLevel. Low space also overloads the disk.
 	SpaceLevel env.SpaceLevel
 	// IsNearlyFull is the result of env.Disk.IsNearlyFull while SpaceLevel is SpaceSufficient.
@@ -60,6 +62,9 @@ func newDisk(machine *Machine, id wire.DiskID) *Disk {
 		durable: NewEmptyImage(id),
 	}
 }
+
+// CountPendingWrites returns the number of writes that are not durable yet.
+func (d *Disk) CountPendingWrites() int { return len(d.pending) }
 
 // SaveImage returns the durable content in constant time.
 func (d *Disk) SaveImage() Image { return d.durable.clone() }
@@ -185,6 +190,10 @@ func (h *diskHandle) GetID() wire.DiskID { return h.disk.durable.id }
 
 func (h *diskHandle) IsOverloaded() bool {
 	return h.disk.IsOverloaded || h.disk.SpaceLevel != env.SpaceSufficient
+}
+
+func (h *diskHandle) IsQueueFull() bool {
+	return h.disk.MaxPendingWriteCount > 0 && len(h.disk.pending) > h.disk.MaxPendingWriteCount && h.disk.isSyncing
 }
 
 func (h *diskHandle) GetSpaceLevel() env.SpaceLevel { return h.disk.SpaceLevel }
