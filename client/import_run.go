@@ -39,6 +39,12 @@ type ImportRun struct {
 	InputDigest uint64 `json:"input_digest,string"`
 	// HeadDigest, unless zero, covers the first bytes of the input. It tells imports apart until InputDigest is known.
 	HeadDigest uint64 `json:"-"`
+	// EarlierInput, unless empty, says whether the earlier parts that have reported no InputDigest had the "same" input or an "other".
+	EarlierInput string `json:"-"`
+	// ResendsEntries says that a resumed part sends all of its entries again, so that its earlier skips do not count.
+	ResendsEntries bool `json:"-"`
+	// IsReimport starts a new import if all parts of the last one are prepared, but not all are closed. OpenImportRun otherwise fails.
+	IsReimport bool `json:"-"`
 
 	maxVersion uint64
 }
@@ -61,9 +67,25 @@ func (client *Client) SuspendImportRun(ctx context.Context, run *ImportRun) (Imp
 	return client.sendRunRequests(ctx, run, publicapi.RunSuspend)
 }
 
+// PrepareImportRun decides the result of a part that has processed all of its entries. After an error, the part may be
+// repeated. After a success, only CloseImportRun may be. It fails with ErrWriteCancelled if the part has skipped a key only
+// because of the start of an earlier part that does not report the same InputDigest. It waits while that part is reading.
+func (client *Client) PrepareImportRun(ctx context.Context, run *ImportRun) error {
+	// One request prepares every shard.
+	single := *run
+	single.Shards = run.Shards[:min(1, len(run.Shards))]
+	_, err := client.sendRunRequests(ctx, &single, publicapi.RunPrepare)
+	return err
+}
+
+// AbandonImportRun permanently stops a part that has no InputDigest. Unlike CloseImportRun, it keeps its start for the other parts.
+func (client *Client) AbandonImportRun(ctx context.Context, run *ImportRun) error {
+	_, err := client.sendRunRequests(ctx, run, publicapi.RunAbandon)
+	return err
+}
+
 // CloseImportRun stops every request of run permanently. isComplete says that all of its entries were processed.
-// A complete part fails with ErrWriteCancelled if it has skipped a key only because of the start of an earlier part, and
-// that part does not report the same InputDigest. It waits while that part is reading.
+// For a part, that includes PrepareImportRun, and may end the import even if it returns an error.
 func (client *Client) CloseImportRun(ctx context.Context, run *ImportRun, isComplete bool) error {
 	action := publicapi.RunAbort
 	if isComplete {
@@ -95,6 +117,11 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, actio
 		query.Set("parts", strconv.Itoa(run.PartCount))
 		query.Set("head", strconv.FormatUint(run.HeadDigest, 10))
 		query.Set("input", strconv.FormatUint(run.InputDigest, 10))
+		query.Set("resend", strconv.FormatBool(run.ResendsEntries))
+		query.Set("reimport", strconv.FormatBool(run.IsReimport))
+		if run.EarlierInput != "" {
+			query.Set("earlier_input", run.EarlierInput)
+		}
 	}
 	var refusal error
 	for shards := range slices.Chunk(run.Shards, publicapi.MaxRunShards) {

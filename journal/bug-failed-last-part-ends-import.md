@@ -1,12 +1,21 @@
-# Open: a part that fails while closing may count as complete
+# A part that failed while closing could count as complete
 
-**Found by** an independent test of the write fixes, as a lead, and confirmed with real nodes.
+Fixed. An independent test of the write fixes found it as a lead, which was confirmed with real nodes.
 
-**Symptom.** A part without `--checkpoint` stores its keys, but gets no answer to its last request, and exits with 1. If the other parts are complete, its repetition is a new import, which overwrites the writes in between.
+**Symptom.** A part without `--checkpoint` stored its keys, but got no answer to its last request, and exited with 1. If the other parts were complete, its repetition was a new import, which overwrote the writes in between.
+So did the repetition of a part that exited with 1 for rejected lines.
 
-**Cause.** A shard that has committed that request is in the same state as after a success, after which the same command must start a new import. Only the client can know the difference, and without a checkpoint it keeps no state.
+**Cause.** One request both decided the exit code and ended the import. A shard that had committed it was in the same state as after a success.
 
-**Partial fix.** No shard completes a part before [all have answered a check](bug-waiting-part-counts-as-complete.md), so the fault must begin within that request, or lose its response. The error says that a repetition may be a new import.
-Exiting with 0 instead would leave the old start in the other shards, where a later import would skip keys. An implicit checkpoint was not built.
+**First attempt.** No shard completed a part before [all had answered a check](bug-waiting-part-counts-as-complete.md). That only narrowed the window, and the check omitted the system shard.
 
-**Test.** `TestLastPartWhoseFinalResponseIsLostKeepsItsStart` is expected to fail.
+**Fix.** A part ends in [two phases](../docs/protocol.md#import-runs). `prepare` decides the result, and ends nothing. `complete` follows the printed result, and its failure is a warning.
+Between them, a new part may be a repetition or a new import, so it is refused unless it has `--reimport`. A part with rejected lines and no checkpoint stays prepared.
+An implicit checkpoint was rejected, because it does not cover a repetition on another machine. A required name for each import would break the documented commands.
+
+**Cost.** One more commit in every shard for each part. After a fault in the last two requests, or rejected lines, the next import of that file within 72 hours needs the flag.
+Such an import counts among a token's 64 unfinished ones.
+
+**Limit.** A part that is killed after printing its result, and after the last commit, has succeeded without an exit code. The shards are then exactly as after an exit with 0, so the same command is a new import.
+
+**Tests.** Those of `cmd/shiftkv/part_closing_test.go`.

@@ -1,13 +1,13 @@
 # A part took the start of an import of another input
 
-Fixed with `--checkpoint`, and open without. An independent test of [import runs](bug-import-undoes-later-write.md) found it (`parts-join-unrelated-import`), and that fix caused it.
+Fixed. An independent test of [import runs](bug-import-undoes-later-write.md) found it (`parts-join-unrelated-import`), and that fix caused it.
 
 **Symptom and cause.** A part takes the start of every part with the same N whose input digest is still unknown. With another file's part still reading, or killed while reading, it skipped
 keys that were written before its own import started, and exited with 0.
 
 **First attempt.** A part reports a digest of its first 4 KiB before it reads on (`TestImportPartIgnoresAnInputWithAnotherHead`). The bug remained if those bytes were equal, or had not arrived.
 
-**Fix.** A run also has a confirmed start, from the parts that are known to have its input. It still skips by the assumed start, but records the oldest key between the two.
+**Second attempt.** A run also has a confirmed start, from the parts that are known to have its input. It still skips by the assumed start, but records the oldest key between the two.
 Completing it then succeeds only once the confirmed start is below that key. These were rejected:
 
 - Ignoring reading parts would lose acknowledged writes.
@@ -20,7 +20,13 @@ Reading for this fix showed another way to an old start: a resumed part that one
 It has stored all other keys by then. With `--checkpoint`, the same command only asks again.
 
 **Undone without a checkpoint.** An independent test of this fix (`interrupted-part-ends-import`) interrupted the reading part. Both parts then failed but counted as complete, and their repetitions undid 48 of 48 acknowledged writes.
-That is worse than the skipped keys, so such a part now reports them and exits with 0 (`TestPartsThatAreRepeatedAfterAnInterruptionKeepLaterWrites`). `TestPartWithoutACheckpointSkipsNoKeyForAnotherInput` is the expected failure.
-A checkpoint by default is left to try.
+That is worse than the skipped keys, so for one release such a part reported them and exited with 0. With a checkpoint, a part that had timed out needed two repetitions of all parts.
 
-**Tests.** `TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput` and `TestNewImportTakesNoStartFromAFailedOne` in `cmd/shiftkv`, and `TestSkipAtAnAssumedStartSucceedsOnlyOnceConfirmed`.
+**Fix.** Both failures came from counting a refused part as complete. It now never counts, so every repetition keeps the start, on any machine.
+
+- Each opening computes the assumed start again, from the parts whose input is still unknown. If the earlier part reports another file, the waiting one sends its entries again, and succeeds.
+- If the earlier part never reports, nothing shows which file it had. The part fails until `--earlier-input` says so.
+
+That costs an operator's decision after such a failure, but only if a key of the file changed between the starts.
+
+**Tests.** Those of `cmd/shiftkv/unconfirmed_part_test.go`, `TestPartKeepsASkipAtAnAssumedStartOnlyWithTheSameInput` and `TestNewImportTakesNoStartFromAFailedOne`.

@@ -32,7 +32,7 @@ func (c *bulkCluster) requireConfirmationTimeout(arguments []string) {
 	})
 }
 
-func TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput(t *testing.T) {
+func TestPartKeepsASkipAtAnAssumedStartOnlyWithTheSameInput(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		change      []string
@@ -62,11 +62,8 @@ func TestPartThatSkipsAtAnAssumedStartSucceedsOnlyWithTheSameInput(t *testing.T)
 				requireValue(t, cluster.Nodes[0].URL, key, "changed")
 				return
 			}
-			cluster.requireRun(1, "has skipped keys", arguments...)
-			// This completes the failed import, and then runs all parts again.
-			for _, part := range []string{"1/2", "1/2", "2/2"} {
-				cluster.requireRun(0, "", "import", arguments[1], "--part", part)
-			}
+			cluster.requireRun(0, "", arguments...)
+			cluster.requireRun(0, "", "import", arguments[1], "--part", "1/2")
 			expected := maps.Clone(paddingValues)
 			expected[key] = "imported"
 			cluster.requireContent(expected)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -9,35 +8,159 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
-func TestLastPartWhoseFinalResponseIsLostKeepsItsStart(t *testing.T) {
-	t.Parallel()
-	cluster, key := startBulkCluster(t, 1), "k"
-	sharding, err := cluster.client.GetSharding(t.Context())
-	for requireNoError(t, err); sharding.GetShard(key) != 1; {
+func (c *bulkCluster) findKeyInShard(prefix string, shard int) (key string) {
+	sharding, err := c.client.GetSharding(c.Context())
+	requireNoError(c.T, err)
+	for key = prefix; sharding.GetShard(key) != shard; {
 		key += "k"
 	}
-	nodeURL, err := url.Parse(cluster.Nodes[0].URL)
-	requireNoError(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Request.URL.Query().Get("action") == publicapi.RunComplete {
-			response.StatusCode = http.StatusBadGateway
+	return key
+}
+
+type runInterceptor func(writer http.ResponseWriter, request *http.Request, node http.Handler)
+
+// interceptRunAction returns the URL of a proxy that passes each request with action to intercept.
+func (c *bulkCluster) interceptRunAction(action string, intercept runInterceptor) string {
+	nodeURL, err := url.Parse(c.Nodes[0].URL)
+	requireNoError(c.T, err)
+	node := httputil.NewSingleHostReverseProxy(nodeURL)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("action") == action {
+			intercept(writer, request, node)
+		} else {
+			node.ServeHTTP(writer, request)
 		}
-		return nil
+	}))
+	c.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+// rejectRunRequest makes the node send an error that the client does not retry.
+func rejectRunRequest(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+	request.URL.RawQuery = "run=malformed"
+	node.ServeHTTP(writer, request)
+}
+
+func loseRunResponse(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+	response := httptest.NewRecorder()
+	if node.ServeHTTP(response, request); response.Code == http.StatusOK {
+		rejectRunRequest(writer, request, node)
+	} else {
+		writer.WriteHeader(http.StatusBadGateway)
 	}
-	server := httptest.NewServer(proxy)
-	defer server.Close()
-	input := cluster.writeFile("input", formatLines(t, map[string]string{key: "imported"}))
-	cluster.requireRun(0, "", "import", input, "--part", "2/2")
-	cluster.requireRun(1, "may start a new import", "import", input, "--part", "1/2", "--endpoints", server.URL, "--timeout", "8s")
-	requirePut(t, cluster.Nodes[0].URL, cluster.Token, key, "later")
-	cluster.requireRun(0, "", "import", input, "--part", "1/2")
-	item, err := cluster.client.Get(t.Context(), key)
-	if requireNoError(t, err); string(item.Value) != "later" {
-		err = fmt.Errorf("the repeated part replaced a later write with %q", item.Value)
+}
+
+func forwardToFirstShard(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+	query := request.URL.Query()
+	query.Set("shards", "1")
+	request.URL.RawQuery = query.Encode()
+	loseRunResponse(writer, request, node)
+}
+
+// dividedImport has one key for each of two parts.
+type dividedImport struct {
+	*bulkCluster
+	input string
+}
+
+func startDividedImport(t *testing.T, lastLine string) dividedImport {
+	job := dividedImport{bulkCluster: startBulkCluster(t, 3)}
+	job.input = job.writeFile("input", formatLines(t, job.getValues("imported"))+lastLine)
+	return job
+}
+
+func (job dividedImport) getValues(value string) map[string]string {
+	return map[string]string{job.findKeyInShard("k", 1): value, job.findKeyInShard("k", 2): value}
+}
+
+func (job dividedImport) requirePart(exitCode int, output, part string, flags ...string) {
+	job.Helper()
+	job.requireRun(exitCode, output, append([]string{"import", job.input, "--part", part}, flags...)...)
+}
+
+func (job dividedImport) putLaterValues() {
+	for key, value := range job.getValues("later") {
+		job.requireRun(0, "", "put", key, value)
 	}
-	knownbug.ExpectFailure(t, "bug-failed-last-part-ends-import", err)
+}
+
+func (job dividedImport) requireNewImport(flags ...string) {
+	job.Helper()
+	job.putLaterValues()
+	job.requirePart(0, "", "2/2", flags...)
+	job.requirePart(0, "", "1/2", flags...)
+	job.requireContent(job.getValues("imported"))
+}
+
+func TestLastPartWhoseFinalResponseIsLostSucceeds(t *testing.T) {
+	t.Parallel()
+	job := startDividedImport(t, "")
+	job.requirePart(0, "", "2/2")
+	job.requirePart(0, "", "1/2", "--endpoints", job.interceptRunAction(publicapi.RunComplete, loseRunResponse))
+	job.requireContent(job.getValues("imported"))
+	job.requireNewImport()
+}
+
+func TestPartsAreRefusedWhileTheEndOfTheirImportIsUnknown(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		action    string
+		intercept runInterceptor
+		exitCode  int
+	}{
+		"lost response to prepare": {publicapi.RunPrepare, loseRunResponse, 1},
+		"complete in no shard":     {publicapi.RunComplete, rejectRunRequest, 0},
+		"complete in one shard":    {publicapi.RunComplete, forwardToFirstShard, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			job := startDividedImport(t, "")
+			job.requirePart(0, "", "2/2")
+			job.requirePart(test.exitCode, "", "1/2", "--endpoints", job.interceptRunAction(test.action, test.intercept))
+			job.putLaterValues()
+			for _, part := range []string{"1/2", "2/2", "1/2"} {
+				job.requirePart(1, "--reimport", part)
+			}
+			job.requireContent(job.getValues("later"))
+			job.requireNewImport("--reimport")
+			job.requireNewImport()
+		})
+	}
+}
+
+func TestLastPartThatWasNotPreparedKeepsItsStart(t *testing.T) {
+	t.Parallel()
+	job := startDividedImport(t, "")
+	job.requirePart(0, "", "2/2")
+	job.requirePart(1, "", "1/2", "--endpoints", job.interceptRunAction(publicapi.RunPrepare, rejectRunRequest))
+	job.putLaterValues()
+	job.requirePart(0, "", "1/2")
+	job.requireContent(job.getValues("later"))
+	job.requireNewImport()
+}
+
+func TestRepeatedPartWithRejectedLinesKeepsLaterWrites(t *testing.T) {
+	t.Parallel()
+	job := startDividedImport(t, "{oops\n")
+	for _, part := range []string{"1/2", "2/2"} {
+		job.requirePart(1, "1 rejected lines", part, "--rejected", job.getPath("rejected"))
+	}
+	job.putLaterValues()
+	job.requirePart(1, "", "1/2", "--rejected", job.getPath("rejected"))
+	job.requireContent(job.getValues("later"))
+}
+
+func TestPartThatResumesAfterItsImportSharesNoStartWithTheNext(t *testing.T) {
+	t.Parallel()
+	job := startDividedImport(t, "")
+	proxyURL := job.interceptFirstImport(func(writer http.ResponseWriter, _ func() int) { writer.WriteHeader(http.StatusRequestEntityTooLarge) })
+	job.requirePart(1, "413", "1/2", "--checkpoint", job.getPath("checkpoint"), "--endpoints", proxyURL)
+	job.requirePart(0, "", "1/2")
+	job.requirePart(0, "", "2/2")
+	job.putLaterValues()
+	job.requirePart(0, "", "1/2", "--checkpoint", job.getPath("checkpoint"))
+	job.requireContent(job.getValues("later"))
+	job.requireNewImport()
 }

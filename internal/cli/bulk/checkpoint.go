@@ -38,6 +38,9 @@ type checkpointState struct {
 	// Run is nil in a restore. StartVersions shows an operator each shard's version above which a write wins.
 	Run           *client.ImportRun `json:"run,omitempty"`
 	StartVersions any               `json:"start_versions,omitempty"`
+	// InputPath and HeadDigest identify the input until Run has its InputDigest. The path is quoted, because it may not be UTF-8.
+	InputPath  string `json:"input_path,omitempty"`
+	HeadDigest uint64 `json:"head_digest,omitempty,string"`
 	// IsComplete means that Run has processed every key, and may be closed.
 	IsComplete bool `json:"is_complete,omitempty"`
 }

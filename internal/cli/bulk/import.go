@@ -35,8 +35,6 @@ type ImportTotals struct {
 	// Of the stored keys, CreatedCount were absent, and OverwrittenCount had another value.
 	CreatedCount     int64 `json:"created_count"`
 	OverwrittenCount int64 `json:"overwritten_count"`
-	// IsStartUnconfirmed reports skipped keys that precede this part, but follow an earlier part that did not confirm the same input.
-	IsStartUnconfirmed bool `json:"is_start_unconfirmed,omitempty"`
 }
 
 type importer struct {

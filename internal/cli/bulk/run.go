@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,13 +33,16 @@ type Run struct {
 
 // StartRun opens a new run, or resumes the one in the checkpoint at path. A new checkpoint is saved only once every
 // shard has its start version. action names what the checkpoint is valid for.
-func (cluster Cluster) StartRun(ctx context.Context, path, action string) (*Run, error) {
+func (cluster Cluster) StartRun(ctx context.Context, path, action, inputPath string, options PartOptions) (*Run, error) {
 	checkpoint, isResumed, err := loadCheckpoint(path, fmt.Sprintf("%s, part %s, into cluster %s", action, cluster.Part, cluster.Sharding.ClusterID))
 	if err != nil {
 		return nil, err
 	}
 	state := &checkpoint.state
-	if isResumed {
+	if isResumed && state.Run.InputDigest == 0 && state.InputPath != "" && state.InputPath != strconv.Quote(inputPath) {
+		return nil, checkpoint.newRefusal(fmt.Errorf("its import did not finish reading %s, which may differ from %q", state.InputPath, inputPath))
+	}
+	if state.InputPath = strconv.Quote(inputPath); isResumed {
 		state.Run.Fence++
 		if err := checkpoint.saveState(); err != nil {
 			return nil, err
@@ -47,6 +51,7 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action string) (*Run,
 		state.Run = client.NewImportRun(nil)
 	}
 	state.Run.PartNumber, state.Run.PartCount = cluster.Part.Number, cluster.Part.Count
+	state.Run.EarlierInput, state.Run.IsReimport, state.Run.ResendsEntries = options.EarlierInput, options.IsReimport, len(state.KeyCounts) == 0
 	for shard := 1; shard <= cluster.Sharding.ShardCount; shard++ {
 		state.Run.Shards = append(state.Run.Shards, shard)
 	}
@@ -63,11 +68,16 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action string) (*Run,
 		}
 		return nil, run.explainRefusal(err)
 	}
-	ctx, run.stopRenewal = context.WithCancel(ctx)
-	go cluster.renewRun(ctx, &client.ImportRun{
-		ID: state.Run.ID, Fence: state.Run.Fence, Shards: state.Run.Shards, PartNumber: cluster.Part.Number, PartCount: cluster.Part.Count,
-	})
+	run.startRenewal(ctx)
 	return run, nil
+}
+
+func (run *Run) startRenewal(ctx context.Context) {
+	run.stopRenewal()
+	ctx, run.stopRenewal = context.WithCancel(ctx)
+	go run.cluster.renewRun(ctx, &client.ImportRun{
+		ID: run.run.ID, Fence: run.run.Fence, Shards: run.run.Shards, PartNumber: run.run.PartNumber, PartCount: run.run.PartCount,
+	})
 }
 
 // checkGenerations refuses a complete checkpoint if a restore may have undone its import. Its own run may be closed, so
@@ -126,8 +136,11 @@ func (run *Run) abortInShards(ctx context.Context) error {
 	return run.cluster.Client.CloseImportRun(ctx, run.run, false)
 }
 
+// completeInShards does not check the skips of a part, which has been prepared or permanently refused.
 func (run *Run) completeInShards(ctx context.Context) error {
-	return run.cluster.Client.CloseImportRun(ctx, run.run, true)
+	decided := *run.run
+	decided.EarlierInput = cmp.Or(decided.EarlierInput, publicapi.EarlierInputSame)
+	return run.cluster.Client.CloseImportRun(ctx, &decided, true)
 }
 
 // closeRefusedPart counts the part as final in every shard, if one has closed its run because it can never continue.
@@ -137,7 +150,10 @@ func (run *Run) closeRefusedPart(ctx context.Context) error {
 	if err != nil || !isFinal && run.Checkpoint.path != "" {
 		return err
 	}
-	return run.cluster.Client.CloseImportRun(ctx, run.run, isFinal)
+	if isFinal {
+		return run.completeInShards(ctx)
+	}
+	return run.abortInShards(ctx)
 }
 
 // cleanUp calls send with a short timeout, even if ctx has ended.
@@ -148,24 +164,32 @@ func (run *Run) cleanUp(ctx context.Context, send func(context.Context) error) e
 }
 
 func (run *Run) explainRefusal(err error) error {
-	if run.run.Fence == 0 || !errors.Is(err, client.ErrWriteCancelled) {
+	if run.run.Fence == 0 || run.Checkpoint.path == "" || !errors.Is(err, client.ErrWriteCancelled) {
 		return err
 	}
 	return run.Checkpoint.newRefusal(err)
 }
 
-// ReportInputHead keeps other divided imports from joining this part while it reads. It returns the whole input.
+// ReportInputHead checks the first bytes against the checkpoint, and keeps other divided imports from joining this part
+// while it reads. It returns the whole input.
 func (run *Run) ReportInputHead(ctx context.Context, input io.Reader) (io.Reader, error) {
 	const headSize = 4 << 10
-	if run.run.PartCount < 2 || run.run.InputDigest != 0 {
+	if run.run.InputDigest != 0 || run.run.PartCount < 2 && run.Checkpoint.path == "" {
 		return input, nil
 	}
 	head, err := io.ReadAll(io.LimitReader(input, headSize))
 	if err != nil {
 		return nil, err
 	}
-	run.run.HeadDigest = xxhash.Sum64(head)
-	return io.MultiReader(bytes.NewReader(head), input), run.openInShards(ctx)
+	state, digest := &run.Checkpoint.state, xxhash.Sum64(head)
+	if state.HeadDigest != 0 && state.HeadDigest != digest {
+		return nil, run.Checkpoint.newRefusal(errors.New("its import began to read another input"))
+	}
+	if input, state.HeadDigest = io.MultiReader(bytes.NewReader(head), input), digest; run.run.PartCount < 2 {
+		return input, run.Checkpoint.saveState()
+	}
+	run.run.HeadDigest = digest
+	return input, run.openInShards(ctx)
 }
 
 // SetInputDigest checks the whole input against the checkpoint, and joins the other parts that have the same one.
@@ -177,7 +201,13 @@ func (run *Run) SetInputDigest(ctx context.Context, digest uint64) error {
 	if run.run.InputDigest = digest; run.Checkpoint.state.IsComplete {
 		return nil
 	}
-	return run.openInShards(ctx)
+	err := run.openInShards(ctx)
+	if hasProblemDetail(err, api.ErrImportPrepared) {
+		// Closing the run with its digest would add it to the earlier import.
+		run.run.InputDigest = 0
+		return ErrAlreadyImported
+	}
+	return err
 }
 
 // Discard ends a run whose input was refused. A resumed run stays resumable.
@@ -189,52 +219,64 @@ func (run *Run) Discard(ctx context.Context) error {
 	return run.Checkpoint.finish(nil)
 }
 
-// Finish stops every request of the run, and returns importError with its own. It sets the counts of totals that a lost
-// response would lower. With keepsCheckpoint, the same command stores nothing after a success.
-func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError error, keepsCheckpoint bool) error {
+// suspendAndCount sets the counts of totals that a lost response would lower.
+func (run *Run) suspendAndCount(ctx context.Context, totals *ImportTotals, isComplete bool) error {
+	status, err := run.cluster.Client.SuspendImportRun(ctx, run.run)
+	if err == nil {
+		totals.CreatedCount = max(totals.CreatedCount, int64(status.CreatedCount-run.initialStatus.CreatedCount))
+		totals.OverwrittenCount = max(totals.OverwrittenCount, int64(status.OverwrittenCount-run.initialStatus.OverwrittenCount))
+		if unreportedCount := int64(status.StoredCount-run.initialStatus.StoredCount) - totals.StoredCount; unreportedCount > 0 && unreportedCount <= totals.SkippedCount && isComplete {
+			totals.StoredCount, totals.SkippedCount = totals.StoredCount+unreportedCount, totals.SkippedCount-unreportedCount
+		}
+	}
+	return err
+}
+
+// Finish stops every request of the run, corrects totals, and returns importError with its own. After a success,
+// the caller prints the result, and calls Complete.
+func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError error) error {
 	run.stopRenewal()
 	checkpoint := run.Checkpoint
-	suspendRun := func(ctx context.Context) error {
-		status, err := run.cluster.Client.SuspendImportRun(ctx, run.run)
-		if err == nil {
-			totals.CreatedCount = max(totals.CreatedCount, int64(status.CreatedCount-run.initialStatus.CreatedCount))
-			totals.OverwrittenCount = max(totals.OverwrittenCount, int64(status.OverwrittenCount-run.initialStatus.OverwrittenCount))
-			if unreportedCount := int64(status.StoredCount-run.initialStatus.StoredCount) - totals.StoredCount; unreportedCount > 0 && unreportedCount <= totals.SkippedCount && importError == nil {
-				totals.StoredCount, totals.SkippedCount = totals.StoredCount+unreportedCount, totals.SkippedCount-unreportedCount
-			}
-		}
-		return err
-	}
+	suspendRun := func(ctx context.Context) error { return run.suspendAndCount(ctx, totals, importError == nil) }
 	if importError != nil {
 		if err := run.cleanUp(ctx, suspendRun); err != nil && !errors.Is(err, client.ErrWriteCancelled) {
 			importError = errors.Join(importError, client.ErrImportUnsettled)
 		} else if err == nil && run.run.PartCount > 1 && errors.Is(importError, client.ErrWriteCancelled) {
 			importError = errors.Join(importError, run.cleanUp(ctx, run.closeRefusedPart))
 		} else if checkpoint.path == "" {
-			_ = run.cleanUp(ctx, run.abortInShards) // A suspended run accepts no request, and expires.
+			_ = run.cleanUp(ctx, run.abandonInShards) // A suspended run accepts no request, and expires.
 		}
 		return errors.Join(run.explainRefusal(importError), checkpoint.saveState())
 	}
 	// A shard cannot resume a closed run, so the checkpoint must say first that only closing remains.
 	checkpoint.state.IsComplete = true
-	if err := checkpoint.saveState(); err != nil {
+	if err := checkpoint.saveState(); err != nil || run.run.PartCount > 1 {
 		return err
 	}
 	err := run.cluster.RunRequest(ctx, suspendRun)
 	if err == nil {
 		err = run.cluster.RunRequest(ctx, run.completeInShards)
-		if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Detail == api.ErrImportUnconfirmed.Error() && checkpoint.path == "" {
-			// The part counts as complete. After a failure, its repetition would be a new import, which overwrites later writes.
-			totals.IsStartUnconfirmed, err = true, nil
-		} else if err != nil && checkpoint.path == "" {
-			err = fmt.Errorf("%w; if a shard has completed the run, the same command may start a new import, which overwrites later writes", err)
-		}
 	}
 	if err != nil {
 		return fmt.Errorf("all keys were processed, but completing the run failed: %w", err)
 	}
-	if keepsCheckpoint {
+	return nil
+}
+
+// Complete makes the same command a new import, except with hasRejectedLines, whose exit code may cause a repetition.
+// The request of a part may end its import without a response, so its failure is only written to warnings.
+func (run *Run) Complete(ctx context.Context, hasRejectedLines bool, warnings io.Writer) error {
+	switch {
+	case run.run.PartCount < 2:
+	case hasRejectedLines && run.Checkpoint.path == "":
+		_ = run.cleanUp(ctx, run.abortInShards) // The part stays prepared either way.
+	default:
+		if err := run.cluster.RunRequest(ctx, run.completeInShards); err != nil {
+			fmt.Fprintf(warnings, "The part has succeeded, but the next import of this file may need --reimport, because closing its run failed: %v\n", err)
+		}
+	}
+	if hasRejectedLines {
 		return nil
 	}
-	return checkpoint.finish(nil)
+	return run.Checkpoint.finish(nil)
 }

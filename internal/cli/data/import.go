@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 type importCommand struct {
@@ -22,6 +23,7 @@ type importCommand struct {
 	flags        *importFlags
 	ifAbsent     bool
 	rejectedPath string
+	partOptions  bulk.PartOptions
 }
 
 type importDocument struct {
@@ -47,7 +49,13 @@ A key that is written or deleted after the import has started is skipped.`,
 	command.flags.addPartFlag(command.Command)
 	command.Flags().BoolVar(&command.ifAbsent, "if-absent", false, "skip the keys that exist")
 	command.Flags().StringVar(&command.rejectedPath, "rejected", "", "write malformed lines to `FILE`, and import the others")
+	command.Flags().StringVar(&command.partOptions.EarlierInput, "earlier-input", "",
+		"with --part, whether an earlier part that stopped while reading had this file: `same|other`")
+	command.Flags().BoolVar(&command.partOptions.IsReimport, "reimport", false, "with --part, start a new import if the last one processed all keys, but did not end")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if value := command.partOptions.EarlierInput; value != "" && value != publicapi.EarlierInputSame && value != publicapi.EarlierInputOther {
+			return fmt.Errorf("--earlier-input is %q, and must be %s or %s", value, publicapi.EarlierInputSame, publicapi.EarlierInputOther)
+		}
 		return command.flags.runWithCluster(command.Command, func(ctx context.Context, cluster bulk.Cluster) error {
 			return command.importFile(ctx, cluster, arguments[0])
 		})
@@ -71,7 +79,7 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	if command.ifAbsent {
 		action += " --if-absent"
 	}
-	run, err := cluster.StartRun(ctx, command.flags.checkpointPath, action)
+	run, err := cluster.StartRun(ctx, command.flags.checkpointPath, action, path, command.partOptions)
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
@@ -91,22 +99,24 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	}
 	document := importDocument{RejectedCount: rejected.count}
 	switch {
-	case err != nil && (ctx.Err() != nil || !rejected.isInputRefused && !isPartWithoutInput):
-		return fmt.Errorf("nothing was imported: %w", run.Finish(ctx, &document.ImportTotals, err, false))
+	case err != nil && !errors.Is(err, bulk.ErrAlreadyImported) && (ctx.Err() != nil || !rejected.isInputRefused && !isPartWithoutInput):
+		return fmt.Errorf("nothing was imported: %w", run.Finish(ctx, &document.ImportTotals, err))
 	case err != nil:
 		return errors.Join(fmt.Errorf("nothing was imported: %w", err), run.Discard(ctx))
 	}
 	err = command.flags.runWithCheckpoint(command.Command, sorter, run.Checkpoint, func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
 		options.IfAbsent = command.ifAbsent
-		document.ImportTotals, err = cluster.Import(ctx, sorter, options)
-		// Rejected lines give exit code 1, so a script may repeat the command. That must not start a new import.
-		err = run.Finish(ctx, &document.ImportTotals, err, rejected.count > 0)
+		document.ImportTotals, err = run.Import(ctx, sorter, options)
+		err = run.Finish(ctx, &document.ImportTotals, err)
 		return document.ImportTotals, err
 	})
 	if err == nil {
 		document.ElapsedSeconds = time.Since(startedAt).Seconds()
 		err = printResult(command.Command, command.flags.isJSON, document, "Stored %d keys in %.1f s.\n%s",
 			document.StoredCount, document.ElapsedSeconds, describeImportTotals(document.ImportTotals))
+	}
+	if err == nil {
+		err = run.Complete(ctx, rejected.count > 0, command.ErrOrStderr())
 	}
 	return errors.Join(err, rejected.getError())
 }
@@ -146,9 +156,6 @@ func describeImportTotals(totals bulk.ImportTotals) string {
 	fmt.Fprintf(&text, "Created %d keys that were absent or deleted, and overwrote %d that had another value.\n", totals.CreatedCount, totals.OverwrittenCount)
 	if totals.SkippedCount > 0 {
 		fmt.Fprintf(&text, "Skipped %d keys that were written or deleted during the import, or that exist with --if-absent.\n", totals.SkippedCount)
-	}
-	if totals.IsStartUnconfirmed {
-		text.WriteString("Some of them changed after the start of an earlier part, which did not confirm this file. If that part had another file, import again.\n")
 	}
 	if totals.RepeatedCount > 0 {
 		fmt.Fprintf(&text, "Skipped %d lines whose key has a later line.\n", totals.RepeatedCount)

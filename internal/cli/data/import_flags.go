@@ -78,6 +78,8 @@ func (flags *importFlags) runWithCheckpoint(
 	switch {
 	case errors.Is(err, client.ErrWriteCancelled):
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored.")
+	case flags.checkpointPath == "" && flags.part != "" && flags.part != "1/1":
+		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command repeats this part, and keeps later writes.")
 	case flags.checkpointPath == "":
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again; with --checkpoint it can resume.")
 	default:

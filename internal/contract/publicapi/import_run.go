@@ -13,6 +13,14 @@ const (
 	RunSuspend  = "suspend"
 	RunAbort    = "abort"
 	RunComplete = "complete"
+	RunPrepare  = "prepare"
+	RunAbandon  = "abandon"
+)
+
+// The values of the parameter "earlier_input" of RunPath.
+const (
+	EarlierInputSame  = "same"
+	EarlierInputOther = "other"
 )
 
 // ErrImportEnded is the ErrWriteCancelled of an import.

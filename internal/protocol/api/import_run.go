@@ -18,9 +18,12 @@ var (
 // ErrImportPartUndecided delays a part until it can tell which runs belong to its import.
 var ErrImportPartUndecided = errors.New("another part is still reading its input, or was killed while reading in the last 10 minutes")
 
-// ErrImportUnconfirmed is the result of a complete part that may have skipped keys which it should have stored.
+// ErrImportUnconfirmed refuses to prepare a part that may have skipped keys which it should have stored.
 var ErrImportUnconfirmed = errors.New("this part has skipped keys that changed before it started, but after the start of an earlier part " +
-	"that has not reported the same input. If that part had this input, the import is complete. Otherwise run all parts again, once it has ended")
+	"that has not reported the same input")
+
+// ErrImportPrepared refuses a part that may be either a repetition or a new import.
+var ErrImportPrepared = errors.New("every part of an earlier import of this input has processed its keys, but not each has reported its success")
 
 // ImportRunRequest commits Command in each of Shards.
 type ImportRunRequest struct {
@@ -29,10 +32,14 @@ type ImportRunRequest struct {
 	TokenHash wire.Digest
 	// StartCatalogVersion, unless zero, is the catalog's version at the start of a divided import.
 	StartCatalogVersion wire.Version
+	// IsReimport ends the earlier import instead of failing with ErrImportPrepared.
+	IsReimport bool
 }
 
 // ImportRunResult describes a run in the shards that have it.
 type ImportRunResult struct {
 	StartVersions map[wire.ShardID]wire.Version
 	Counts        wire.ImportCounts
+	// StartCatalogVersion is the start of a prepared part in the system shard.
+	StartCatalogVersion wire.Version
 }

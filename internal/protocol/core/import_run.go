@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -16,6 +17,8 @@ func (n *Node) UpdateImportRun(request api.ImportRunRequest, done func(api.Impor
 			done(api.ImportRunResult{}, err)
 		case request.Command.Parts.Count > 1 && request.Command.Action == wire.ImportComplete:
 			n.completePartRun(request, done)
+		case request.Command.Parts.Count > 1 && request.Command.Action == wire.ImportPrepare:
+			n.updateAllShards(request, wire.ImportPrepare, done)
 		case request.Command.Parts.Count > 1:
 			n.updatePartRun(request, done)
 		default:
@@ -24,20 +27,68 @@ func (n *Node) UpdateImportRun(request api.ImportRunRequest, done func(api.Impor
 	})
 }
 
-// completePartRun changes no shard while any must wait for another part. A part that gives up waiting is repeated, and
-// would be a new import in each shard that had counted it as complete.
+// completePartRun completes a part only once every shard has prepared it. The system shard is last, after the request
+// with the last data shard, so that it refuses new parts for as long as only some shards have ended the import.
 func (n *Node) completePartRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
-	check := request
-	check.Command.Action, check.Shards = wire.ImportCheckSkips, nil
-	for shard := range n.directory.GetShardCount() {
-		check.Shards = append(check.Shards, wire.ShardID(shard+1))
+	completeShards := func(err error) {
+		if err != nil {
+			done(api.ImportRunResult{}, err)
+			return
+		}
+		n.maintainer.UpdateImportRun(request, func(result api.ImportRunResult, err error) {
+			if err != nil || !slices.Contains(request.Shards, wire.ShardID(n.directory.GetShardCount())) {
+				done(result, err)
+				return
+			}
+			n.updateSystemRun(request, func(_ api.ImportRunResult, err error) { done(result, err) })
+		})
 	}
-	n.maintainer.UpdateImportRun(check, func(result api.ImportRunResult, err error) {
+	n.updateAllShards(request, wire.ImportPrepare, func(result api.ImportRunResult, err error) {
+		if err != nil {
+			done(api.ImportRunResult{}, err)
+			return
+		}
+		request.StartCatalogVersion = result.StartCatalogVersion
+		n.RefreshCatalog(completeShards)
+	})
+}
+
+// updateAllShards commits action in every data shard and, if all accept it, in the system shard.
+func (n *Node) updateAllShards(request api.ImportRunRequest, action wire.ImportAction, done func(api.ImportRunResult, error)) {
+	request.Command.Action, request.Shards = action, nil
+	for shard := range n.directory.GetShardCount() {
+		request.Shards = append(request.Shards, wire.ShardID(shard+1))
+	}
+	n.maintainer.UpdateImportRun(request, func(result api.ImportRunResult, err error) {
 		if err != nil {
 			done(result, err)
-		} else {
-			n.updatePartRun(request, done)
+			return
 		}
+		n.updateSystemRun(request, func(systemResult api.ImportRunResult, err error) {
+			result.StartCatalogVersion = systemResult.StartVersions[wire.SystemShard]
+			done(result, err)
+		})
+	})
+}
+
+func (n *Node) updateSystemRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	request.Shards, request.Command.RefusesPrepared = []wire.ShardID{wire.SystemShard}, true
+	n.maintainer.UpdateImportRun(request, done)
+}
+
+// openAfterPreparedImport handles a part that the system shard has refused because all parts of its import are prepared.
+func (n *Node) openAfterPreparedImport(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	if !request.IsReimport {
+		done(api.ImportRunResult{}, api.ErrImportPrepared)
+		return
+	}
+	request.IsReimport = false
+	n.updateAllShards(request, wire.ImportEndPrepared, func(_ api.ImportRunResult, err error) {
+		if err != nil {
+			done(api.ImportRunResult{}, err)
+			return
+		}
+		n.updatePartRun(request, done)
 	})
 }
 
@@ -51,10 +102,10 @@ func (n *Node) updatePartRun(request api.ImportRunRequest, done func(api.ImportR
 		}
 		n.maintainer.UpdateImportRun(request, func(result api.ImportRunResult, err error) { done(result, cmp.Or(systemError, err)) })
 	}
-	systemRequest := request
-	systemRequest.Shards = []wire.ShardID{wire.SystemShard}
-	n.maintainer.UpdateImportRun(systemRequest, func(result api.ImportRunResult, err error) {
+	n.updateSystemRun(request, func(result api.ImportRunResult, err error) {
 		switch {
+		case errors.Is(err, api.ErrImportUnconfirmed):
+			n.openAfterPreparedImport(request, done)
 		// Only the data shards have a run of format 3.
 		case errors.Is(err, api.ErrImportEnded), errors.Is(err, api.ErrWriteIDExpired):
 			updateDataShards(nil)

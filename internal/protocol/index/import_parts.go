@@ -29,18 +29,20 @@ func mayHaveEqualInput(run *wire.ImportRun, parts wire.ImportParts, headDigest u
 }
 
 // isPartOutdated reports whether run belongs to a divided import that can never continue.
-func (s *State) isPartOutdated(run wire.ImportRun, parts wire.ImportParts) bool {
-	if parts.InputDigest == 0 {
+func (s *State) isPartOutdated(run wire.ImportRun, command *wire.ImportCommand) bool {
+	if command.Parts.InputDigest == 0 {
 		return false
 	}
-	joinParts(s.copyImportTable(), &run, parts)
+	table := s.copyImportTable()
+	joinParts(table, &run, command.Parts)
+	s.recomputeStart(table, &run, command)
 	return run.StartVersion < s.imports.MinStartVersion
 }
 
-// hasUndecidedPart reports whether a live run that is assumed to have another input may still prove to have that of parts.
-func (s *State) hasUndecidedPart(parts wire.ImportParts, headDigest uint64) bool {
-	return parts.InputDigest != 0 && slices.ContainsFunc(s.imports.Runs, func(run wire.ImportRun) bool {
-		return s.isPartUndecided(run, parts, headDigest) && !run.IsImportOver
+// hasUndecidedPart reports whether a live run that is assumed to have another input may still prove to have that of command.
+func (s *State) hasUndecidedPart(command *wire.ImportCommand) bool {
+	return command.Parts.InputDigest != 0 && command.EarlierInput == wire.EarlierInputUnknown && slices.ContainsFunc(s.imports.Runs, func(run wire.ImportRun) bool {
+		return s.isPartUndecided(run, command.Parts, command.HeadDigest) && !run.IsImportOver && !run.IsAbandoned
 	})
 }
 
@@ -62,16 +64,20 @@ func (s *State) assumeLeftoverStarts(table *wire.ImportTable, run *wire.ImportRu
 // part is complete, or has been refused with StatusImportOutdated. A later part then starts a new one.
 func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun, command *wire.ImportCommand) {
 	parts := command.Parts
-	if parts.InputDigest == 0 {
+	if parts.InputDigest == 0 || hasOutlivedImport(&closed, command) {
 		return
 	}
 	shared := wire.ImportRun{
 		StartVersion: closed.StartVersion, ConfirmedVersion: closed.ConfirmedVersion, RenewedAt: s.Floors.WriteIDTime, Token: closed.Token, HeadDigest: closed.HeadDigest,
 	}
 	joinParts(table, &shared, parts)
-	if index := slices.IndexFunc(table.Runs, func(run wire.ImportRun) bool { return run.Parts == parts && run.Run == wire.ImportRunID{} }); index >= 0 {
-		shared.CompleteParts = slices.Clone(table.Runs[index].CompleteParts)
+	s.recomputeStart(table, &shared, command)
+	if index := findSharedRecord(table, parts); index >= 0 {
+		shared.CompleteParts, shared.PreparedParts = slices.Clone(table.Runs[index].CompleteParts), slices.Clone(table.Runs[index].PreparedParts)
 		table.Runs = slices.Delete(table.Runs, index, index+1)
+	}
+	if command.Action == wire.ImportPrepare && !slices.Contains(shared.PreparedParts, command.PartNumber) {
+		shared.PreparedParts = append(shared.PreparedParts, command.PartNumber)
 	}
 	isFinal := command.Action == wire.ImportComplete || shared.StartVersion < table.MinStartVersion
 	if isFinal && !slices.Contains(shared.CompleteParts, command.PartNumber) {
@@ -82,11 +88,51 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 		return
 	}
 	for index := range table.Runs {
-		if run := &table.Runs[index]; run.Parts == parts {
-			// No later part joins this digest.
-			run.Parts.InputDigest, run.IsImportOver = ^parts.InputDigest, command.ConfirmsStart
+		if run := &table.Runs[index]; command.RecomputesStart && run.Parts == parts && run.IsInputAssumed && run.EndedInputDigest == 0 {
+			run.EndedInputDigest, run.EndedStartVersion = parts.InputDigest, shared.StartVersion
 		}
 	}
+	s.endDividedImport(table, command)
+}
+
+// findSharedRecord returns an index in table.Runs, or -1.
+func findSharedRecord(table *wire.ImportTable, parts wire.ImportParts) int {
+	return slices.IndexFunc(table.Runs, func(run wire.ImportRun) bool { return run.Parts == parts && run.Run == wire.ImportRunID{} })
+}
+
+// endDividedImport makes the next part with command.Parts start a new import.
+func (s *State) endDividedImport(table *wire.ImportTable, command *wire.ImportCommand) {
+	if index := findSharedRecord(table, command.Parts); index >= 0 {
+		table.Runs = slices.Delete(table.Runs, index, index+1)
+	}
+	for _, run := range slices.Clone(table.Runs) {
+		if run.Parts == command.Parts && run.IsAbandoned {
+			s.closeRun(table, run.Run.ID)
+		}
+	}
+	for index := range table.Runs {
+		if run := &table.Runs[index]; run.Parts == command.Parts {
+			// No later part joins this digest.
+			run.Parts.InputDigest, run.IsImportOver = ^command.Parts.InputDigest, command.ConfirmsStart
+		}
+	}
+}
+
+func hasJoinedParts(run *wire.ImportRun, parts wire.ImportParts) bool {
+	return run.Parts == parts && !run.IsInputAssumed
+}
+
+// joinEndedImport adds run to an import of inputDigest that was completed while it was reading, if there is one.
+func joinEndedImport(run *wire.ImportRun, inputDigest uint64) {
+	if inputDigest != 0 && inputDigest == run.EndedInputDigest {
+		run.StartVersion = min(run.StartVersion, run.EndedStartVersion)
+		run.Parts.InputDigest, run.ConfirmedVersion, run.IsInputAssumed, run.IsImportOver = ^inputDigest, run.StartVersion, false, true
+	}
+}
+
+// hasOutlivedImport reports whether other runs have completed the import of run. It keeps its start, and shares it with no later import.
+func hasOutlivedImport(run *wire.ImportRun, command *wire.ImportCommand) bool {
+	return command.RecomputesStart && !run.IsInputAssumed && run.Parts.InputDigest == ^command.Parts.InputDigest && run.IsImportOver
 }
 
 // maxDividedImportCount limits the unfinished divided imports of one token.

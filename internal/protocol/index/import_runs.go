@@ -87,6 +87,12 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		return wire.Result{Status: wire.StatusImportOutdated}
 	case command.Action == wire.ImportOpen:
 		result = s.openRun(table, command, token)
+	case command.Action == wire.ImportPrepare:
+		result.Status = s.preparePart(table, run, command)
+	case command.Action == wire.ImportEndPrepared:
+		if isImportPrepared(table, command.Parts) {
+			s.endDividedImport(table, command)
+		}
 	case command.Action == wire.ImportRecordSkip:
 		result.Status = recordSkip(table, command)
 	case run == nil, run.IsComplete && command.Action == wire.ImportSuspend:
@@ -94,11 +100,13 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	case command.PrecedesReset:
 		// This shard has lost the import's complete parts, so a record here would outlast the import.
 		s.closeRun(table, run.Run.ID)
-	case command.Action == wire.ImportComplete && hasUnconfirmedSkip(run):
+	case command.Action == wire.ImportAbandon:
+		run.Run, run.IsSuspended, run.IsAbandoned = command.Run, true, true
+	case command.Action == wire.ImportComplete && hasUnconfirmedSkip(run) && !command.RecomputesStart:
 		result.Status = s.completeUnconfirmedRun(table, run, command)
 	case run.IsComplete:
 		s.closeRun(table, run.Run.ID)
-	case command.Action == wire.ImportSuspend && !s.isPartOutdated(*run, command.Parts):
+	case command.Action == wire.ImportSuspend && !s.isPartOutdated(*run, command):
 		run.Run, run.IsSuspended = command.Run, true
 	default:
 		closed := *run
@@ -106,7 +114,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		s.recordClosedPart(table, closed, command)
 	}
 	if result.Status == wire.StatusApplied {
-		if s.storeImportTable(table); command.Action == wire.ImportOpen && s.hasUndecidedPart(command.Parts, command.HeadDigest) {
+		if s.storeImportTable(table); command.Action == wire.ImportOpen && s.hasUndecidedPart(command) {
 			result.Status = wire.StatusOutdated
 		}
 	}
@@ -120,8 +128,11 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 		}
 	}
 	run := findRun(table, command.Run.ID)
-	if run == nil || run.IsComplete || run.IsSuspended && run.Run == command.Run {
+	if run == nil || run.IsComplete || run.IsAbandoned || run.IsSuspended && run.Run == command.Run {
 		return wire.Result{Status: wire.StatusImportEnded}
+	}
+	if command.ResendsEntries && command.Run.Fence > run.Run.Fence {
+		run.MinSkippedVersion = 0
 	}
 	run.Run, run.IsSuspended, run.RenewedAt = command.Run, false, s.Floors.WriteIDTime
 	if command.HeadDigest != 0 {
@@ -129,9 +140,15 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 			run.Parts.InputDigest, run.IsInputAssumed, run.IsImportOver = 0, false, false
 		}
 	}
-	if command.Parts.InputDigest != 0 {
+	joinEndedImport(run, command.Parts.InputDigest)
+	joinsParts := command.Parts.InputDigest != 0 && !hasOutlivedImport(run, command)
+	if joinsParts {
+		if command.RefusesPrepared && !hasJoinedParts(run, command.Parts) && isImportPrepared(table, command.Parts) {
+			return wire.Result{Status: wire.StatusImportUnconfirmed}
+		}
 		joinParts(table, run, command.Parts)
 		s.assumeLeftoverStarts(table, run)
+		s.recomputeStart(table, run, command)
 	}
 	if run.StartVersion < table.MinStartVersion {
 		return wire.Result{Status: wire.StatusImportOutdated}
@@ -140,7 +157,7 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 	for _, id := range command.PreviousIDs {
 		s.closeRun(table, id)
 	}
-	if command.Parts.InputDigest != 0 && !hasStartRecord(table, command.Parts) {
+	if joinsParts && !hasStartRecord(table, command.Parts) {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	if len(table.Runs) > MaxImportRunCount && !s.evictRun(table, token) {

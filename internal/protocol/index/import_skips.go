@@ -24,6 +24,22 @@ func confirmStart(table *wire.ImportTable, run *wire.ImportRun) {
 	}
 }
 
+// recomputeStart sets the start of run to the least of its confirmed start and the starts of the parts whose input is
+// still unknown. An idle part is ignored once an import that may have had its input is over.
+func (s *State) recomputeStart(table *wire.ImportTable, run *wire.ImportRun, command *wire.ImportCommand) {
+	if !command.RecomputesStart {
+		return
+	}
+	if run.StartVersion = cmp.Or(run.ConfirmedVersion, run.StartVersion); command.EarlierInput == wire.EarlierInputOther {
+		return
+	}
+	for _, other := range table.Runs {
+		if other.IsInputAssumed && mayHaveEqualInput(&other, run.Parts, run.HeadDigest) && (!other.IsImportOver || !s.isIdle(other)) {
+			run.StartVersion = min(run.StartVersion, other.StartVersion)
+		}
+	}
+}
+
 func hasUnconfirmedSkip(run *wire.ImportRun) bool {
 	return run.MinSkippedVersion != 0 && run.MinSkippedVersion <= run.ConfirmedVersion
 }
@@ -45,8 +61,8 @@ func (s *State) mayConfirmSkip(table *wire.ImportTable, run *wire.ImportRun) boo
 	})
 }
 
-// completeUnconfirmedRun counts the part of run as complete once its refusal is final. The run stays, so that a repeated
-// command gets the same status.
+// completeUnconfirmedRun applies a command of format 4. It counts the part of run as complete once its refusal is final.
+// The run stays, so that a repeated command gets the same status.
 func (s *State) completeUnconfirmedRun(table *wire.ImportTable, run *wire.ImportRun, command *wire.ImportCommand) wire.Status {
 	defer s.storeImportTable(table)
 	switch run.Run, run.IsSuspended = command.Run, true; {

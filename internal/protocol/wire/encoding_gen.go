@@ -2956,6 +2956,34 @@ func (z DrawOrder) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z EarlierInput) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EarlierInput) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = EarlierInput(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EarlierInput) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -4256,8 +4284,8 @@ func (z ImportAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4279,6 +4307,10 @@ func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.PrecedesReset)
 	o = msgp.AppendBool(o, z.ConfirmsStart)
 	o = msgp.AppendUint64(o, uint64(z.SkippedVersion))
+	o = msgp.AppendBool(o, z.RecomputesStart)
+	o = msgp.AppendUint8(o, uint8(z.EarlierInput))
+	o = msgp.AppendBool(o, z.ResendsEntries)
+	o = msgp.AppendBool(o, z.RefusesPrepared)
 	return
 }
 
@@ -4430,6 +4462,42 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecomputesStart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecomputesStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint8
+			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierInput")
+				return
+			}
+			z.EarlierInput = EarlierInput(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ResendsEntries, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ResendsEntries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RefusesPrepared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusesPrepared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4444,7 +4512,7 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -4579,8 +4647,8 @@ func (z ImportParts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Run.ID)[:])
@@ -4609,6 +4677,13 @@ func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.MinSkippedVersion))
 	o = msgp.AppendBool(o, z.IsComplete)
 	o = msgp.AppendBool(o, z.IsImportOver)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PreparedParts)))
+	for za0003 := range z.PreparedParts {
+		o = msgp.AppendUint16(o, z.PreparedParts[za0003])
+	}
+	o = msgp.AppendBool(o, z.IsAbandoned)
+	o = msgp.AppendUint64(o, z.EndedInputDigest)
+	o = msgp.AppendUint64(o, uint64(z.EndedStartVersion))
 	return
 }
 
@@ -4826,6 +4901,55 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PreparedParts")
+			return
+		}
+		if cap(z.PreparedParts) >= int(zb0010) {
+			z.PreparedParts = (z.PreparedParts)[:zb0010]
+		} else {
+			z.PreparedParts = make([]uint16, zb0010)
+		}
+		for za0003 := range z.PreparedParts {
+			z.PreparedParts[za0003], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PreparedParts", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsAbandoned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsAbandoned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EndedInputDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndedInputDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 uint64
+			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndedStartVersion")
+				return
+			}
+			z.EndedStartVersion = Version(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4840,7 +4964,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 3 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PreparedParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

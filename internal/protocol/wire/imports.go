@@ -20,8 +20,26 @@ const (
 	ImportCancelAttempts
 	// ImportRecordSkip records that the run skips a key whose last change has SkippedVersion.
 	ImportRecordSkip
-	// ImportCheckSkips changes nothing. It gets StatusOutdated if ImportComplete would have to wait for another part.
+	// ImportCheckSkips, of format 4, changes nothing. It gets StatusOutdated if ImportComplete would have to wait for another part.
 	ImportCheckSkips
+	// ImportPrepare records that a part has processed all of its entries, unless it has an unconfirmed skip.
+	ImportPrepare
+	// ImportEndPrepared ends the divided import Parts if each of its parts is prepared.
+	ImportEndPrepared
+	// ImportAbandon suspends a part that has not read its input, and that no process can resume.
+	ImportAbandon
+)
+
+// EarlierInput is a caller's statement on the input of the earlier parts that have not reported theirs.
+type EarlierInput uint8
+
+// The statements.
+const (
+	EarlierInputUnknown EarlierInput = iota
+	// EarlierInputSame confirms the start of those parts.
+	EarlierInputSame
+	// EarlierInputOther ignores it.
+	EarlierInputOther
 )
 
 // ImportRunID names a run. Fence is a fencing token, which each resumption raises.
@@ -58,6 +76,13 @@ type ImportCommand struct {
 	// ConfirmsStart gives a new run a ConfirmedVersion. It is false in a command of format 3.
 	ConfirmsStart  bool
 	SkippedVersion Version
+	// RecomputesStart drops the start of a part that has reported another input. It is false in a command of formats 3 and 4.
+	RecomputesStart bool
+	EarlierInput    EarlierInput
+	// ResendsEntries resets MinSkippedVersion if the command raises the run's fence.
+	ResendsEntries bool
+	// RefusesPrepared gives StatusImportUnconfirmed to a run that would join an import whose parts are all prepared.
+	RefusesPrepared bool
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -95,6 +120,13 @@ type ImportRun struct {
 	IsComplete bool
 	// IsImportOver means, with IsInputAssumed, that the assumed import was completed without this run.
 	IsImportOver bool
+	// PreparedParts lists the parts that ImportPrepare has accepted. Another shard may count them as complete.
+	PreparedParts []uint16
+	// IsAbandoned is set by ImportAbandon. Such a run is closed when its assumed import is over.
+	IsAbandoned bool
+	// EndedInputDigest and EndedStartVersion, unless zero, describe an import that was completed while this run was reading.
+	EndedInputDigest  uint64
+	EndedStartVersion Version
 }
 
 // ImportTable exists while a shard retains tombstones for imports.

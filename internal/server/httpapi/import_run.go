@@ -3,6 +3,7 @@ package httpapi
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -22,8 +23,12 @@ import (
 const runShardsPerWrite = 16
 
 var (
-	runParameters = []string{"run", "fence", "shards", "max_version", "part", "parts", "input", "head"}
-	runActions    = map[string]wire.ImportAction{publicapi.RunSuspend: wire.ImportSuspend, publicapi.RunAbort: wire.ImportAbort, publicapi.RunComplete: wire.ImportComplete}
+	runParameters = []string{"run", "fence", "shards", "max_version", "part", "parts", "input", "head", "earlier_input", "resend", "reimport"}
+	runActions    = map[string]wire.ImportAction{
+		publicapi.RunSuspend: wire.ImportSuspend, publicapi.RunAbort: wire.ImportAbort, publicapi.RunComplete: wire.ImportComplete,
+		publicapi.RunPrepare: wire.ImportPrepare, publicapi.RunAbandon: wire.ImportAbandon,
+	}
+	earlierInputs = map[string]wire.EarlierInput{publicapi.EarlierInputSame: wire.EarlierInputSame, publicapi.EarlierInputOther: wire.EarlierInputOther}
 )
 
 // serveRun handles GET and POST /v1/shards/run.
@@ -37,10 +42,15 @@ func (handler *publicHandler) serveRun(request *request, token wire.Token, query
 		command.Parts = wire.ImportParts{Count: uint16(partCount), Scope: wire.HashKey(token.Prefix), InputDigest: query.getUnsignedInteger("input", 64)}
 		command.PartNumber = uint16(query.getPositiveInteger("part", partCount))
 	}
+	if command.EarlierInput = earlierInputs[query.values.Get("earlier_input")]; command.EarlierInput == wire.EarlierInputUnknown && query.values.Has("earlier_input") {
+		query.recordMalformed("earlier_input must be %s or %s", publicapi.EarlierInputSame, publicapi.EarlierInputOther)
+	}
+	command.ResendsEntries = query.getBoolean("resend")
+	isReimport := query.getBoolean("reimport")
 	if request.method == http.MethodPost {
 		var isKnown bool
 		if command.Action, isKnown = runActions[query.values.Get("action")]; !isKnown {
-			query.recordMalformed("action must be %s, %s or %s", publicapi.RunSuspend, publicapi.RunAbort, publicapi.RunComplete)
+			query.recordMalformed("action must be one of %s", strings.Join(slices.Sorted(maps.Keys(runActions)), ", "))
 		}
 		if request.isBodyWithheld {
 			return response{status: http.StatusContinue}
@@ -56,14 +66,14 @@ func (handler *publicHandler) serveRun(request *request, token wire.Token, query
 	shards := handler.getShardsParameter(query)
 	return handler.runAdmittedScan(token, query, func() response {
 		handler.tokenRates.chargeWrites(token, time.Now(), len(shards)/runShardsPerWrite)
-		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: shards, Command: command, TokenHash: token.Hash})
+		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: shards, Command: command, TokenHash: token.Hash, IsReimport: isReimport})
 		if errors.Is(err, api.ErrImportPartUndecided) {
-			if command.Action == wire.ImportComplete {
+			if command.Action != wire.ImportOpen {
 				err = fmt.Errorf("%w; %w", err, api.ErrImportUnconfirmed)
 			}
 			return newProblemResponse(publicapi.ErrUnavailable.WithDetail("%v", err))
 		}
-		if errors.Is(err, api.ErrImportUnconfirmed) {
+		if errors.Is(err, api.ErrImportUnconfirmed) || errors.Is(err, api.ErrImportPrepared) {
 			return newProblemResponse(publicapi.ErrImportEnded.WithDetail("%v", err))
 		}
 		document := publicapi.RunResponse{

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+)
+
+func TestCheckpointOfAnUnreadInputIsRefusedForAnother(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	path, checkpoint := cluster.getPath("input"), cluster.getPath("checkpoint")
+	cluster.requireRun(1, "no such file", "import", path, "--checkpoint", checkpoint)
+	cluster.requireRun(1, "did not finish reading", "import", cluster.writeFile("other", formatLines(t, racedValues)), "--checkpoint", checkpoint)
+
+	requireNoError(t, syscall.Mkfifo(path, 0o600))
+	importer := cluster.startCommand("import", path, "--checkpoint", checkpoint)
+	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	requireNoError(t, err)
+	_, err = pipe.WriteString(formatLines(t, paddingValues))
+	requireNoError(t, err)
+	requireNoError(t, importer.command.Process.Kill())
+	waitUntil(t, "the import exits", importer.hasExited)
+	requireNoError(t, pipe.Close())
+	requireNoError(t, os.Rename(cluster.getPath("other"), path))
+	cluster.requireRun(1, "another input", "import", path, "--checkpoint", checkpoint)
+	cluster.requireContent(nil)
+}
+
+func TestImportThatCannotPrintItsResultKeepsItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	arguments := []string{"import", cluster.writeFile("input", formatLines(t, racedValues)), "--checkpoint", cluster.getPath("checkpoint")}
+	first := cluster.startCommand(arguments...)
+	first.requireExit(t, 0, "")
+	redirected := exec.CommandContext(t.Context(), "sh", append([]string{"-c", `exec "$@" > /dev/full`, "sh"}, first.command.Args...)...)
+	redirected.Env = first.command.Env
+	if output, _ := redirected.CombinedOutput(); redirected.ProcessState.ExitCode() != 1 {
+		t.Fatalf("got %v and output %q, expected exit code 1", redirected.ProcessState, output)
+	}
+	cluster.changeKeys()
+	cluster.requireRun(0, "", arguments...)
+	cluster.requireContent(changedValues)
+}
