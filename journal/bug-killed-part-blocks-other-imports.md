@@ -9,6 +9,6 @@ Fixed. An independent test of the clients found it: `test2-clients-killed-part-b
 **Fix.** Once its assumed import is over, others take its start as [unconfirmed](bug-import-part-joins-other-input.md), and do not wait.
 Ignoring the run was rejected: a shard cannot tell it from a slow reader of the new file, whose start protects later writes.
 
-**Cost.** Within those 10 minutes, a part still fails if one of its keys has changed since the killed part started.
+**Cost.** Within those 10 minutes, a part of another file still fails if one of its keys has changed since the killed part started.
 
 **Test.** `TestKilledPartOfACompleteImportDelaysNoOtherImport`.

@@ -112,3 +112,19 @@ func TestPartThatReadsUntilAfterItsImportSharesNoStartWithTheNext(t *testing.T) 
 	job.requirePart(0, "", "1/2")
 	requireValues("imported")
 }
+
+func TestKilledPartOfACompleteImportDoesNotDelayItsNextImport(t *testing.T) {
+	t.Parallel()
+	job := dividedImport{bulkCluster: startBulkCluster(t, 3)}
+	job.input = job.writeFile("input", formatLines(t, paddingValues))
+	slow, pipe := job.startReadingPart()
+	requireNoError(t, slow.command.Process.Kill())
+	waitUntil(t, "the reading part exits", slow.hasExited)
+	requireNoError(t, pipe.Close())
+	for range 2 {
+		job.requirePart(0, "", "1/2")
+		job.requirePart(0, "", "2/2")
+		job.requireContent(paddingValues)
+		job.requireRun(0, "", "put", "padding", "earlier")
+	}
+}

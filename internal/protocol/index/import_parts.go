@@ -24,8 +24,10 @@ func mayHaveEqualHead(run *wire.ImportRun, headDigest uint64) bool {
 	return run.HeadDigest == 0 || headDigest == 0 || run.HeadDigest == headDigest
 }
 
+// mayHaveEqualInput is false if that input would make run a part of an import that is over.
 func mayHaveEqualInput(run *wire.ImportRun, parts wire.ImportParts, headDigest uint64) bool {
-	return run.Parts.Count == parts.Count && run.Parts.Scope == parts.Scope && mayHaveEqualHead(run, headDigest)
+	isOver := run.EndedInputDigest != 0 && run.EndedInputDigest == parts.InputDigest
+	return !isOver && run.Parts.Count == parts.Count && run.Parts.Scope == parts.Scope && mayHaveEqualHead(run, headDigest)
 }
 
 // isPartOutdated reports whether run belongs to a divided import that can never continue.
