@@ -9,8 +9,24 @@
 **Fix.** If no outside node accepts in two rounds, the probe says so, and that node accepts. Its confirmations report the full disk, and for 5 s after each the leader keeps values out of the log.
 Acknowledging deletes in one zone was rejected: the loss of that zone would bring the keys back.
 
-**Cost.** The node uses some of its last space for logs. A small write that the leader refuses gets `outcome-unknown`, as with a full leader.
-Below 8 MiB a node still declines, because a failed disk write would stop it. If all outside nodes do, deletes fail until one has space or they are removed.
+**Cost.** The node uses some of its last space for logs.
 
 **Tests.** `TestFullSmallZoneConfirmsDeletesAndRefusesValues` and `TestFullNodeIsNoMemberWhileItsZoneHasAnother`.
-The unknown outcome is open (`full-zone-times-out-small-writes`): `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` is an expected failure.
+
+## That fix made small writes time out
+
+A later independent test found that 16 of 24 small writes got 504 after 4 s (`full-zone-times-out-small-writes`). A value that the leader refuses goes to its holders.
+That put counted only whether enough disks had space, and so waited for the full zone until its deadline, as it did for large values. The HTTP server then hid the cause, because a proposal had been sent.
+
+A put now fails once every node outside a large zone has refused it as full, and the response is 503 `disk-full`. In the same script, 22 of 24 writes got that, and 2 were saved.
+After a refused proposal its `outcome` is `unknown`, as for `shard-full`: a delayed duplicate may still commit. Cancelling the write would make it `failed`, and was rejected. It adds log entries on full disks,
+and the same request would be refused for 15 minutes after space was freed.
+
+The tests are `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull`, `TestLargeWriteFailsAtOnceOnlyIfTheWholeSmallZoneIsFull` and `TestFullDisksAreNamedAfterARefusedProposal`.
+The first had asked only for another outcome than `unknown`. It now requires `disk-full` within 200 ms, and that the write resolves as failed.
+
+## Open: no space for logs
+
+Below 8 MiB a node still declines groups, because a failed disk write would stop it. If all outside nodes do, deletes fail until one has space or they are removed.
+A lower limit only moves the case: a zone that can store nothing cannot keep a delete through the loss of the other.
+`TestDeleteIsSavedWhileTheSmallZoneHasNoSpaceForLogs` is the expected failure.

@@ -84,11 +84,39 @@ func TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull(t *testing.T) {
 	f.putKeys(1, objectSize)
 	f.setSpaceLevel(env.SpaceVeryLow, []wire.NodeID{outside})
 	f.rotate(2)
-	var violation error
+	refusalCount := 0
 	for _, coordinator := range slices.Repeat(f.ListNodes(), 2) {
-		if result, err := f.Attempt(coordinator, f.NewPut(0, inlineSize)); result.Outcome == api.OutcomeUnknown {
-			violation = errors.Join(errors.New("the outcome of a small write is unknown"), err)
+		write, startedAt := f.NewPut(0, inlineSize), f.Now()
+		_, err := f.Attempt(coordinator, write)
+		f.require((err == nil || errors.Is(err, api.ErrDiskFull)) && f.Now()-startedAt < 200*time.Millisecond, "a small write returned %v after %v", err, f.Now()-startedAt)
+		if err != nil {
+			refusalCount++
+			f.requireResolution(coordinator, write, api.OutcomeFailed)
 		}
 	}
-	knownbug.ExpectFailure(t, "bug-full-zone-refuses-deletes", violation)
+	f.require(refusalCount > 0, "no write was refused")
+}
+
+func TestLargeWriteFailsAtOnceOnlyIfTheWholeSmallZoneIsFull(t *testing.T) {
+	f := startFixture(t, newConfig())
+	f.setSmallZone(0, 1, 2)
+	f.setSpaceLevel(env.SpaceLow, []wire.NodeID{0, 1})
+	f.putKeys(10, objectSize)
+	f.setSpaceLevel(env.SpaceLow, []wire.NodeID{2})
+	write, startedAt := f.NewPut(0, objectSize), f.Now()
+	result, err := f.Attempt(5, write)
+	f.require(errors.Is(err, api.ErrDiskFull) && result.Outcome == api.OutcomeNotAttempted && f.Now()-startedAt < 200*time.Millisecond,
+		"the write returned %+v and %v after %v", result, err, f.Now()-startedAt)
+	f.setSpaceLevel(env.SpaceSufficient, []wire.NodeID{2})
+	f.saveVia(5, write)
+}
+
+func TestDeleteIsSavedWhileTheSmallZoneHasNoSpaceForLogs(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(4))
+	f.setSmallZone(3)
+	f.putKeys(1, objectSize)
+	f.setSpaceLevel(env.SpaceExhausted, []wire.NodeID{3})
+	f.rotate(2)
+	_, err := f.Attempt(0, f.NewDelete(0))
+	knownbug.ExpectFailure(t, "bug-full-zone-refuses-deletes", err)
 }

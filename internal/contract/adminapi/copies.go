@@ -156,7 +156,7 @@ func (status ClusterStatus) CheckZonesAcceptWrites(stopped ...wire.NodeID) error
 		return node.IsReachable && !node.IsDiskFull && !node.IsDiskStalled && !slices.Contains(stopped, node.ID)
 	})
 	if placement.NewHolderSet(nodes, nil, placement.MaxCopyCount, 0).NeedsOtherZone(usable) {
-		return errors.New("a write needs copies in two zones, but only one has usable nodes: start or remove the nodes of the others")
+		return errors.New("a write needs copies in two zones, but only one has usable nodes: start or remove the nodes of the others, or free space on their disks")
 	}
 	return nil
 }

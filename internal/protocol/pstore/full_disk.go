@@ -1,6 +1,8 @@
 package pstore
 
 import (
+	"slices"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -25,12 +27,26 @@ func (p *put) failIfDisksAreFull(from *target, reply wire.Value) bool {
 	}
 	from.isFull = true
 	p.fullCount++
-	if min(len(p.store.directory.Catalog.Roster.Order), maxTargetFactor*p.copyCount)-p.fullCount >= p.requiredCount {
+	if min(len(p.store.directory.Catalog.Roster.Order), maxTargetFactor*p.copyCount)-p.fullCount >= p.requiredCount && !p.areOtherZonesFull() {
 		return false
 	}
 	p.race.Finish()
 	p.reportFailure(api.ErrDiskFull)
 	return true
+}
+
+// areOtherZonesFull reports that the nodes that have not refused the put as full are all in one zone, which needs another.
+func (p *put) areOtherZonesFull() bool {
+	roster := p.store.directory.Catalog.Roster
+	return slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
+		return !slices.ContainsFunc(roster.Nodes, func(node wire.Node) bool {
+			if node.IsDraining || node.Zone == zone {
+				return false
+			}
+			index := p.findTargetIndex(node.ID)
+			return index < 0 || !p.targets[index].isFull || p.targets[index].isSynced
+		})
+	})
 }
 
 // reportTimeout names full disks as the cause if the put would have succeeded with them.

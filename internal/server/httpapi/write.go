@@ -150,7 +150,7 @@ func (handler *publicHandler) submitWrite(request *request, write *api.WriteRequ
 				"%v, and this one may be a proxy's copy of it; give each write a new UUIDv7 as %s", api.ErrWriteIDRequired, publicapi.WriteIDHeader)
 		}
 	}
-	if errors.Is(err, api.ErrShardFull) || errors.Is(err, api.ErrRestoring) {
+	if errors.Is(err, api.ErrShardFull) || errors.Is(err, api.ErrDiskFull) || errors.Is(err, api.ErrRestoring) {
 		// The outcome stays unknown, because a duplicate of the rejected proposal may still commit.
 		return api.WriteResult{Outcome: api.OutcomeUnknown}, getProblem(err)
 	}
