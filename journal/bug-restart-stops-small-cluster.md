@@ -16,7 +16,19 @@ The tests are `TestWaiverSkipsNoOtherMember`, `TestDiagnosisNamesTheRunningNodeW
 
 ## The wait: no safe fix
 
-Node 2 is down, node 1 restarts, and node 0 has kept running. In a second run, node 0 is cut off for a moment, nodes 1 and 2 commit a write,
-node 2 stops, and node 1 restarts with a disk from before that write. Nodes 0 and 1 have the same disks and messages in both runs. Serving
-in the first means a stale answer in the second, after one old disk. So the shard gives errors until node 2 returns or an operator decides.
-`TestTwoOfThreeNodesServeAfterARestart` is the expected failure.
+Assume three things that the guarantees state: any two connected nodes of three acknowledge writes, one node may return with an old disk, and messages may be lost for any time. Take two runs.
+
+1. Node 0 receives nothing for a while. Node 2 stops, and node 1 restarts with its intact disk.
+2. Node 0 receives nothing for the same time, in which nodes 1 and 2 acknowledge a write. Node 2 stops, and node 1 restarts with a disk from before that write.
+
+Nodes 0 and 1 have the same memory, disks, clocks and messages in both runs, so any protocol gives the same answers in both. Neither has the write, so in the second run only an error is right.
+The first must therefore give errors too, until node 2 returns or an operator rules out the old disk.
+`TestRestartWithOneNodeDownIsIndistinguishableFromAnOldDisk` forces both runs, and compares the disks byte for byte. `TestTwoOfThreeNodesServeAfterARestart` is the expected failure.
+
+| Option | What it gives up |
+|---|---|
+| Node 1 marks its disk at a clean stop. | A snapshot of a stopped node has that mark too. |
+| Trust node 0 if it was the leader. | In the second run it was, and was replaced unnoticed. |
+| Acknowledge only on all three. | One node that is down stops all writes. |
+| Once node 2 is silent, node 1 promises to commit only with node 0. | If the block moves from node 2 to node 0, the shard stops without any restart. The two runs also remain until that promise. |
+| Node 1 sends node 0 its last position when it stops. | Nothing, but it helps no crash, and `ok-to-stop` already refuses that planned stop. |
