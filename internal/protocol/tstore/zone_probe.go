@@ -13,17 +13,16 @@ import (
 func (g *group) probeOtherZones() {
 	zone, isIsolated := g.findIsolatedZone()
 	if !isIsolated {
-		g.zones.candidateExpiry = 0
+		g.probeMissingZones()
+		return
 	}
-	if !isIsolated || g.zones.probe.IsRunning() {
+	if g.zones.probe.IsRunning() {
 		return
 	}
 	roster := g.zones.roster
-	nodes := slices.DeleteFunc(slices.Clone(roster.Order), func(node wire.NodeID) bool { return roster.GetZone(node) == zone })
-	g.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
-	nodes = nodes[:min(len(nodes), zoneProbeCount)]
+	nodes := g.drawZoneCandidates(func(node wire.NodeID) bool { return roster.GetZone(node) == zone })
 	var respondingNodes []wire.NodeID
-	race := g.startZoneProbe(nodes, func(node wire.NodeID, body wire.Value) {
+	race := g.startZoneProbe(nodes, true, func(node wire.NodeID, body wire.Value) {
 		respondingNodes = append(respondingNodes, node)
 		if _, isAccepted := body.(*wire.ProbeReply); isAccepted {
 			g.zones.candidateExpiry = g.endpoint.Clock.Now() + missingTimeout
@@ -45,15 +44,43 @@ func (g *group) probeOtherZones() {
 	})
 }
 
+// probeMissingZones makes a shrunken group with a critical zone rotate once a further node outside it accepts. The
+// loss of that zone would otherwise stop the shard for the rest of the epoch, although all other nodes have returned.
+func (g *group) probeMissingZones() {
+	zones, roster := g.getCriticalZones(), g.store.directory.Catalog.Roster
+	if len(zones) == 0 || len(g.nodes) >= roster.GroupSize {
+		g.zones.candidateExpiry = 0
+		return
+	}
+	if g.zones.probe.IsRunning() {
+		return
+	}
+	nodes := g.drawZoneCandidates(func(node wire.NodeID) bool {
+		return slices.Contains(g.nodes, node) || slices.Contains(zones, roster.GetZone(node))
+	})
+	g.zones.probe = g.startZoneProbe(nodes, false, func(_ wire.NodeID, body wire.Value) {
+		if _, isAccepted := body.(*wire.ProbeReply); isAccepted {
+			g.zones.candidateExpiry = g.endpoint.Clock.Now() + missingTimeout
+		}
+	})
+}
+
+// drawZoneCandidates returns up to zoneProbeCount random active nodes for which isExcluded is false.
+func (g *group) drawZoneCandidates(isExcluded func(wire.NodeID) bool) []wire.NodeID {
+	nodes := slices.DeleteFunc(slices.Clone(g.zones.roster.Order), isExcluded)
+	g.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	return nodes[:min(len(nodes), zoneProbeCount)]
+}
+
 // startZoneProbe probes each of nodes once.
-func (g *group) startZoneProbe(nodes []wire.NodeID, onReply func(wire.NodeID, wire.Value)) *rpc.Race {
+func (g *group) startZoneProbe(nodes []wire.NodeID, isForZone bool, onReply func(wire.NodeID, wire.Value)) *rpc.Race {
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: idleHeartbeatInterval, Deadline: g.endpoint.Clock.Now() + idleHeartbeatInterval}
 	race.RunRound = func(round int) {
 		if round > 0 {
 			return
 		}
 		for _, node := range nodes {
-			race.Call(node, &wire.ProbeRequest{IsForJob: true, IsForZone: true}, func(body wire.Value) { onReply(node, body) })
+			race.Call(node, &wire.ProbeRequest{IsForJob: true, IsForZone: isForZone}, func(body wire.Value) { onReply(node, body) })
 		}
 	}
 	g.endpoint.StartRace(race)
@@ -62,7 +89,7 @@ func (g *group) startZoneProbe(nodes []wire.NodeID, onReply func(wire.NodeID, wi
 
 func (g *group) handleRelayProbe(caller rpc.Caller, _ int, request *wire.RelayProbeRequest) {
 	hasReplied := false
-	g.startZoneProbe(request.Nodes[:min(len(request.Nodes), zoneProbeCount)], func(_ wire.NodeID, body wire.Value) {
+	g.startZoneProbe(request.Nodes[:min(len(request.Nodes), zoneProbeCount)], true, func(_ wire.NodeID, body wire.Value) {
 		if _, isAccepted := body.(*wire.ProbeReply); isAccepted && !hasReplied {
 			hasReplied = true
 			caller.Reply(body)
