@@ -20,14 +20,24 @@ On 3 real nodes with one killed, `rotate` now took 8 s. `offboard` hid all shard
 
 **Cost.** While the node is down, the others store two states of each shard. If its disk is old or empty, it still counts towards k after such a rotation.
 
+## Cases that the first fix left
+
+| Case | Fix |
+|---|---|
+| The silent member is the only one outside a critical zone. | It stays a member too. The successor's leader refuses writes until it answers, instead of accepting them for its first 2.5 s. |
+| A node is joining or draining. | Only active nodes count. The argument above needs a successor of full size and a known incarnation, not the same members. |
+| The node that has just joined is down. | After 5 s, the group rotates at its current size. |
+| A member has under a quarter of its reserve. | If the successor needs every node, it accepts while 16 MiB would remain after a second state of each of its groups. Accepting without that check could exhaust its disk. |
+
+On real processes, `rotate` timed out with a full node, a lost zone, a join and a drain, and now ends in each. Twelve rotations with 3,600 small writes took 1 MiB of the full node's 24.
+
 ## What remains
 
 | Case | Why |
 |---|---|
 | One of 2 nodes is down. | No majority runs, so nothing commits. |
-| The node is the only one outside a critical zone. | The group refuses writes until it returns. A successor would accept them for 2.5 s without being able to acknowledge them. |
-| The node runs with under a quarter of its reserve. | It would install each successor, and could exhaust its disk. This is open. |
-| A node is joining or draining. | The successor may need other members, so the argument above does not apply. |
+| The node has no space for a second state. | The successor needs it, and it must keep the first until the successor is established. |
+| During a drain, a remaining node that is not a member is down. | Its incarnation and disk are unknown, and a group without it would be smaller than before. `node remove` refuses to start in that state. |
 
 ## The other waits of KB67
 
@@ -36,7 +46,10 @@ A pause of relocation [no longer stops repairs](bug-pause-stops-repairs.md).
 An unreachable object still keeps a refill and `node remove` waiting. No node can tell a lost copy from a blocked one.
 A refill that ended would report a copy that the node lacks, and `ok-to-stop` would then approve the loss of the last one. The node restores all other copies and becomes ready meanwhile.
 A removal that ended would tell the operator to delete a disk that may have the last copy. Writing a lost value's key again ends both waits, and `--lost-shard` accepts the loss for nodes that are down.
-The removal is stricter than that argument needs: it also waits for a value that the draining nodes never held, because a page's row has only its least copy count. That has no test.
+The removal is stricter than that argument needs: it also waits for a value that the draining nodes never held, because a page's row has only its least copy count.
+A second count in each row would change the stored state and its digest, and still wait for a lost page, whose values have unknown holders. It was not built, because a wrong count there deletes a last copy.
 
 **Tests.** `TestOneFullNodeStopsNeitherSmallWritesNorRotation`, `TestThreeNodesRotateWhileOneIsDown`, `TestRotationsWithoutOneNodeKeepWritesThroughAnOldDisk` and
-`TestEmptyDiskIsReadyOnceItHasEveryReachableCopy` in `internal/sim`. `TestThreeNodesRotateWhileOneHasNoSpace` is expected to fail.
+`TestEmptyDiskIsReadyOnceItHasEveryReachableCopy` in `internal/sim`.
+`TestThreeNodesRotateWhileOneHasNoSpace` and `small_rotation_test.go` have the later cases. The expected failures are `TestThreeNodesRotateWhileOneHasNoSpaceForASecondState`,
+`TestDrainRotatesWhileARemainingNonMemberIsDown` and `TestRemovalIgnoresALostValueThatTheNodeNeverHeld`.

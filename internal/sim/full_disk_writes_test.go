@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -77,12 +76,8 @@ func TestThreeNodesRotateWhileOneIsDown(t *testing.T) {
 func TestThreeNodesRotateWhileOneHasNoSpace(t *testing.T) {
 	f := startFixture(t, newThreeNodeConfig())
 	f.setSpaceLevel(env.SpaceVeryLow, f.getFollowers()[:1])
-	f.SetLayoutFrozen(false)
-	var violation error
-	if epoch := f.getEpoch(); !f.RunUntil(func() bool { return f.getEpoch() > epoch }, time.Minute) {
-		violation = errors.New("the shard did not rotate in 30 epochs")
-	}
-	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", violation)
+	err := f.checkRotation()
+	f.require(err == nil, "%v", err)
 }
 
 func TestRepeatedWriteKeepsOneValue(t *testing.T) {

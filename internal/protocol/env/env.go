@@ -98,6 +98,8 @@ type Disk interface {
 	GetSpaceLevel() SpaceLevel
 	// IsNearlyFull reports that at most a few times the reserve is free. A full disk alternates between two levels.
 	IsNearlyFull() bool
+	// HasSpaceFor reports that a write of byteCount bytes leaves space for logs and for a compaction.
+	HasSpaceFor(byteCount int) bool
 }
 
 // SpaceLevel compares the free space of a Disk with its reserve, which is for logs and for freeing space.

@@ -23,3 +23,15 @@ func (g *group) refusesInlineValue(command *wire.Command) bool {
 	return write != nil && !write.Record.IsTombstone && write.Record.Value == nil && g.isLeader() &&
 		(g.endpoint.Clock.Now() < g.disksFullUntil || g.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient)
 }
+
+// hasSpaceForSuccessors reports that the disk can take a second state of every group, because all may rotate at once.
+func (s *Store) hasSpaceForSuccessors() bool {
+	const maxEncodedResultSize = 64
+	byteCount := 0
+	for _, g := range s.groups {
+		if g.state != nil && !g.handover.isDeleted {
+			byteCount += g.log.snapshotBytes + g.state.GetRecentSize() + g.state.GetResultCount()*maxEncodedResultSize
+		}
+	}
+	return s.endpoint.Disk.HasSpaceFor(byteCount)
+}

@@ -4,24 +4,43 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// canRetainMember reports that the successor needs every node of the roster, and that this group has them all. A member
-// that does not answer may then stay a member, as if it lagged: no quorum changes, and the successor is not established
-// without it. That replaces no unhealthy member, so only a scheduled rotation does it.
-func (g *group) canRetainMember() bool {
-	roster := g.store.directory.Catalog.Roster
-	return len(g.nodes) > g.majority && g.getMinSuccessorSize() == len(g.nodes) && len(roster.Nodes) == len(g.nodes) &&
-		len(excludeNodes(g.nodes, roster.Order...)) == 0 && g.isRotationScheduled()
+// joinedNodeTimeout is how long a group probes an added node before it rotates without it.
+const joinedNodeTimeout = 2 * missingTimeout
+
+func (g *group) needsEveryActiveNode() bool {
+	return g.getMinSuccessorSize() == len(g.store.directory.Catalog.Roster.Order)
 }
 
-// findRetainedMember returns the one member that probed lacks. A running member that declined the probe may have
-// no space for a second state. Without the only member outside a critical zone, the group must go on refusing writes.
-func (g *group) findRetainedMember(probed []wire.Member) (_ wire.Member, isRetained bool) {
-	missingNodes := excludeNodes(g.nodes, (&wire.Descriptor{Members: probed}).GetNodes()...)
-	if len(missingNodes) != 1 || !g.isLeader() {
-		return wire.Member{}, false
+// canRetainMember reports that the successor needs every active node, and has a majority without one. A member
+// that does not answer may then stay a member, as if it lagged: the successor has its full quorums, and is not established
+// without it. That replaces no unhealthy member, so only a scheduled rotation does it.
+func (g *group) canRetainMember() bool {
+	return g.needsEveryActiveNode() && g.getMinSuccessorSize() > 2 && g.isRotationScheduled()
+}
+
+// completeSuccessor takes all active nodes but one, and returns the members of the successor, or nil. A running member
+// that declined the probe may have no space for a second state. A node outside this group has no known incarnation,
+// so the successor omits it, unless it would then be smaller than this group.
+func (g *group) completeSuccessor(probed []wire.Member) (members []wire.Member, retainedCount int) {
+	missingNodes := excludeNodes(g.store.directory.Catalog.Roster.Order, (&wire.Descriptor{Members: probed}).GetNodes()...)
+	if len(missingNodes) != 1 || !g.isLeader() || len(probed) != g.getMinSuccessorSize()-1 || !g.canRetainMember() {
+		return nil, 0
 	}
-	missingIndex := g.descriptor.FindMember(missingNodes[0])
-	_, lacksOutsideMember := g.findExclusiveZone(func(member int) bool { return member != missingIndex })
-	isSilent := missingIndex != g.selfIndex && g.leader.members[missingIndex].heardAt < g.endpoint.Clock.Now()-missingTimeout
-	return g.descriptor.Members[missingIndex], isSilent && !lacksOutsideMember
+	switch now, missingIndex := g.endpoint.Clock.Now(), g.descriptor.FindMember(missingNodes[0]); {
+	case missingIndex >= 0:
+		if missingIndex != g.selfIndex && g.leader.members[missingIndex].heardAt < now-missingTimeout {
+			return append(probed, g.descriptor.Members[missingIndex]), 1
+		}
+	case g.rotation.joinedNodeDeadline == 0:
+		g.rotation.joinedNodeDeadline = now + joinedNodeTimeout
+	case now >= g.rotation.joinedNodeDeadline && len(probed) >= len(g.nodes):
+		return probed, 0
+	}
+	return nil, 0
+}
+
+// mayBeSilentSinceSeal reports that member may have been retained, and has not answered this leader. A descriptor
+// lists the members without a pre-copy last.
+func (g *group) mayBeSilentSinceSeal(member int) bool {
+	return member == len(g.nodes)-1 && g.leader.members[member].clockOffset == 0 && !g.store.directory.GetDescriptor(g.address.Shard).IsEstablished
 }

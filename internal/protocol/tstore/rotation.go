@@ -40,6 +40,8 @@ type rotationState struct {
 	// hasRestarted, which is indexed by member, and hasOtherDisk collect the wire.RecoveringNotices.
 	hasRestarted []bool
 	hasOtherDisk bool
+	// joinedNodeDeadline is zero until a probe has lacked only a node outside this group.
+	joinedNodeDeadline time.Duration
 }
 
 func (g *group) initializeRotation() {
@@ -61,6 +63,8 @@ func (g *group) isRotationDue() bool {
 	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.state.Floors.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
 		return true
 	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.endpoint.Clock.Now() < g.zones.candidateExpiry) && age >= minAgeWhenMissing:
+		return true
+	case age >= minAgeWhenMissing && g.needsLaterVoters():
 		return true
 	}
 	return g.isRotationScheduled()
@@ -107,11 +111,15 @@ func (g *group) considerRotation() {
 	if g.canRetainMember() {
 		minReplyCount--
 	}
-	rotation.race = g.store.newProbeRaceWithMinimum(minReplyCount, func(members []wire.Member) {
+	var requiredNodes []wire.NodeID
+	if g.needsEveryActiveNode() {
+		requiredNodes = g.nodes
+	}
+	rotation.race = g.store.newProbeRaceWithMinimum(minReplyCount, requiredNodes, func(members []wire.Member) {
 		if len(members) >= minSize {
 			g.precopyState(members, drawnAt, order, false, 0)
-		} else if retained, isRetained := g.findRetainedMember(members); isRetained {
-			g.precopyState(append(members, retained), drawnAt, order, false, 1)
+		} else if completed, retainedCount := g.completeSuccessor(members); completed != nil {
+			g.precopyState(completed, drawnAt, order, false, retainedCount)
 		}
 	})
 	g.endpoint.StartRace(rotation.race)
@@ -120,10 +128,11 @@ func (g *group) considerRotation() {
 // newProbeRace returns a race that probes nodes in a fresh random order, and selects from those that answer
 // in that same order, so that a fast reply is no advantage. done receives nil if too few nodes answer.
 func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
-	return s.newProbeRaceWithMinimum(placement.GetMinGroupSize(s.directory.Catalog.Roster.GroupSize), done)
+	return s.newProbeRaceWithMinimum(placement.GetMinGroupSize(s.directory.Catalog.Roster.GroupSize), nil, done)
 }
 
-func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Member)) *rpc.Race {
+// newProbeRaceWithMinimum sets wire.ProbeRequest.IsRequiredMember for requiredNodes.
+func (s *Store) newProbeRaceWithMinimum(minGroupSize int, requiredNodes []wire.NodeID, done func([]wire.Member)) *rpc.Race {
 	roster := s.directory.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
 	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
@@ -163,7 +172,7 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Membe
 				continue
 			}
 			isForZone := round >= probeRoundCount/2 && slices.ContainsFunc(exclusiveZones, func(zone string) bool { return roster.GetZone(node) != zone })
-			race.Call(node, &wire.ProbeRequest{IsForZone: isForZone}, func(body wire.Value) {
+			race.Call(node, &wire.ProbeRequest{IsForZone: isForZone, IsRequiredMember: slices.Contains(requiredNodes, node)}, func(body wire.Value) {
 				if reply, isReply := body.(*wire.ProbeReply); isReply && reply.Member.Node == node {
 					if replies[index] = reply; !slices.Contains(replies, nil) {
 						finishIfEnough(false)
@@ -181,7 +190,7 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, done func([]wire.Membe
 // A node with a full disk comes last. It must not decline, because only a rotation raises the watermark that frees its space.
 func (s *Store) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
 	level := s.endpoint.Disk.GetSpaceLevel()
-	if level == env.SpaceExhausted || level == env.SpaceVeryLow && !request.IsForZone {
+	if level == env.SpaceExhausted || level == env.SpaceVeryLow && !request.IsForZone && (!request.IsRequiredMember || !s.hasSpaceForSuccessors()) {
 		caller.Refuse(wire.RefusalDiskFull)
 		return
 	}

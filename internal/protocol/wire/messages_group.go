@@ -138,6 +138,8 @@ type ProbeRequest struct {
 	IsForJob bool
 	// IsForZone means that the group has no other candidate outside a large zone, so the node accepts with less free space.
 	IsForZone bool
+	// IsRequiredMember means that the node is a member, and that no successor can omit it. It accepts if a second state fits on its disk.
+	IsRequiredMember bool
 }
 
 // ProbeReply accepts a probe.

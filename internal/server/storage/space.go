@@ -125,5 +125,13 @@ func (s *Store) IsNearlyFull() bool {
 	return s.GetSpaceLevel() != env.SpaceSufficient || usage != nil && usage.AvailBytes < nearlyFullFactor*computeReserve(usage)
 }
 
+// HasSpaceFor implements env.Disk.
+func (s *Store) HasSpaceFor(byteCount int) bool { return s.freeSpace.hasSpaceFor(byteCount) }
+
+func (m *freeSpaceMonitor) hasSpaceFor(byteCount int) bool {
+	usage := m.usage.Load()
+	return usage == nil || usage.AvailBytes >= 2*uint64(max(0, m.pendingBytes.Load())+int64(byteCount))+2*exhaustedBytes
+}
+
 // GetSpaceLevel implements env.Disk.
 func (s *Store) GetSpaceLevel() env.SpaceLevel { return s.freeSpace.getLevel() }

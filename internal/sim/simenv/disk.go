@@ -198,6 +198,8 @@ func (h *diskHandle) IsQueueFull() bool {
 
 func (h *diskHandle) GetSpaceLevel() env.SpaceLevel { return h.disk.SpaceLevel }
 
+func (h *diskHandle) HasSpaceFor(int) bool { return h.disk.SpaceLevel != env.SpaceExhausted }
+
 func (h *diskHandle) IsNearlyFull() bool {
 	return h.disk.IsNearlyFull || h.disk.SpaceLevel != env.SpaceSufficient
 }

@@ -1,0 +1,106 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func (f *fixture) checkRotation() error {
+	f.SetLayoutFrozen(false)
+	if epoch := f.getEpoch(); !f.RunUntil(func() bool { return f.getEpoch() > epoch }, time.Minute) {
+		return errors.New("the shard did not rotate in 30 epochs")
+	}
+	return nil
+}
+
+// requireSafeRotationsWithoutFirstNode lets node 0 miss several epochs. It returns while node 1 has a disk from before
+// those, and at first it reaches only node 1.
+func (f *fixture) requireSafeRotationsWithoutFirstNode(expectedSize int) {
+	f.t.Helper()
+	f.saveVia(2, f.NewPut(0, inlineSize))
+	rollBackDisk := f.saveDisks(1)
+	f.Isolate(0)
+	f.rotate(3)
+	f.require(len(f.getMembers()) == expectedSize, "the members are %v, expected %d", f.getMembers(), expectedSize)
+	write := f.saveVia(2, f.NewPut(0, inlineSize))
+	f.Heal()
+	partition := dropMessages(f, func(sent message, _ wire.Value) bool { return sent.from < 2 != (sent.to < 2) })
+	rollBackDisk()
+	f.RunFor(recoveryTimeout)
+	f.requireUnavailable(0, 0)
+	f.requireUnavailable(1, 0)
+	f.removeRules(partition)
+	f.requireValueOnAllNodes(write)
+	f.rotate(2)
+	f.require(f.getDescriptor().IsEstablished && slices.Contains(f.getMembers(), 0), "descriptor = %+v, expected IsEstablished and node 0", f.getDescriptor())
+}
+
+func TestSmallClusterRotatesWithoutOneNodeWhileAnotherIsInactive(t *testing.T) {
+	for _, activeCount := range []int{3, 5, 6} {
+		for _, isInactiveNodeMember := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d active nodes, isInactiveNodeMember %t", activeCount, isInactiveNodeMember), func(t *testing.T) {
+				f := startSpanningFixture(t, activeCount+1)
+				if f.setDraining(true, wire.NodeID(activeCount)); !isInactiveNodeMember {
+					f.rotate(2)
+				}
+				f.requireSafeRotationsWithoutFirstNode(activeCount)
+			})
+		}
+	}
+}
+
+func TestSmallClusterRotatesWithoutOneNodeAfterAJoin(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, expectedSize int
+		joined                  wire.NodeID
+	}{{3, 2, 0}, {5, 4, 0}, {6, 5, 0}, {5, 5, 4}, {6, 6, 5}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			f := startSpanningFixture(t, test.nodeCount)
+			f.setDraining(true, test.joined)
+			f.rotate(2)
+			f.setDraining(false, test.joined)
+			f.requireSafeRotationsWithoutFirstNode(test.expectedSize)
+		})
+	}
+}
+
+func TestSmallClusterRotatesAndRefusesWritesWithoutItsSecondZone(t *testing.T) {
+	for _, nodeCount := range []int{3, 5, 6} {
+		f := startSpanningFixture(t, nodeCount)
+		f.setSmallZone(0)
+		saved := f.save(f.NewPut(0, inlineSize))
+		f.Crash(0)
+		for range 5 {
+			f.require(f.checkRotation() == nil, "%d nodes do not rotate", nodeCount)
+			result, _ := f.Attempt(1, f.NewDelete(0))
+			f.require(result.Outcome != api.OutcomeSaved, "a delete was saved in one zone")
+			f.requireValue(1, 0, saved)
+		}
+		f.freezeLayout()
+		f.Restart(0)
+		f.requireValueOnAllNodes(saved)
+		f.save(f.NewPut(0, inlineSize))
+	}
+}
+
+func TestThreeNodesRotateWhileOneHasNoSpaceForASecondState(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	f.setSpaceLevel(env.SpaceExhausted, f.getFollowers()[:1])
+	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
+}
+
+func TestDrainRotatesWhileARemainingNonMemberIsDown(t *testing.T) {
+	f := startSpanningFixture(t, 4)
+	f.Crash(2)
+	f.rotate(2)
+	f.setDraining(true, 3)
+	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
+}
