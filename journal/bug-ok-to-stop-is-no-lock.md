@@ -1,9 +1,15 @@
-# Two restart loops can each get an approval
+# Two restart loops could each get an approval
 
-**Found by** a review of `ok-to-stop` (KB57). Two loops ask before either stops its node, and together stop a majority. Shards then give errors until the nodes return.
+**Found by** a review of `ok-to-stop` (KB57). Two loops asked before either stopped its node, and together stopped a majority. Shards then gave errors until the nodes returned.
 
-**Cause.** The command is a query, and the cluster takes no part in a stop.
+**Cause.** The command was a query, and the cluster took no part in a stop.
 
-**Open.** Only a reservation could prevent it. Every script that asks without stopping the node would then block all others until a timeout, so it was not built.
+**Fix.** An approval commits a reservation in the catalog, conditional on the reservations that its check saw. Further checks, and `node replace` at the same address, count reserved nodes as down.
+A reservation ends when another process of that node is ready, or after `--reserve`, one minute by default.
+Two documented loops ask for the same node first, and the slower may stop it after the faster has moved on. So no restart ends the reservation of a node that was approved twice.
+Refusing the second approval was rejected, because the command must be safe to repeat.
 
-**Test.** `TestTwoRestartLoopsCannotStopAMajority` in `cmd/shiftkv` is the expected failure.
+**Cost.** A script that asks without stopping can delay other approvals for a minute, unless it passes `--reserve 0`. That cost had first been the reason to build nothing.
+Each approval adds two audit entries. A stop after the reservation has ended, also by an unplanned restart, is not covered.
+
+**Tests.** `TestTwoRestartLoopsCannotStopAMajority` and `TestOneOfConcurrentStopsIsApprovedUntilItsNodeRestarts` in `cmd/shiftkv`, and `TestStopReservationEndsWithOneRestartOrItsExpiry`.

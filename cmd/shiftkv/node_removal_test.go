@@ -40,8 +40,8 @@ func TestConcurrentReplacementsKeepTheLimit(t *testing.T) {
 		entry := keyPattern.ReplaceAllString(c.readFile(c.getNodePath(slot, "roster-entry.yaml")), "public_key: "+hex.EncodeToString(drawPublicKey(t)))
 		rosters = append(rosters, c.writeFile(fmt.Sprintf("new-%d.yaml", slot), entry))
 	}
-	c.runCommand("node ok-to-stop --wait 0")
-	c.runCommand("node ok-to-stop --wait 2")
+	c.runCommand("node ok-to-stop --wait --reserve 0 0")
+	c.runCommand("node ok-to-stop --wait --reserve 0 2")
 	var commands []*process
 	for index, roster := range rosters {
 		commands = append(commands, c.startCommand(c.token, fmt.Sprintf("node replace %d --wait-timeout 5s --roster", index+2), roster, "--output", roster+".cluster"))

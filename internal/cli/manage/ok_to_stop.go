@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -23,36 +24,35 @@ that every other node has verified or refilled its copies since its start, that 
 half of its copies, that writes keep a second zone, and that at most 12% of the nodes would be down.
 
 The exit code is 0 if so, 2 if not, and 1 after an error. A member is not active while it recovers
-from a restart, lags, or has no peer TCP. The answer is not a lock: stop nodes from one place at a time.`,
+from a restart, lags, or has no peer TCP.
+
+An approval reserves the stop: in other checks, these nodes count as down until they are ready after
+a restart, or until --reserve has passed. Stop them within that time.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
+	duration := command.Flags().Duration("reserve", defaultStopReservation, "time for which an approval is valid; 0 only checks, and approves nothing")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := parseNodeIDs(arguments)
 		if err != nil {
 			return err
+		}
+		if *duration != 0 && (*duration < minStopReservation || *duration > adminapi.MaxStopReservation) {
+			return fmt.Errorf("--reserve is %v; it must be 0, or from %v to %v", *duration, minStopReservation, adminapi.MaxStopReservation)
 		}
 		// A wait outlasts connection errors, so a wrong URL must fail before it.
 		if _, err := s.getRosterWithNodes(ctx, ids); err != nil {
 			return err
 		}
 		check := func() (bool, string, error) {
-			roster, err := s.getRosterWithNodes(ctx, ids)
-			if err != nil {
-				return false, "", err
-			}
-			status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
-			if zoneErr := status.CheckZonesCanSpare(ids); err == nil && zoneErr != nil && checkRosterZonesCanSpare(status, ids) != nil {
-				return false, "", notMetError{fmt.Errorf("not safe: %w", zoneErr)}
-			}
-			obstacle := checkGroupsCanSpare(status, ids)
-			if obstacle == nil {
-				obstacle = checkDownShare(markUnreachableNodes(s.probeNodes(ctx, roster), status.NodeHealth), ids)
-			}
+			obstacle, err := s.approveStop(ctx, ids, *duration)
 			if obstacle != nil {
 				return false, obstacle.Error(), err
 			}
-			return true, "it is safe to stop nodes " + formatNodeIDs(ids), err
+			if *duration == 0 {
+				return true, fmt.Sprintf("it is safe to stop nodes %s now, but that is not reserved", formatNodeIDs(ids)), err
+			}
+			return true, fmt.Sprintf("it is safe to stop nodes %s within %v", formatNodeIDs(ids), *duration), err
 		}
 		if *isWaiting {
 			return s.waitUntil(ctx, check)
@@ -65,6 +65,28 @@ from a restart, lags, or has no peer TCP. The answer is not a lock: stop nodes f
 		}
 		return err
 	})
+}
+
+// checkStop returns the reason why the cluster cannot spare ids, given the stops that were reserved up to stopVersion.
+func (s *session) checkStop(ctx context.Context, ids []wire.NodeID) (stopVersion wire.Version, obstacle, _ error) {
+	roster, err := s.getRosterWithNodes(ctx, ids)
+	if err != nil {
+		return 0, nil, err
+	}
+	status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+	if err != nil {
+		return 0, nil, err
+	}
+	if zoneErr := status.CheckZonesCanSpare(ids); zoneErr != nil && checkRosterZonesCanSpare(status, ids) != nil {
+		return 0, nil, notMetError{fmt.Errorf("not safe: %w", zoneErr)}
+	}
+	getProbedNodes := sync.OnceValue(func() []probedNode { return markUnreachableNodes(s.probeNodes(ctx, roster), status.NodeHealth) })
+	return status.StopVersion, checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error {
+		if obstacle := checkGroupsCanSpare(status, stopped); obstacle != nil {
+			return obstacle
+		}
+		return checkDownShare(getProbedNodes(), stopped)
+	}), nil
 }
 
 // getRosterWithNodes returns the current roster, or an error if it lacks a node of ids.
@@ -95,7 +117,7 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 		}
 	}
 	// The copy counts follow the quorums, because they vary with each write, and would hide a lasting obstacle.
-	return cmp.Or(status.CheckCopies(ids...), status.CheckDisksCanSpare(ids), status.CheckZonesCanSpare(ids))
+	return cmp.Or(status.CheckCopies(ids...), status.CheckDisksCanSpare(ids), status.CheckZonesCanSpare(ids), status.CheckGroupZonesCanSpare(ids))
 }
 
 // checkRosterZonesCanSpare is CheckZonesCanSpare with every node healthy, so waiting cannot end its error.

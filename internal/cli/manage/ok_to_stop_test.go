@@ -49,3 +49,14 @@ func TestMissingQuorumIsReportedBeforeTheCopyCount(t *testing.T) {
 		t.Errorf("got %v, expected the missing quorum", err)
 	}
 }
+
+// The group was drawn while node 0 was down.
+func TestStopMustLeaveEachGroupAMemberOutsideItsCriticalZone(t *testing.T) {
+	status, members := newStatusWithZones("aabb", 4), []wire.NodeID{1, 2, 3}
+	status.Shards = []adminapi.ShardStatus{{Shard: 1, IsAvailable: true, Members: members, ActiveMembers: members}}
+	for id := range wire.NodeID(4) {
+		if err := checkGroupsCanSpare(status, []wire.NodeID{id}); (err != nil) != (id == 1) {
+			t.Errorf("the check of node %d returned %v", id, err)
+		}
+	}
+}

@@ -14,8 +14,8 @@ import (
 // copyCountStallTimeout ends the wait for a count that makes no progress. A page without a reachable copy is never counted.
 const copyCountStallTimeout = 15 * time.Second
 
-// waitUntilReplaceable returns an error unless the cluster can spare the disks of ids. It waits only for a count of the
-// copies, which the absence of a lost node starts. acceptsDataLoss waives the copies if no node of ids is reachable.
+// waitUntilReplaceable returns an error unless the cluster can spare the disks of ids. It waits only for reserved stops, and for a
+// count of the copies, which the absence of a lost node starts. acceptsDataLoss waives the copies if no node of ids is reachable.
 func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, acceptsDataLoss bool, getStatus func() (adminapi.ClusterStatus, error)) error {
 	lastUncountedCount, progressedAt := 0, time.Now()
 	return s.waitUntil(ctx, func() (bool, string, error) {
@@ -25,6 +25,9 @@ func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, a
 		}
 		obstacle := checkGroupsCanSpare(status, ids)
 		if obstacle == nil {
+			if conflict := checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error { return checkGroupsCanSpare(status, stopped) }); conflict != nil {
+				return false, conflict.Error(), nil
+			}
 			return true, "it is safe to replace nodes " + formatNodeIDs(ids), nil
 		}
 		isWaivable := !status.HasReachableNode(ids) && checkGroupsCanSpare(omitCopyCounts(status), ids) == nil

@@ -24,7 +24,7 @@ func runOKToStop(t *testing.T, status adminapi.ClusterStatus, staleRosterCount i
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var document any
 		switch request.URL.Path {
-		case publicapi.ReadinessPath:
+		case publicapi.ReadinessPath, adminapi.TicketPath, adminapi.ReserveStops.Path:
 		case adminapi.StatusPath:
 			document = status
 		case adminapi.HealthPath:

@@ -11,6 +11,24 @@ import (
 // CheckGroupsConfirmWrites returns an error if a data shard has no active member outside a critical zone. Usable nodes
 // in other zones do not help it before a rotation.
 func (status ClusterStatus) CheckGroupsConfirmWrites() error {
+	if shard, zone, exists := status.findCriticalZone(func(outside []wire.NodeID) bool { return len(outside) == 0 }); exists {
+		return fmt.Errorf("shard %d has no active member outside zone %q, and refuses writes: if that lasts, start or remove the nodes that are down, and free space on full ones", shard, zone)
+	}
+	return nil
+}
+
+// CheckGroupZonesCanSpare returns an error if ids are all the active members that a data shard has outside a critical zone.
+func (status ClusterStatus) CheckGroupZonesCanSpare(ids []wire.NodeID) error {
+	if shard, zone, exists := status.findCriticalZone(func(outside []wire.NodeID) bool {
+		return len(outside) > 0 && !slices.ContainsFunc(outside, func(member wire.NodeID) bool { return !slices.Contains(ids, member) })
+	}); exists {
+		return fmt.Errorf(`shard %d would have no active member outside zone %q, and refuse writes: wait for its next rotation, or run "shiftkv rotate"`, shard, zone)
+	}
+	return nil
+}
+
+// findCriticalZone returns a critical zone of a data shard, such that the active members outside it satisfy predicate.
+func (status ClusterStatus) findCriticalZone(predicate func(outside []wire.NodeID) bool) (_ wire.ShardID, zone string, exists bool) {
 	var nodes []wire.Node
 	nodeZones := map[wire.NodeID]string{}
 	for _, node := range status.NodeHealth {
@@ -26,10 +44,10 @@ func (status ClusterStatus) CheckGroupsConfirmWrites() error {
 			memberZones = append(memberZones, nodeZones[member])
 		}
 		for _, zone := range sizes.ListCriticalZones(memberZones) {
-			if !slices.ContainsFunc(shard.ActiveMembers, func(member wire.NodeID) bool { return nodeZones[member] != zone }) {
-				return fmt.Errorf("shard %d has no active member outside zone %q, and refuses writes: if that lasts, start or remove the nodes that are down, and free space on full ones", shard.Shard, zone)
+			if predicate(slices.DeleteFunc(slices.Clone(shard.ActiveMembers), func(member wire.NodeID) bool { return nodeZones[member] == zone })) {
+				return shard.Shard, zone, true
 			}
 		}
 	}
-	return nil
+	return 0, "", false
 }

@@ -14,9 +14,11 @@ const HealthPath = "/v1/nodes/health"
 type ClusterHealth struct {
 	// Nodes is sorted by ID.
 	Nodes []NodeHealth `json:"nodes"`
+	// StopVersion is the catalog version of the last ReserveStops that NodeHealth.IsStopReserved includes.
+	StopVersion wire.Version `json:"stop_version,string"`
 }
 
-// NodeHealth is wire.NodeReport in JSON. Unless IsReachable is set, only ID, Zone and IsDraining are known.
+// NodeHealth is wire.NodeReport in JSON. Unless IsReachable is set, only ID, Zone, IsDraining and IsStopReserved are known.
 type NodeHealth struct {
 	ID             wire.NodeID  `json:"id"`
 	Zone           string       `json:"zone,omitempty"`
@@ -38,6 +40,8 @@ type NodeHealth struct {
 	RefillingShards []wire.ShardID `json:"refilling_shards,omitempty"`
 	// AreStreamsBlocked means that the node reaches its peers over UDP, but not over TCP.
 	AreStreamsBlocked bool `json:"are_streams_blocked"`
+	// IsStopReserved is set from ReserveStops until the node is ready after a restart, or the reservation expires.
+	IsStopReserved bool `json:"is_stop_reserved,omitempty"`
 }
 
 // GetClusterHealth describes every node. It needs no shard to be available.

@@ -19,6 +19,7 @@ func (client *Client) GetStatusWithHealth(ctx context.Context) (status ClusterSt
 	requests.Go(func() (err error) { health, err = client.GetClusterHealth(ctx); return err })
 	err := requests.Wait()
 	status.SetNodeHealth(health.Nodes)
+	status.StopVersion = health.StopVersion
 	return status, err
 }
 

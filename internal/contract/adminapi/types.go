@@ -54,8 +54,9 @@ type ClusterStatus struct {
 	AwaitedNodesHint string `json:"awaited_nodes_hint,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
-	// NodeHealth is set only by Client.GetStatusWithHealth.
-	NodeHealth []NodeHealth `json:"node_health,omitempty"`
+	// NodeHealth and StopVersion are set only by Client.GetStatusWithHealth.
+	NodeHealth  []NodeHealth `json:"node_health,omitempty"`
+	StopVersion wire.Version `json:"stop_version,string,omitzero"`
 }
 
 // GetActiveNodeCount returns the node count from which the group size and the copy count follow, at least 1.

@@ -19,6 +19,9 @@ type Catalog struct {
 	Tokens   iter.Seq[wire.Token]
 	Settings wire.Settings
 	Restore  wire.Restore
+	// Stops was last changed at StopVersion.
+	Stops       wire.StopReservations
+	StopVersion wire.Version
 	// InitialKeys likewise decodes the keys with which nodes entered the roster, in the order of their entry.
 	InitialKeys iter.Seq[InitialKey]
 	// GetAuditLog returns the log as of Version. Any goroutine may call it.
@@ -110,6 +113,8 @@ type CatalogUpdate struct {
 	ResetGroups []*wire.Descriptor
 	// Restore, unless nil, replaces Catalog.Restore.
 	Restore *wire.Restore
+	// Stops, unless nil, replaces Catalog.Stops.
+	Stops *wire.StopReservations
 	// Settings, unless nil, replaces the settings.
 	Settings *wire.Settings
 	// AuditEntry, unless empty, is appended to the audit log. The protocol interprets only the owner path at its end.

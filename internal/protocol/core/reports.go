@@ -25,7 +25,7 @@ func (n *Node) AddReporter(reporter Reporter) { n.reporters = append(n.reporters
 
 func (n *Node) handleReportRequest(caller rpc.Caller, request *wire.NodeReportRequest) {
 	status := n.GetNodeStatus()
-	report := &wire.NodeReport{IsReady: status.IsReady, CatalogVersion: status.CatalogVersion}
+	report := &wire.NodeReport{IsReady: status.IsReady, CatalogVersion: status.CatalogVersion, Incarnation: n.endpoint.Incarnation}
 	reporters := n.reporters
 	if request.ChecksStreams {
 		reporters = append(slices.Clip(reporters), n.reportStreams)

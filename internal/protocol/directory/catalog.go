@@ -29,6 +29,7 @@ const (
 	subjectKeyPrefix  = "subject/"
 	restoreKey        = "restore"
 	settingsKey       = "settings"
+	stopsKey          = "stops"
 	catalogDiskPrefix = "c"
 )
 
@@ -62,6 +63,8 @@ type Catalog struct {
 	laterNodes    []wire.Node
 	laterVersion  wire.Version
 	unjoinedNodes []wire.NodeID
+	stops         wire.StopReservations
+	stopVersion   wire.Version
 	// onChange runs after a merge that changed more than tokens and the audit log.
 	onChange func()
 }
@@ -183,6 +186,9 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	if update.Restore != nil {
 		addRecord(restoreKey, update.Restore)
 	}
+	if update.Stops != nil {
+		addRecord(stopsKey, update.Stops)
+	}
 	if update.Settings != nil {
 		addRecord(settingsKey, update.Settings)
 	}
@@ -278,6 +284,10 @@ func (c *Catalog) rebuildRoster() {
 	if record, _ := c.records.Get(restoreKey); !decodeRecord(record, &c.Restore) {
 		c.Restore = wire.Restore{}
 	}
+	stopsRecord, _ := c.records.Get(stopsKey)
+	// Snapshots share the previous slice, which decoding would reuse.
+	c.stops, c.stopVersion = wire.StopReservations{}, stopsRecord.Version
+	decodeRecord(stopsRecord, &c.stops)
 	roster := &Roster{Sizes: c.tuning}
 	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
 		if id := record.Key[len(nodeKeyPrefix):]; len(id) == 2 {
@@ -324,6 +334,7 @@ func (c *Catalog) GetSnapshot() api.Catalog {
 		})
 	}
 	return api.Catalog{
+		Stops: c.stops, StopVersion: c.stopVersion,
 		Version: c.Version, Nodes: c.Roster.Nodes, NextNodeID: c.Roster.NextNodeID, Tokens: visitTokens, Settings: c.Settings, Restore: c.Restore,
 		UnjoinedNodes: c.unjoinedNodes,
 		History:       catalogHistory{records},

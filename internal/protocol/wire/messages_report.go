@@ -27,4 +27,6 @@ type NodeReport struct {
 	RefillingShards []ShardID
 	// AreStreamsBlocked means that peers answered the node's datagrams, but no message that needs a stream.
 	AreStreamsBlocked bool
+	// Incarnation identifies the process.
+	Incarnation Incarnation
 }

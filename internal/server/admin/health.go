@@ -12,9 +12,19 @@ import (
 // GetClusterHealth asks every node for its report, over the peer transport.
 func (s *Service) GetClusterHealth(ctx context.Context, _ wire.Token) (adminapi.ClusterHealth, error) {
 	nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
-	health := adminapi.ClusterHealth{Nodes: make([]adminapi.NodeHealth, len(nodes))}
+	if err != nil {
+		return adminapi.ClusterHealth{}, err
+	}
+	catalog, err := s.GetCatalog(ctx, false)
+	if err != nil {
+		return adminapi.ClusterHealth{}, err
+	}
+	now, err := s.estimateClusterTime(ctx)
+	pendingStops := selectPendingStops(catalog.Stops, nodes, now)
+	health := adminapi.ClusterHealth{Nodes: make([]adminapi.NodeHealth, len(nodes)), StopVersion: catalog.StopVersion}
 	for index, node := range nodes {
 		health.Nodes[index] = describeNodeHealth(node)
+		_, health.Nodes[index].IsStopReserved = pendingStops[node.ID]
 	}
 	return health, err
 }

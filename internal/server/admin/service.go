@@ -63,7 +63,7 @@ func (s *Service) updateCatalog(ctx context.Context, actor wire.Token, plan func
 			err = orderUpdate(ctx, catalog, &update)
 		}
 		recordCount := len(update.PutNodes) + len(update.DeleteNodes) + len(update.PutTokens) + len(update.DeleteTokens) + len(update.Subjects)
-		if err != nil || update.Settings == nil && update.Restore == nil && recordCount == 0 {
+		if err != nil || update.Settings == nil && update.Restore == nil && update.Stops == nil && recordCount == 0 {
 			return catalog.Version, err
 		}
 		if len(update.RequiredTokens) == 0 {

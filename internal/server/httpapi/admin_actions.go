@@ -38,6 +38,7 @@ func (handler *adminHandler) addOperationRoutes() {
 	addAction(handler, adminapi.AddNodes, service.AddNodes)
 	addAction(handler, adminapi.DrainNodes, service.DrainNodes)
 	addAction(handler, adminapi.UndrainNodes, service.UndrainNodes)
+	addAction(handler, adminapi.ReserveStops, service.ReserveStops)
 	addAction(handler, adminapi.RemoveNodes, service.RemoveNodes)
 	addAction(handler, adminapi.ReplaceNodeKeys, service.ReplaceNodeKeys)
 	addAction(handler, adminapi.RequestMaintenance, service.RequestMaintenance)

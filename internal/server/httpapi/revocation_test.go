@@ -69,6 +69,7 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "POST", target: "/v1/nodes/add", body: "{}"},
 	{method: "POST", target: "/v1/nodes/drain", body: "{}"},
 	{method: "POST", target: "/v1/nodes/undrain", body: "{}"},
+	{method: "POST", target: "/v1/nodes/reserve-stop", body: "{}"},
 	{method: "POST", target: "/v1/nodes/remove", body: "{}"},
 	{method: "POST", target: "/v1/nodes/rekey", body: "{}"},
 	{method: "POST", target: "/v1/nodes/recover-without", body: "{}", source: api.SourceShardOrPeers},

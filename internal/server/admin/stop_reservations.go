@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// selectPendingStops returns the reservations of nodes that have neither expired at now, nor ended with a restart.
+// An expiry that no request can have set is from before a backward step of the cluster time.
+func selectPendingStops(record wire.StopReservations, nodes []api.ReportedNode, now wire.Timestamp) map[wire.NodeID]wire.StopReservation {
+	pending := map[wire.NodeID]wire.StopReservation{}
+	for _, stop := range record.Reservations {
+		if now < stop.ExpiresAt && stop.ExpiresAt <= now.Add(2*adminapi.MaxStopReservation) {
+			pending[stop.Node] = stop
+		}
+	}
+	for _, node := range nodes {
+		if reserved := pending[node.ID].Incarnation; reserved != 0 && node.Report != nil && node.Report.IsReady && node.Report.Incarnation != reserved {
+			delete(pending, node.ID)
+		}
+	}
+	return pending
+}
+
+// ReserveStops implements adminapi.ReserveStops.
+func (s *Service) ReserveStops(ctx context.Context, actor wire.Token, request adminapi.StopReservationRequest) (adminapi.NodeSelection, error) {
+	selection := adminapi.NodeSelection{IDs: request.IDs}
+	if limit := adminapi.MaxStopReservation.Milliseconds(); request.DurationMilliseconds <= 0 || request.DurationMilliseconds > limit {
+		return selection, publicapi.ErrMalformedRequest.WithDetail("duration_ms is %d; it must be from 1 to %d", request.DurationMilliseconds, limit)
+	}
+	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
+		if _, err := planNodeChange(catalog, selection, func(*wire.Node) {}); err != nil {
+			return update, err
+		}
+		if catalog.StopVersion != request.CheckedVersion {
+			return update, adminapi.ErrRefused.WithDetail("a stop was reserved during the check: stop_version is %d, and checked_version is %d", catalog.StopVersion, request.CheckedVersion)
+		}
+		nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
+		if err != nil {
+			return update, err
+		}
+		now, err := s.MeasureClusterTime(ctx)
+		update.Stops = planStopReservations(catalog.Stops, nodes, now, request)
+		return update, err
+	})
+	return selection, err
+}
+
+// planStopReservations adds request to the pending stops of record. A node with two approvals may be stopped twice, so no
+// restart ends its reservation. Neither does one of a node without a report, whose incarnation is unknown.
+func planStopReservations(record wire.StopReservations, nodes []api.ReportedNode, now wire.Timestamp, request adminapi.StopReservationRequest) *wire.StopReservations {
+	pending, planned := selectPendingStops(record, nodes, now), new(wire.StopReservations)
+	expiresAt := now.Add(time.Duration(request.DurationMilliseconds) * time.Millisecond)
+	for _, node := range nodes {
+		if !slices.Contains(request.IDs, node.ID) {
+			continue
+		}
+		earlier, isRepeated := pending[node.ID]
+		stop := wire.StopReservation{Node: node.ID, ExpiresAt: max(expiresAt, earlier.ExpiresAt)}
+		if !isRepeated && node.Report != nil {
+			stop.Incarnation = node.Report.Incarnation
+		}
+		pending[node.ID] = stop
+	}
+	for _, id := range slices.Sorted(maps.Keys(pending)) {
+		planned.Reservations = append(planned.Reservations, pending[id])
+	}
+	return planned
+}

@@ -1,0 +1,13 @@
+# An approved stop left a group no member in a second zone
+
+**Found by** an independent test of the disks, as a lead (`stop_zone`).
+
+**Symptom.** With zones a, a, b and b, the nodes of b were restarted in turn with approval. At the second stop, writes took up to 4 s, and 2 of 56 failed.
+
+**Cause.** The groups had shrunk to three during the first stop. `ok-to-stop` found a usable node in zone b, but that node was no member, and [a write needs one](bug-large-zone-commits-alone.md).
+
+**Fix.** The check requires that each data shard keeps an active member outside each critical zone. A shrunken group [rotates once that node returns](bug-half-of-group-in-one-zone.md).
+
+**Cost.** The loop waits up to 10 s there. If a group of full size has only one such member, it waits for a rotation that draws another.
+
+**Test.** `TestStopMustLeaveEachGroupAMemberOutsideItsCriticalZone`.
