@@ -6306,8 +6306,8 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.SoftwareVersion)
 	o = msgp.AppendInt64(o, int64(z.CertificateExpiresAt))
 	o = msgp.AppendBool(o, z.IsDiskStalled)
@@ -6321,6 +6321,7 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint16(o, uint16(z.RefillingShards[za0001]))
 	}
 	o = msgp.AppendBool(o, z.AreStreamsBlocked)
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	return
 }
 
@@ -6332,8 +6333,8 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
@@ -6411,13 +6412,22 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "AreStreamsBlocked")
 		return
 	}
+	{
+		var zb0006 uint64
+		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		z.Incarnation = Incarnation(zb0006)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -7249,10 +7259,11 @@ func (z *ProbeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.IsForJob)
 	o = msgp.AppendBool(o, z.IsForZone)
+	o = msgp.AppendBool(o, z.IsRequiredMember)
 	return
 }
 
@@ -7264,8 +7275,8 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.IsForJob, bts, err = msgp.ReadBoolBytes(bts)
@@ -7278,13 +7289,18 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsForZone")
 		return
 	}
+	z.IsRequiredMember, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRequiredMember")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ProbeRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -11338,6 +11354,190 @@ func (z *StatusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StatusRequest) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z StopReservation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Node))
+	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StopReservation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = Incarnation(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+			z.ExpiresAt = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z StopReservation) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *StopReservations) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reservations)))
+	for za0001 := range z.Reservations {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint16(o, uint16(z.Reservations[za0001].Node))
+		o = msgp.AppendUint64(o, uint64(z.Reservations[za0001].Incarnation))
+		o = msgp.AppendInt64(o, int64(z.Reservations[za0001].ExpiresAt))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *StopReservations) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reservations")
+			return
+		}
+		if cap(z.Reservations) >= int(zb0002) {
+			z.Reservations = (z.Reservations)[:zb0002]
+		} else {
+			z.Reservations = make([]StopReservation, zb0002)
+		}
+		for za0001 := range z.Reservations {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reservations", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				{
+					var zb0004 uint16
+					zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reservations", za0001, "Node")
+						return
+					}
+					z.Reservations[za0001].Node = NodeID(zb0004)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reservations", za0001, "Incarnation")
+						return
+					}
+					z.Reservations[za0001].Incarnation = Incarnation(zb0005)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				{
+					var zb0006 int64
+					zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reservations", za0001, "ExpiresAt")
+						return
+					}
+					z.Reservations[za0001].ExpiresAt = Timestamp(zb0006)
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *StopReservations) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Reservations) * (28 + msgp.Uint16Size + msgp.Uint64Size + msgp.Int64Size))
 	return
 }
 
