@@ -8,6 +8,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -65,7 +66,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
 			IDScope: wire.ComputeIDScope(request.Key),
-			IsIDOld: c.isIDOld(request.ID), RenewsRecord: true,
+			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID), RenewsRecord: true, RenewsTombstone: true,
 		},
 	}
 	if err := c.CheckWriteIDs(request.ID); err != nil {
@@ -237,6 +238,14 @@ func (c *Coordinator) isIDOld(id wire.WriteID) bool {
 	return id.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimestamp()
 }
 
+// computeRetentionEnd returns wire.Write.RetainedUntil for id. Only a lagging write ID floor admits an ID that needs one.
+func (c *Coordinator) computeRetentionEnd(id wire.WriteID) wire.Timestamp {
+	if now := c.endpoint.GetTimestamp(); id.GetTimestamp().Add(index.DefaultResultRetention+maxCurrentIDAge) < now {
+		return now.Add(index.DefaultResultRetention - maxCurrentIDAge)
+	}
+	return 0
+}
+
 func getWriteResult(result wire.Result) (api.WriteResult, error) {
 	switch result.Status {
 	case wire.StatusApplied:
@@ -278,7 +287,10 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 			done(unknown, err)
 			return
 		}
-		cancel := &wire.Cancel{ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key), IsIDOld: c.isIDOld(request.ID)}
+		cancel := &wire.Cancel{
+			ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key),
+			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID),
+		}
 		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Cancel: cancel}
 		c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, command, deadline, func(result wire.Result, err error) {
 			if err != nil {

@@ -30,9 +30,12 @@ func (n *Node) Write(request api.WriteRequest, done func(api.WriteResult, error)
 		}
 	}
 	n.checkRestore(func(err error) {
-		if err != nil || request.IsIDDerived {
+		switch {
+		case err != nil:
 			startWrite(err)
-		} else {
+		case request.IsIDDerived:
+			n.checkDerivedIDTime(request.ID, startWrite)
+		default:
 			n.recordWriteIDLead([]wire.WriteID{request.ID}, startWrite)
 		}
 	})

@@ -110,9 +110,17 @@ func (n *Node) Resolve(request api.ResolveRequest, done func(api.WriteResult, er
 			n.Coordinator.Resolve(request, done)
 		}
 	}}
-	if request.ID.MayBeDerived() {
+	if !request.ID.MayBeDerived() {
+		n.addLeadWaiter([]wire.WriteID{request.ID}, waiter)
+		return
+	}
+	n.requireApproximateTime(func(err error) {
+		if err != nil {
+			waiter.done(err)
+			return
+		}
 		// A reset may lose this cancellation, and must then still refuse the copies of its request.
 		waiter.resolvedAt = request.ID.WithTimestamp(n.endpoint.GetTimestamp()).GetIntervalEnd()
-	}
-	n.addLeadWaiter([]wire.WriteID{request.ID}, waiter)
+		n.addLeadWaiter([]wire.WriteID{request.ID}, waiter)
+	})
 }

@@ -110,6 +110,7 @@ func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Resul
 	if !s.hasRoomForResult(token) || cancel.IsIDOld && !s.hasRoomForLateResult() {
 		return wire.Result{Status: wire.StatusFull}
 	}
+	s.postponeCatchUp(cancel.RetainedUntil)
 	return s.recordResult(wire.WriteRecord{ID: id, Status: s.selectCancelStatus(cancel)})
 }
 

@@ -74,13 +74,17 @@ func (s *State) decideIdenticalWrite(write *wire.Write, identical wire.WriteReco
 		return wire.MergedResult{Status: wire.StatusConflictOrCopy}
 	case !write.Condition.Accepts(current):
 		return wire.MergedResult{Status: wire.StatusPreconditionFailed}
-	// Of two conditional requests only one may succeed. An import that started after identical.Version would overwrite it.
-	case identical.Status == wire.StatusApplied && write.Condition.IsUnconditional() && (s.imports == nil || s.imports.MaxStartVersion < identical.Version) &&
-		s.isKeyUnchanged(write, identical.Version, current):
+	case s.mayRepeatSuccess(write, identical) && s.isKeyUnchanged(write, identical.Version, current):
 		return wire.MergedResult{Version: identical.Version}
 	default:
 		return wire.MergedResult{Status: wire.StatusIDRequired}
 	}
+}
+
+// mayRepeatSuccess reports whether write may succeed after identical, if the key is unchanged. Of two conditional requests
+// only one may succeed. An import that started after identical.Version would overwrite it.
+func (s *State) mayRepeatSuccess(write *wire.Write, identical wire.WriteRecord) bool {
+	return identical.Status == wire.StatusApplied && write.Condition.IsUnconditional() && (s.imports == nil || s.imports.MaxStartVersion < identical.Version)
 }
 
 // isKeyUnchanged reports whether the key still has the record that an identical write stored as version.
@@ -131,11 +135,16 @@ func isRecordMerged(record *wire.Record, swap *wire.Swap) bool {
 	return isListed || slices.Contains(swap.FreshVersions, record.Version)
 }
 
-// needsNewTombstone reports whether write repeats a delete whose tombstone was flushed. The key is absent, but it may have
-// had later versions, so the version of the identical request would be out of order.
+// needsNewTombstone reports whether write repeats a delete whose tombstone was flushed, or replaced by another one. The key
+// is absent, but it may have had later versions, so the version of the identical request would be out of order.
 func (s *State) needsNewTombstone(write *wire.Write, identical wire.WriteRecord, current wire.Version) bool {
-	return write.RenewsRecord && write.Record.IsTombstone && s.FindRecent(write.Record.Key) == nil &&
-		s.decideIdenticalWrite(write, identical, current).Status == wire.StatusApplied
+	if !write.RenewsRecord || !write.Record.IsTombstone || !s.mayRepeatSuccess(write, identical) {
+		return false
+	}
+	if recent := s.FindRecent(write.Record.Key); recent != nil {
+		return write.RenewsTombstone && recent.IsTombstone && recent.Version != identical.Version
+	}
+	return s.isKeyUnchanged(write, identical.Version, current)
 }
 
 func mayBeSaved(identical wire.WriteRecord) bool {

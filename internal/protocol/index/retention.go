@@ -55,14 +55,36 @@ func (s *State) expireRestoredResult(recorded wire.WriteRecord) wire.WriteRecord
 	return recorded
 }
 
-// GetCatchUpFloor returns how far the write ID floor may advance at once, if the clocks agree. After an outage, no new
-// result would otherwise expire for 0.8 times the outage's duration.
+// GetCatchUpFloor returns how far the write ID floor must advance at once, if the clocks agree, before the shard fills.
+// After an outage, no new result would otherwise expire for 0.8 times the outage's duration.
 func (s *State) GetCatchUpFloor() wire.Timestamp {
-	result, exists := s.results.GetAt(s.results.Len() - catchUpResultCount)
-	switch floor, timestamp := s.Floors.WriteIDTime, result.ID.GetTimestamp(); {
-	case exists && timestamp > floor.Add(maxFloorLag+DefaultResultRetention):
+	result, _ := s.results.GetAt(s.results.Len() - max(catchUpResultCount, s.getResultLimit()*3/8))
+	return s.computeCatchUpFloor(result.ID)
+}
+
+// GetClientCatchUpFloor is GetCatchUpFloor for a shard that has space. Only a client's clock proves a lag then,
+// because the timestamps of derived IDs and key markers come from the nodes' clocks.
+func (s *State) GetClientCatchUpFloor() wire.Timestamp {
+	result, _ := s.results.GetAt(s.results.Len() - catchUpResultCount)
+	if result.ID.MayBeDerived() || result.ID.GetTimestamp()%keyMarkerInterval == 0 {
+		return s.Floors.WriteIDTime
+	}
+	return s.computeCatchUpFloor(result.ID)
+}
+
+// postponeCatchUp replaces a later time too, which a wrong clock may have set.
+func (s *State) postponeCatchUp(until wire.Timestamp) {
+	if until != 0 {
+		s.Floors.CatchUpTime = until
+	}
+}
+
+// computeCatchUpFloor returns the floor that many results from id on justify.
+func (s *State) computeCatchUpFloor(id wire.WriteID) wire.Timestamp {
+	switch floor, timestamp := s.Floors.WriteIDTime, id.GetTimestamp(); {
+	case timestamp > floor.Add(maxFloorLag+DefaultResultRetention):
 		return timestamp
-	case exists && timestamp > floor.Add(maxFloorLag) && !s.hasRoomForLateResult():
+	case timestamp > floor.Add(maxFloorLag) && !s.hasRoomForLateResult():
 		// These may be late results above a current floor, so they count only when space is short, and with their original time.
 		return timestamp.Add(-DefaultResultRetention)
 	default:

@@ -106,6 +106,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		s.retainTombstone(&record)
 		s.updateKeyMarker(write)
 	}
+	s.postponeCatchUp(write.RetainedUntil)
 	if s.recordResult(outcome); outcome.Status == wire.StatusApplied {
 		s.recordDeletionAfterReset(&record)
 	}

@@ -9,11 +9,16 @@ import (
 // maxClockError is the largest difference from the measured cluster time at which a node uses its own wall clock.
 const maxClockError = 500 * time.Millisecond
 
+// maxApproximateError is the largest error of a time that HasApproximateTime accepts.
+const maxApproximateError = 30 * time.Second
+
 // clusterClock is the last measurement of the cluster time: the time of a majority of the nodes' wall clocks.
 type clusterClock struct {
 	// origin is the cluster time at monotonic time zero, so a step of the wall clock does not affect it.
 	origin     wire.Timestamp
 	isMeasured bool
+	// Until isMeasured is set, origin is known only to lie from minOrigin to maxOrigin. Both are zero at first.
+	minOrigin, maxOrigin wire.Timestamp
 }
 
 // SetClockOrigin records a measurement: origin is the cluster time at monotonic time zero.
@@ -23,6 +28,23 @@ func (e *Endpoint) SetClockOrigin(origin wire.Timestamp) {
 
 // HasClusterTime reports whether this process has measured the cluster time.
 func (e *Endpoint) HasClusterTime() bool { return e.clusterClock.isMeasured }
+
+// RecordClockBounds records bounds on the origin that are too wide for a measurement, if they confirm the wall clock.
+func (e *Endpoint) RecordClockBounds(minOrigin, maxOrigin wire.Timestamp) {
+	if e.isWallClockNear(minOrigin, maxOrigin) {
+		e.clusterClock.minOrigin, e.clusterClock.maxOrigin = minOrigin, maxOrigin
+	}
+}
+
+// HasApproximateTime reports whether GetTimestamp is within maxApproximateError of the cluster time.
+func (e *Endpoint) HasApproximateTime() bool {
+	return e.HasClusterTime() || e.isWallClockNear(e.clusterClock.minOrigin, e.clusterClock.maxOrigin) && e.clusterClock.maxOrigin != 0
+}
+
+func (e *Endpoint) isWallClockNear(minOrigin, maxOrigin wire.Timestamp) bool {
+	origin := e.GetLocalTimestamp().Add(-e.Clock.Now())
+	return origin <= minOrigin.Add(maxApproximateError) && maxOrigin <= origin.Add(maxApproximateError)
+}
 
 // GetLocalTimestamp returns this node's wall clock. Use it only as one input to a majority of clocks.
 func (e *Endpoint) GetLocalTimestamp() wire.Timestamp {

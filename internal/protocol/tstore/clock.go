@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -94,11 +95,14 @@ func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done f
 					return
 				}
 				origins[node] = reply.WallTime.Add(-(sentAt + clock.Now()) / 2)
-				if origin, exists := findMajorityTime(slices.Collect(maps.Values(origins)), len(nodes)); exists {
+				clocks := slices.Collect(maps.Values(origins))
+				if origin, exists := findMajorityTime(clocks, len(nodes)); exists {
 					race.Finish()
 					s.directory.MeasuredStepVersion = stepVersion
 					s.setClusterTime(origin)
 					done(true)
+				} else if lower, upper, exists := findMajorityBounds(clocks, len(nodes)); exists {
+					s.endpoint.RecordClockBounds(lower, upper)
 				}
 			})
 		}
@@ -113,6 +117,7 @@ func (s *Store) handleClock(caller rpc.Caller, _ *wire.ClockRequest) {
 func (s *Store) setClusterTime(origin wire.Timestamp) {
 	hasStepped := s.detectClockStep(origin)
 	s.endpoint.SetClockOrigin(origin)
+	s.minClockOrigin = min(origin, cmp.Or(s.minClockOrigin, origin))
 	if hasStepped {
 		s.OnClockStep()
 	}
@@ -124,15 +129,20 @@ func (s *Store) setClusterTime(origin wire.Timestamp) {
 	s.hasLoggedClockError = isSkewed
 }
 
-// findMajorityTime takes the clocks of those among nodeCount nodes that replied. Every majority includes a
-// correct clock, so the true time is at least the latest time that a majority has reached, and at most the earliest
-// that a majority has not passed. There is a result if those bounds are within maxClockSpread.
+// findMajorityTime has a result if the bounds of findMajorityBounds are within maxClockSpread.
 func findMajorityTime(clocks []wire.Timestamp, nodeCount int) (_ wire.Timestamp, exists bool) {
+	lower, upper, exists := findMajorityBounds(clocks, nodeCount)
+	return lower + (upper-lower)/2, exists && upper <= lower.Add(maxClockSpread)
+}
+
+// findMajorityBounds takes the clocks of those among nodeCount nodes that replied. Every majority includes a
+// correct clock, so the true time is at least the latest time that a majority has reached, and at most the earliest
+// that a majority has not passed.
+func findMajorityBounds(clocks []wire.Timestamp, nodeCount int) (lower, upper wire.Timestamp, exists bool) {
 	majority := placement.GetMajority(nodeCount)
 	if len(clocks) < majority {
-		return 0, false
+		return 0, 0, false
 	}
 	slices.Sort(clocks)
-	lower, upper := clocks[len(clocks)-majority], clocks[majority-1]
-	return lower + (upper-lower)/2, upper <= lower.Add(maxClockSpread)
+	return clocks[len(clocks)-majority], clocks[majority-1], true
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -96,7 +97,7 @@ func (g *group) runLeaderTick() {
 		return
 	}
 	// A group that rotates within one step advances the floor only by catching up.
-	if age := now - g.leader.floorChangedAt; age >= g.store.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.state.GetCatchUpFloor() > g.state.Floors.WriteIDTime {
+	if age := now - g.leader.floorChangedAt; age >= g.store.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.getCatchUpFloor() > g.state.Floors.WriteIDTime {
 		g.advanceWriteIDFloor()
 	}
 	g.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
@@ -234,13 +235,24 @@ func (g *group) advanceWriteIDFloor() {
 		return
 	}
 	current := g.state.Floors.WriteIDTime
-	maxFloor := max(current.Add((now-g.leader.floorChangedAt)*5/4), g.state.GetCatchUpFloor())
+	maxFloor := max(current.Add((now-g.leader.floorChangedAt)*5/4), g.getCatchUpFloor())
 	floor := min(clocks[len(clocks)-g.majority].Add(-g.store.config.ResultRetention), maxFloor)
 	if floor > current {
 		g.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: floor}}, nil)
 	} else {
 		g.leader.floorChangedAt = now
 	}
+}
+
+// getCatchUpFloor returns how far the write ID floor may advance at once. A floor never returns, so it follows a
+// forward step of the cluster time that this process has observed only if the shard would otherwise fill.
+func (g *group) getCatchUpFloor() wire.Timestamp {
+	// A CatchUpTime that is further ahead comes from a wrong clock.
+	if now, until := g.endpoint.GetTimestamp(), g.state.Floors.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
+		return g.state.Floors.WriteIDTime
+	}
+	steadyFloor := g.store.minClockOrigin.Add(g.endpoint.Clock.Now() - g.store.config.ResultRetention)
+	return max(g.state.GetCatchUpFloor(), min(g.state.GetClientCatchUpFloor(), steadyFloor))
 }
 
 // listMemberClocks returns the known wall times of the members, in ascending order.

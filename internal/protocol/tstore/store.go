@@ -91,6 +91,8 @@ type Store struct {
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
 	hasLoggedClockError bool
 	clockSteps          clockSteps
+	// minClockOrigin is the least measured cluster time at monotonic time zero, so it excludes forward steps. It starts at zero.
+	minClockOrigin wire.Timestamp
 	// OnClockStep runs after this node has measured a backward step of the cluster time.
 	OnClockStep func()
 }

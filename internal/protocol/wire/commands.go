@@ -50,15 +50,20 @@ type Write struct {
 	// RenewsRecord is false in a command of format 3. With it, an identical request replaces its key's copies without
 	// rejecting a swap, and an identical delete whose tombstone was flushed gets a new version.
 	RenewsRecord bool
+	// RenewsTombstone is false before format 5. With it, an identical delete also gets a new version over a later tombstone.
+	RenewsTombstone bool
+	// RetainedUntil, unless zero, sets Floors.CatchUpTime, because ID is too old for IsIDOld alone to retain its result.
+	RetainedUntil Timestamp
 }
 
 // Cancel records that the write of Key with the given ID failed, unless it has a result already.
 type Cancel struct {
 	ID  WriteID
 	Key string
-	// IDScope and IsIDOld are those of Write.
-	IDScope uint64
-	IsIDOld bool
+	// IDScope, IsIDOld and RetainedUntil are those of Write.
+	IDScope       uint64
+	IsIDOld       bool
+	RetainedUntil Timestamp
 }
 
 // Swap replaces consecutive pages, and drops the records of their key range from recent up to Version.
@@ -119,6 +124,8 @@ type Floors struct {
 	KeyMarkerTime Timestamp
 	// ReplacedWriteIDTime in a command lowers a floor of exactly this time to WriteIDTime. A state records it, and accepts no second one.
 	ReplacedWriteIDTime Timestamp
+	// CatchUpTime is set only in a state. Until that cluster time, a lagging WriteIDTime advances only gradually.
+	CatchUpTime Timestamp
 }
 
 // CatalogChange stores Records in the system shard, under one new version.

@@ -1,0 +1,88 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// startShiftedFixture returns 3 nodes whose data shard has 30,000 results, with the timestamps that getTimestamp returns.
+func startShiftedFixture(t *testing.T, memoryLimit int64, floorLag time.Duration, getTimestamp func(wire.WriteID) wire.Timestamp) *fixture {
+	config := newLargeStateConfig(t, 3, 30_000, 0, func(snapshot *wire.State) {
+		snapshot.Floors.WriteIDTime = snapshot.Floors.WriteIDTime.Add(-floorLag)
+		for index, result := range snapshot.Results {
+			snapshot.Results[index].ID = result.ID.WithTimestamp(getTimestamp(result.ID))
+		}
+		slices.SortFunc(snapshot.Results, func(first, second wire.WriteRecord) int { return slices.Compare(first.ID[:], second.ID[:]) })
+	})
+	config.NodeCount, config.MemoryLimit = 3, memoryLimit
+	return startFixture(t, config)
+}
+
+func (f *fixture) stepEveryClock(step time.Duration, restartsNodes bool) {
+	if restartsNodes {
+		f.Crash(f.ListNodes()...)
+		defer f.Restart(f.ListNodes()...)
+	}
+	for _, node := range f.ListNodes() {
+		f.StepClock(node, step)
+	}
+}
+
+// The results stand for the writes that the shard takes while the clocks are ahead.
+func TestWritesDuringAClockJumpKeepTheFloorInThePast(t *testing.T) {
+	const jump = 24 * time.Hour
+	for name, test := range map[string]struct{ isDerived, restartsNodes bool }{
+		"writes without an ID":            {isDerived: true},
+		"nodes start with the wrong time": {isDerived: true, restartsNodes: true},
+		"clients have the wrong time too": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startShiftedFixture(t, 0, 0, func(id wire.WriteID) wire.Timestamp {
+				if test.isDerived {
+					return id.GetIntervalEnd().Add(jump)
+				}
+				return id.GetTimestamp().Add(jump)
+			})
+			write := f.saveVia(0, f.NewPut(0, inlineSize))
+			f.stepEveryClock(jump, test.restartsNodes)
+			f.RunFor(time.Minute)
+			f.stepEveryClock(-jump, false)
+			f.RunFor(15 * time.Second)
+			f.requireResolution(0, write, api.OutcomeSaved)
+			f.saveVia(0, f.NewPut(1, inlineSize))
+		})
+	}
+}
+
+func TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard(t *testing.T) {
+	f := startShiftedFixture(t, 16<<20, 24*time.Hour, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(-time.Hour) })
+	f.startAttempt(0, f.NewPut(0, inlineSize))
+	f.RunFor(time.Minute)
+	count := f.getStatus().ResultCount
+	f.require(count < 27_000, "%d of 30,000 results remain, all of them over an hour old", count)
+}
+
+func TestResultOfAnIDFromBeforeAnOutageLastsFifteenMinutes(t *testing.T) {
+	const outage = time.Hour
+	for _, expected := range []api.Outcome{api.OutcomeSaved, api.OutcomeFailed} {
+		f := startShiftedFixture(t, 0, 0, func(id wire.WriteID) wire.Timestamp { return id.GetTimestamp().Add(outage) })
+		write := f.NewPut(0, inlineSize)
+		f.stepEveryClock(outage, false)
+		f.RunFor(10 * time.Second)
+		if expected == api.OutcomeSaved {
+			f.saveVia(0, write)
+		}
+		f.requireResolution(0, write, expected)
+		// The floor starts to catch up only now, when no process has observed the step.
+		f.stepEveryClock(0, true)
+		f.RunFor(15 * time.Minute)
+		f.requireResolution(0, write, expected)
+		f.RunFor(2 * time.Minute)
+		f.requireResolution(0, write, api.OutcomeExpired)
+	}
+}
