@@ -147,19 +147,21 @@ func TestIdenticalDeleteAfterAFlushGetsANewVersion(t *testing.T) {
 	}
 }
 
-// The result with the least nonce stands for its interval, and has the first of two versions.
+// The result with the least scoped nonce stands for its interval. With one firstNonce, it has the first of two versions.
 func TestIdenticalDeleteSucceedsAfterItsTombstoneWasRenewed(t *testing.T) {
-	state := NewGenesisState(1, nil, 0, 0)
-	applyCommand(state, &wire.Command{Write: newDerivedWrite(1, 0, "-", wire.Condition{})})
-	applyCommand(state, &wire.Command{Swap: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2}})
-	for index, step := range []struct {
-		value    string
-		expected wire.Status
-	}{{"-", wire.StatusApplied}, {"-", wire.StatusApplied}, {"-", wire.StatusApplied}, {"x", wire.StatusApplied}, {"-", wire.StatusIDRequired}} {
-		write := newDerivedWrite(byte(2+index), 0, step.value, wire.Condition{})
-		write.PageSeed, write.RenewsRecord, write.RenewsTombstone = wire.Seed{2}, true, true
-		if result := applyCommand(state, &wire.Command{Write: write}); result.Status != step.expected {
-			t.Errorf("request %d returned %+v, expected status %v", index, result, step.expected)
+	for _, firstNonce := range []byte{0, 0x80} {
+		state := NewGenesisState(1, nil, 0, 0)
+		applyCommand(state, &wire.Command{Write: newDerivedWrite(firstNonce, 0, "-", wire.Condition{})})
+		applyCommand(state, &wire.Command{Swap: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2}})
+		for index, step := range []struct {
+			value    string
+			expected wire.Status
+		}{{"-", wire.StatusApplied}, {"-", wire.StatusApplied}, {"-", wire.StatusApplied}, {"x", wire.StatusApplied}, {"-", wire.StatusIDRequired}} {
+			write := newDerivedWrite(firstNonce+0x80+byte(index), 0, step.value, wire.Condition{})
+			write.PageSeed, write.RenewsRecord, write.RenewsTombstone = wire.Seed{2}, true, true
+			if result := applyCommand(state, &wire.Command{Write: write}); result.Status != step.expected {
+				t.Errorf("request %d returned %+v, expected status %v", index, result, step.expected)
+			}
 		}
 	}
 }
