@@ -552,12 +552,13 @@ func (z *Bundle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Cancel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.IDScope)
 	o = msgp.AppendBool(o, z.IsIDOld)
+	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
 	return
 }
 
@@ -602,6 +603,18 @@ func (z *Cancel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainedUntil")
+				return
+			}
+			z.RetainedUntil = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -616,7 +629,7 @@ func (z *Cancel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Cancel) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -3152,8 +3165,8 @@ func (z *FetchCopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
@@ -3167,6 +3180,7 @@ func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
 	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
 	o = msgp.AppendInt64(o, int64(z.ReplacedWriteIDTime))
+	o = msgp.AppendInt64(o, int64(z.CatchUpTime))
 	return
 }
 
@@ -3331,6 +3345,18 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0014 int64
+			zb0014, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatchUpTime")
+				return
+			}
+			z.CatchUpTime = Timestamp(zb0014)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3345,7 +3371,7 @@ func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Floors) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -13192,8 +13218,8 @@ func (z *WakeNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	o, err = z.Record.MarshalMsg(o)
@@ -13219,6 +13245,8 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsIDOld)
 	o = msgp.AppendUint64(o, z.IDScope)
 	o = msgp.AppendBool(o, z.RenewsRecord)
+	o = msgp.AppendBool(o, z.RenewsTombstone)
+	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
 	return
 }
 
@@ -13345,6 +13373,26 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RenewsTombstone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RenewsTombstone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainedUntil")
+				return
+			}
+			z.RetainedUntil = Timestamp(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13359,7 +13407,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
