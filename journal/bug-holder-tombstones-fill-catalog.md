@@ -1,13 +1,13 @@
-# Revocations by holder can overfill the catalog
+# Revocations by holder could overfill the catalog
 
-Open. Found by reading the code of the [limit on tokens](bug-concurrent-creations-fill-catalog.md), and shown only in the simulator.
+**Found by** reading the code of the [limit on tokens](bug-concurrent-creations-fill-catalog.md). Beyond 48 MiB, the catalog refused new records, such as that of a new node, an absence or a reset.
 
-**Symptom.** Beyond 48 MiB, the catalog refuses new records, such as that of a new node, an absence or a reset.
+**Cause.** A revocation by holder stored a tombstone with the name in form NFKC, without a size check. A name of 200 bytes can expand to 2.2 kB, which is more than its token frees. A token can also have thousands of short issuers, each of which got a tombstone.
 
-**Cause.** A revocation by holder stores a tombstone with the name in form NFKC, without a size check. A name of 200 bytes can expand to 2.2 kB, which is more than its token frees.
-With the catalog full of tokens, a few thousand such names exhaust the reserve, and a few hundred if the audit log is full too. Only a creation or a replacement drops old tombstones.
+**Fix.** A name of 24 bytes or more is stored as its hash, so the revocation of one holder always frees space. Lookups also read the unhashed keys of formats 3 and 4. A revocation that grows the catalog has the size limit of a replacement, which the system shard checks.
 
-**Options.** None was tried. Refusing the revocation would let a token's holder block their offboarding. A hash of the name would bound the size, but changes stored keys.
-A limit on the normalized size of a new holder would not cover stored tokens.
+**Rejected.** A limit alone would let a token's holder block their offboarding. A hash alone misses the many issuers. A limit on the normalized size of a new holder would not cover stored tokens.
 
-**Test.** `TestRevocationsByHolderLeaveCapacityForNewRecords`, an expected failure.
+**Cost.** A full catalog can refuse several `--holder` flags that select few tokens. The error says to revoke them one at a time.
+
+**Tests.** `TestRevocationsByHolderLeaveCapacityForNewRecords`, `TestFullCatalogAcceptsTheRevocationOfOneHolderAtATime`, `TestSubjectVersionCoversHashedAndUnhashedHolders`.

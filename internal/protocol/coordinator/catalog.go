@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -30,7 +32,8 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 		change.RevokedLineages = wire.TokenIDList(strings.Join(update.RevokedLineages, " "))
 		change.SparedLineages = wire.TokenIDList(strings.Join(update.SparedLineages, " "))
 	}
-	if len(update.PutTokens) > 0 {
+	switch {
+	case len(update.PutTokens) > 0:
 		var hasCapacity bool
 		change.Records, hasCapacity = c.directory.Catalog.PlanCapacityForTokens(change.Records)
 		if !hasCapacity && (len(update.DeleteTokens) == 0 || !c.directory.Catalog.HasCapacityForReplacement(change.Records)) {
@@ -41,7 +44,14 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 		if change.SizeLimit = directory.CreationSizeLimit; len(update.DeleteTokens) > 0 {
 			change.SizeLimit = directory.ReplacementSizeLimit
 		}
-	} else if len(change.Records) == 0 {
+	case slices.ContainsFunc(change.Records, func(record wire.Record) bool { return strings.HasPrefix(record.Key, index.HolderKeyPrefix) }):
+		// The revocation of one holder frees space. That of many issuers of the same token may not.
+		if !c.directory.Catalog.HasCapacityForReplacement(change.Records) {
+			done(0, api.ErrShardFull)
+			return
+		}
+		change.SizeLimit = directory.ReplacementSizeLimit
+	case len(change.Records) == 0:
 		// The audit log is bounded, and a revocation needs its entry even if an earlier release has filled the catalog.
 		change.SizeLimit = directory.CreationSizeLimit
 	}

@@ -181,7 +181,7 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 		addRecord(index.GetTokenKey(hash), nil)
 	}
 	for _, subject := range update.Subjects {
-		addRecord(subjectKeyPrefix+subject, nil) // Only the version of the record matters.
+		addRecord(getSubjectKey(subject), nil) // Only the version of the record matters.
 	}
 	if update.Restore != nil {
 		addRecord(restoreKey, update.Restore)

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"strings"
 
@@ -25,8 +26,10 @@ func (history catalogHistory) VisitRevokedTokens(yield func(wire.Digest) bool) {
 }
 
 func (history catalogHistory) GetSubjectVersion(subject string) wire.Version {
-	record, _ := history.records.Get(subjectKeyPrefix + subject)
-	return record.Version
+	record, _ := history.records.Get(getSubjectKey(subject))
+	// Format versions 3 and 4 stored every holder's name unhashed.
+	unhashed, _ := history.records.Get(subjectKeyPrefix + subject)
+	return max(record.Version, unhashed.Version)
 }
 
 func (history catalogHistory) GetKeyReleaseVersion(key wire.PublicKey) wire.Version {
@@ -48,10 +51,23 @@ func (history catalogHistory) GetRetiredKeys() map[wire.NodeID][]byte {
 	return fingerprints
 }
 
+// holderDigestSize keeps the tombstone of a holder smaller than the space that the revocation of any token frees.
+const holderDigestSize = 24
+
+// getSubjectKey hashes the name of a holder if it has at least holderDigestSize bytes.
+func getSubjectKey(subject string) string {
+	key := subjectKeyPrefix + subject
+	if name, isHolder := strings.CutPrefix(key, index.HolderKeyPrefix); isHolder && len(name) >= holderDigestSize {
+		digest := sha256.Sum256([]byte(name))
+		return index.HolderKeyPrefix + string(digest[:holderDigestSize])
+	}
+	return key
+}
+
 // GetSubjectKeys returns the keys of subjects in the system shard.
 func GetSubjectKeys(subjects []string) (keys []string) {
 	for _, subject := range subjects {
-		keys = append(keys, subjectKeyPrefix+subject)
+		keys = append(keys, getSubjectKey(subject))
 	}
 	return keys
 }

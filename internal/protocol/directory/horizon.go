@@ -17,7 +17,7 @@ const (
 	horizonSlackSize = 1 << 20
 	// CreationSizeLimit is the size up to which new tokens may grow the catalog.
 	CreationSizeLimit = index.MaxCatalogSize - reservedCatalogSize
-	// ReplacementSizeLimit adds the part of reservedCatalogSize that replacements of tokens may use.
+	// ReplacementSizeLimit adds the part of reservedCatalogSize that replacements of tokens and tombstones of holders may use.
 	ReplacementSizeLimit = CreationSizeLimit + 256<<10
 )
 

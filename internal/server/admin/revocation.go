@@ -46,7 +46,7 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 		return update, err
 	})
 	if errors.Is(err, api.ErrShardFull) {
-		return adminapi.Revocation{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke tokens without replacing your own first")
+		return adminapi.Revocation{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke one holder at a time, and without replacing your own token")
 	}
 	revocation := adminapi.Revocation{Tokens: describeTokens(revoked)}
 	if err != nil || request.IsDryRun {
