@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 func TestMovedNodesRejoinAfterARestartWithOldClusterFiles(t *testing.T) {
@@ -42,5 +44,32 @@ func TestMovedNodesRejoinAfterARestartWithOldClusterFiles(t *testing.T) {
 			return err == nil && len(paths) == 0
 		})
 		requireValue(t, c.getURL(slot), "key", "value")
+	}
+}
+
+func TestRemovedEntryOfANodeThatNeverMovedHasNoEffectAfterARestart(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 3
+	c := startCluster(t, nodeCount)
+	requirePut(t, c.getURL(0), c.token, "key", "value")
+	killProcesses(t, c.nodes[:nodeCount])
+	// Nodes 0 and 1 saved this file while they had an entry for node 2, which never answered at that address.
+	moves := fmt.Appendf(nil, `[{"id":2,"old_address":"127.0.0.1:%[1]d","new_address":"127.0.0.2:%[1]d"}]`, c.basePort+7)
+	genesis, err := config.LoadGenesis(c.getNodePath(0, "cluster.yaml"))
+	requireNoError(t, err)
+	for slot := range nodeCount {
+		if slot != 2 {
+			path := c.getNodePath(slot, fmt.Sprintf("cluster.yaml.moves-%x-%d", genesis.ClusterID[:4], slot))
+			requireNoError(t, os.WriteFile(path, moves, 0o600))
+		}
+		c.startNode(slot)
+	}
+	for slot := range nodeCount {
+		c.waitUntilReady(slot)
+		requireValue(t, c.getURL(slot), "key", "value")
+		waitUntil(t, "the node deletes its saved moves", func() bool {
+			paths, err := filepath.Glob(c.getNodePath(slot, "cluster.yaml.moves-*"))
+			return err == nil && len(paths) == 0
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -17,6 +18,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
+
+// addressRedrawInterval is the time for a handshake at one of the two addresses of a saved move.
+const addressRedrawInterval = 1500 * time.Millisecond
 
 // addressMove is an entry of peer_addresses that the cluster file lacks. The roster shows a new address before every
 // node has stored it, and nodes that restart with old addresses cannot reach each other to learn it. So each node
@@ -33,10 +37,13 @@ type addressMoves struct {
 	saved []addressMove
 	// resetAddresses makes the transport use the roster's addresses. It is set only while saved replaces peer_addresses.
 	resetAddresses func()
+	// redrawAddresses tries the roster's address for peers that do not answer. It is set together with resetAddresses.
+	redrawAddresses func()
+	redrawnAt       time.Time
 }
 
 func loadAddressMoves(clusterFile string, clusterID wire.ClusterID, self wire.NodeID) (addressMoves, error) {
-	moves := addressMoves{path: fmt.Sprintf("%s.moves-%x-%d", clusterFile, clusterID[:4], self)}
+	moves := addressMoves{path: fmt.Sprintf("%s.moves-%x-%d", clusterFile, clusterID[:4], self), redrawnAt: time.Now()}
 	content, err := os.ReadFile(moves.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return moves, nil
@@ -88,9 +95,13 @@ func (m *addressMoves) saveMoves(roster []wire.Node, addresses config.PeerAddres
 	return err
 }
 
-// updateAddressMoves saves peer_addresses once the node is ready, and thus has shown that they work. Without that
-// setting, the saved moves end as soon as the current roster is known, because a peer may never complete its move.
+// updateAddressMoves saves peer_addresses once the node is ready. A peer may never complete its move, so without that
+// setting, both addresses of each saved move are tried, and the moves end as soon as the current roster is known.
 func (a *rosterAgent) updateAddressMoves(ctx context.Context, status api.NodeStatus) error {
+	if a.moves.resetAddresses != nil && time.Since(a.moves.redrawnAt) >= addressRedrawInterval {
+		a.moves.redrawAddresses()
+		a.moves.redrawnAt = time.Now()
+	}
 	if !status.IsReady {
 		return nil
 	}

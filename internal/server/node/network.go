@@ -1,6 +1,9 @@
 package node
 
 import (
+	"maps"
+	"math/rand/v2"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -47,5 +50,21 @@ func (n *readdressedNetwork) SetRoster(nodes []wire.Node) {
 
 func (n *readdressedNetwork) resetAddresses() {
 	n.addresses = nil
+	n.SetRoster(n.roster)
+}
+
+// redrawAddresses gives each node of savedAddresses that has no session either that address or the roster's. Two nodes
+// connect only while each has the other's actual address, which a fixed alternation could miss forever.
+func (n *readdressedNetwork) redrawAddresses(savedAddresses config.PeerAddresses, hasSession func(wire.NodeID) bool) {
+	addresses := maps.Clone(n.addresses)
+	for id, address := range savedAddresses {
+		if hasSession(id) {
+			continue
+		}
+		if addresses[id] = address; rand.N(2) == 0 {
+			delete(addresses, id)
+		}
+	}
+	n.addresses = addresses
 	n.SetRoster(n.roster)
 }

@@ -111,6 +111,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 	network := &readdressedNetwork{Network: n.transport, addresses: loaded.addresses}
 	if len(configuration.PeerAddresses) == 0 && len(loaded.addresses) > 0 {
 		loaded.moves.resetAddresses = func() { n.loop.Run(network.resetAddresses) }
+		loaded.moves.redrawAddresses = func() { n.loop.Run(func() { network.redrawAddresses(loaded.addresses, n.transport.HasSession) }) }
 	}
 	n.network.Network, configuration.PeerAddresses = network, loaded.addresses
 	if err := n.startCore(configuration, loaded); err != nil {

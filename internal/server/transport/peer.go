@@ -114,3 +114,11 @@ func (t *Transport) removePeer(p *peer) {
 		p.outbound.cancel()
 	}
 }
+
+// HasSession reports whether node has completed a handshake at the address of the last SetRoster.
+func (t *Transport) HasSession(node wire.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[node]
+	return p != nil && p.current != nil
+}
