@@ -128,12 +128,11 @@ func (s *session) checkLostNodes(ctx context.Context, genesis wire.Genesis, ids 
 	if err != nil {
 		return err
 	}
-	var running []wire.NodeID
-	for _, node := range s.probeNodes(ctx, selectGenesisNodes(genesis, ids)) {
-		if node.hasAnsweredProbe() || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsReachable }) {
-			running = append(running, node.ID)
-		}
-	}
+	roster := selectGenesisNodes(genesis, ids)
+	responders := s.findRunningNodes(ctx, roster)
+	running := selectIDs(roster, func(node adminapi.Node) bool {
+		return slices.Contains(responders, node.ID) || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsReachable })
+	})
 	if len(running) > 0 {
 		return fmt.Errorf("nodes %s are running, and may have the newest writes: do not name them as lost, and repair their peer links if those are down", formatNodeIDs(running))
 	}

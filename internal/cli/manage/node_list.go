@@ -22,6 +22,7 @@ const (
 	readinessTimeout    = 2 * time.Second
 	maxConcurrentProbes = 128
 	maxSummarizedIDs    = 10
+	maxProbeRounds      = 64
 )
 
 // parseNodeIDs accepts IDs and inclusive ranges such as 3-7, also in comma-separated lists.
@@ -122,6 +123,23 @@ func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []prob
 	}
 	_ = probes.Wait() // An error means only that a node is not ready.
 	return nodes
+}
+
+// findRunningNodes returns the nodes of roster that answer at their public URL. It repeats a probe that another node
+// has answered, because a load balancer may select this one later.
+func (s *session) findRunningNodes(ctx context.Context, roster adminapi.Roster) (ids []wire.NodeID) {
+	for range maxProbeRounds {
+		nodes := s.probeNodes(ctx, roster)
+		roster.Nodes = nil
+		for _, node := range nodes {
+			if node.hasAnsweredProbe() {
+				ids = append(ids, node.ID)
+			} else if node.isOtherResponder {
+				roster.Nodes = append(roster.Nodes, node.Node)
+			}
+		}
+	}
+	return ids
 }
 
 func getNodeState(node adminapi.Node) string {

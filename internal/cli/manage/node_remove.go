@@ -154,7 +154,13 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) er
 	}
 	roster.Nodes = slices.DeleteFunc(roster.Nodes, func(node adminapi.Node) bool { return !isActive(node) || slices.Contains(ids, node.ID) })
 	nodeCount := len(roster.Nodes)
-	runningCount := len(slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool { return !node.isRunning }))
+	health, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
+	if err != nil {
+		return err
+	}
+	runningCount := len(slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool {
+		return !node.isRunning || node.isOtherResponder && !(adminapi.ClusterStatus{NodeHealth: health.Nodes}).HasReachableNode([]wire.NodeID{node.ID})
+	}))
 	requiredCount := max(placement.GetMajority(nodeCount), placement.GetMinGroupSize(getGroupSizeBound(nodeCount)))
 	if runningCount < requiredCount {
 		return notMetError{fmt.Errorf(`%d of the %d nodes that would remain are running, and %d must be: see "shiftkv node list", and remove the nodes that are down too`,

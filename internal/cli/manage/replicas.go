@@ -68,13 +68,13 @@ func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error
 	if err != nil {
 		return err
 	}
-	running := slices.DeleteFunc(s.probeNodes(ctx, selectGenesisNodes(genesis, ids)), func(node probedNode) bool { return !node.hasAnsweredProbe() })
+	running := s.findRunningNodes(ctx, selectGenesisNodes(genesis, ids))
 	if len(running) == 0 {
 		return nil
 	}
 	cluster, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
 	disconnected := adminapi.ClusterStatus{NodeHealth: cluster.Nodes}.SelectNodes(func(health adminapi.NodeHealth) bool {
-		return !health.IsReachable && slices.ContainsFunc(running, func(node probedNode) bool { return node.ID == health.ID })
+		return !health.IsReachable && slices.Contains(running, health.ID)
 	})
 	if len(disconnected) > 0 {
 		return notMetError{fmt.Errorf("nodes %s are running, and may have the newest writes or the last copies, but their peers cannot reach them: repair their peer links, or stop them",
