@@ -1,9 +1,13 @@
 # A removal through the removed node ended with an error
 
-**Found by** the independent test of the access tools (`access/remove_through_own_node_fails`). The node was removed, and the command exited with 1.
+**Found by** the independent test of the access tools (`access/remove_through_own_node_fails`). The node was removed, the command exited with 1, and the audit outcome stayed unknown.
 
 **Cause.** Peers drop the node before it learns the outcome.
 
-**Fix.** The command refuses before the drain unless an administration URL remains.
+**Fix.** The command also accepts a remaining node's newer endpoint list without the node as the outcome. The audit entry commits together with the removal. If a remaining node has the same public URL, the list would not change, so the command refuses before the drain.
 
-**Test.** `TestKeyOfARemovedNodeIsRefusedAfterAllKeysWereReplaced`.
+An earlier fix refused every such removal, although the administration listener is on loopback by default. Letting peers answer a removed node for a while was rejected: a removal must end its access.
+
+**Cost.** The command needs to reach a public URL, whose answer only TLS authenticates. It is asked only after the drain.
+
+**Test.** `TestNodeServesItsOwnRemoval`.

@@ -21,7 +21,6 @@ func TestNodeThatMissedKeyReplacementsRejoins(t *testing.T) {
 func TestKeyOfARemovedNodeIsRefusedAfterAllKeysWereReplaced(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	c.startCommandAt(c.getAdminURL(2), c.token, "node remove 2").requireExit(t, 2, "cannot serve its own removal")
 	addition := "node add " + c.writeFile("new.yaml", c.initializeNode(3)) + " --output " + c.getPath("cluster.yaml")
 	for _, command := range []string{addition, "node remove 3", "node rekey"} {
 		c.runCommand(command)

@@ -110,7 +110,10 @@ func (s *session) readAuditFiles(ctx context.Context) (entries []adminapi.AuditE
 func mergeAuditEntries(entries []adminapi.AuditEntry) []adminapi.AuditEntry {
 	actions := map[string]adminapi.AuditEntry{}
 	for _, entry := range entries {
-		if _, exists := actions[entry.ID]; entry.Outcome != adminapi.AuditStarted {
+		merged, exists := actions[entry.ID]
+		// A node that has served its own removal does not learn that it succeeded.
+		isLessDefinite := entry.Outcome == adminapi.AuditUnknown && merged.Outcome == adminapi.AuditSucceeded
+		if entry.Outcome != adminapi.AuditStarted && !isLessDefinite {
 			actions[entry.ID] = entry
 		} else if !exists {
 			entry.Outcome = adminapi.AuditUnknown

@@ -95,22 +95,27 @@ type probedNode struct {
 
 func (node probedNode) hasAnsweredProbe() bool { return node.isRunning && !node.isOtherResponder }
 
-// probeNodes requests /readyz at each node's public URL, without a token. A node of another cluster refuses the request.
-func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []probedNode {
+// sendPublicRequest gets url without a token. A node of another cluster refuses the request.
+func (s *session) sendPublicRequest(ctx context.Context, clusterID, url string) (*http.Response, error) {
 	client := &http.Client{Timeout: readinessTimeout, Transport: &http.Transport{TLSClientConfig: s.settings.GetTLSConfig(), DisableKeepAlives: true}}
 	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(publicapi.ClusterIDHeader, clusterID)
+	return client.Do(request)
+}
+
+// probeNodes requests /readyz at each node's public URL.
+func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []probedNode {
 	nodes := make([]probedNode, len(roster.Nodes))
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbes)
 	for index, node := range roster.Nodes {
 		nodes[index].Node = node
 		probes.Go(func() error {
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.PublicURL+publicapi.ReadinessPath, nil)
-			if err != nil {
-				return err
-			}
-			request.Header.Set(publicapi.ClusterIDHeader, roster.ClusterID)
-			response, err := client.Do(request)
+			response, err := s.sendPublicRequest(ctx, roster.ClusterID, node.PublicURL+publicapi.ReadinessPath)
 			if err != nil {
 				return err
 			}

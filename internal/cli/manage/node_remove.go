@@ -61,7 +61,8 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	if err != nil || len(ids) == 0 {
 		return err
 	}
-	if err := s.checkAdminNodeRemains(ctx, ids); err != nil {
+	sendRemoval, err := s.newRemovalSender(ctx, ids)
+	if err != nil {
 		return err
 	}
 	if err := s.checkRemainingNodes(ctx, ids); err != nil {
@@ -81,7 +82,7 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 			err = s.checkLostShards(ctx, selection)
 		}
 		if err == nil {
-			_, err = sendAction(ctx, s, adminapi.RemoveNodes, selection)
+			err = sendRemoval(ctx, selection)
 		}
 		if err == nil {
 			s.reportf("Removed nodes %s. Stop them, and delete their keys and data.", formatNodeIDs(ids))
@@ -125,25 +126,6 @@ func (s *session) checkLostShards(ctx context.Context, selection adminapi.NodeSe
 		return s.checkWaivedNodes(ctx, selection.IDs)
 	}
 	return nil
-}
-
-// checkAdminNodeRemains refuses to remove the node behind every administration URL. Its peers would drop it before it
-// learns the outcome.
-func (s *session) checkAdminNodeRemains(ctx context.Context, ids []wire.NodeID) error {
-	clients, err := s.settings.NewAdminClients()
-	if err != nil || len(clients) > len(ids) {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	if slices.ContainsFunc(clients, func(client *adminapi.Client) bool {
-		defer client.Close()
-		status, err := client.GetNodeStatus(ctx)
-		return err != nil || !slices.Contains(ids, status.ID)
-	}) {
-		return nil
-	}
-	return notMetError{errors.New("a node cannot serve its own removal, so nothing has changed: add a node that remains to --admin-url")}
 }
 
 // checkRemainingNodes refuses a drain after which too few nodes would be up to store a value or form a group.

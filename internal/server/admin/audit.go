@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -29,6 +30,28 @@ func (s *Service) ReplicateAuditEntry(ctx context.Context, entry adminapi.AuditE
 	encoded, err := encodeAuditEntry(entry)
 	if err == nil {
 		_, err = s.CommitUpdate(ctx, 0, api.CatalogUpdate{AuditEntry: encoded, IsAuditEntryRestricted: entry.IsRestricted})
+	}
+	return err
+}
+
+type auditEntryKey struct{}
+
+// WithAuditEntry returns the context of the action that entry records.
+func WithAuditEntry(ctx context.Context, entry adminapi.AuditEntry) context.Context {
+	return context.WithValue(ctx, auditEntryKey{}, entry)
+}
+
+// attachOwnRemovalOutcome makes update record the success of the action in ctx, if it removes this node, which can
+// commit nothing afterwards.
+func (s *Service) attachOwnRemovalOutcome(ctx context.Context, update *api.CatalogUpdate, result fmt.Stringer) error {
+	entry, exists := ctx.Value(auditEntryKey{}).(adminapi.AuditEntry)
+	if !exists {
+		return nil
+	}
+	self, err := s.GetNodeStatus(ctx)
+	if err == nil && slices.Contains(update.DeleteNodes, self.ID) {
+		entry.Outcome, entry.Result = adminapi.AuditSucceeded, result.String()
+		update.AuditEntry, err = encodeAuditEntry(entry)
 	}
 	return err
 }

@@ -315,7 +315,11 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 		if err := status.CheckSurvivorsRemain(selection); err != nil {
 			return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("%v", err)
 		}
-		return planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)
+		update, err := planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)
+		if err == nil {
+			err = s.attachOwnRemovalOutcome(ctx, &update, selection)
+		}
+		return update, err
 	})
 	return selection, err
 }

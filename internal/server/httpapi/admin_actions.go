@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
 const (
@@ -141,7 +142,7 @@ func newActionRoute[Request any, Result fmt.Stringer](handler *adminHandler, nam
 		}
 		var result Result
 		if err == nil {
-			result, err = perform(ctx, token, input)
+			result, err = perform(admin.WithAuditEntry(ctx, entry), token, input)
 		}
 		handler.finishAuditEntry(entry, result, err)
 		return newResultResponse(result, err)

@@ -1,0 +1,102 @@
+package manage
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// newRemovalSender returns the function that removes the drained nodes ids from the roster.
+func (s *session) newRemovalSender(ctx context.Context, ids []wire.NodeID) (func(context.Context, adminapi.NodeSelection) error, error) {
+	if isRemoved, err := s.isEveryAdminNodeIn(ctx, ids); err != nil || !isRemoved {
+		return func(ctx context.Context, selection adminapi.NodeSelection) error {
+			_, err := sendAction(ctx, s, adminapi.RemoveNodes, selection)
+			return err
+		}, err
+	}
+	_, err := s.planRemovalCheck(ctx, ids)
+	return s.sendOwnRemoval, err
+}
+
+// isEveryAdminNodeIn reports whether ids has the node behind every administration URL.
+func (s *session) isEveryAdminNodeIn(ctx context.Context, ids []wire.NodeID) (bool, error) {
+	clients, err := s.settings.NewAdminClients()
+	if err != nil || len(clients) > len(ids) {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	return !slices.ContainsFunc(clients, func(client *adminapi.Client) bool {
+		defer client.Close()
+		status, err := client.GetNodeStatus(ctx)
+		return err != nil || !slices.Contains(ids, status.ID)
+	}), nil
+}
+
+// removalCheck describes the endpoint list that shows a removal: one of this cluster, after version, with only remainingURLs.
+type removalCheck struct {
+	clusterID                  string
+	version                    wire.Version
+	remainingURLs []string
+}
+
+func (s *session) planRemovalCheck(ctx context.Context, ids []wire.NodeID) (removalCheck, error) {
+	status, err := callAdmin(ctx, s, (*adminapi.Client).GetNodeStatus)
+	check := removalCheck{clusterID: status.ClusterID, version: status.CatalogVersion}
+	for _, node := range status.Nodes {
+		if !slices.Contains(ids, node.ID) {
+			check.remainingURLs = append(check.remainingURLs, node.PublicURL)
+		}
+	}
+	removesURL := slices.ContainsFunc(status.Nodes, func(node adminapi.Node) bool { return !slices.Contains(check.remainingURLs, node.PublicURL) })
+	if err == nil && (!removesURL || len(check.remainingURLs) == 0) {
+		err = notMetError{errors.New("no other node's endpoint list would show this removal: add a node that remains to --admin-url")}
+	}
+	return check, err
+}
+
+// sendOwnRemoval removes the node that serves the request. Its peers may drop it before it learns the outcome, so the
+// endpoint list of a remaining node counts as a response too.
+func (s *session) sendOwnRemoval(ctx context.Context, selection adminapi.NodeSelection) error {
+	check, err := s.planRemovalCheck(ctx, selection.IDs)
+	if err != nil {
+		return err
+	}
+	errConfirmed := errors.New("a remaining node shows the removal")
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for sleep(ctx, retryDelay) == nil {
+			if s.isRemovalListed(ctx, check) {
+				cancel(errConfirmed)
+			}
+		}
+	}()
+	if _, err = sendAction(ctx, s, adminapi.RemoveNodes, selection); errors.Is(context.Cause(ctx), errConfirmed) {
+		return nil
+	}
+	return err
+}
+
+// isRemovalListed asks one random remaining node.
+func (s *session) isRemovalListed(ctx context.Context, check removalCheck) bool {
+	baseURL := check.remainingURLs[rand.N(len(check.remainingURLs))]
+	response, err := s.sendPublicRequest(ctx, check.clusterID, baseURL+publicapi.EndpointsPath+"?"+publicapi.CompactEndpointsQuery)
+	if err != nil {
+		return false
+	}
+	var list publicapi.EndpointList
+	if errors.Join(json.NewDecoder(response.Body).Decode(&list), response.Body.Close()) != nil {
+		return false
+	}
+	urls, err := list.ExpandURLs()
+	// An unknown URL may be the corrected one of a node to remove.
+	return err == nil && list.ClusterID == check.clusterID && wire.Version(list.Version) > check.version &&
+		!slices.ContainsFunc(urls, func(url string) bool { return !slices.Contains(check.remainingURLs, url) })
+}
