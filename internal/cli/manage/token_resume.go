@@ -23,7 +23,9 @@ func (s *session) resumeTokenCreation(ctx context.Context, specifications []admi
 	storedTokens := make(map[string]adminapi.Token, len(secrets))
 	for batch := range slices.Chunk(specifications, adminapi.MaxTokensPerRequest) {
 		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch, IsResumed: true, StartVersion: checkpoint.StartVersion})
-		if err != nil {
+		if errors.Is(err, adminapi.ErrRefused) {
+			return fmt.Errorf("%w. Tokens of an earlier attempt may be valid, and %s has the secret of each row", err, outputPath+tokenCheckpointSuffix)
+		} else if err != nil {
 			return fmt.Errorf("%w. Repeat the command to continue", err)
 		}
 		for _, token := range created.Tokens {

@@ -130,7 +130,8 @@ func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminap
 	for _, person := range request.Holders {
 		wasRevoked := catalog.History != nil && catalog.History.GetSubjectVersion(getHolderSubject(person)) != 0
 		if !wasRevoked && !slices.ContainsFunc(selected, func(token wire.Token) bool { return isKnownTo(token, person) }) {
-			return adminapi.ErrRefused.WithDetail("no token was held or issued by %q; they may have been revoked by ID", adminapi.RedactSecrets(person))
+			return adminapi.ErrRefused.WithDetail("no token was held or issued by %q. If the name is right, they were revoked by ID, before an upgrade or long ago: "+
+				`continue an offboarding with --no-tokens instead of --holder`, adminapi.RedactSecrets(person))
 		}
 	}
 	return nil
