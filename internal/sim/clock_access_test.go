@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,6 +44,8 @@ func startFastClockFixture(t *testing.T) *fixture {
 
 func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
 	f := startFastClockFixture(t)
+	f.require(f.readCurrentCatalog().Settings.IsRelocationPaused, "relocation is not paused")
+	f.putKeys(1, objectSize)
 	for _, node := range f.ListNodes() {
 		f.Crash(node)
 		f.StepClock(node, -time.Minute)
@@ -53,8 +56,44 @@ func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
 		f.Restart(node)
 	}
 	f.RunFor(10 * time.Second)
+	status := f.getStatus()
+	f.require(status.OldestPlacementAt < cutoff || status.OldestEpoch <= status.OutageEpoch, "the value counts as placed after the cutoff: %+v", status)
+}
+
+func TestPlacementIsExposedAfterClockStepsInARow(t *testing.T) {
+	for _, schedule := range []struct{ step, interval time.Duration }{
+		{30 * time.Second, 0}, {30 * time.Second, 1500 * time.Millisecond}, {30 * time.Second, 6 * time.Second}, {2500 * time.Millisecond, 6 * time.Second},
+	} {
+		t.Run(fmt.Sprint(schedule.step, " every ", schedule.interval), func(t *testing.T) {
+			f := startFastClockFixture(t)
+			cutoff := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew))
+			for range time.Minute / schedule.step {
+				f.stepClocks(-schedule.step, f.ListNodes()...)
+				f.RunFor(schedule.interval)
+			}
+			f.RunFor(2 * time.Minute)
+			placedAt := f.getStatus().OldestPlacementAt
+			f.require(placedAt < cutoff, "the frozen group counts as drawn %d ms after the cutoff", placedAt-cutoff)
+		})
+	}
+}
+
+// The clocks lose 900 parts in a million, which is within the allowance for the drift of a monotonic clock.
+func TestPlacementIsExposedAfterTheClocksWereSlewed(t *testing.T) {
+	f := startClockFixture(t)
+	const lead, step = 6 * time.Second, 90 * time.Millisecond
+	f.stepClocks(lead, f.ListNodes()...)
+	f.RunFor(10 * time.Second)
+	version := f.requestRelayout(wire.NewTimestamp(f.GetWallTime().Add(lead)))
+	f.pollUntil("the relayout", func() bool { return f.getStatus().RelayoutVersion >= version })
+	f.SetLayoutFrozen(true)
+	cutoff := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew))
+	for range lead / step {
+		f.stepClocks(-step, f.ListNodes()...)
+		f.RunFor(100 * time.Second)
+	}
 	var violation error
-	if f.getStatus().OldestPlacementAt >= cutoff {
+	if status := f.getStatus(); status.OldestPlacementAt >= cutoff && status.OldestEpoch > status.OutageEpoch {
 		violation = errors.New("the frozen group counts as drawn after the cutoff")
 	}
 	knownbug.ExpectFailure(t, "bug-unobserved-clock-step", violation)

@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,9 +52,32 @@ func (cutoff layoutCutoff) isShardRotated(shard adminapi.ShardStatus) bool {
 	return shard.HasAnswered() && !shard.GroupDrawnAt.Before(cutoff.time)
 }
 
-func (cutoff layoutCutoff) isShardHidden(shard adminapi.ShardStatus, settings adminapi.Settings) bool {
+// hasUncertainTimes reports that a placement of shard precedes an outage, so its time cannot be compared with the operator's.
+func (cutoff layoutCutoff) hasUncertainTimes(shard adminapi.ShardStatus) bool {
+	return cutoff.isLocal && cutoff.relayoutVersion == 0 && shard.IsAvailable && shard.OldestEpoch <= shard.OutageEpoch
+}
+
+// isShardHidden takes an epoch whose group was drawn after the cutoff, or zero. RelayoutVersion shows only the newest
+// request, so later ones would otherwise delay the result without bound.
+func (cutoff layoutCutoff) isShardHidden(shard adminapi.ShardStatus, settings adminapi.Settings, rotatedEpoch wire.Epoch) bool {
 	if cutoff.relayoutVersion != 0 {
-		return shard.IsAvailable && shard.RelayoutVersion >= cutoff.relayoutVersion
+		return shard.IsAvailable && (shard.RelayoutVersion >= cutoff.relayoutVersion || rotatedEpoch != 0 && shard.OldestEpoch >= rotatedEpoch)
 	}
 	return shard.SettingsVersion >= settings.ClockStepVersion && shard.IsPlacedSince(cutoff.time)
+}
+
+// shardRelayout names the work of one shard for one request.
+type shardRelayout struct {
+	shard   wire.ShardID
+	version wire.Version
+}
+
+// trackRotatedEpoch returns the first epoch in which this session saw shard rotated after the relayout of cutoff, or zero.
+func (s *session) trackRotatedEpoch(cutoff layoutCutoff, shard adminapi.ShardStatus) wire.Epoch {
+	if cutoff.relayoutVersion == 0 || !shard.IsAvailable || !cutoff.isShardRotated(shard) {
+		return 0
+	}
+	key := shardRelayout{shard.Shard, cutoff.relayoutVersion}
+	s.rotatedEpochs[key] = cmp.Or(s.rotatedEpochs[key], shard.Epoch)
+	return s.rotatedEpochs[key]
 }

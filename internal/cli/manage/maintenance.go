@@ -130,6 +130,8 @@ type exposure struct {
 	HiddenShardCount      int `json:"hidden_shard_count"`
 	RotatedShardCount     int `json:"rotated_shard_count"`
 	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// An uncertain shard would be hidden by its placement times, but some of those precede an outage.
+	UncertainShardCount int `json:"uncertain_shard_count"`
 	// PendingPageCount counts the pages of the latest "relocation start".
 	PendingPageCount int `json:"pending_page_count"`
 
@@ -155,7 +157,11 @@ func (s *session) getExposure(ctx context.Context, cutoff layoutCutoff) (exposur
 		state.clockLead = resolved.time.Sub(cutoff.time)
 		for _, shard := range status.Shards {
 			state.PendingPageCount += shard.PendingRelocationCount
-			if resolved.isShardHidden(shard, state.settings) {
+			switch {
+			case !resolved.isShardHidden(shard, state.settings, s.trackRotatedEpoch(resolved, shard)):
+			case resolved.hasUncertainTimes(shard):
+				state.UncertainShardCount++
+			default:
 				state.HiddenShardCount++
 			}
 			if resolved.isShardRotated(shard) {
@@ -179,6 +185,9 @@ func (state exposure) String() string {
 	switch settings := state.settings; {
 	case !state.IsExposed:
 		return text + "."
+	case state.UncertainShardCount > 0:
+		text += fmt.Sprintf(`. Cannot tell for %d, whose placements precede an outage in which the clocks may have been set back: "shiftkv relocation start" moves them`,
+			state.UncertainShardCount)
 	case settings.RelocateBefore.Before(state.Cutoff) && !state.Cutoff.Equal(settings.RelayoutCutoff) || settings.RelocatePrefix != "":
 		text += `. Only the periodic scan covers all data: "shiftkv relocation start" is faster`
 	default:
@@ -200,7 +209,8 @@ func newExposureCommand() *cobra.Command {
 		Short: "Check that nothing is where it was at a given time",
 		Long: `Check that no group and no copy is where it was at the cutoff. It changes nothing.
 
-The exit code is 0 if so, 2 if something is still exposed or a shard did not answer, and 1 after an error.`,
+The exit code is 0 if so, 2 if something is still exposed, and 1 after an error. It is also 2 if a shard did
+not answer, or has placements from before an outage, in which the clocks may have been set back.`,
 		Example: "  shiftkv exposure --cutoff 2027-01-31T17:00:00Z --wait",
 	}
 	cutoffText := command.Flags().String("cutoff", "", "RFC 3339 `TIME` at which the layout was last known")
@@ -241,7 +251,9 @@ func (s *session) printExposure(state exposure, isJSON bool) (err error) {
 	default:
 		_, err = fmt.Fprintf(s.output, "Nothing is where it was at %s.\n", formatCutoff(state.Cutoff))
 	}
-	if err == nil && state.IsExposed {
+	if err == nil && state.IsExposed && state.HiddenShardCount+state.UncertainShardCount == state.ShardCount {
+		return notMetError{errors.New("a part of the layout may be as it was at the cutoff")}
+	} else if err == nil && state.IsExposed {
 		return notMetError{errors.New("a part of the layout is as it was at the cutoff")}
 	}
 	return err

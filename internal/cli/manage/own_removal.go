@@ -41,8 +41,8 @@ func (s *session) isEveryAdminNodeIn(ctx context.Context, ids []wire.NodeID) (bo
 
 // removalCheck describes the endpoint list that shows a removal: one of this cluster, after version, with only remainingURLs.
 type removalCheck struct {
-	clusterID                  string
-	version                    wire.Version
+	clusterID     string
+	version       wire.Version
 	remainingURLs []string
 }
 

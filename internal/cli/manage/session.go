@@ -37,6 +37,8 @@ type session struct {
 	lostShards []wire.ShardID
 	// pinnedClient, unless nil, receives every request.
 	pinnedClient *adminapi.Client
+	// rotatedEpochs is the state of trackRotatedEpoch.
+	rotatedEpochs map[shardRelayout]wire.Epoch
 }
 
 type runFunc func(ctx context.Context, s *session, arguments []string) error
@@ -55,7 +57,7 @@ func setRunner(command *cobra.Command, run runFunc) *cobra.Command {
 		}
 		ctx, stop := signals.NewCommandContext(command.Context())
 		defer stop()
-		err = run(ctx, &session{settings: settings, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, arguments)
+		err = run(ctx, &session{settings: settings, output: command.OutOrStdout(), progress: command.ErrOrStderr(), rotatedEpochs: map[shardRelayout]wire.Epoch{}}, arguments)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("interrupted, and the cluster continues what it has started: %w", err)
 		}

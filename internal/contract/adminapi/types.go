@@ -142,6 +142,11 @@ type ShardStatus struct {
 	RelayoutVersion wire.Version `json:"relayout_version,string"`
 	// SettingsVersion is the greatest version in the Settings from which OldestPlacementAt and PendingRelocationCount follow.
 	SettingsVersion wire.Version `json:"settings_version,string"`
+	// OldestEpoch is the least epoch of the group and its objects.
+	OldestEpoch wire.Epoch `json:"oldest_epoch"`
+	// OutageEpoch is the last epoch in which most members were stopped at once. If the clocks were set back meanwhile,
+	// the placement times up to that epoch are too late.
+	OutageEpoch wire.Epoch `json:"outage_epoch"`
 	// areCopiesWaived is set by OmitLostShards.
 	areCopiesWaived bool
 }

@@ -35,6 +35,7 @@ type Directory struct {
 	catalogFetch *rpc.Race
 	nextRefresh  time.Duration
 	createdAt    wire.Timestamp
+	requests     rotationRequests
 }
 
 // Load reads the directory from the disk, over the one that genesis implies.

@@ -24,13 +24,31 @@ func (d *Directory) GetPlacementTime(descriptor *wire.Descriptor) wire.Timestamp
 	return placedAt
 }
 
-// GetSuccessorOrder returns the order of a group that is drawn now for epoch. A request counts once its cutoff has
-// passed, or at once if that cutoff is too far ahead to be from a correct clock. None counts while HasMissedClockStep.
+// GetSuccessorOrder returns the order of a group that is drawn now for epoch. No request counts while HasMissedClockStep.
 func (d *Directory) GetSuccessorOrder(predecessor *wire.Descriptor, epoch wire.Epoch) wire.DrawOrder {
-	settings := d.Catalog.Settings
-	isCutoffWrong := d.endpoint.HasClusterTime() && settings.RotateBefore > d.endpoint.GetTimestamp().Add(3*wire.MaxClockSkew)
-	if d.HasMissedClockStep() || !isCutoffWrong && !d.endpoint.HasPassed(settings.RotateBefore) {
+	if d.HasMissedClockStep() {
 		return predecessor.Order
 	}
-	return predecessor.Order.AddRequests(settings, epoch)
+	d.updateDueRequests()
+	return predecessor.Order.AddRequests(d.requests.due, epoch)
+}
+
+// rotationRequests holds two earlier states of the settings. Each request raises RotateBefore, so with frequent
+// ones, the current cutoff never passes.
+type rotationRequests struct {
+	// due is the newest state whose cutoff was seen to pass, and pending is the next one that is awaited.
+	due, pending wire.Settings
+}
+
+func (d *Directory) updateDueRequests() {
+	if settings := d.Catalog.Settings; d.isRequestDue(settings) {
+		d.requests = rotationRequests{due: settings, pending: settings}
+	} else if d.isRequestDue(d.requests.pending) {
+		d.requests = rotationRequests{due: d.requests.pending, pending: settings}
+	}
+}
+
+// isRequestDue reports that the cutoff of settings has passed, or is too far ahead to be from a correct clock.
+func (d *Directory) isRequestDue(settings wire.Settings) bool {
+	return d.endpoint.HasPassed(settings.RotateBefore) || d.endpoint.HasClusterTime() && settings.RotateBefore > d.endpoint.GetTimestamp().Add(3*wire.MaxClockSkew)
 }

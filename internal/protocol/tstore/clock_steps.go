@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -16,19 +17,22 @@ const (
 // clockSteps compares successive measurements of the cluster time. After a backward step, earlier placements
 // would look newer than they are.
 type clockSteps struct {
-	// origin is the result of the last measurement, at the monotonic time measuredAt.
+	// origin is the result of the last measurement that showed no small step, at the monotonic time measuredAt.
 	origin     wire.Timestamp
 	measuredAt time.Duration
-	// lead is Settings.ClockLead as of that measurement, plus the steps that the catalog lacked.
+	// lead is Settings.ClockLead as of the last measurement, plus the steps that the catalog lacked.
 	lead time.Duration
 }
 
 func (s *Store) detectClockStep(origin wire.Timestamp) (hasStepped bool) {
 	steps, now := &s.clockSteps, s.endpoint.Clock.Now()
-	if step := steps.origin.ToTime().Sub(origin.ToTime()); s.endpoint.HasClusterTime() && step > wire.MaxClockSkew+(now-steps.measuredAt)/clockDriftDivisor {
+	step, maxDrift := steps.origin.ToTime().Sub(origin.ToTime()), (now-steps.measuredAt)/clockDriftDivisor
+	if s.endpoint.HasClusterTime() && step > wire.MaxClockSkew+maxDrift {
 		steps.lead = min(steps.lead+min(step, maxClockLead), maxClockLead)
 		s.endpoint.Logger.Debug("the cluster time has stepped backward, so earlier placements count as older by that step", "step", step)
 		hasStepped = true
+	} else if s.endpoint.HasClusterTime() && step > maxDrift {
+		origin, now = steps.origin, steps.measuredAt // Small steps add up.
 	}
 	// Another node may have committed the same step, so the two leads are not added.
 	*steps = clockSteps{origin: origin, measuredAt: now, lead: max(steps.lead, s.directory.Catalog.Settings.ClockLead)}
@@ -38,4 +42,13 @@ func (s *Store) detectClockStep(origin wire.Timestamp) (hasStepped bool) {
 // GetUncommittedClockLead returns the value for Settings.ClockLead, if the catalog lacks a step that this node has measured.
 func (s *Store) GetUncommittedClockLead() (_ time.Duration, exists bool) {
 	return s.clockSteps.lead, s.clockSteps.lead > s.directory.Catalog.Settings.ClockLead+wire.MaxClockSkew
+}
+
+// getOutageEpoch returns wire.ShardStatus.OutageEpoch.
+func (g *group) getOutageEpoch() wire.Epoch {
+	if slices.Contains(g.recovery.fenceSet, unverifiedMarker) {
+		return g.address.Epoch
+	}
+	record, _ := g.descriptor.FindRecoveryBefore(g.address.Epoch)
+	return record.Epoch
 }

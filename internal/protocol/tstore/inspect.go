@@ -56,7 +56,9 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		if g.address.Epoch >= bounds.RelayoutEpoch {
 			status.RelayoutVersion = settings.RelayoutVersion
 		}
+		status.OldestEpoch, status.OutageEpoch = g.address.Epoch, g.getOutageEpoch()
 		for _, summary := range state.GetCorrectedRanges(bounds) {
+			status.OldestEpoch = min(status.OldestEpoch, summary.OldestEpoch)
 			if summary.PrecedesRelayout {
 				status.RelayoutVersion = 0
 			}

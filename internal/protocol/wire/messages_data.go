@@ -196,6 +196,10 @@ type ShardStatus struct {
 	RelayoutVersion Version
 	// SettingsVersion is that of the newest request behind OldestPlacementAt and PendingRelocationCount.
 	SettingsVersion Version
+	// OldestEpoch is the least epoch of the group and its objects.
+	OldestEpoch Epoch
+	// OutageEpoch is the last epoch in which most members were stopped at once, so none may have seen a step of the clocks.
+	OutageEpoch Epoch
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.

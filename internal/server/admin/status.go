@@ -128,6 +128,8 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		RotationVersion:        status.RotationVersion,
 		RelayoutVersion:        status.RelayoutVersion,
 		SettingsVersion:        status.SettingsVersion,
+		OldestEpoch:            status.OldestEpoch,
+		OutageEpoch:            status.OutageEpoch,
 	}
 }
 
