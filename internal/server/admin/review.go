@@ -93,11 +93,12 @@ func planReview(
 // reviewTokens also returns the IDs of the valid tokens that need no decision.
 func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.ReviewRequest) (_ adminapi.Review, isTrusted map[string]bool) {
 	isKept, isValid, isTrusted := newIDSet(request.KeepTokens), idSet{}, map[string]bool{}
+	matchesHolder := newHolderMatcher(request.Holders...)
 	tokens := slices.DeleteFunc(slices.Collect(catalog.Tokens), func(token wire.Token) bool {
 		if token.Hash == actor.Hash {
 			return request.ReplacesOwnToken
 		}
-		return isKnownToAny(token, request.Holders)
+		return matchesHolder(token)
 	})
 	// isVouching has the tokens whose descendants need no decision because of them.
 	isVouching := newIDSet(request.KeepTokens)

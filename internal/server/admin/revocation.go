@@ -80,12 +80,19 @@ func isUnrestricted(token wire.Token) bool {
 	return token.Roles == wire.AllRoles && token.Prefix == "" && token.ExpiresAt == 0 && token.RateLimit == 0
 }
 
-func isKnownTo(token wire.Token, person string) bool {
-	return IsSamePerson(token.Holder, person) || containsPerson(getIssuers(token), person)
-}
-
-func isKnownToAny(token wire.Token, people []string) bool {
-	return slices.ContainsFunc(people, func(person string) bool { return isKnownTo(token, person) })
+// newHolderMatcher returns a function that reports whether one of people held or issued a token. It compares each
+// name once, because tokens repeat the names of their issuers.
+func newHolderMatcher(people ...string) func(wire.Token) bool {
+	results := map[string]bool{}
+	matchesName := func(name string) bool {
+		if _, exists := results[name]; !exists {
+			results[name] = containsPerson(people, name)
+		}
+		return results[name]
+	}
+	return func(token wire.Token) bool {
+		return len(people) > 0 && (matchesName(token.Holder) || slices.ContainsFunc(getIssuers(token), matchesName))
+	}
 }
 
 // buildReplacement returns a token with the rights of actor, whose secret request.Holders have not seen.

@@ -22,9 +22,9 @@ type tokenSelection struct {
 func selectTokens(
 	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp,
 ) (selection tokenSelection, _ error) {
-	matchesID := newIDMatcher(stored, actor, request)
+	matchesID, matchesHolder := newIDMatcher(stored, actor, request), newHolderMatcher(request.Holders...)
 	for _, token := range stored {
-		isInScope, isHeld := strings.HasPrefix(token.Prefix, actor.Prefix), isKnownToAny(token, request.Holders)
+		isInScope, isHeld := strings.HasPrefix(token.Prefix, actor.Prefix), matchesHolder(token)
 		isNamed := isHeld || matchesID(token)
 		if isNamed && !isInScope {
 			return selection, publicapi.ErrForbidden.WithDetail("token %s is outside the prefix of your token", GetTokenID(token.Hash))
@@ -129,7 +129,7 @@ func checkNamesMatch(catalog api.Catalog, selected []wire.Token, request adminap
 	}
 	for _, person := range request.Holders {
 		wasRevoked := catalog.History != nil && catalog.History.GetSubjectVersion(getHolderSubject(person)) != 0
-		if !wasRevoked && !slices.ContainsFunc(selected, func(token wire.Token) bool { return isKnownTo(token, person) }) {
+		if !wasRevoked && !slices.ContainsFunc(selected, newHolderMatcher(person)) {
 			return adminapi.ErrRefused.WithDetail("no token was held or issued by %q. If the name is right, they were revoked by ID, before an upgrade or long ago: "+
 				`continue an offboarding with --no-tokens instead of --holder`, adminapi.RedactSecrets(person))
 		}

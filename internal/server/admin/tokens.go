@@ -45,7 +45,24 @@ func getIssuers(token wire.Token) []string {
 // IsSamePerson compares names without case and in Unicode form NFKC, so that two spellings that look alike
 // do not spare a token.
 func IsSamePerson(first, second string) bool {
-	return strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+	// A character in form NFKC decomposes into at most 4. Normalizing a long name takes 100 times as long as counting.
+	const maxLengthRatio = 5
+	firstCount, secondCount := countDecomposedCharacters(first), countDecomposedCharacters(second)
+	return max(firstCount, secondCount) <= maxLengthRatio*min(firstCount, secondCount) && strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+}
+
+func countDecomposedCharacters(name string) (count int) {
+	for offset, character := range name {
+		if count++; character < utf8.RuneSelf {
+			continue
+		}
+		for index, value := range norm.NFKD.PropertiesString(name[offset:]).Decomposition() {
+			if index > 0 && utf8.RuneStart(value) {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // foldName returns equal results for exactly the names that IsSamePerson equates.
