@@ -34,7 +34,8 @@ type CatalogHistory interface {
 	// GetHorizonVersion returns the version up to which revoked tokens and holders are forgotten, or zero.
 	GetHorizonVersion() wire.Version
 	// VisitRevokedTokens iterates over the hashes of all tokens that were revoked after it.
-	VisitRevokedTokens(yield func(wire.Digest) bool)
+	// Each comes with its entry of CatalogUpdate.TombstoneLineages, or "".
+	VisitRevokedTokens(yield func(wire.Digest, string) bool)
 	// GetSubjectVersion returns the version of the last update with subject among its Subjects, or zero.
 	GetSubjectVersion(subject string) wire.Version
 	// GetKeyReleaseVersion returns the version of the update with key among its DeleteInitialKeys, or zero.
@@ -86,6 +87,8 @@ type CatalogUpdate struct {
 	DeleteNodes     []wire.NodeID
 	PutTokens       []wire.Token
 	DeleteTokens    []wire.Digest
+	// TombstoneLineages has the lineage ID of each of DeleteTokens whose remaining descendants all record that ID.
+	TombstoneLineages map[wire.Digest]string
 	// RequiredTokens, unless empty, replaces the condition on ExpectedVersion: these tokens must still exist. The update
 	// then also deletes the tokens of RevokedLineages, and their descendants, that were stored after ExpectedVersion.
 	RequiredTokens  []wire.Digest

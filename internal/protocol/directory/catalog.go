@@ -178,7 +178,7 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 		addRecord(index.GetTokenKey(token.Hash), &token)
 	}
 	for _, hash := range update.DeleteTokens {
-		addRecord(index.GetTokenKey(hash), nil)
+		records = append(records, encodeTokenTombstone(hash, update.TombstoneLineages[hash]))
 	}
 	for _, subject := range update.Subjects {
 		addRecord(getSubjectKey(subject), nil) // Only the version of the record matters.

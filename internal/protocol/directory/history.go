@@ -16,12 +16,28 @@ type catalogHistory struct {
 	records *btree.Map[string, wire.Record]
 }
 
-func (history catalogHistory) VisitRevokedTokens(yield func(wire.Digest) bool) {
+// ownLineageMarker abbreviates a lineage ID that is the token's own ID.
+const ownLineageMarker = "="
+
+func encodeTokenTombstone(hash wire.Digest, lineageID string) wire.Record {
+	if lineageID == wire.GetTokenID(hash) {
+		lineageID = ownLineageMarker
+	}
+	return wire.Record{Key: index.GetTokenKey(hash), Version: 1, IsTombstone: true, Inline: append([]byte(nil), lineageID...)}
+}
+
+func (history catalogHistory) VisitRevokedTokens(yield func(wire.Digest, string) bool) {
 	history.records.Ascend(tokenKeyPrefix, func(key string, record wire.Record) bool {
 		var hash wire.Digest
 		suffix, isToken := strings.CutPrefix(key, tokenKeyPrefix)
 		copy(hash[:], suffix)
-		return isToken && (!record.IsTombstone || yield(hash))
+		if !isToken || !record.IsTombstone {
+			return isToken
+		}
+		if string(record.Inline) == ownLineageMarker {
+			return yield(hash, wire.GetTokenID(hash))
+		}
+		return yield(hash, string(record.Inline))
 	})
 }
 

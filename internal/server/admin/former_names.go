@@ -34,16 +34,13 @@ func mayHaveFormerNames(token wire.Token, validIDs idSet) bool {
 // checkFormerNames refuses a revocation by ID that may miss tokens, because a selected one was renamed before format
 // version 4. The number of renamings is unknown, so every issuer after the first may have been its holder.
 func checkFormerNames(stored, selected []wire.Token, actor wire.Token) error {
-	isSelected, validIDs := map[wire.Digest]bool{}, idSet{}
+	isSelected, validIDs := map[wire.Digest]bool{}, collectOwnIDs(stored)
 	for _, token := range selected {
 		isSelected[token.Hash] = true
 	}
 	var candidates []wire.Token
 	for _, token := range stored {
-		for _, id := range getOwnIDs(token) {
-			validIDs[id] = true
-		}
-		if token.Ancestors == "" && token != actor && !isSelected[token.Hash] {
+		if hasUnrecordedCreator(token, actor, validIDs) && !isSelected[token.Hash] {
 			candidates = append(candidates, token)
 		}
 	}
@@ -70,14 +67,16 @@ func checkFormerNames(stored, selected []wire.Token, actor wire.Token) error {
 
 // checkUnnamedPredecessors refuses the revocation of an unnamed parent if one of candidates may descend from a token that
 // parent replaced under format version 2, which recorded no EarlierIDs. Such a candidate's UnnamedOrigin is not in validIDs.
+// A renaming or a later unnamed creator hides the origin too.
 func checkUnnamedPredecessors(parent wire.Token, candidates []wire.Token, validIDs idSet) error {
 	isUnnamed := parent.FormerChain == issuerSeparator || parent.FormerChain == "" && containsPerson(getIssuers(parent), parent.Holder)
 	if parent.Roles&wire.RoleAdmin == 0 || parent.Ancestors != "" || !isUnnamed {
 		return nil
 	}
 	for _, token := range candidates {
-		if token.UnnamedOrigin != "" && !validIDs[token.UnnamedOrigin] && hasIssuerChain(token, parent.Issuer) && checkRights(token, parent) == nil {
-			return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have replaced the creator of others, such as %s: "+
+		isOriginHidden := !validIDs[token.UnnamedOrigin] || token.FormerChain == "" && slices.Contains(getRelatedIDs(token), token.UnnamedOrigin)
+		if token.UnnamedOrigin != "" && isOriginHidden && hasIssuerChain(token, parent.Issuer) && checkRights(token, parent) == nil {
+			return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have replaced the creator of others, or created them, such as %s: "+
 				"add their IDs to revoke them, or --keep-created", GetTokenID(parent.Hash), GetTokenID(token.Hash))
 		}
 	}

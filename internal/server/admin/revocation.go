@@ -162,6 +162,7 @@ func planRevocation(
 	} else if isActorSelected && !slices.Contains(request.IDs, GetTokenID(actor.Hash)) {
 		return nil, update, adminapi.ErrRefused.WithDetail("your own token is among those to revoke: replace it with --new-token-file")
 	}
+	update.TombstoneLineages = getTombstoneLineages(revoked, actor, request)
 	isRevoked := map[wire.Digest]bool{}
 	for _, token := range revoked {
 		update.DeleteTokens, isRevoked[token.Hash] = append(update.DeleteTokens, token.Hash), true

@@ -22,7 +22,8 @@ type tokenSelection struct {
 func selectTokens(
 	catalog api.Catalog, stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, now wire.Timestamp,
 ) (selection tokenSelection, _ error) {
-	matchesID, matchesHolder := newIDMatcher(stored, actor, request), newHolderMatcher(request.Holders...)
+	lineageIDs, untracedIDs := findRevokedLineages(catalog, stored, request.IDs)
+	matchesID, matchesHolder := newIDMatcher(stored, actor, request, lineageIDs...), newHolderMatcher(request.Holders...)
 	for _, token := range stored {
 		isInScope, isHeld := strings.HasPrefix(token.Prefix, actor.Prefix), matchesHolder(token)
 		isNamed := isHeld || matchesID(token)
@@ -43,6 +44,9 @@ func selectTokens(
 		if err := checkFormerNames(stored, selection.tokens, actor); err != nil {
 			return selection, err
 		}
+		if err := checkUntracedIDs(stored, selection.tokens, actor, untracedIDs); err != nil {
+			return selection, err
+		}
 	}
 	isRevoked := newIDSet(selection.revokedLineages)
 	for _, token := range stored {
@@ -53,8 +57,8 @@ func selectTokens(
 	return selection, checkNamesMatch(catalog, selection.tokens, request)
 }
 
-// newIDMatcher returns a function that reports whether request.IDs selects a token.
-func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest) func(wire.Token) bool {
+// newIDMatcher returns a function that reports whether request.IDs selects a token. lineageIDs are those of its revoked tokens.
+func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.RevokeTokensRequest, lineageIDs ...string) func(wire.Token) bool {
 	if len(request.IDs) == 0 {
 		return func(wire.Token) bool { return false }
 	}
@@ -66,15 +70,15 @@ func newIDMatcher(stored []wire.Token, actor wire.Token, request adminapi.Revoke
 		return isNamed
 	}
 	var parents []wire.Token
-	isParent := newIDSet(request.IDs)
+	isParent, validIDs := newIDSet(slices.Concat(request.IDs, lineageIDs)), collectOwnIDs(stored)
 	for _, token := range stored {
 		if isNamed(token) && token.Roles&wire.RoleAdmin != 0 {
 			parents, isParent[token.GetLineageID()] = append(parents, token), true
 		}
 	}
 	isInferred := func(token wire.Token) bool {
-		return token != actor && slices.ContainsFunc(parents, func(parent wire.Token) bool {
-			return mayHaveCreated(parent, token) && (!mayHaveCreated(parent, actor) || !mayHaveCreated(actor, token))
+		return hasUnrecordedCreator(token, actor, validIDs) && slices.ContainsFunc(parents, func(parent wire.Token) bool {
+			return mayHaveCreated(parent, token) && (actor.Ancestors != "" || !mayHaveCreated(parent, actor) || !mayHaveCreated(actor, token))
 		})
 	}
 	for parentCount := 0; parentCount < len(parents); {
@@ -105,9 +109,9 @@ func hasAncestor(token wire.Token, parents idSet, actor wire.Token) bool {
 	return false
 }
 
-// mayHaveCreated infers from the names whether token, if it is of format version 1 or 2, descends from parent.
+// mayHaveCreated infers from the names whether token descends from parent under format version 1 or 2.
 func mayHaveCreated(parent, token wire.Token) bool {
-	if token.Ancestors != "" || parent.Ancestors != "" || token == parent || isFirstToken(parent) || checkRights(token, parent) != nil {
+	if token.IsFromFirstToken || parent.Ancestors != "" || token == parent || isFirstToken(parent) || checkRights(token, parent) != nil {
 		return false
 	}
 	if getUnnamedOrigin(parent) == GetTokenID(parent.Hash) {

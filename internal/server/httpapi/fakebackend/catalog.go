@@ -36,7 +36,7 @@ func (backend *Backend) UpdateCatalog(update api.CatalogUpdate, done func(wire.V
 
 type emptyHistory struct{}
 
-func (emptyHistory) VisitRevokedTokens(func(wire.Digest) bool) {}
+func (emptyHistory) VisitRevokedTokens(func(wire.Digest, string) bool) {}
 
 func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
 

@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// untracedHistory has one tombstone, without a lineage.
+type untracedHistory struct {
+	api.CatalogHistory
+	hash wire.Digest
+}
+
+func (history untracedHistory) VisitRevokedTokens(yield func(wire.Digest, string) bool) {
+	yield(history.hash, "")
+}
+
+func TestRevocationByIDMissesNoUntracedDescendant(t *testing.T) {
+	named := wire.Token{Hash: wire.Digest{11}, Roles: wire.AllRoles, Holder: "alice", Issuer: "root"}
+	unnamed := wire.Token{Hash: wire.Digest{12}, Roles: wire.AllRoles, Holder: "alice", Issuer: "root\nalice"}
+	revokedHash, childHash := wire.Digest{13}, wire.Digest{14}
+	revokedID := wire.TokenIDList(GetTokenID(revokedHash))
+	selectByHash := func(hash wire.Digest, stored ...wire.Token) (tokenSelection, error) {
+		request := adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(hash)}}
+		return selectTokens(api.Catalog{History: untracedHistory{hash: revokedHash}}, append(stored, rootToken), rootToken, request, testTime)
+	}
+
+	grandchild := wire.Token{Hash: childHash, Holder: "carol", Issuer: "root\nalice\nbob", Ancestors: revokedID, AncestorLineages: revokedID}
+	if selection, err := selectByHash(named.Hash, named, grandchild); err != nil || !slices.Contains(selection.tokens, grandchild) {
+		t.Errorf("the selection lacks the child of a revoked child: error %v", err)
+	}
+	renamed := wire.Token{Hash: childHash, Holder: "carol", Issuer: "root\nalice\nbob", EarlierIDs: revokedID, UnnamedOrigin: GetTokenID(childHash)}
+	_, err := selectByHash(unnamed.Hash, unnamed, renamed)
+	requireRefusal(t, err, GetTokenID(childHash))
+	_, err = selectByHash(revokedHash, named)
+	requireRefusal(t, err, "cannot tell")
+	if _, err = selectByHash(revokedHash); err != nil {
+		t.Errorf("a repetition without a possible descendant returned %v", err)
+	}
+}
