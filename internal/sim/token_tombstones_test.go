@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -49,7 +50,7 @@ func TestRevokedTokensLeaveCapacityForNewOnes(t *testing.T) {
 	for _, node := range f.ListNodes() {
 		f.require(isAccepted(node, created.Hash) && !isAccepted(node, revoked.Hash) && !isAccepted(node, firstHash), "node %d accepts the wrong tokens", node)
 		catalog, _ := runCall(f, node, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(false, done) })
-		hashes := slices.Collect(catalog.History.VisitRevokedTokens)
+		hashes := slices.Collect(maps.Keys(maps.Collect(catalog.History.VisitRevokedTokens)))
 		f.require(!slices.Contains(hashes, revoked.Hash) && len(hashes) > 700_000, "node %d has %d tombstones, expected all but the oldest", node, len(hashes))
 	}
 }
