@@ -4,7 +4,7 @@
 
 **Cause.** The selection normalized every name of every token, at 235 µs each. That outlasted the 20 s of an action.
 
-**Fix.** Names of very different decomposed lengths differ without a normalization, and each distinct name is compared once.
+**Fix.** Names of very different decomposed lengths differ without a normalization, and each distinct name is normalized once. About 100,000 distinct long holders under a long issuer could still outlast the review of another person's offboarding, by estimate. Revoke their creator first.
 
 **Failed attempt.** `norm.Iter` stops at the first difference, but took 4 µs even for short ASCII names.
 

@@ -18,8 +18,24 @@ func recordSponsor(node *wire.Node, actor wire.Token) {
 
 // getUnnamedOrigin returns the ID of the last token in the chain of token, itself included, whose holder no other
 // person has named. Such a name does not say who has the secret. It returns "" if there is none.
-func getUnnamedOrigin(token wire.Token) string {
-	if containsPerson(getIssuers(token), token.Holder) {
+func getUnnamedOrigin(token wire.Token) string { return findUnnamedOrigin(token, IsSamePerson) }
+
+// newCachingComparison returns IsSamePerson with at most one normalization of each name.
+func newCachingComparison() func(first, second string) bool {
+	foldedNames := map[string]string{}
+	getFoldedName := func(name string) string {
+		if _, exists := foldedNames[name]; !exists {
+			foldedNames[name] = foldName(name)
+		}
+		return foldedNames[name]
+	}
+	return func(first, second string) bool {
+		return haveSimilarLengths(first, second) && getFoldedName(first) == getFoldedName(second)
+	}
+}
+
+func findUnnamedOrigin(token wire.Token, isSamePerson func(first, second string) bool) string {
+	if slices.ContainsFunc(getIssuers(token), func(issuer string) bool { return isSamePerson(issuer, token.Holder) }) {
 		return GetTokenID(token.Hash)
 	}
 	return token.UnnamedOrigin
@@ -113,9 +129,10 @@ func reviewTokens(catalog api.Catalog, actor wire.Token, request adminapi.Review
 	// Replacing the caller's token puts in doubt only those of its tokens that can do more than write.
 	isVouchingForWriter := newIDSet(getOwnIDs(actor))
 	maps.Copy(isVouchingForWriter, isVouching)
+	isSamePerson := newCachingComparison()
 	var undecided, kept []wire.Token
 	for _, token := range tokens {
-		id, origin := GetTokenID(token.Hash), getUnnamedOrigin(token)
+		id, origin := GetTokenID(token.Hash), findUnnamedOrigin(token, isSamePerson)
 		switch {
 		case token.Hash == actor.Hash:
 			isTrusted[id] = true

@@ -45,10 +45,14 @@ func getIssuers(token wire.Token) []string {
 // IsSamePerson compares names without case and in Unicode form NFKC, so that two spellings that look alike
 // do not spare a token.
 func IsSamePerson(first, second string) bool {
-	// A character in form NFKC decomposes into at most 4. Normalizing a long name takes 100 times as long as counting.
+	return haveSimilarLengths(first, second) && strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+}
+
+// haveSimilarLengths is a cheap necessary condition for IsSamePerson: a character in form NFKC decomposes into at most 4.
+func haveSimilarLengths(first, second string) bool {
 	const maxLengthRatio = 5
 	firstCount, secondCount := countDecomposedCharacters(first), countDecomposedCharacters(second)
-	return max(firstCount, secondCount) <= maxLengthRatio*min(firstCount, secondCount) && strings.EqualFold(norm.NFKC.String(first), norm.NFKC.String(second))
+	return max(firstCount, secondCount) <= maxLengthRatio*min(firstCount, secondCount)
 }
 
 func countDecomposedCharacters(name string) (count int) {
