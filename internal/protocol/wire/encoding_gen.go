@@ -10202,8 +10202,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -10240,6 +10240,8 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
 	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
 	o = msgp.AppendUint64(o, uint64(z.SettingsVersion))
+	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
+	o = msgp.AppendUint64(o, uint64(z.OutageEpoch))
 	return
 }
 
@@ -10251,8 +10253,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 26 {
-		err = msgp.ArrayError{Wanted: 26, Got: zb0001}
+	if zb0001 != 28 {
+		err = msgp.ArrayError{Wanted: 28, Got: zb0001}
 		return
 	}
 	{
@@ -10467,13 +10469,31 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.SettingsVersion = Version(zb0017)
 	}
+	{
+		var zb0018 uint64
+		zb0018, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestEpoch")
+			return
+		}
+		z.OldestEpoch = Epoch(zb0018)
+	}
+	{
+		var zb0019 uint64
+		zb0019, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OutageEpoch")
+			return
+		}
+		z.OutageEpoch = Epoch(zb0019)
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
