@@ -29,11 +29,16 @@ import (
 // survivorScanParallelism is half of the states that a node caches for scans.
 const survivorScanParallelism = 8
 
+// accessRenewalInterval is a quarter of the idle time after which a node requires a new proof of access.
+const accessRenewalInterval = 15 * time.Second
+
 // Survivors describes the remaining nodes of a cluster.
 type Survivors struct {
 	Sharding  client.Sharding
 	LostNodes []wire.NodeID
 	ScanPage  func(context.Context, adminapi.SurvivorScan) (adminapi.SurvivorPage, error)
+	// OnShardScanned, unless nil, runs after the last page of each shard.
+	OnShardScanned func()
 	// FallbackPath, unless empty, names an earlier backup that supplies the unreadable keys.
 	FallbackPath string
 }
@@ -98,7 +103,7 @@ func CreateFromSurvivors(ctx context.Context, survivors Survivors, path string) 
 }
 
 func (job *salvager) writeBackup(ctx context.Context) (err error) {
-	if job.fallback, err = job.readFallback(ctx, func(entrycodec.Entry) error { return nil }); err != nil {
+	if job.fallback, err = job.verifyFallback(ctx); err != nil {
 		return err
 	}
 	summary, report := &job.output.summary, &SalvageReport{LostNodes: job.LostNodes, FallbackStartedAt: job.fallback.StartedAt}
@@ -115,6 +120,30 @@ func (job *salvager) writeBackup(ctx context.Context) (err error) {
 	}
 	summary.FinishedAt = time.Now().UTC()
 	return job.output.finishWithLosses(losses)
+}
+
+// verifyFallback scans a page periodically meanwhile, because a large fallback outlasts the proof of access.
+func (job *salvager) verifyFallback(ctx context.Context) (Summary, error) {
+	renewalContext, cancel := context.WithCancel(ctx)
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	defer cancel()
+	renewals.Go(func() {
+		scan, ticks := job.newScan(1), time.Tick(accessRenewalInterval)
+		for {
+			select {
+			case <-ticks:
+				_, _ = job.ScanPage(renewalContext, scan) // scanShard reports an error that lasts.
+			case <-renewalContext.Done():
+				return
+			}
+		}
+	})
+	return job.readFallback(ctx, func(entrycodec.Entry) error { return nil })
+}
+
+func (job *salvager) newScan(shard int) adminapi.SurvivorScan {
+	return adminapi.SurvivorScan{ScanID: rand.Uint64() | 1, Shard: wire.ShardID(shard), LostNodes: job.LostNodes}
 }
 
 // readFallback returns a zero summary if there is no fallback.
@@ -165,7 +194,7 @@ func (job *salvager) raiseNewestWriteTime(instant time.Time) {
 }
 
 func (job *salvager) scanShard(ctx context.Context, shard int) error {
-	scan := adminapi.SurvivorScan{ScanID: rand.Uint64() | 1, Shard: wire.ShardID(shard), LostNodes: job.LostNodes}
+	scan := job.newScan(shard)
 	if job.FallbackPath != "" {
 		scan.BackupVersion, scan.BackupFinishedAt = wire.Version(job.fallback.ShardVersions[shard]), wire.NewTimestamp(job.fallback.FinishedAt)
 	}
@@ -186,6 +215,9 @@ func (job *salvager) scanShard(ctx context.Context, shard int) error {
 		total.LacksRestoredKeys, total.IsDiverged = total.LacksRestoredKeys || page.LacksRestoredKeys, total.IsDiverged || page.IsDiverged
 		if scan.Start = page.NextStart; len(scan.Start) == 0 {
 			job.shards[shard] = summarizeShard(shard, total)
+			if job.OnShardScanned != nil {
+				job.OnShardScanned()
+			}
 			return nil
 		}
 	}

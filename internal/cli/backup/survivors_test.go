@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/client"
@@ -89,4 +91,36 @@ func TestFallbackSuppliesOnlyUnreadableKeys(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowContext delays the first entry of a fallback.
+type slowContext struct {
+	context.Context
+	delayOnce func()
+}
+
+func (ctx slowContext) Err() error {
+	ctx.delayOnce()
+	return ctx.Context.Err()
+}
+
+func TestProofOfAccessOutlastsALargeFallback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt, provenAt := time.Now(), time.Now()
+		survivors := Survivors{
+			Sharding:     client.Sharding{ClusterID: "cluster", ShardCount: 1},
+			FallbackPath: writeBackupFile(t, Summary{ClusterID: "cluster"}, newEntries("old", "a")),
+			ScanPage: func(context.Context, adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {
+				if idleTime := time.Since(provenAt); idleTime >= time.Minute {
+					return adminapi.SurvivorPage{}, fmt.Errorf("the proof has expired after %v without a scan", idleTime)
+				}
+				provenAt = time.Now()
+				return adminapi.SurvivorPage{Version: 1}, nil
+			},
+		}
+		ctx := slowContext{t.Context(), sync.OnceFunc(func() { time.Sleep(time.Hour) })}
+		if _, err := CreateFromSurvivors(ctx, survivors, filepath.Join(t.TempDir(), "salvaged")); err != nil || time.Since(startedAt) < time.Hour {
+			t.Errorf("CreateFromSurvivors returned %v after %v", err, time.Since(startedAt))
+		}
+	})
 }

@@ -88,14 +88,11 @@ func (s *session) salvageBackup(ctx context.Context, path string, survivorIDs []
 	var completedCount atomic.Int64
 	survivors.Sharding = client.Sharding{ClusterID: hex.EncodeToString(genesis.ClusterID[:]), ShardCount: genesis.ShardCount}
 	survivors.ScanPage = func(ctx context.Context, scan adminapi.SurvivorScan) (adminapi.SurvivorPage, error) {
-		page, err := callAdmin(ctx, s, func(admin *adminapi.Client, ctx context.Context) (adminapi.SurvivorPage, error) {
+		return callAdmin(ctx, s, func(admin *adminapi.Client, ctx context.Context) (adminapi.SurvivorPage, error) {
 			return admin.ScanSurvivors(ctx, scan)
 		})
-		if err == nil && len(page.NextStart) == 0 {
-			s.reportf("Read %d of %d shards.", completedCount.Add(1), genesis.ShardCount)
-		}
-		return page, err
 	}
+	survivors.OnShardScanned = func() { s.reportf("Read %d of %d shards.", completedCount.Add(1), genesis.ShardCount) }
 	return backup.CreateFromSurvivors(ctx, survivors, path)
 }
 

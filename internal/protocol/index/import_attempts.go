@@ -69,14 +69,26 @@ func getAttemptMarkerID(digest uint64, timestamp wire.Timestamp) (id wire.WriteI
 // hasLaterAttempt reports whether the client has repeated the attempt of command under a later ID. The client may not
 // have cancelled it, because it saw the refusal of a copy that a proxy had sent to another node.
 func (s *State) hasLaterAttempt(command *wire.ImportCommand) bool {
-	newest, _ := s.results.Max()
 	timestamp := command.Run.ID.GetTimestamp()
-	for minute := timestamp; command.AttemptDigest != 0 && minute <= newest.ID.GetTimestamp(); minute = minute.Add(time.Minute) {
-		if marker, _ := s.findResult(scopeWriteID(getAttemptMarkerID(command.AttemptDigest, minute), countsScope)); marker.Version > wire.Version(timestamp) {
+	for next := s.findNextResultTime(timestamp); command.AttemptDigest != 0 && next != 0; {
+		markerID := getAttemptMarkerID(command.AttemptDigest, next-1)
+		if marker, _ := s.findResult(scopeWriteID(markerID, countsScope)); marker.Version > wire.Version(timestamp) {
 			return true
 		}
+		next = s.findNextResultTime(max(next, markerID.GetTimestamp()))
 	}
 	return false
+}
+
+// findNextResultTime returns the least timestamp of a result after timestamp, or zero.
+func (s *State) findNextResultTime(timestamp wire.Timestamp) (next wire.Timestamp) {
+	s.results.Ascend(wire.WriteRecord{ID: wire.WriteID{}.WithTimestamp(timestamp + 1)}, func(record wire.WriteRecord) bool {
+		if record.ID.GetTimestamp() > timestamp {
+			next = record.ID.GetTimestamp()
+		}
+		return false
+	})
+	return next
 }
 
 func (s *State) recordAttempt(command *wire.ImportCommand) {
