@@ -130,6 +130,12 @@ func (g *group) holdCampaign() {
 	g.election.holdUntil = g.endpoint.Clock.Now() + timeout/4 + g.endpoint.DrawDuration(timeout*time.Duration(1+len(g.nodes)/8))
 }
 
+// extendCandidacy must be called when the vote requests leave. On slow disks, the candidate's own sync has used up the
+// delay of holdCampaign, and another campaign would discard the votes that are still being synced.
+func (g *group) extendCandidacy() {
+	g.election.holdUntil = max(g.election.holdUntil, g.endpoint.Clock.Now()+2*g.store.syncLatency.GetTimeout())
+}
+
 func (g *group) startCampaign() {
 	// While this member's own disk is behind, a stall is no evidence against the leader.
 	if g.log.isSyncing() {

@@ -163,7 +163,10 @@ func (g *group) processReady() {
 		// The library lets a candidate ask for votes before its term is synced. Recovery counts a member
 		// that forgets a term against the limit on old disks, so the requests wait.
 		if len(voteRequests) > 0 {
-			g.log.runAfterSync(func() { g.deliverResponses(voteRequests) })
+			g.log.runAfterSync(func() {
+				g.extendCandidacy()
+				g.deliverResponses(voteRequests)
+			})
 		}
 		if applyRequest != nil {
 			g.applyCommitted(applyRequest)

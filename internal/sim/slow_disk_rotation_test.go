@@ -1,0 +1,83 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+func (f *fixture) saturateDisks() {
+	const syncLatency = 1500 * time.Millisecond
+	for _, node := range f.ListNodes() {
+		f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: syncLatency, Max: syncLatency + 100*time.Millisecond}
+	}
+	// Each write waits for a running sync before its own.
+	var startSyncs func()
+	startSyncs = func() {
+		for index, node := range f.ListNodes() {
+			sender := f.ListNodes()[(index+1)%len(f.ListNodes())]
+			f.deliverPayload(sender, node, wire.EncodeMessage(wire.Envelope{Body: &wire.LeaseRequest{NeedsSync: true}}))
+		}
+		f.Schedule(syncLatency/2, startSyncs)
+	}
+	startSyncs()
+	for range 8 {
+		_, _ = f.Attempt(0, f.NewPut(0, inlineSize)) // These only let the members measure their syncs.
+	}
+}
+
+// startOneRotation returns when the first new member has sent a Raft message. maxTerm then follows the new group's term.
+func (f *fixture) startOneRotation() (maxTerm *uint64) {
+	maxTerm, epoch := new(uint64), f.getEpoch()
+	recordMessages(f, func(_ message, body *wire.RaftMessage) bool {
+		if body.Group.Shard == dataShard && body.Group.Epoch > epoch && (*maxTerm == 0 || len(body.Entries) > 0) {
+			*maxTerm = max(*maxTerm, body.Term)
+		}
+		return false
+	})
+	f.SetLayoutFrozen(false)
+	f.waitUntil("a message of the new group", func() bool { return *maxTerm > 0 })
+	f.SetLayoutFrozen(true)
+	return maxTerm
+}
+
+func TestCandidateWaitsForTheSyncsOfItsVoters(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 5
+	runOnSeeds(t, config, 16, func(f *fixture) {
+		f.saturateDisks()
+		maxTerm := f.startOneRotation()
+		f.RunFor(15 * time.Second)
+		_, err := f.Attempt(0, f.NewPut(0, inlineSize))
+		f.require(err == nil && *maxTerm == 1, "15 s after the rotation, a write returned %v in term %d", err, *maxTerm)
+	})
+}
+
+func TestWriteIsSavedDuringARotationOnSlowDisks(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 5
+	f := startFixture(t, config)
+	f.saturateDisks()
+	writeDuring := func(run func()) (lastErr error) {
+		const writeCount, interval = 20, 2 * time.Second
+		var attempts []*future[api.WriteResult]
+		for index := range writeCount {
+			f.Schedule(time.Duration(index)*interval, func() { attempts = append(attempts, f.startAttempt(0, f.NewPut(0, inlineSize))) })
+		}
+		run()
+		f.RunFor(writeCount * interval)
+		for _, attempt := range attempts {
+			if _, err := attempt.wait(f); err != nil {
+				lastErr = err
+			}
+		}
+		return lastErr
+	}
+	err := writeDuring(func() {})
+	f.require(err == nil, "without a rotation, a write returned %v", err)
+	knownbug.ExpectFailure(t, "bug-rotation-exceeds-write-timeout", writeDuring(func() { f.startOneRotation() }))
+}
