@@ -19,6 +19,28 @@ Slow holders still cause spare copies, which are deleted afterwards. An import w
 
 Two later runs with syncs of 1 s finished in 84 and 95 s, but wrote 4.9 and 4.1 times the copies. So the import finishes, and the factor of 3.0 was the best case.
 
-**Open: the extra bytes.** A further attempt sent no spare for 4 s for a holder that had reported its copy as received. In the simulator, a value was then sent under 20 times instead of 31.
+## The extra bytes
+
+A further attempt sent no spare for 4 s for a holder that had reported its copy as received. In the simulator, a value was then sent under 20 times instead of 31.
 On the busy real machine, two runs wrote 6.0 and 5.7 times the copies, and one without it 7.0, which is within the spread above. One stalled disk would also have delayed each value by 4 s, so it was not kept.
-`TestImportSendsNoSpareForAHolderThatIsSyncing` is expected to fail.
+
+A trace of `kb63_import_on_slow_disks` then counted the copies that holders wrote. It showed three causes:
+
+| Cause | Fix |
+|---|---|
+| Each round sent spares for all holders that were still syncing, so nearly every put reached all 24 nodes. | Such a holder gets a spare only after twice the time that half of the copies took, or 3/4 of the timeout. One stalled disk therefore delays little. |
+| A put ended at 13 copies, and deleted the late ones. A repair then added them again. | Except for a client's write, the put waits for them until that same time. |
+| In the first burst, holders take over the 10 s of a put. It then deletes its copies, and the client's retry writes them again. | **Open.** A longer timeout would exceed the 15 s of the request. |
+
+One run each, on a machine with a load average of 90 to 160 on 18 cores:
+
+| | Copies written | Bytes, as a multiple of 384 copies | Seconds |
+|---|---|---|---|
+| No delay, now with doublewrite files | 384 | 2.75 | 3 |
+| Syncs of 1 s, before | 888 | 7.8 | 113 |
+| The first fix, with half of the timeout | 938 | 7.8 | 149 |
+| Both fixes | 682 | 6.0 | 144 |
+
+**Cost.** If over half of a value's holders hang at once, their spares start after 3 s instead of about 1 s, and after 7.5 s in an import.
+
+**Tests.** `TestImportSendsNoSpareForAHolderThatIsSyncing`, `TestHoldersWithHungSyncsGetSpares`, and the expected failure `TestImportKeepsCopiesThatTakeElevenSeconds`.

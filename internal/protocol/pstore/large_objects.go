@@ -175,6 +175,9 @@ func (p *put) getTransferTime() time.Duration {
 // handleFetchCopy does not repeat its request, because the put replaces a target that is late.
 func (s *Store) handleFetchCopy(caller rpc.Caller, request *wire.FetchCopyRequest) {
 	stored := &wire.PutRequest{Object: request.Copy.Object, FreesSpace: request.FreesSpace}
+	if s.joinUnsyncedCopy(caller, stored) {
+		return
+	}
 	if refusal := s.checkDiskAdmits(stored); refusal != nil {
 		caller.Reply(refusal)
 		return

@@ -24,6 +24,7 @@ const (
 // put is one object that is being stored.
 type put struct {
 	distribution
+	syncWait
 	store     *Store
 	race      rpc.Race
 	request   *wire.PutRequest
@@ -79,10 +80,13 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 	}
 	if p.isDistributed() {
 		s.distributions[reference.Seed] = p
+		p.startedAt = s.endpoint.Clock.Now()
+		p.syncDeadline = p.startedAt + (p.race.Deadline-p.startedAt)/4*3
 	}
 	p.done = func(reference *wire.Reference, err error) {
 		delete(s.distributions, p.reference.Seed)
 		p.countPendingBytes(-p.pendingByteCount)
+		p.cancelSpares()
 		done(reference, err)
 	}
 	if isLargeTransfer(p.request.Msgsize()*p.copyCount, &s.putLatency) || p.isDistributed() || operation.SyncDelay > 0 {
@@ -116,7 +120,8 @@ func (p *put) runRound(round int) {
 	missingCount := p.copyCount - p.syncedCount
 	if round > 0 {
 		// One further spare covers the odds that a spare is blocked too.
-		missingCount = p.requiredCount - p.syncedCount - len(p.waiting) + 1
+		missingCount = p.requiredCount - p.syncedCount - len(p.waiting) - p.countSyncingTargets() + 1
+		p.scheduleSpares()
 	}
 	p.startWaitingCopies()
 	for missingCount > 0 && p.contactNextNode() {
@@ -124,7 +129,7 @@ func (p *put) runRound(round int) {
 	}
 	p.contactOtherZones()
 	for _, target := range p.targets {
-		if missingCount > 0 && !target.isSynced && !target.isExpected {
+		if missingCount > 0 && !target.isSynced && !target.isExpected && !p.isSyncing(target) {
 			p.sendCopy(target)
 		}
 	}
@@ -239,6 +244,7 @@ func (p *put) sendRequest(to *target, request wire.Value) {
 		if isSynced := p.store.recordReceipt(p.request.Object.Shard, to.node, reply); isSynced && !to.isSynced {
 			to.isSynced = true
 			p.syncedCount++
+			p.lowerSyncDeadline()
 			p.continueDistribution(to)
 		} else if !isSynced && wasExpected {
 			p.continueDistribution(to)
@@ -255,6 +261,11 @@ func (p *put) finishIfStored() bool {
 	}
 	holders, isAnyExpected := p.listSyncedNodes(), slices.ContainsFunc(p.targets, func(pending *target) bool { return pending.isExpected })
 	if p.holderSet.NeedsOtherZone(holders) || isAnyExpected && (p.round == 0 && p.syncedCount < p.copyCount || p.holderSet.GetZoneDeficit(holders) > 0) {
+		return false
+	}
+	// Unless a client's write waits, a running sync is cheaper than deleting its copy and repairing the object.
+	if p.race.Class != wire.ClassWrite && p.syncedCount < p.copyCount && p.countSyncingTargets() > 0 {
+		p.scheduleSpares()
 		return false
 	}
 	p.race.Finish()
