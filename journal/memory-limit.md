@@ -35,6 +35,6 @@ so each eviction freed nothing. The connection table now applies the idle timeou
 
 ## Open
 
-- The budgets are separate, and with the listener's they add up to more than the limit. No load that was tried filled them all at once.
+- The budgets were separate, and [added up to more than the limit](bug-memory-budgets-exceed-limit.md). [The exit](bug-full-write-queue-stops-node.md) is gone too.
 - The number of streams is still limited only to 1,024 in each direction, whatever their TLS buffers take.
 - The loop's queue and the outbound streams could together explain the 1.2 GiB seen once at 4,096 nodes. That run was not repeated.

@@ -63,10 +63,7 @@ func (c *cache) getObject(seed wire.Seed) []byte {
 	}
 	c.probation.Remove(seed)
 	c.protected.addEntry(seed, entry)
-	for c.protected.size > c.capacity-c.capacity/probationDivisor {
-		oldestSeed, oldest, _ := c.protected.RemoveOldest()
-		c.probation.addEntry(oldestSeed, oldest)
-	}
+	c.enforceCapacity()
 	return entry.data
 }
 
@@ -76,9 +73,23 @@ func (c *cache) addEntry(seed wire.Seed, entry *cacheEntry) {
 	}
 	c.probation.Remove(seed)
 	c.probation.addEntry(seed, entry)
+	c.enforceCapacity()
+}
+
+func (c *cache) enforceCapacity() {
+	for c.protected.size > c.capacity-c.capacity/probationDivisor {
+		oldestSeed, oldest, _ := c.protected.RemoveOldest()
+		c.probation.addEntry(oldestSeed, oldest)
+	}
 	for c.probation.size+c.protected.size > c.capacity {
 		c.probation.RemoveOldest()
 	}
+}
+
+// ResizeCache sets the capacity of the cache to the result of computeCapacity, and evicts the excess at once.
+func (s *Store) ResizeCache(computeCapacity func(usedSize int64) int64) {
+	s.cache.capacity = computeCapacity(s.cache.probation.size + s.cache.protected.size)
+	s.cache.enforceCapacity()
 }
 
 // countLookup counts one more lookup in a page that is not cached, and returns the total. The counter is

@@ -131,7 +131,7 @@ func (g *group) trimHistory() {
 	needsDropped := func(pin *pinnedState) bool {
 		return pin.group == g.address && pin.checkpoint.Position.IsBefore(g.checkpoints[dropCount].Position)
 	}
-	if exceedsLimit(pinnedHistoryFactor) || exceedsLimit(1) && !slices.ContainsFunc(g.store.pins, needsDropped) {
+	if exceedsLimit(pinnedHistoryFactor) || (exceedsLimit(1) || g.exceedsHistoryShare()) && !slices.ContainsFunc(g.store.pins, needsDropped) {
 		g.history, g.checkpoints = slices.Clone(g.history[dropCount:]), slices.Clone(g.checkpoints[dropCount:])
 		g.historyBytes = getEntriesSize(g.history)
 	}

@@ -206,7 +206,7 @@ func (g *group) applyCommitted(request *pb.Message) {
 	}
 	g.deliverResponses(request.GetResponses())
 	if g.state.Applied.Index == g.raft.appliedIndex && g.state.Successor == nil && !g.isRetired && !g.raft.hasFailed {
-		g.log.compact(g.state, g.store.config.CompactionBytes, g.listCatchUpIndexes)
+		g.log.compact(g.state, g.getCompactionBytes(), g.listCatchUpIndexes)
 	}
 	g.finishApplying()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
 )
 
@@ -83,5 +84,11 @@ func newMemoryLimits(memoryLimit int64) memoryLimits {
 
 // newByteLimiter adds a reserve of a third, for clients that have nothing in progress.
 func newByteLimiter(capacity int) *admission.Limiter[clientAddress] {
-	return admission.NewLimiter[clientAddress](admission.Config{Capacity: capacity, Reserve: capacity / 3, ReserveThreshold: 1, MaxWait: maxReadAge})
+	return admission.NewLimiter[clientAddress](admission.Config{Capacity: capacity, Reserve: capacity / 3, ReserveThreshold: 1, MaxWait: maxReadAge, IsMemoryShort: isMemoryShort})
+}
+
+func newLargeWritePool(capacity int) *admission.Pool[wire.Digest, wire.ShardID] {
+	pool := admission.NewPool[wire.Digest, wire.ShardID](capacity)
+	pool.IsMemoryShort = isMemoryShort
+	return pool
 }

@@ -39,6 +39,19 @@ func readMemoryUsage() memoryUsage {
 	return memoryUsage{liveSize: getValue(0) + getValue(1), totalSize: getValue(2) - getValue(3), limit: getValue(4), collectionCount: getValue(5)}
 }
 
+// ReadFreeMemory returns the bytes that a cache may add, or must release if they are negative, as of the garbage
+// collection collectionCount. Caches reach that point before the guard evicts connections.
+func ReadFreeMemory() (freeSize int64, collectionCount uint64) {
+	usage := readMemoryUsage()
+	return int64(usage.limit/5*3) - int64(usage.liveSize), usage.collectionCount
+}
+
+// isMemoryShort reports that the caches could not release enough, so that fewer large requests may run.
+func isMemoryShort() bool {
+	usage := readMemoryUsage()
+	return usage.liveSize > usage.limit/10*7
+}
+
 // updateLimit takes one step for each garbage collection, because only that shows the effect of the last step. Its
 // floor keeps a node serving whose memory has other uses.
 func (guard *memoryGuard) updateLimit(connectionCount int, now time.Time) {

@@ -37,7 +37,7 @@ func newPublicHandler(node *nodeAccess, config Config, metrics *requestMetrics) 
 		responses:   newByteLimiter(limits.mediumValueBytes),
 		batches:     admission.NewPool[clientAddress, *connection](limits.batchBytes),
 		smallWrites: admission.NewPool[wire.Digest, wire.ShardID](limits.smallWriteBytes),
-		largeWrites: admission.NewPool[wire.Digest, wire.ShardID](limits.largeWriteBytes),
+		largeWrites: newLargeWritePool(limits.largeWriteBytes),
 		imports:     admission.NewLimiter[wire.Digest](importAdmission),
 		scans:       admission.NewLimiter[wire.Digest](scanAdmission),
 		tokenRates:  newTokenRates(),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
@@ -24,14 +25,30 @@ func TestLargestCacheLeavesMemoryForTheWriteQueue(t *testing.T) {
 	}
 }
 
-// The sum is a lower bound: it omits the listener and the transport.
+// The other half is for the program, the listener, the transport, the logs and garbage.
 func TestMemoryBudgetsFitInTheMemoryLimit(t *testing.T) {
 	const resultSize = 96
 	divided := divideWithLargestCache(t)
-	sum := divided.cacheSize + divided.storageCacheSize + divided.maxQueuedWriteBytes + resultSize*int64(index.ComputeResultLimit(divided.memoryLimit, 1))
-	var violation error
-	if sum > divided.memoryLimit {
-		violation = fmt.Errorf("the budgets allow %d MiB, and memory_limit is %d MiB", sum>>20, divided.memoryLimit>>20)
+	minCacheSize := divided.computeCacheCapacity(divided.cacheSize, -divided.memoryLimit)
+	sum := minCacheSize + divided.storageCacheSize + divided.maxQueuedWriteBytes + resultSize*int64(tstore.ComputeResultLimit(divided.memoryLimit, 1))
+	if sum > divided.memoryLimit/2 {
+		t.Errorf("the budgets allow %d MiB, and memory_limit is %d MiB", sum>>20, divided.memoryLimit>>20)
 	}
-	knownbug.ExpectFailure(t, "bug-memory-budgets-exceed-limit", violation)
+}
+
+func TestCacheGrowsBackToItsConfiguredSize(t *testing.T) {
+	divided := divideWithLargestCache(t)
+	if capacity := divided.computeCacheCapacity(0, 4*divided.cacheSize); capacity != divided.cacheSize {
+		t.Errorf("the capacity is %d, expected %d", capacity, divided.cacheSize)
+	}
+}
+
+// In a cluster of 3 nodes, each node has every shard.
+func TestUnflushedRecordsOfAllShardsFitInTheMemoryLimit(t *testing.T) {
+	const shardCount = 8
+	var violation error
+	if size, limit := int64(shardCount*index.MaxRecentSize), divideWithLargestCache(t).memoryLimit; size >= limit {
+		violation = fmt.Errorf("%d shards accept %d MiB of unflushed records, and memory_limit is %d MiB", shardCount, size>>20, limit>>20)
+	}
+	knownbug.ExpectFailure(t, "bug-shard-state-ignores-memory-limit", violation)
 }

@@ -44,6 +44,7 @@ type Node struct {
 	// startsAlone reports a roster of one node at the start. Only the event loop sends to outdatedRoster, which holds one error.
 	startsAlone    bool
 	outdatedRoster chan error
+	cacheCheck     cacheCheck
 }
 
 var _ api.Backend = (*Node)(nil)
@@ -64,7 +65,7 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	raiseTimerSlack()
 	n := &Node{logger: logger.With("node", loaded.self.ID), resources: divided, shutdownDelay: configuration.ShutdownDelay}
 	n.outdatedRoster = make(chan error, 1)
-	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.network.releaseMessages, Flush: n.flushBatch}); err != nil {
+	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.endBatch, Flush: n.flushBatch}); err != nil {
 		return nil, err
 	}
 	if err := n.startComponents(configuration, loaded); err != nil {
@@ -184,6 +185,11 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 	case <-n.store.Failed():
 		return n.store.GetFailure()
 	}
+}
+
+func (n *Node) endBatch() {
+	n.network.releaseMessages()
+	n.resizeCache()
 }
 
 func (n *Node) flushBatch() {

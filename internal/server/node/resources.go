@@ -21,7 +21,7 @@ const (
 	// maxDefaultStorageCacheSize keeps a large machine from enlarging Pebble's memtables, whose logs take disk space.
 	maxDefaultStorageCacheSize = 32 << 20
 	// storageMemoryDivisor keeps a large cache_size from also enlarging Pebble, which takes about as much memory again.
-	storageMemoryDivisor = 8
+	storageMemoryDivisor = 16
 )
 
 // resources is the division of a node's memory and file descriptors.
@@ -56,7 +56,7 @@ func divideResources(configuration config.Node, nodeCount, descriptorLimit int) 
 		memoryLimit:         configuration.MemoryLimit,
 		cacheSize:           configuration.CacheSize,
 		storageCacheSize:    cmp.Or(min(configuredCacheSize, configuration.MemoryLimit/storageMemoryDivisor), min(configuration.CacheSize, maxDefaultStorageCacheSize)),
-		maxQueuedWriteBytes: configuration.MemoryLimit / 4,
+		maxQueuedWriteBytes: configuration.MemoryLimit / 8,
 		maxStorageFiles:     storageFileCount,
 		maxConnections:      min(cmp.Or(configuration.MaxConnections, httpapi.GetDefaultMaxConnections(configuration.MemoryLimit)), connectionCount),
 	}, configuration.CheckMemory()

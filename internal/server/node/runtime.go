@@ -28,6 +28,6 @@ func LimitProcessors(configuration config.Node) {
 // so it gets a margin. The GOMEMLIMIT environment variable takes precedence.
 func limitRuntimeMemory(memoryLimit int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit - memoryLimit/16 - programSize)
+		debug.SetMemoryLimit(memoryLimit - memoryLimit/16 - programSize - estimateCHeapSize(memoryLimit))
 	}
 }

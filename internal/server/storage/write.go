@@ -13,7 +13,7 @@ import (
 
 const (
 	defaultMaxQueuedWriteBytes = 64 << 20
-	// IsOverloaded becomes true when the write queue has maxOverloadedWriteBytes, or a quarter of its limit.
+	// IsOverloaded becomes true when the write queue has maxOverloadedWriteBytes, or half of its limit.
 	maxOverloadedWriteBytes = 16 << 20
 	// fullQueueTimeout is how long a commit may take while the write queue is above its limit. Then IsQueueFull
 	// becomes true. A burst on a fast disk drains before that.
@@ -57,7 +57,7 @@ func (s *Store) Probe(onDurable func()) {
 
 // IsOverloaded implements env.Disk.
 func (s *Store) IsOverloaded() bool {
-	return s.GetSpaceLevel() != env.SpaceSufficient || s.queuedWriteBytes.Load() >= min(maxOverloadedWriteBytes, s.maxQueuedWriteBytes/4) || s.IsStalled()
+	return s.GetSpaceLevel() != env.SpaceSufficient || s.queuedWriteBytes.Load() >= min(maxOverloadedWriteBytes, s.maxQueuedWriteBytes/2) || s.IsStalled()
 }
 
 // IsQueueFull implements env.Disk.

@@ -16,7 +16,11 @@ type Config struct {
 	Reserve, ReserveThreshold int
 	// MaxWait is the timeout of Acquire.
 	MaxWait time.Duration
+	// IsMemoryShort, unless nil, divides Capacity by shortageDivisor while it returns true.
+	IsMemoryShort func() bool
 }
+
+const shortageDivisor = 4
 
 // Limiter is a weighted semaphore with max-min fairness: free capacity goes to the waiting client that has
 // the least in progress. A waiter is a blocked goroutine, so the caller's limit on connections and streams
@@ -103,6 +107,9 @@ func (limiter *Limiter[Key]) Release(key Key, cost int) {
 
 func (limiter *Limiter[Key]) tryCharge(key Key, cost int) bool {
 	capacity, current := limiter.config.Capacity, limiter.costs[key]
+	if isShort := limiter.config.IsMemoryShort; isShort != nil && limiter.totalCost+cost > capacity/shortageDivisor && isShort() {
+		capacity /= shortageDivisor
+	}
 	if current < limiter.config.ReserveThreshold {
 		capacity += limiter.config.Reserve
 	}

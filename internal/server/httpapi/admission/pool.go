@@ -13,7 +13,11 @@ const maxSkippedWaiters = 8
 // while its client and its group together hold no more than what stays free. So one client can use half of the
 // capacity, or a third within one group, and n clients or groups that never finish leave at least 1/(n+1) of it free.
 type Pool[Client, Group comparable] struct {
+	// IsMemoryShort, unless nil, divides the capacity by shortageDivisor while it returns true.
+	IsMemoryShort func() bool
+
 	mutex       sync.Mutex
+	capacity    int
 	freeCost    int
 	clientCosts map[Client]int
 	groupCosts  map[Group]int
@@ -29,7 +33,7 @@ type poolWaiter[Client, Group comparable] struct {
 
 // NewPool returns an idle pool.
 func NewPool[Client, Group comparable](capacity int) *Pool[Client, Group] {
-	return &Pool[Client, Group]{freeCost: capacity, clientCosts: make(map[Client]int), groupCosts: make(map[Group]int)}
+	return &Pool[Client, Group]{capacity: capacity, freeCost: capacity, clientCosts: make(map[Client]int), groupCosts: make(map[Group]int)}
 }
 
 // Acquire reports whether cost was charged within maxWait. If so, the caller must Release it.
@@ -66,7 +70,8 @@ func (pool *Pool[Client, Group]) Release(client Client, group Group, cost int) {
 }
 
 func (pool *Pool[Client, Group]) tryCharge(client Client, group Group, cost int) bool {
-	if pool.clientCosts[client]+pool.groupCosts[group]+cost > pool.freeCost {
+	remaining := pool.freeCost - pool.clientCosts[client] - pool.groupCosts[group] - cost
+	if remaining < 0 || pool.IsMemoryShort != nil && remaining < pool.capacity-pool.capacity/shortageDivisor && pool.IsMemoryShort() {
 		return false
 	}
 	pool.charge(client, group, cost)
