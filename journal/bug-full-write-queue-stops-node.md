@@ -3,7 +3,8 @@
 **Found by** a review of the [memory limit](memory-limit.md) (the rest of KB69).
 
 **Symptom.** The node exited with code 1 if queued writes exceeded their limit while a commit took 2 s. No acknowledged write was lost.
-Only a test of the store showed it. With 128 MiB and syncs of 20 s, a real node survived all 9 runs of [a mixed load](bug-memory-budgets-exceed-limit.md).
+`disks_full_write_queue` shows it at 744e0c8, on 8 nodes with 128 MiB and 128 shards, one of whose disks hangs under writes of 4 KB.
+With the fix, that node answered 503, stayed under 110 MiB, and served the newest values within 5 s after its disk continued.
 
 **Cause.** `Disk.Write` can neither block nor refuse. A node declines copies and memberships while its queue is long, but not log entries, deletions, descriptors or catalog changes.
 So only the exit kept a hung disk from exhausting the memory.

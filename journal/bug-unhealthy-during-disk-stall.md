@@ -11,5 +11,8 @@ On shared cores, reads missed for up to 33 s after a fault, and once after 122 s
 
 So the unhealthy state did not outlast the stall.
 
-**The second is undecided.** These runs had a load average of 34 to 47 on 32 cores, but the original had several clusters on six.
+**The second did not occur either.** Those runs had 32 cores, but the original had several clusters on six. So the same schedule (`remainder_untraced kb73`) ran once more, on six of 18 cores that had a load average of 120 to 150.
+The cluster was healthy 0.3 to 1.9 s after each stall. The last missed read started 0.3 s after one, none of 8,285 missed from 10 s on, and `node remove` succeeded at its first attempt.
+
+That does not explain the original delays. [Repeated elections on slow disks](bug-candidate-discards-slow-votes.md), fixed before this run, may have added to them.
 A cluster without enough processor time [misses reads with no fault at all](bug-burst-misses-with-one-node-down.md).
