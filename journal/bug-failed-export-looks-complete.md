@@ -14,5 +14,11 @@ An independent test of the clients (`killed-export-is-imported`) found that fix 
 and that can be the end of any line. The export now writes at most 4 KiB at a time, which a pipe takes whole, and ends each write inside a line. After a partial write to a file, it removes up to two bytes.
 That costs a system call for each 4 KiB. `TestStreamIsMalformedAfterAKillAtAFullPipe` and `TestStreamIsMalformedOnAFullDisk` show it.
 
-**Open:** the empty output (`TestExportThatIsKilledBeforeItsFirstKeyIsRefused`, an expected failure), and a file that a power loss, or a kill within one write, cuts exactly at the end of a line.
-Each equals the complete export of fewer keys, so no reader can tell them apart without a final line.
+## Empty output, and a power loss
+
+Both equal the complete export of fewer keys. A process can be killed before it writes anything, so `import` now refuses an input of 0 bytes (`TestExportThatIsKilledBeforeItsFirstKeyIsRefused`).
+That also refuses the complete export of no keys. Printing a blank line for it would break programs that parse each line.
+
+In a regular file, the export writes `!` for its first byte, and corrects it after a sync at the end (`TestUnfinishedFileIsRefusedAfterACutAtTheEndOfALine`). That costs two syncs, and a reader of the growing file sees that byte.
+
+**Limit.** A file that is opened for appending, or written by another program, cannot be marked. Its cut equals the output of `head`, so a mark within the lines would refuse every filtered export.

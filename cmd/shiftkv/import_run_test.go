@@ -208,6 +208,13 @@ func TestImportRefusesOutputOfFailedExport(t *testing.T) {
 	cluster.requireContent(nil)
 }
 
+func TestExportThatIsKilledBeforeItsFirstKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	cluster.requireRun(1, "the input is empty", "import", cluster.writeFile("input", ""))
+	cluster.requireRun(0, "Stored 0 keys", "import", cluster.writeFile("input", "\n"))
+}
+
 func TestImportKeepsItsStartAfterAFailureToRead(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)

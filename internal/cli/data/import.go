@@ -87,9 +87,12 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	// A part without readable input would lend its start to the parts of any other import.
 	isPartWithoutInput := cluster.Part.Count > 1
 	err = readInput(ctx, command.Command, path, func(input io.Reader) error {
-		isPartWithoutInput = false
-		input, err := run.ReportInputHead(ctx, input)
+		input, err := checkNotEmpty(input)
 		if err != nil {
+			return err
+		}
+		isPartWithoutInput = false
+		if input, err = run.ReportInputHead(ctx, input); err != nil {
 			return err
 		}
 		return sortLines(input, cluster, sorter, rejected, digest)

@@ -8,6 +8,8 @@ import (
 	"io"
 )
 
+var errEmptyInput = errors.New("the input is empty, as after an export that was killed before its first key; to import no keys, pass a blank line")
+
 // compressionFormats is indexed by the first bytes of a file.
 var compressionFormats = map[string]struct{ name, command string }{
 	"\x1f\x8b":         {"gzip", "gzip -dc"},
@@ -15,6 +17,16 @@ var compressionFormats = map[string]struct{ name, command string }{
 	"\xfd7zX":          {"xz", "xz -dc"},
 	"BZh":              {"bzip2", "bzip2 -dc"},
 	"PK\x03\x04":       {"zip", "unzip -p"},
+}
+
+// checkNotEmpty returns the whole input.
+func checkNotEmpty(input io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReader(input)
+	_, err := buffered.Peek(1)
+	if errors.Is(err, io.EOF) {
+		err = errEmptyInput
+	}
+	return buffered, err
 }
 
 // checkUncompressed consumes no input.

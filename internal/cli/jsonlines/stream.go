@@ -3,6 +3,7 @@ package jsonlines
 import (
 	"errors"
 	"io"
+	"os"
 	"slices"
 )
 
@@ -10,24 +11,49 @@ const (
 	// incompleteLine ends the output of a failed export. No JSON parser accepts it.
 	incompleteLine = "shiftkv: the export is incomplete"
 	lineSuffix     = "}\n"
+	// unfinishedPrefix starts the file of an export until it is complete and synced. It has another first byte than a line.
+	unfinishedPrefix = `!"key`
 	// maxAtomicWriteSize is Linux's PIPE_BUF: a pipe takes such a write whole or not at all.
 	maxAtomicWriteSize = 4096
 )
 
-// ErrIncomplete is the result of Reader.Advance at the line that Stream.Fail writes.
+// ErrIncomplete is the result of Reader.Advance at the line that Stream.Fail writes, or at unfinishedPrefix.
 var ErrIncomplete = errors.New("the input is the output of an export that failed")
 
 // Stream withholds the end of its last line until Finish, so that the output of a killed process is malformed.
+// A power loss can cut a file anywhere, so in a regular file it also withholds the first byte.
 type Stream struct {
 	Output   io.Writer
 	withheld []byte
+	// markedFile, unless nil, has unfinishedPrefix at markedOffset.
+	markedFile   *os.File
+	markedOffset int64
 }
 
 // WriteLines takes the output of one or more calls of Write.
 func (stream *Stream) WriteLines(lines []byte) error {
-	err := stream.writeChunks(slices.Concat(stream.withheld, lines[:len(lines)-len(lineSuffix)]))
+	data := slices.Concat(stream.withheld, lines[:len(lines)-len(lineSuffix)])
+	if stream.withheld == nil {
+		if stream.markedFile, stream.markedOffset = findRewritableFile(stream.Output); stream.markedFile != nil {
+			data[0] = unfinishedPrefix[0]
+		}
+	}
 	stream.withheld = []byte(lineSuffix)
-	return err
+	return stream.writeChunks(data)
+}
+
+// findRewritableFile returns nil unless output is a regular file without O_APPEND, which WriteAt refuses.
+func findRewritableFile(output io.Writer) (file *os.File, offset int64) {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil, 0
+	}
+	info, statError := file.Stat()
+	offset, seekError := file.Seek(0, io.SeekCurrent)
+	if _, err := file.WriteAt(nil, offset); errors.Join(statError, seekError, err) != nil || !info.Mode().IsRegular() {
+		return nil, 0
+	}
+	return file, offset
 }
 
 // writeChunks ends no write of data, except the last, at the end of a line.
@@ -67,8 +93,16 @@ func (stream *Stream) removeLastBytes(count int) {
 
 // Finish completes the output.
 func (stream *Stream) Finish() error {
-	_, err := stream.Output.Write(stream.withheld)
-	return err
+	if _, err := stream.Output.Write(stream.withheld); err != nil || stream.markedFile == nil {
+		return err
+	}
+	if err := stream.markedFile.Sync(); err != nil {
+		return err
+	}
+	if _, err := stream.markedFile.WriteAt([]byte("{"), stream.markedOffset); err != nil {
+		return err
+	}
+	return stream.markedFile.Sync()
 }
 
 // Fail marks the output as incomplete.

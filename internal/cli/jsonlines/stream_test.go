@@ -10,8 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestStreamIsMalformedUntilFinished(t *testing.T) {
@@ -103,16 +101,30 @@ func TestStreamIsMalformedOnAFullDisk(t *testing.T) {
 	}
 }
 
-func TestExportThatIsKilledBeforeItsFirstKeyIsRefused(t *testing.T) {
-	var output bytes.Buffer
-	stream := Stream{Output: &output}
-	unfinished := output.String()
-	if err := stream.Finish(); err != nil {
-		t.Fatal(err)
+func TestUnfinishedFileIsRefusedAfterACutAtTheEndOfALine(t *testing.T) {
+	const line = `{"key":"a","value":"1"}` + "\n"
+	for _, flag := range []int{0, os.O_APPEND} {
+		path := filepath.Join(t.TempDir(), "export")
+		file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY|flag, 0o600)
+		if err != nil {
+			t.Fatal(err)
+		}
+		// The second export follows the first in the same file.
+		for index := range 2 {
+			stream := Stream{Output: file}
+			writeError := stream.WriteLines([]byte(line + line))
+			output, err := os.ReadFile(path)
+			if err := errors.Join(writeError, err, stream.Finish()); err != nil {
+				t.Fatal(err)
+			}
+			cut := output[2*index*len(line):][:len(line)]
+			if err := NewReader(bytes.NewReader(cut)).Advance(); flag == 0 && !errors.Is(err, ErrIncomplete) {
+				t.Errorf("reading %q gave error %v, expected ErrIncomplete", cut, err)
+			}
+		}
+		output, err := os.ReadFile(path)
+		if err := errors.Join(err, file.Close()); err != nil || string(output) != strings.Repeat(line, 4) {
+			t.Errorf("flag %d: output = %q with error %v, expected four lines", flag, output, err)
+		}
 	}
-	var violation error
-	if unfinished == output.String() {
-		violation = errors.New("the unfinished output equals that of a complete export of no keys")
-	}
-	knownbug.ExpectFailure(t, "bug-failed-export-looks-complete", violation)
 }
