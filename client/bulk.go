@@ -55,19 +55,16 @@ type bulkRequest struct {
 	hedgeDelay time.Duration
 	// decode reports whether it accepts the body of a 200 response.
 	decode func(body []byte) bool
+	// checkDownload, unless nil, may end the request after a failed attempt, if part of a large response has arrived.
+	checkDownload func() error
 }
 
 // sendQuery sends an idempotent request that has no body.
 func (client *Client) sendQuery(ctx context.Context, method, path string, query url.Values, decode func(body []byte) bool) error {
-	return client.sendVaryingQuery(ctx, method, path, query.Encode, decode)
+	return client.sendHedgedQuery(ctx, method, path, bulkHedgeDelay, query.Encode, decode)
 }
 
-// sendVaryingQuery is sendQuery with a call of encodeQuery for each attempt.
-func (client *Client) sendVaryingQuery(ctx context.Context, method, path string, encodeQuery func() string, decode func(body []byte) bool) error {
-	return client.sendHedgedQuery(ctx, method, path, bulkHedgeDelay, encodeQuery, decode)
-}
-
-// sendHedgedQuery is sendVaryingQuery with the hedgeDelay of a bulkRequest.
+// sendHedgedQuery is sendQuery with the hedgeDelay of a bulkRequest.
 func (client *Client) sendHedgedQuery(ctx context.Context, method, path string, hedgeDelay time.Duration, encodeQuery func() string, decode func(body []byte) bool) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
@@ -100,6 +97,11 @@ func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
 			}
 			if reply.isRejection() {
 				return reply.problem
+			}
+			if bulk.checkDownload != nil && call.download.getLeadingSize() > 0 {
+				if err := bulk.checkDownload(); err != nil {
+					return err
+				}
 			}
 			call.lastFailure = reply
 			call.timer.Reset(retryDelay - rand.N(retryDelay/5))

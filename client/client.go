@@ -74,8 +74,8 @@ type Client struct {
 	cancel    context.CancelFunc
 	cluster   clusterBinding
 	// scanLimit, unless zero, is the length of the next page of Scan.
-	scanLimit    atomic.Int64
-	importWindow importWindow
+	scanLimit                atomic.Int64
+	importWindow, scanWindow importWindow
 
 	// mutex guards the remaining fields, and the policy of each call.
 	mutex         sync.Mutex

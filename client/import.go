@@ -129,7 +129,7 @@ func (batch *importBatch) encodeRequest(entryCount int) (url.Values, []byte) {
 	return query, entrycodec.Append(nil, batch.entries[:entryCount]...)
 }
 
-var errWindowReduced = errors.New("an upload was too slow for the requests in progress")
+var errWindowReduced = errors.New("a transfer was too slow for the requests in progress")
 
 // sendRemainder returns nil without progress if the entries need a share of a smaller window.
 func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) error {

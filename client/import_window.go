@@ -16,7 +16,7 @@ const (
 )
 
 // importWindow limits the bytes of a client's import requests in progress. They share its link, and each must
-// arrive within a node's transfer timeout.
+// arrive within a node's transfer timeout. Another one does the same for the responses to scans.
 type importWindow struct {
 	mutex sync.Mutex
 	// limit is zero until an upload has been too slow. reductionCount counts its reductions.
@@ -32,11 +32,15 @@ type importShare struct {
 
 // acquireShare waits until the window has room for leading entries. A single entry may exceed an unused window.
 func (window *importWindow) acquireShare(ctx context.Context, entries []Entry) (importShare, error) {
+	return window.acquireMeasuredShare(ctx, func(maxSize int) (int, int) { return measureBatch(entries, maxSize) })
+}
+
+func (window *importWindow) acquireMeasuredShare(ctx context.Context, measure func(maxSize int) (entryCount, size int)) (importShare, error) {
 	for {
 		window.mutex.Lock()
 		share := importShare{reductionCount: window.reductionCount}
-		if share.entryCount, share.size = measureBatch(entries, maxBatchSize); window.limit != 0 && share.size > window.limit {
-			share.entryCount, share.size = measureBatch(entries, window.limit)
+		if share.entryCount, share.size = measure(maxBatchSize); window.limit != 0 && share.size > window.limit {
+			share.entryCount, share.size = measure(window.limit)
 		}
 		if window.limit == 0 || window.usedSize == 0 || window.usedSize+share.size <= window.limit {
 			window.usedSize += share.size

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -67,6 +69,9 @@ type ScanRequest struct {
 	IncludeValues bool
 	// IsForRestore accepts a shard that is being restored, and so may lack keys.
 	IsForRestore bool
+	// RequestTimeout bounds the request with its retries, but not its wait for other scans on a slow link. The default
+	// is the context's deadline, or 2 minutes.
+	RequestTimeout time.Duration
 }
 
 // ScanPage may be empty before the end. Its NextStart is ScanRequest.Start of the next page, or empty on the last.
@@ -75,25 +80,58 @@ type ScanPage = publicapi.ScanResponse
 // Scan returns one page of a shard's keys within the token's prefix, in ascending byte order. Each value is
 // at least as new as the start of the call.
 func (client *Client) Scan(ctx context.Context, scan ScanRequest) (ScanPage, error) {
+	timeout := defaultBulkTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+	}
+	for timeout = cmp.Or(scan.RequestTimeout, timeout); ; {
+		// The shortest page can have the largest value.
+		share, err := client.scanWindow.acquireMeasuredShare(ctx, func(int) (int, int) { return 1, MaxValueSize })
+		if err != nil {
+			return ScanPage{}, fmt.Errorf("%w while other scans used the link: %w", ErrUnavailable, err)
+		}
+		startedAt := time.Now()
+		page, err := client.scanWithShare(ctx, scan, share, timeout)
+		client.scanWindow.releaseShare(share, err == nil && time.Since(startedAt) < slowUploadDuration/2)
+		if !errors.Is(err, errWindowReduced) {
+			return page, err
+		}
+		timeout -= time.Since(startedAt)
+	}
+}
+
+func (client *Client) scanWithShare(ctx context.Context, scan ScanRequest, share importShare, timeout time.Duration) (ScanPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	query := url.Values{
 		"shard": {strconv.Itoa(scan.Shard)}, "prefix": {scan.Prefix}, "start": {scan.Start}, "values": {strconv.FormatBool(scan.IncludeValues)},
 		"restore": {strconv.FormatBool(scan.IsForRestore)},
 	}
 	var page ScanPage
 	startedAt, limit := time.Now(), cmp.Or(client.scanLimit.Load(), publicapi.MaxPageLength)
-	encodeQuery := func() string {
-		if time.Since(startedAt) > 2*scanPageDuration {
-			limit = 1
-		}
-		query.Set("limit", strconv.FormatInt(limit, 10))
-		return query.Encode()
-	}
-	err := client.sendVaryingQuery(ctx, http.MethodGet, publicapi.ScanPath, encodeQuery, func(body []byte) bool {
-		decoded, err := publicapi.DecodeScanResponse(body)
-		if err == nil {
-			page = decoded
-		}
-		return err == nil
+	err := client.sendBulk(ctx, bulkRequest{
+		hedgeDelay: bulkHedgeDelay,
+		buildAttempt: func(*reply) (*request, error) {
+			if time.Since(startedAt) > 2*scanPageDuration {
+				limit = 1
+			}
+			query.Set("limit", strconv.FormatInt(limit, 10))
+			return &request{method: http.MethodGet, target: publicapi.ScanPath + "?" + query.Encode(), needsToken: true}, nil
+		},
+		decode: func(body []byte) bool {
+			decoded, err := publicapi.DecodeScanResponse(body)
+			if err == nil {
+				page = decoded
+			}
+			return err == nil
+		},
+		checkDownload: func() error {
+			if time.Since(startedAt) < slowUploadDuration || !client.scanWindow.reduceLimit(share) {
+				return nil
+			}
+			client.scanLimit.Store(1)
+			return errWindowReduced
+		},
 	})
 	if len(page.Entries) > 0 && page.NextStart != "" {
 		entryCount := int64(len(page.Entries)) * int64(scanPageDuration) / int64(max(time.Since(startedAt), time.Millisecond))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // runScansOverSlowLink uses a link that carries one value in about 8 s.
@@ -43,8 +42,9 @@ func runScansOverSlowLink(t *testing.T, scanCount int) error {
 }
 
 func TestParallelScansOfLargeValuesCompleteOverASlowLink(t *testing.T) {
-	if err := runScansOverSlowLink(t, 1); err != nil {
-		t.Fatal(err)
+	for _, scanCount := range []int{1, 3, 20} {
+		if err := runScansOverSlowLink(t, scanCount); err != nil {
+			t.Errorf("%d scans: %v", scanCount, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "bug-parallel-scans-share-slow-link", runScansOverSlowLink(t, 3))
 }

@@ -80,12 +80,9 @@ func (cluster Cluster) RunShardRequests(ctx context.Context, send func(ctx conte
 
 // ScanShard passes the pages of scan to visit, in key order.
 func (cluster Cluster) ScanShard(ctx context.Context, scan client.ScanRequest, visit func([]client.Entry) error) error {
+	scan.RequestTimeout = cluster.RequestTimeout
 	for {
-		var page client.ScanPage
-		err := cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
-			page, err = cluster.Client.Scan(ctx, scan)
-			return err
-		})
+		page, err := cluster.Client.Scan(ctx, scan)
 		if err == nil && len(page.Entries) > 0 {
 			err = visit(page.Entries)
 		}
