@@ -81,7 +81,7 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 	httpRequest, httpResponse := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(httpRequest)
 	defer fasthttp.ReleaseResponse(httpResponse)
-	endpoint.encodeRequest(reply.request, reply.kind, httpRequest)
+	endpoint.encodeRequest(reply, httpRequest)
 	stopAbort := reply.closeOnAbort(connection)
 	if err = connection.SetDeadline(startedAt.Add(timeout)); err == nil {
 		attempt := endpoint.pending.addAttempt(call, connection)

@@ -21,12 +21,14 @@ const (
 	maxRetryAfter = 10 * time.Second
 )
 
-func (endpoint *endpoint) encodeRequest(request *request, kind hedging.AttemptKind, httpRequest *fasthttp.Request) {
-	header := &httpRequest.Header
+func newRequestID() string { return strconv.FormatUint(rand.Uint64(), 32) }
+
+func (endpoint *endpoint) encodeRequest(attempt *reply, httpRequest *fasthttp.Request) {
+	request, kind, header := attempt.request, attempt.kind, &httpRequest.Header
 	header.SetMethod(request.method)
 	header.SetHost(endpoint.base.Host)
 	header.SetRequestURI(endpoint.base.EscapedPath() + request.target)
-	header.Set(publicapi.RequestIDHeader, strconv.FormatUint(rand.Uint64(), 32))
+	header.Set(publicapi.RequestIDHeader, cmp.Or(attempt.uploadID, newRequestID()))
 	if clusterID := endpoint.client.cluster.getID(); clusterID != "" {
 		header.Set(publicapi.ClusterIDHeader, clusterID)
 	}
@@ -69,6 +71,7 @@ func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
 	header := &httpResponse.Header
 	if reply.status = header.StatusCode(); httpResponse.SkipBody {
 		reply.clusterID = string(header.Peek(publicapi.ClusterIDHeader))
+		reply.receivedSize, _ = fasthttp.ParseUint(header.Peek(publicapi.ReceivedSizeHeader))
 	}
 	if reply.status < fasthttp.StatusBadRequest {
 		reply.valueSize, _ = fasthttp.ParseUint(header.Peek(publicapi.SizeHeader))

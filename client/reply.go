@@ -38,15 +38,18 @@ type reply struct {
 	// upload is nil for a small body. abortUpload cancels it.
 	upload      context.Context
 	abortUpload context.CancelFunc
+	// uploadID, unless empty, is the request ID by which probes name the upload.
+	uploadID string
 
 	// networkError is set if no response arrived. isUnsent adds that no byte of the request was sent.
 	networkError error
 	isUnsent     bool
 
-	// clusterID is set only for a HEAD request.
-	clusterID string
-	status    int
-	version   uint64
+	// clusterID and receivedSize are set only for a HEAD request. receivedSize is negative if the response does not state it.
+	clusterID    string
+	receivedSize int
+	status       int
+	version      uint64
 	// valueSize is negative if the response does not state it.
 	valueSize  int
 	retryAfter time.Duration

@@ -23,18 +23,19 @@ func (call *call) reviewUploads(now time.Duration) {
 }
 
 func (call *call) probeNode(attempt *reply) {
-	probe := &reply{request: &request{method: http.MethodHead, target: publicapi.LivenessPath}, endpoint: attempt.endpoint}
+	probe := &reply{request: &request{method: http.MethodHead, target: publicapi.LivenessPath + "?upload=" + attempt.uploadID}, endpoint: attempt.endpoint}
 	attempt.endpoint.send(call, probe, hedging.ProbeTimeout)
 	call.client.mutex.Lock()
 	defer call.client.mutex.Unlock()
 	if probe.status == http.StatusOK && call.isCurrentAttempt(attempt) {
-		call.policy.RecordProbeAnswer(attempt.index, call.client.getTime())
+		call.policy.RecordProbeAnswer(attempt.index, probe.receivedSize, call.client.getTime())
 	}
 }
 
 func (reply *reply) enableAbort() {
 	if len(reply.request.body) >= hedging.MinUploadSize {
 		reply.upload, reply.abortUpload = context.WithCancel(context.Background())
+		reply.uploadID = newRequestID()
 	}
 }
 

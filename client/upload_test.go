@@ -86,7 +86,34 @@ func TestSlowHedgeOutlastsAFloodedNode(t *testing.T) {
 	}
 }
 
-func TestVerySlowHedgeOutlastsAFloodedNode(t *testing.T) {
+func TestSlowUploadWithMoreProgressIsKept(t *testing.T) {
+	for floodedIndex := range int32(2) {
+		synctest.Test(t, func(t *testing.T) {
+			var uploadCount atomic.Int32
+			var receivedSizes sync.Map
+			network := startFakeNetwork(t, 10, func(receivedRequest) behaviour {
+				return func(writer http.ResponseWriter, request *http.Request) {
+					switch requestID := request.Header.Get(publicapi.RequestIDHeader); {
+					case request.Method == http.MethodHead:
+						size, _ := receivedSizes.Load(request.URL.Query().Get("upload"))
+						writer.Header().Set(publicapi.ReceivedSizeHeader, fmt.Sprint(size))
+					case request.Method != http.MethodPut || uploadCount.Add(1)-1 == floodedIndex:
+						receivedSizes.Store(requestID, 1000)
+						dropRequest(writer, request)
+					default:
+						receivedSizes.Store(requestID, 100_000)
+						respondAfter(9*time.Second, sendOutcome(publicapi.OutcomeSaved))(writer, request)
+					}
+				}
+			})
+			if _, err := network.client.Put(t.Context(), "key", make([]byte, MaxValueSize)); err != nil {
+				t.Errorf("the node of attempt %d is flooded: %v", floodedIndex, err)
+			}
+		})
+	}
+}
+
+func TestVerySlowHedgeIsKeptIfProbesReportNoProgress(t *testing.T) {
 	knownbug.ExpectFailure(t, "bug-exclusive-upload-keeps-slow-node", putThroughFloodedNode(t, 9*time.Second))
 }
 

@@ -35,6 +35,8 @@ const (
 	ProblemHeader = "Shiftkv-Problem"
 	// RequestIDHeader is repeated in the response, so a client can detect one that belongs to another request.
 	RequestIDHeader = "Shiftkv-Request-Id"
+	// ReceivedSizeHeader counts the received body bytes of the PUT whose request ID is the parameter "upload" of LivenessPath.
+	ReceivedSizeHeader = "Shiftkv-Received-Size"
 	// AttemptHeader marks a repeated read as a "hedge", which a node may decline, or as a "retry".
 	AttemptHeader = "Shiftkv-Attempt"
 	// ClusterIDHeader names the cluster that a request is for, or that a response is from.

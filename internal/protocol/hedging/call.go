@@ -105,6 +105,7 @@ type attempt struct {
 	// isExclusive is set once the other uploads were aborted. No attempt then starts before responsiveUntil.
 	isExclusive               bool
 	probedAt, responsiveUntil time.Duration
+	receivedSize              int
 }
 
 // NewCall counts a call that sends bodySize bytes with each attempt.

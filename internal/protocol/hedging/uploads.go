@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A client cannot observe the progress of an upload. If a hedge does not answer either, and a node answers a probe while
+// A client learns the progress of an upload only from probes. If a hedge does not answer either, and a node answers a probe while
 // its attempt is pending, the client's own link is the likely cause, and duplicates would only share it.
 const (
 	// MinUploadSize is the least body that ReviewUploads probes for or aborts.
@@ -50,7 +50,8 @@ func (c *Call) ReviewUploads(now time.Duration) (probedIndexes, abortedIndexes [
 	return probedIndexes, abortedIndexes
 }
 
-// selectExclusiveUploads returns the oldest of pendingIndexes whose nodes answer, or none while all may continue.
+// selectExclusiveUploads returns the oldest of pendingIndexes whose nodes answer, or a hedge that has overtaken it.
+// It returns none while all may continue.
 func (c *Call) selectExclusiveUploads(pendingIndexes []int, now time.Duration) []int {
 	if len(pendingIndexes) < 2 || now < c.attempts[pendingIndexes[1]].startedAt+maxDuplicateDuration {
 		return nil
@@ -59,12 +60,21 @@ func (c *Call) selectExclusiveUploads(pendingIndexes []int, now time.Duration) [
 	if len(responsive) > 1 && now < c.attempts[responsive[1]].startedAt+maxResponsiveDuplicateDuration {
 		return responsive[:2]
 	}
+	if len(responsive) > 1 && c.attempts[responsive[1]].hasOvertaken(&c.attempts[responsive[0]]) {
+		return responsive[1:2]
+	}
 	return responsive[:min(1, len(responsive))]
 }
 
-// RecordProbeAnswer counts an answer from the node of an attempt.
-func (c *Call) RecordProbeAnswer(index int, now time.Duration) {
+// hasOvertaken is false for attempts at one URL, because a load balancer sends their probes to any node.
+func (hedge *attempt) hasOvertaken(earlier *attempt) bool {
+	return hedge.node != earlier.node && hedge.receivedSize > earlier.receivedSize
+}
+
+// RecordProbeAnswer counts an answer from the node of an attempt, which has receivedSize bytes of its body.
+func (c *Call) RecordProbeAnswer(index, receivedSize int, now time.Duration) {
 	c.attempts[index].responsiveUntil = now + ProbeTimeout
+	c.attempts[index].receivedSize = max(c.attempts[index].receivedSize, receivedSize)
 }
 
 func (c *Call) hasExclusiveUpload(now time.Duration) bool {

@@ -25,6 +25,7 @@ type publicHandler struct {
 	tokenRates               *tokenRates
 	auditRestore             func(request *request, token wire.Token, detail string) error
 	endpointCache            endpointCache
+	uploads                  uploadTable
 }
 
 func newPublicHandler(node *nodeAccess, config Config, metrics *requestMetrics) *publicHandler {
@@ -71,6 +72,7 @@ func (handler *publicHandler) routeRequest(request *request) (string, response) 
 		case isRead:
 			return "read", handler.serveRead(request, suffix, query)
 		case request.method == http.MethodPut || request.method == http.MethodDelete:
+			defer handler.uploads.trackUpload(request)()
 			return "write", handler.serveWrite(request, suffix, query)
 		default:
 			return "other", newMethodNotAllowedResponse("GET, HEAD, PUT, DELETE, OPTIONS")
@@ -97,7 +99,7 @@ func (handler *publicHandler) routeRequest(request *request) (string, response) 
 		}
 		serve = (*publicHandler).serveEndpoints
 	case publicapi.LivenessPath:
-		serve = (*publicHandler).serveLiveness
+		serve = (*publicHandler).serveProbe
 	case publicapi.ReadinessPath:
 		serve = (*publicHandler).serveReadiness
 	default:

@@ -1,4 +1,5 @@
 import { Attempt, type CompletedAttempt } from "./attempt.js";
+import { createRequestId } from "./binding.js";
 import { ShiftKVError } from "./errors.js";
 import { CallPolicy, PROBE_TIMEOUT_MS, type PlannedAttempt } from "./hedging/call-policy.js";
 import type { TrafficClass } from "./hedging/traffic-class.js";
@@ -89,6 +90,7 @@ export class Call {
         return undefined;
       }
       for (let plan; (plan = this.policy?.startAttempt(now));) {
+        plan.requestId = createRequestId();
         this.startAttempt(new Attempt(plan, this.request));
       }
       this.reviewUploads(now);
@@ -175,11 +177,14 @@ export class Call {
   }
 
   private async probeNode(plan: PlannedAttempt): Promise<void> {
-    const probe = new Attempt({ ...plan, kind: "first" }, createReadRequest("/livez", "HEAD"));
+    const request = createReadRequest(`/livez?upload=${plan.requestId}`, "HEAD");
+    const probe = new Attempt({ node: plan.node, kind: "first", startedAt: plan.startedAt }, request);
     const completion = probe.sendRequest(this.transport, () => {});
     probe.scheduleAbort(PROBE_TIMEOUT_MS);
     this.probes.push(probe);
-    if ((await completion).reply.status === 200) {
+    const { status, receivedSize = 0 } = (await completion).reply;
+    if (status === 200) {
+      plan.receivedSize = Math.max(plan.receivedSize ?? 0, receivedSize);
       plan.responsiveUntil = performance.now() + PROBE_TIMEOUT_MS;
     }
   }

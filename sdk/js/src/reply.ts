@@ -13,6 +13,8 @@ export interface Reply {
   clusterId?: string | undefined;
   version?: bigint | undefined;
   valueSize?: number | undefined;
+  /** The bytes of an upload that the node has received, in the reply to a probe. */
+  receivedSize?: number | undefined;
   retryAfterMs: number;
   /** Whether the response is an error of a shiftkv node, as opposed to one of a proxy. */
   isProblem: boolean;
@@ -51,7 +53,9 @@ export async function decodeResponse(
     throw new Error(`the response has ${body.length} bytes, but its Shiftkv-Size is ${valueSize}`);
   }
   if (status < 400) {
-    return { status, body, version: parseETag(headers.get("ETag")), valueSize, retryAfterMs: 0, isProblem: false };
+    const version = parseETag(headers.get("ETag"));
+    const receivedSize = parseInteger(headers.get("Shiftkv-Received-Size"));
+    return { status, body, version, valueSize, receivedSize, retryAfterMs: 0, isProblem: false };
   }
   const retryAfterMs = Math.min((parseInteger(headers.get("Retry-After")) ?? 0) * 1000, MAX_RETRY_AFTER_MS);
   const problemType = headers.get("Shiftkv-Problem");

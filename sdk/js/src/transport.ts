@@ -99,7 +99,7 @@ export class Transport {
   }
 
   private async fetchReply(
-    { node, kind }: Pick<PlannedAttempt, "node" | "kind">,
+    { node, kind, requestId = createRequestId() }: Pick<PlannedAttempt, "node" | "kind" | "requestId">,
     request: Request,
     controller: AbortController,
     onProgress: (size: number) => void,
@@ -108,7 +108,6 @@ export class Transport {
     const abortRequest = () => controller.abort();
     this.closeListeners.add(abortRequest);
     try {
-      const requestId = createRequestId();
       // A header would cost a read a CORS preflight, and a new URL would cost a write its cached one.
       const parameters = `request_id=${requestId}${kind === "first" ? "" : `&attempt=${kind}`}`;
       const target = request.kind === "read" ? prependParameter(request.target, parameters) : request.target;

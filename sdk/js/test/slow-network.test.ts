@@ -136,3 +136,21 @@ test("a hedge of 4 s outlasts a flooded node that answers probes", async (t) => 
   });
   assert.equal((await runUntilSettled(client.put("key", new Uint8Array(MAX_VALUE_SIZE)))).version, 9n);
 });
+
+for (const floodedIndex of [0, 1]) {
+  test(`an upload of 9 s is kept if the node of attempt ${floodedIndex} is flooded`, async (t) => {
+    const uploadIds: (string | null)[] = [];
+    const respond = async ({ method, url, init }: SentRequest) => {
+      if (method !== "PUT") {
+        const index = uploadIds.indexOf(url.searchParams.get("upload"));
+        const size = index < 0 ? 0 : index === floodedIndex ? 1000 : 100_000;
+        return method === "HEAD" ? new Response(null, { headers: { "Shiftkv-Received-Size": `${size}` } }) : undefined;
+      }
+      const index = uploadIds.push(new Headers(init.headers).get("Shiftkv-Request-Id")) - 1;
+      await sleepFor(9000);
+      return index === floodedIndex ? undefined : createOutcomeResponse("saved", "9");
+    };
+    const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
+    assert.equal((await runUntilSettled(client.put("key", new Uint8Array(MAX_VALUE_SIZE)))).version, 9n);
+  });
+}

@@ -28,19 +28,30 @@ export interface PlannedAttempt {
   isExclusive?: boolean;
   probedAt?: number;
   responsiveUntil?: number;
+  /** Names the upload in probes, which report the bytes that its node has received. */
+  requestId?: string;
+  receivedSize?: number;
 }
 
 function isResponsive({ isFailed, responsiveUntil = 0 }: PlannedAttempt, now: number): boolean {
   return !isFailed && now < responsiveUntil;
 }
 
-/** Returns the oldest of `pending` whose nodes answer, or none while all may continue. */
+/** Is false for attempts at one URL, because a load balancer sends their probes to any node. */
+function hasOvertaken(hedge: PlannedAttempt, earlier: PlannedAttempt): boolean {
+  return hedge.node !== earlier.node && (hedge.receivedSize ?? 0) > (earlier.receivedSize ?? 0);
+}
+
+/** Returns the oldest of `pending` whose nodes answer, a hedge that has overtaken it, or none while all may continue. */
 function selectExclusiveUploads(pending: PlannedAttempt[], now: number): PlannedAttempt[] {
   if (!pending[1] || now < pending[1].startedAt + MAX_DUPLICATE_DURATION_MS) {
     return [];
   }
   const responsive = pending.filter((attempt) => isResponsive(attempt, now));
   const keepsHedge = responsive[1] && now < responsive[1].startedAt + MAX_RESPONSIVE_DUPLICATE_DURATION_MS;
+  if (!keepsHedge && responsive[0] && responsive[1] && hasOvertaken(responsive[1], responsive[0])) {
+    return [responsive[1]];
+  }
   return responsive.slice(0, keepsHedge ? 2 : 1);
 }
 
