@@ -148,6 +148,9 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) er
 		return notMetError{fmt.Errorf(`%d of the %d nodes that would remain are running, and %d must be: see "shiftkv node list", and remove the nodes that are down too`,
 			runningCount, nodeCount, requiredCount)}
 	}
+	if obstacle := (adminapi.ClusterStatus{NodeHealth: health.Nodes}).CheckRemovalKeepsWrites(ids); obstacle != nil {
+		return notMetError{obstacle}
+	}
 	return nil
 }
 

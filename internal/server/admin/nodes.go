@@ -109,7 +109,7 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		err = cmp.Or(err, checkRetiredKeys(catalog, update.PutInitialKeys))
 		if replaced := listReplacedNodes(catalog, update); err == nil && len(replaced) > 0 {
 			health, err := s.GetClusterHealth(ctx, actor)
-			return update, cmp.Or(err, checkReplacementLimit(catalog, health, replaced))
+			return update, cmp.Or(err, checkReplacementLimit(catalog, health, replaced), checkReplacementZones(health, update, replaced))
 		}
 		return update, err
 	})
@@ -312,7 +312,7 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 			return api.CatalogUpdate{}, err
 		}
 		status.SetNodeHealth(health.Nodes)
-		if err := status.CheckSurvivorsRemain(selection); err != nil {
+		if err := cmp.Or(status.CheckSurvivorsRemain(selection), status.CheckRemovalKeepsWrites(selection.IDs)); err != nil {
 			return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("%v", err)
 		}
 		update, err := planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)

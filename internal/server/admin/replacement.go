@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
@@ -29,6 +31,23 @@ func checkReplacementLimit(catalog api.Catalog, health adminapi.ClusterHealth, r
 	ids := mergeNodeLists([][]wire.NodeID{replaced, pending})
 	if limit := placement.GetUndrainedLimit(countActiveNodes(catalog.Nodes, nil)); len(ids) > limit {
 		return adminapi.ErrRefused.WithDetail("nodes %v would lack their data at once, and the limit in this cluster is %d: wait until the others have joined and refilled", ids, limit)
+	}
+	return nil
+}
+
+// checkReplacementZones refuses zones with which writes would need a node of replaced, which is active before it runs.
+func checkReplacementZones(health adminapi.ClusterHealth, update api.CatalogUpdate, replaced []wire.NodeID) error {
+	status := adminapi.ClusterStatus{NodeHealth: slices.Clone(health.Nodes)}
+	acceptsWrites := status.CheckZonesAcceptWrites(replaced...) == nil
+	var oldZones, newZones []string
+	for _, node := range update.PutNodes {
+		if index := slices.IndexFunc(health.Nodes, func(old adminapi.NodeHealth) bool { return old.ID == node.ID && old.Zone != node.Zone }); index >= 0 {
+			oldZones, newZones = append(oldZones, health.Nodes[index].Zone), append(newZones, node.Zone)
+			status.NodeHealth[index].Zone = node.Zone
+		}
+	}
+	if acceptsWrites && status.CheckZonesAcceptWrites(replaced...) != nil {
+		return adminapi.ErrRefused.WithDetail("with the zones %q instead of %q, writes would fail whenever nodes %v are down: set the old zones in the roster file", newZones, oldZones, replaced)
 	}
 	return nil
 }

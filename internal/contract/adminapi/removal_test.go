@@ -1,0 +1,36 @@
+package adminapi
+
+import (
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Each letter of states is one node: u for usable, d for down, and f for a full disk.
+func TestRemovalMustLeaveZonesAndDisksForWrites(t *testing.T) {
+	for _, test := range []struct {
+		zones, states string
+		ids           []wire.NodeID
+		isRefused     bool
+	}{
+		{"aaabb", "uuuuu", []wire.NodeID{3}, false},
+		{"aaabb", "uuuud", []wire.NodeID{3}, true},
+		{"aaabb", "uuuuf", []wire.NodeID{3}, true},
+		{"aaabb", "uuuud", []wire.NodeID{4}, false},
+		{"aaabb", "uuuud", []wire.NodeID{3, 4}, false},
+		{"aaabb", "uuudd", []wire.NodeID{3}, false},
+		{"aaaaa", "ffuuu", []wire.NodeID{3}, true},
+		{"aaaaa", "ffuuu", []wire.NodeID{0}, false},
+	} {
+		for _, isDraining := range []bool{false, true} {
+			var status ClusterStatus
+			for id, state := range test.states {
+				status.NodeHealth = append(status.NodeHealth, NodeHealth{ID: wire.NodeID(id), Zone: test.zones[id : id+1], IsReachable: state != 'd', IsDiskFull: state == 'f'})
+			}
+			status.NodeHealth[test.ids[0]].IsDraining = isDraining
+			if err := status.CheckRemovalKeepsWrites(test.ids); (err != nil) != test.isRefused {
+				t.Errorf("%+v with isDraining %t: got %v", test, isDraining, err)
+			}
+		}
+	}
+}
