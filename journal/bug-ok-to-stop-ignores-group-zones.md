@@ -9,5 +9,8 @@
 **Fix.** The check requires that each data shard keeps an active member outside each critical zone. A shrunken group [rotates once that node returns](bug-half-of-group-in-one-zone.md).
 
 **Cost.** The loop waits up to 10 s there. If a group of full size has only one such member, it waits for a rotation that draws another.
+By reading, that takes a few epochs with the default shard count, and may not end with many more shards than outside nodes. Two outside members in each group would avoid it, but can give them over 4 times their share.
 
-**Test.** `TestStopMustLeaveEachGroupAMemberOutsideItsCriticalZone`.
+The first version also waited, without end, for a full node that was alone in its zone (`ok-to-stop-waits-for-full-zone`, from an independent test of the tools). The check now applies only while a second zone is usable.
+
+**Tests.** `TestStopMustLeaveEachGroupAMemberOutsideItsCriticalZone` and `TestFullNodeOfTheSecondZoneCanBeStopped`.

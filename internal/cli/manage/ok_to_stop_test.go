@@ -60,3 +60,12 @@ func TestStopMustLeaveEachGroupAMemberOutsideItsCriticalZone(t *testing.T) {
 		}
 	}
 }
+
+func TestFullNodeOfTheSecondZoneCanBeStopped(t *testing.T) {
+	status, members := newStatusWithZones("aab", 3), []wire.NodeID{0, 1, 2}
+	status.Shards = []adminapi.ShardStatus{{Shard: 1, IsAvailable: true, Members: members, ActiveMembers: members}}
+	status.NodeHealth[2].IsDiskFull = true
+	if err := checkGroupsCanSpare(status, []wire.NodeID{2}); err != nil {
+		t.Error(err)
+	}
+}

@@ -18,11 +18,19 @@ func (status ClusterStatus) CheckGroupsConfirmWrites() error {
 }
 
 // CheckGroupZonesCanSpare returns an error if ids are all the active members that a data shard has outside a critical zone.
+// It accepts any stop while no second zone has a usable node, because writes already fail, and no rotation can help.
 func (status ClusterStatus) CheckGroupZonesCanSpare(ids []wire.NodeID) error {
+	if status.CheckZonesAcceptWrites() == nil {
+		return status.checkOutsideMembersRemain(ids)
+	}
+	return nil
+}
+
+func (status ClusterStatus) checkOutsideMembersRemain(ids []wire.NodeID) error {
 	if shard, zone, exists := status.findCriticalZone(func(outside []wire.NodeID) bool {
 		return len(outside) > 0 && !slices.ContainsFunc(outside, func(member wire.NodeID) bool { return !slices.Contains(ids, member) })
 	}); exists {
-		return fmt.Errorf(`shard %d would have no active member outside zone %q, and refuse writes: wait for its next rotation, or run "shiftkv rotate"`, shard, zone)
+		return fmt.Errorf(`shard %d would have no active member outside zone %q, and refuse writes: wait for its next rotation or run "shiftkv rotate", and add nodes outside that zone if this persists`, shard, zone)
 	}
 	return nil
 }
