@@ -17,6 +17,8 @@ type RestoreState struct {
 	Generation uint64
 	// IsRestoring reports that the shard is closed to clients. IsReset adds that it is being restored alone.
 	IsRestoring, IsReset bool
+	// WriteIDFloor is the time before which all write IDs have expired.
+	WriteIDFloor time.Time
 }
 
 // GetRestoreState needs the role backup or admin.
@@ -25,7 +27,7 @@ func (client *Client) GetRestoreState(ctx context.Context, shard int) (RestoreSt
 	if err != nil {
 		return RestoreState{}, err
 	}
-	return RestoreState{Generation: *document.Generation, IsRestoring: document.IsRestoring, IsReset: document.IsReset}, nil
+	return RestoreState{Generation: *document.Generation, IsRestoring: document.IsRestoring, IsReset: document.IsReset, WriteIDFloor: document.WriteIDFloor.ToTime()}, nil
 }
 
 // GetNewestWriteTime returns a time that the ID of no saved write of a shard exceeds. It needs the role backup or admin.

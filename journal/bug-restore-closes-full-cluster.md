@@ -13,3 +13,9 @@
 **Limit.** The probe reserves nothing. Disks that fill during a restore, or stay full after its deletions, need more space or `backup abort-restore`.
 
 **Tests.** `TestDiskSpaceProbeReportsFullDisksAndLeavesNoCopy`, `TestRestoreOntoFullDisksClosesNoShard`.
+
+## Other causes that fail the import
+
+Independent tests of the tools and the core found the same effect while no second zone answered (`restore-closes-cluster-without-second-zone`), and after a clock jump had put a shard's write ID floor in the future.
+The server had discarded every other error of the probe, and nothing read the floor. A restore now changes nothing if three probes in a row fail, or if a floor is over 6 s ahead of the cluster time.
+The tests are `TestRestoreWithoutASecondZoneClosesNoShard` and `TestRestoreBelowTheWriteIDFloorClosesNoShard`.

@@ -115,8 +115,8 @@ func (job *restorer) prepareRun(ctx context.Context) error {
 	if slices.Contains(job.isPartial, true) {
 		job.run.Phase = wire.RestoreImporting
 	}
-	if record.IsDiskFull && !slices.ContainsFunc(states, isRestoring) {
-		if err := job.checkFreedSpace(ctx); err != nil {
+	if !slices.ContainsFunc(states, isRestoring) {
+		if err := job.checkImportPossible(ctx, record, states); err != nil {
 			return err
 		}
 	}

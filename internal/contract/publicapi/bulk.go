@@ -112,6 +112,8 @@ type GenerationResponse struct {
 	IsReset     bool `json:"is_reset,omitempty"`
 	// NewestWriteTime answers a GET with a time that the ID of no saved write exceeds.
 	NewestWriteTime wire.Timestamp `json:"newest_write_time,omitempty"`
+	// WriteIDFloor answers a GET with the time before which all write IDs have expired.
+	WriteIDFloor wire.Timestamp `json:"write_id_floor,omitempty"`
 }
 
 // The values of the parameter "restore" of POST /v1/shards/generation.

@@ -36,4 +36,6 @@ type RestoreResponse struct {
 	ClusterTime   wire.Timestamp `json:"time"`
 	// IsDiskFull, in the response to a GET, reports that too few disks have space for an import.
 	IsDiskFull bool `json:"is_disk_full"`
+	// AreHoldersUnavailable reports likewise that too few nodes, or those of only one zone, stored a copy in time.
+	AreHoldersUnavailable bool `json:"are_holders_unavailable,omitempty"`
 }

@@ -46,6 +46,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			OldestPlacementAt: bounds.GetEarliestTime(g.address.Epoch, drawnAt), PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
+		status.WriteIDFloor = state.Floors.WriteIDTime
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.getUnacknowledgedEpoch(state)

@@ -10202,8 +10202,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -10227,6 +10227,7 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendBool(o, z.IsRestoring)
 	o = msgp.AppendInt64(o, int64(z.NewestWriteTime))
+	o = msgp.AppendInt64(o, int64(z.WriteIDFloor))
 	o = msgp.AppendInt(o, z.RollbackLimit)
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o, err = z.Copies.MarshalMsg(o)
@@ -10253,8 +10254,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 28 {
-		err = msgp.ArrayError{Wanted: 28, Got: zb0001}
+	if zb0001 != 29 {
+		err = msgp.ArrayError{Wanted: 29, Got: zb0001}
 		return
 	}
 	{
@@ -10408,19 +10409,28 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.NewestWriteTime = Timestamp(zb0013)
 	}
+	{
+		var zb0014 int64
+		zb0014, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteIDFloor")
+			return
+		}
+		z.WriteIDFloor = Timestamp(zb0014)
+	}
 	z.RollbackLimit, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "RollbackLimit")
 		return
 	}
 	{
-		var zb0014 uint64
-		zb0014, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0015 uint64
+		zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DivergedEpoch")
 			return
 		}
-		z.DivergedEpoch = Epoch(zb0014)
+		z.DivergedEpoch = Epoch(zb0015)
 	}
 	bts, err = z.Copies.UnmarshalMsg(bts)
 	if err != nil {
@@ -10443,49 +10453,49 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	{
-		var zb0015 uint64
-		zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0016 uint64
+		zb0016, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "RotationVersion")
 			return
 		}
-		z.RotationVersion = Version(zb0015)
-	}
-	{
-		var zb0016 uint64
-		zb0016, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RelayoutVersion")
-			return
-		}
-		z.RelayoutVersion = Version(zb0016)
+		z.RotationVersion = Version(zb0016)
 	}
 	{
 		var zb0017 uint64
 		zb0017, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SettingsVersion")
+			err = msgp.WrapError(err, "RelayoutVersion")
 			return
 		}
-		z.SettingsVersion = Version(zb0017)
+		z.RelayoutVersion = Version(zb0017)
 	}
 	{
 		var zb0018 uint64
 		zb0018, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "OldestEpoch")
+			err = msgp.WrapError(err, "SettingsVersion")
 			return
 		}
-		z.OldestEpoch = Epoch(zb0018)
+		z.SettingsVersion = Version(zb0018)
 	}
 	{
 		var zb0019 uint64
 		zb0019, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "OldestEpoch")
+			return
+		}
+		z.OldestEpoch = Epoch(zb0019)
+	}
+	{
+		var zb0020 uint64
+		zb0020, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
 			err = msgp.WrapError(err, "OutageEpoch")
 			return
 		}
-		z.OutageEpoch = Epoch(zb0019)
+		z.OutageEpoch = Epoch(zb0020)
 	}
 	o = bts
 	return
@@ -10493,7 +10503,7 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -180,6 +180,8 @@ type ShardStatus struct {
 	IsRestoring bool
 	// NewestWriteTime is the latest time in the ID of a recorded write, or the present if that is later.
 	NewestWriteTime Timestamp
+	// WriteIDFloor is Floors.WriteIDTime.
+	WriteIDFloor Timestamp
 	// RollbackLimit is the group's k.
 	RollbackLimit int
 	// DivergedEpoch is Floors.DivergedEpoch, or zero if an administrator has acknowledged it.

@@ -35,6 +35,7 @@ func (handler *publicHandler) getGeneration(shard wire.ShardID) (publicapi.Gener
 	return publicapi.GenerationResponse{
 		Generation: new(uint64(status.Version.GetGeneration())), IsRestoring: status.IsRestoring,
 		IsReset: status.IsRestoring && admin.IsResetGeneration(status.Epoch, status.Version), NewestWriteTime: status.NewestWriteTime,
+		WriteIDFloor: status.WriteIDFloor,
 	}, err
 }
 

@@ -20,13 +20,13 @@ func describeRestoreRun(record wire.Restore) publicapi.RestoreRun {
 	return publicapi.RestoreRun{Generation: uint64(record.Generation), ID: record.RunID, Job: record.Job, Phase: record.Phase}
 }
 
-func newRestoreResponse(record wire.Restore, clusterTime wire.Timestamp, isDiskFull bool, err error) response {
+func newRestoreResponse(record wire.Restore, clusterTime wire.Timestamp, isDiskFull, areHoldersUnavailable bool, err error) response {
 	if err != nil {
 		return newProblemResponse(getAdminProblem(err))
 	}
 	return newJSONResponse(publicapi.RestoreResponse{
 		Run:           describeRestoreRun(record),
-		MaxGeneration: uint64(record.MaxGeneration), ClusterTime: clusterTime, IsDiskFull: isDiskFull,
+		MaxGeneration: uint64(record.MaxGeneration), ClusterTime: clusterTime, IsDiskFull: isDiskFull, AreHoldersUnavailable: areHoldersUnavailable,
 	})
 }
 
@@ -36,9 +36,9 @@ func (handler *publicHandler) serveRestoreRun(*request, wire.Token, *queryParame
 	if err != nil {
 		return newProblemResponse(getAdminProblem(err))
 	}
-	isDiskFull, _ := callWithTimeout(handler.node, api.Operations.ProbeDiskSpace) // Aborting a restore must work without holders.
+	isDiskFull, probeErr := callWithTimeout(handler.node, api.Operations.ProbeDiskSpace) // Aborting a restore must work without holders.
 	catalog, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
-	return newRestoreResponse(catalog.Restore, clusterTime, isDiskFull, err)
+	return newRestoreResponse(catalog.Restore, clusterTime, isDiskFull, probeErr != nil, err)
 }
 
 // serveUpdateRestoreRun handles POST /v1/restore. A delayed or repeated request never takes a run back.
@@ -64,6 +64,6 @@ func (handler *publicHandler) serveUpdateRestoreRun(request *request, token wire
 			}
 			return nil
 		})
-		return newRestoreResponse(record, change.clusterTime, false, err)
+		return newRestoreResponse(record, change.clusterTime, false, false, err)
 	})
 }
