@@ -3,12 +3,12 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"strconv"
 	"testing"
 	"time"
 
@@ -25,15 +25,13 @@ func TestRestoreBelowTheWriteIDFloorClosesNoShard(t *testing.T) {
 		if response.Request.Method != http.MethodGet || response.Request.URL.Path != "/v1/shards/generation" || response.StatusCode != http.StatusOK {
 			return nil
 		}
-		defer response.Body.Close()
 		var document publicapi.GenerationResponse
-		if err := json.NewDecoder(response.Body).Decode(&document); err != nil {
+		if err := errors.Join(json.NewDecoder(response.Body).Decode(&document), response.Body.Close()); err != nil {
 			return err
 		}
 		document.WriteIDFloor = document.WriteIDFloor.Add(time.Hour)
 		body, err := json.Marshal(document)
-		response.Header.Set("Content-Length", strconv.Itoa(len(body)))
-		response.Body = io.NopCloser(bytes.NewReader(body))
+		response.Body = io.NopCloser(bytes.NewReader(append(body, '\n')))
 		return err
 	}
 	proxy := httptest.NewServer(forwarder)
