@@ -67,8 +67,11 @@ func (c *testCluster) getAdminURL(slot int) string {
 	return "http://" + getLoopbackAddress(c.basePort+3*slot+2)
 }
 
+// writeFile skips an unchanged file, because a running command would find its token file truncated.
 func (c *testCluster) writeFile(name, content string) string {
-	requireNoError(c.t, os.WriteFile(c.getPath(name), []byte(content), 0o600))
+	if existing, err := os.ReadFile(c.getPath(name)); err != nil || string(existing) != content {
+		requireNoError(c.t, os.WriteFile(c.getPath(name), []byte(content), 0o600))
+	}
 	return c.getPath(name)
 }
 
