@@ -4,6 +4,7 @@ Fixed. An independent test of the clients found it: `test3-clients-unprinted-res
 
 **Symptom.** With standard output on a full disk or a closed pipe, the command failed, and its repetition overwrote later writes.
 
-**Cause and fix.** It removed the checkpoint before printing. It now does so afterwards, at no cost.
+**Cause and fix.** The error of printing became the exit code, after the checkpoint was removed. The result now goes to standard error instead, with exit code 0.
+Keeping the checkpoint until after printing was tried first, and did not cover an import without one.
 
-**Test.** `TestImportThatCannotPrintItsResultKeepsItsCheckpoint`.
+**Test.** `TestImportAndRestoreSucceedIfTheirOutputFails`.

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -28,18 +29,20 @@ func TestCheckpointOfAnUnreadInputIsRefusedForAnother(t *testing.T) {
 	cluster.requireContent(nil)
 }
 
-func TestImportThatCannotPrintItsResultKeepsItsCheckpoint(t *testing.T) {
+func TestImportAndRestoreSucceedIfTheirOutputFails(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
-	arguments := []string{"import", cluster.writeFile("input", formatLines(t, racedValues)), "--checkpoint", cluster.getPath("checkpoint")}
-	first := cluster.startCommand(arguments...)
-	first.requireExit(t, 0, "")
-	redirected := exec.CommandContext(t.Context(), "sh", append([]string{"-c", `exec "$@" > /dev/full`, "sh"}, first.command.Args...)...)
-	redirected.Env = first.command.Env
-	if output, _ := redirected.CombinedOutput(); redirected.ProcessState.ExitCode() != 1 {
-		t.Fatalf("got %v and output %q, expected exit code 1", redirected.ProcessState, output)
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+	for _, arguments := range [][]string{
+		{"import", cluster.writeFile("input", formatLines(t, racedValues)), "--checkpoint", cluster.getPath("checkpoint")},
+		{"backup", "restore", cluster.getPath("backup"), "--delete-extra-keys"},
+	} {
+		first := cluster.startCommand(arguments...)
+		first.requireExit(t, 0, "")
+		redirected := exec.CommandContext(t.Context(), "sh", append([]string{"-c", `exec "$@" > /dev/full`, "sh"}, first.command.Args...)...)
+		redirected.Env = first.command.Env
+		if output, err := redirected.CombinedOutput(); err != nil || !strings.Contains(string(output), "has succeeded") {
+			t.Errorf("%v: got error %v and output %q, expected a success with a warning", arguments, err, output)
+		}
 	}
-	cluster.changeKeys()
-	cluster.requireRun(0, "", arguments...)
-	cluster.requireContent(changedValues)
 }

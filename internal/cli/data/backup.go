@@ -154,7 +154,7 @@ and the backup fills in what is unreadable. Writes that only the lost nodes had 
 				return err
 			}
 			if totals.WasImported {
-				return printResult(command, flags.isJSON, totals, "Completed the restore in generation %d, which had stored every key. Later writes are kept.\n", totals.Generation)
+				return printFinalResult(command, flags.isJSON, totals, "Completed the restore in generation %d, which had stored every key. Later writes are kept.\n", totals.Generation)
 			}
 			details := describeImportTotals(totals.ImportTotals) + describeLostRanges(totals.LostRanges)
 			if options.DeleteExtraKeys {
@@ -162,7 +162,7 @@ and the backup fills in what is unreadable. Writes that only the lost nodes had 
 			} else if totals.ExtraKeyCount > 0 {
 				details += fmt.Sprintf("Kept %d keys that the backup lacks. --delete-extra-keys deletes them.\n", totals.ExtraKeyCount)
 			}
-			return printResult(command, flags.isJSON, totals, "Restored %d keys in generation %d.\n%s", totals.StoredCount, totals.Generation, details)
+			return printFinalResult(command, flags.isJSON, totals, "Restored %d keys in generation %d.\n%s", totals.StoredCount, totals.Generation, details)
 		})
 	}
 	return command
@@ -214,7 +214,7 @@ func newBackupAbortRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(command, flags.isJSON, map[string]int64{"opened_count": openedCount}, "Opened %d shards.\n", openedCount)
+			return printFinalResult(command, flags.isJSON, map[string]int64{"opened_count": openedCount}, "Opened %d shards.\n", openedCount)
 		})
 	}
 	return command

@@ -81,7 +81,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	if err != nil {
 		return fmt.Errorf("shard %d refuses clients until this command succeeds: %w", shard, err)
 	}
-	return printResult(command, flags.isJSON, totals, "Restored %d keys of shard %d in generation %d.\n%s",
+	return printFinalResult(command, flags.isJSON, totals, "Restored %d keys of shard %d in generation %d.\n%s",
 		totals.StoredCount, shard, totals.Generation, describeShardRestore(totals)+describeAffectedKeys(shard, totals))
 }
 

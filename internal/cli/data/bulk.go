@@ -199,3 +199,11 @@ func printResult(command *cobra.Command, isJSON bool, document any, format strin
 	_, err := fmt.Fprintf(command.OutOrStdout(), format, arguments...)
 	return err
 }
+
+// printFinalResult is printResult for a command whose repetition would undo later writes, so the error is always nil.
+func printFinalResult(command *cobra.Command, isJSON bool, document any, format string, arguments ...any) error {
+	if err := printResult(command, isJSON, document, format, arguments...); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "The command has succeeded, but printing its result failed: %v\n%s", err, fmt.Sprintf(format, arguments...))
+	}
+	return nil
+}

@@ -115,7 +115,7 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	})
 	if err == nil {
 		document.ElapsedSeconds = time.Since(startedAt).Seconds()
-		err = printResult(command.Command, command.flags.isJSON, document, "Stored %d keys in %.1f s.\n%s",
+		err = printFinalResult(command.Command, command.flags.isJSON, document, "Stored %d keys in %.1f s.\n%s",
 			document.StoredCount, document.ElapsedSeconds, describeImportTotals(document.ImportTotals))
 	}
 	if err == nil {
