@@ -128,3 +128,20 @@ func TestKilledPartOfACompleteImportDoesNotDelayItsNextImport(t *testing.T) {
 		job.requireRun(0, "", "put", "padding", "earlier")
 	}
 }
+
+func TestPartWhoseInputEndsInsideALineKeepsItsStart(t *testing.T) {
+	t.Parallel()
+	job := dividedImport{bulkCluster: startBulkCluster(t, 3)}
+	lines := formatLines(t, paddingValues) + formatLines(t, job.getValues("imported"))
+	for _, size := range []int{100, 8192} {
+		job.input = job.writeFile("input", lines[:size])
+		job.requirePart(1, "line 1", "1/2", "--checkpoint", job.getPath("checkpoint"))
+		job.putLaterValues()
+		job.writeFile("input", lines)
+		job.requirePart(0, "", "1/2", "--checkpoint", job.getPath("checkpoint"))
+		job.requirePart(0, "", "2/2")
+		for key, expected := range job.getValues("later") {
+			requireValue(t, job.Nodes[0].URL, key, expected)
+		}
+	}
+}

@@ -181,6 +181,10 @@ func (run *Run) ReportInputHead(ctx context.Context, input io.Reader) (io.Reader
 	if err != nil {
 		return nil, err
 	}
+	// The digest of a truncated head would differ from that of the same input. A newline in UTF-16 can end with a zero.
+	if len(head) < headSize && len(bytes.TrimRight(head, "}\n\x00")) == len(head) {
+		return bytes.NewReader(head), nil
+	}
 	state, digest := &run.Checkpoint.state, xxhash.Sum64(head)
 	if state.HeadDigest != 0 && state.HeadDigest != digest {
 		return nil, run.Checkpoint.newRefusal(errors.New("its import began to read another input"))

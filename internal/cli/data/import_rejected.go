@@ -21,7 +21,7 @@ type rejectedLines struct {
 	file    *renameio.PendingFile
 	count   int64
 	reasons []error
-	// isInputRefused is set by a malformed line without --rejected.
+	// isInputRefused is set by a malformed line without --rejected, unless the input may only be truncated.
 	isInputRefused bool
 }
 
@@ -46,7 +46,7 @@ func newRejectedLines(path, inputPath string) (*rejectedLines, error) {
 func (rejected *rejectedLines) addLine(reader *jsonlines.Reader, reason error) error {
 	reason = fmt.Errorf("line %d: %w", reader.GetLineNumber(), reason)
 	if rejected.file == nil {
-		rejected.isInputRefused = true
+		rejected.isInputRefused = !reader.IsLineUnterminated()
 		return reason
 	}
 	if rejected.count++; rejected.count <= maxReportedLines {

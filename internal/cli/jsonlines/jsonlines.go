@@ -135,6 +135,11 @@ func (reader *Reader) readFragment() (err error) {
 	return err
 }
 
+// IsLineUnterminated reports whether the input ends inside the current line, as after a broken pipe.
+func (reader *Reader) IsLineUnterminated() bool {
+	return !reader.isLineTruncated && !bytes.HasSuffix(reader.line, []byte("\n"))
+}
+
 // GetLineNumber counts from 1, and includes blank lines.
 func (reader *Reader) GetLineNumber() int64 { return reader.lineNumber }
 
