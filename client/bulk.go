@@ -104,6 +104,9 @@ func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
 				}
 			}
 			call.lastFailure = reply
+			if reply.status == http.StatusTooManyRequests && len(reply.request.body) > 0 {
+				retryDelay = max(retryDelay, reply.retryAfter)
+			}
 			call.timer.Reset(retryDelay - rand.N(retryDelay/5))
 			retryDelay = min(2*retryDelay, maxBulkRetryDelay)
 		case <-ctx.Done():

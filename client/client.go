@@ -73,6 +73,8 @@ type Client struct {
 	lifetime  context.Context
 	cancel    context.CancelFunc
 	cluster   clusterBinding
+	// importLimit, unless zero, limits the entries of an import request.
+	importLimit atomic.Int64
 	// scanLimit, unless zero, is the length of the next page of Scan.
 	scanLimit                atomic.Int64
 	importWindow, scanWindow importWindow

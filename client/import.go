@@ -133,7 +133,8 @@ var errWindowReduced = errors.New("a transfer was too slow for the requests in p
 
 // sendRemainder returns nil without progress if the entries need a share of a smaller window.
 func (batch *importBatch) sendRemainder(ctx context.Context, client *Client) error {
-	share, err := client.importWindow.acquireShare(ctx, batch.entries)
+	entryCount := min(len(batch.entries), int(cmp.Or(client.importLimit.Load(), publicapi.MaxImportEntries)))
+	share, err := client.importWindow.acquireShare(ctx, batch.entries[:entryCount])
 	if err != nil {
 		return err
 	}
@@ -165,7 +166,7 @@ func (batch *importBatch) sendShare(ctx context.Context, client *Client, share i
 					return nil, fmt.Errorf("%w in %d attempts; last failure: %w", ErrUnavailable, len(batch.cancelIDs), previous.getError())
 				}
 			}
-			if previous != nil && previous.isUploadTooSlow(time.Since(attemptStartedAt)) && client.importWindow.reduceLimit(share) {
+			if previous != nil && previous.isUploadTooSlow(time.Since(attemptStartedAt)) && !client.importWindow.isLinkFast(share.size) && client.importWindow.reduceLimit(share) {
 				return nil, errWindowReduced
 			}
 			attemptID, attemptStartedAt = publicapi.NewWriteID().String(), time.Now()
@@ -181,6 +182,8 @@ func (batch *importBatch) sendShare(ctx context.Context, client *Client, share i
 		},
 	})
 	if err == nil {
+		client.importWindow.recordSample(share.size, time.Since(attemptStartedAt))
+		client.updateImportLimit(share.entryCount, result.ProcessedCount)
 		batch.entries = batch.entries[result.ProcessedCount:]
 		batch.total.ProcessedCount += result.ProcessedCount
 		batch.total.StoredCount += result.StoredCount
@@ -189,4 +192,11 @@ func (batch *importBatch) sendShare(ctx context.Context, client *Client, share i
 		batch.total.OverwrittenCount += result.OverwrittenCount
 	}
 	return err
+}
+
+// updateImportLimit keeps the next bodies near the number of entries that a node processes, because the rest is sent again.
+func (client *Client) updateImportLimit(sentCount, processedCount int) {
+	if limit := client.importLimit.Load(); processedCount < sentCount || limit != 0 && int64(2*processedCount) > limit {
+		client.importLimit.Store(int64(2 * processedCount))
+	}
 }

@@ -11,6 +11,8 @@ const (
 	// slowUploadDuration is a little less than the time after which a node ends a transfer.
 	slowUploadDuration = 14 * time.Second
 	minImportWindow    = 16 << 10
+	// maxSampleAge includes a request that ended shortly before an attempt that then timed out.
+	maxSampleAge = bulkAttemptTimeout + 5*time.Second
 	// importWindowDivisor takes 256 full requests to one in 4 timeouts, which fit into defaultBulkTimeout.
 	importWindowDivisor = 4
 )
@@ -23,6 +25,29 @@ type importWindow struct {
 	limit, usedSize, reductionCount int
 	// released, unless nil, is closed by the next releaseShare.
 	released chan struct{}
+	// sample describes a recent successful request.
+	sample struct {
+		size     int
+		duration time.Duration
+		endedAt  time.Time
+	}
+}
+
+// recordSample keeps a larger sample for a short time, because latency dominates the duration of a small request.
+func (window *importWindow) recordSample(size int, duration time.Duration) {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	if sample := &window.sample; size >= sample.size/2 || time.Since(sample.endedAt) > maxSampleAge-bulkAttemptTimeout {
+		sample.size, sample.duration, sample.endedAt = size, duration, time.Now()
+	}
+}
+
+// isLinkFast reports whether the sample shows that a node, and not the link, has delayed a request of size bytes.
+func (window *importWindow) isLinkFast(size int) bool {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	sample := window.sample
+	return time.Since(sample.endedAt) < maxSampleAge && sample.duration*time.Duration(size) < slowUploadDuration/2*time.Duration(sample.size)
 }
 
 // importShare is the part of an importWindow that one request uses.
