@@ -11,3 +11,5 @@ An earlier fix refused every such removal, although the administration listener 
 **Cost.** The command needs to reach a public URL, whose answer only TLS authenticates. It is asked only after the drain.
 
 **Test.** `TestNodeServesItsOwnRemoval`.
+
+The fix first counted an administration URL that does not answer as a remaining node (`completed-removal-exits-with-1`, from an independent test of the tools). It now ignores such a URL: `TestUnavailableAdminURLIsNoRemainingNode`.

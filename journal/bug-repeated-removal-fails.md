@@ -9,3 +9,5 @@ Fixed. Found by a review against docs/nodes.md, which says that the command is s
 **Fix.** The roster has `next_node_id`. A lower ID that it lacks is reported as already removed.
 
 **Test.** `TestRemovalRefusesAPartitionedNodeAndCanBeRepeated` in `cmd/shiftkv`.
+
+A repeated `node replace` had the same error (`completed-removal-exits-with-1 --replace`, from an independent test of the tools). It now skips removed nodes too: `TestCompletedReplacementCanBeRepeated`.

@@ -166,6 +166,9 @@ at the address of an old one takes over that ID at once: use this when a node ha
 		if request.Nodes, err = loadRosterFiles(*paths); err != nil {
 			return err
 		}
+		if request.Replaces, err = s.omitRemovedNodes(ctx, request.Replaces); err != nil {
+			return err
+		}
 		return s.replaceNodes(ctx, request, *outputPath, *acceptsDataLoss)
 	})
 }

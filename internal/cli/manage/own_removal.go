@@ -6,11 +6,16 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
+
+const maxConcurrentAdminProbes = 16
 
 // newRemovalSender returns the function that removes the drained nodes ids from the roster.
 func (s *session) newRemovalSender(ctx context.Context, ids []wire.NodeID) (func(context.Context, adminapi.NodeSelection) error, error) {
@@ -24,19 +29,31 @@ func (s *session) newRemovalSender(ctx context.Context, ids []wire.NodeID) (func
 	return s.sendOwnRemoval, err
 }
 
-// isEveryAdminNodeIn reports whether ids has the node behind every administration URL.
+// isEveryAdminNodeIn reports whether an administration URL answers, and ids has the node behind each that does.
 func (s *session) isEveryAdminNodeIn(ctx context.Context, ids []wire.NodeID) (bool, error) {
 	clients, err := s.settings.NewAdminClients()
-	if err != nil || len(clients) > len(ids) {
+	if err != nil {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	return !slices.ContainsFunc(clients, func(client *adminapi.Client) bool {
-		defer client.Close()
-		status, err := client.GetNodeStatus(ctx)
-		return err != nil || !slices.Contains(ids, status.ID)
-	}), nil
+	var hasRemovedNode, hasRemainingNode atomic.Bool
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrentAdminProbes)
+	for _, client := range clients {
+		requests.Go(func() error {
+			defer client.Close()
+			if status, err := client.GetNodeStatus(ctx); err == nil && slices.Contains(ids, status.ID) {
+				hasRemovedNode.Store(true)
+			} else if err == nil {
+				hasRemainingNode.Store(true)
+				cancel()
+			}
+			return nil
+		})
+	}
+	err = requests.Wait()
+	return hasRemovedNode.Load() && !hasRemainingNode.Load(), err
 }
 
 // removalCheck describes the endpoint list that shows a removal: one of this cluster, after version, with only remainingURLs.
