@@ -69,8 +69,7 @@ func checkFormerNames(stored, selected []wire.Token, actor wire.Token) error {
 // parent replaced under format version 2, which recorded no EarlierIDs. Such a candidate's UnnamedOrigin is not in validIDs.
 // A renaming or a later unnamed creator hides the origin too.
 func checkUnnamedPredecessors(parent wire.Token, candidates []wire.Token, validIDs idSet) error {
-	isUnnamed := parent.FormerChain == issuerSeparator || parent.FormerChain == "" && containsPerson(getIssuers(parent), parent.Holder)
-	if parent.Roles&wire.RoleAdmin == 0 || parent.Ancestors != "" || !isUnnamed {
+	if !isStoredUnnamedAdmin(parent) {
 		return nil
 	}
 	for _, token := range candidates {
@@ -78,6 +77,30 @@ func checkUnnamedPredecessors(parent wire.Token, candidates []wire.Token, validI
 		if token.UnnamedOrigin != "" && isOriginHidden && hasIssuerChain(token, parent.Issuer) && checkRights(token, parent) == nil {
 			return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have replaced the creator of others, or created them, such as %s: "+
 				"add their IDs to revoke them, or --keep-created", GetTokenID(parent.Hash), GetTokenID(token.Hash))
+		}
+	}
+	return nil
+}
+
+// isStoredUnnamedAdmin reports an admin token without Ancestors whose holder nobody else named.
+func isStoredUnnamedAdmin(token wire.Token) bool {
+	return token.Roles&wire.RoleAdmin != 0 && token.Ancestors == "" &&
+		(token.FormerChain == issuerSeparator || token.FormerChain == "" && containsPerson(getIssuers(token), token.Holder))
+}
+
+// checkFormat1Children refuses the revocation of an unnamed token while another with its issuers would remain. Format
+// version 1 recorded no UnnamedOrigin, so any of those may be its child.
+func checkFormat1Children(stored, selected []wire.Token, actor wire.Token) error {
+	validIDs, selectedIDs := collectOwnIDs(stored), collectOwnIDs(selected)
+	for _, parent := range selected {
+		if !isStoredUnnamedAdmin(parent) {
+			continue
+		}
+		for _, token := range stored {
+			if hasIssuerChain(token, parent.Issuer) && !selectedIDs[GetTokenID(token.Hash)] && hasUnrecordedCreator(token, actor, validIDs) && checkRights(token, parent) == nil {
+				return adminapi.ErrRefused.WithDetail("nothing was revoked, because token %s may have created others under format version 1, such as %s: "+
+					"add their IDs or --holder to revoke them, or --keep-created", GetTokenID(parent.Hash), GetTokenID(token.Hash))
+			}
 		}
 	}
 	return nil

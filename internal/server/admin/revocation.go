@@ -40,7 +40,11 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 	}
 	var revoked []wire.Token
 	version, err := s.updateCatalog(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
-		if revoked, update, err = planRevocation(catalog, actor, request, now); request.IsDryRun {
+		revoked, update, err = planRevocation(catalog, actor, request, now)
+		if err == nil && s.Genesis.FirstVersion == 0 && len(request.IDs) > 0 && !request.KeepsCreated {
+			err = checkFormat1Children(slices.Collect(catalog.Tokens), revoked, actor)
+		}
+		if request.IsDryRun {
 			return api.CatalogUpdate{}, err
 		}
 		return update, err

@@ -42,3 +42,12 @@ func TestRevocationByIDMissesNoUntracedDescendant(t *testing.T) {
 		t.Errorf("a repetition without a possible descendant returned %v", err)
 	}
 }
+
+func TestRevocationOfAnUnnamedFormat1TokenLeavesNoPossibleChild(t *testing.T) {
+	parent := wire.Token{Hash: wire.Digest{12}, Roles: wire.AllRoles, Holder: "alice", Issuer: "root\nalice"}
+	stored := []wire.Token{parent, {Hash: wire.Digest{14}, Holder: "bob", Issuer: parent.Issuer}}
+	requireRefusal(t, checkFormat1Children(stored, stored[:1], rootToken), GetTokenID(stored[1].Hash))
+	if err := checkFormat1Children(stored, stored, rootToken); err != nil {
+		t.Errorf("the revocation of both tokens returned %v", err)
+	}
+}
