@@ -23,6 +23,13 @@ func TestOneOfConcurrentStopsIsApprovedUntilItsNodeRestarts(t *testing.T) {
 	for slot := range 3 {
 		c.runCommand("node ok-to-stop --wait --reserve 0", strconv.Itoa(slot))
 	}
+	var query *process
+	waitUntil(t, "a check without --wait succeeds", func() bool {
+		query = c.startCommand(c.token, "node ok-to-stop 0")
+		waitUntil(t, "that check ends", query.hasExited)
+		return query.command.ProcessState.Success()
+	})
+	query.requireExit(t, 0, "not reserved")
 	checks := map[int]*process{}
 	for slot := range 3 {
 		checks[slot] = c.startCommand(c.token, "node ok-to-stop --wait --reserve 15m", strconv.Itoa(slot))

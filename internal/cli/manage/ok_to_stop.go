@@ -26,16 +26,19 @@ half of its copies, that writes keep a second zone, and that at most 12% of the 
 The exit code is 0 if so, 2 if not, and 1 after an error. A member is not active while it recovers
 from a restart, lags, or has no peer TCP.
 
-An approval reserves the stop: in other checks, these nodes count as down until they are ready after
-a restart, or until --reserve has passed. Stop them within that time.`,
+With --wait, an approval reserves the stop: in other checks, these nodes count as down until they are
+ready after a restart, or until --reserve has passed. Stop them within that time.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
-	duration := command.Flags().Duration("reserve", defaultStopReservation, "time for which an approval is valid; 0 only checks, and approves nothing")
+	duration := command.Flags().Duration("reserve", 0, fmt.Sprintf("time for which the stop is reserved (default %v with --wait, and otherwise 0)", defaultStopReservation))
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := parseNodeIDs(arguments)
 		if err != nil {
 			return err
+		}
+		if *isWaiting && !command.Flags().Changed("reserve") {
+			*duration = defaultStopReservation
 		}
 		if *duration != 0 && (*duration < minStopReservation || *duration > adminapi.MaxStopReservation) {
 			return fmt.Errorf("--reserve is %v; it must be 0, or from %v to %v", *duration, minStopReservation, adminapi.MaxStopReservation)
