@@ -86,10 +86,15 @@ func (listener *listener) acceptConnections() {
 			continue
 		}
 		isFailing = false
+		// After an overload, the accept queue holds seconds of requests whose clients have timed out.
+		if socket = wrapSocket(socket); isReset(socket) {
+			_ = socket.Close()
+			continue
+		}
 		// A handshake costs more than a read, so it takes the slot of its first request.
 		if listener.tlsConfig != nil && !listener.connections.shedder.TryTakeSlot(time.Now()) {
 			listener.connections.refusedHandshakeCount.Add(1)
-		} else if connection := listener.connections.add(wrapSocket(socket), time.Now()); connection != nil {
+		} else if connection := listener.connections.add(socket, time.Now()); connection != nil {
 			go listener.serveConnection(connection)
 			continue
 		}

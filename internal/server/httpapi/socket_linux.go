@@ -112,16 +112,21 @@ func configureListenSocket(_, _ string, raw syscall.RawConn) (optionErr error) {
 
 // getInputAge returns the time since the kernel last received data for socket, or zero. It includes the wait in the
 // accept queue, in the poller and in the scheduler.
-func getInputAge(socket net.Conn) (age time.Duration) {
+func getInputAge(socket net.Conn) time.Duration {
+	return time.Duration(getTCPInfo(socket).Last_data_recv) * time.Millisecond
+}
+
+// isReset reports whether the peer has reset socket, which then cannot send a response.
+func isReset(socket net.Conn) bool { return getTCPInfo(socket).State == unix.BPF_TCP_CLOSE }
+
+// getTCPInfo returns the zero value after an error.
+func getTCPInfo(socket net.Conn) (information unix.TCPInfo) {
 	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {
-		// After an error, the age stays zero.
 		_ = wrapped.raw.Control(func(descriptor uintptr) {
-			var information unix.TCPInfo
 			size := uint32(unsafe.Sizeof(information))
 			_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
 				uintptr(unsafe.Pointer(&information)), uintptr(unsafe.Pointer(&size)), 0)
-			age = time.Duration(information.Last_data_recv) * time.Millisecond
 		})
 	}
-	return age
+	return information
 }

@@ -15,3 +15,5 @@ func configureListenSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
 // getInputAge returns zero, because only Linux reports when data arrived.
 func getInputAge(net.Conn) time.Duration { return 0 }
+
+func isReset(net.Conn) bool { return false }
