@@ -202,6 +202,8 @@ func (call *call) recordFailure(failure *reply) {
 			// This Retry-After applies to the write, and not to the node.
 			call.policy.RecordFailure(failure.index, now, 0)
 			call.policy.RestartRound(now + failure.retryAfter)
+		case failure.isClusterOverloaded:
+			call.policy.RecordClusterOverload(failure.index, now, failure.retryAfter)
 		case failure.status == 0:
 			call.policy.RecordConnectionFailure(failure.index, now)
 		default:

@@ -82,6 +82,7 @@ func decodeResponse(httpResponse *fasthttp.Response, reply *reply) {
 	if seconds, err := fasthttp.ParseUint(header.Peek(fasthttp.HeaderRetryAfter)); err == nil {
 		reply.retryAfter = time.Duration(min(seconds, int(maxRetryAfter/time.Second))) * time.Second
 	}
+	reply.isClusterOverloaded = string(header.Peek(publicapi.OverloadHeader)) == publicapi.ClusterOverload
 	problemType := string(header.Peek(publicapi.ProblemHeader))
 	switch problemType {
 	case "":

@@ -54,6 +54,8 @@ type reply struct {
 	valueSize  int
 	retryAfter time.Duration
 	body       []byte
+	// isClusterOverloaded extends retryAfter to every node.
+	isClusterOverloaded bool
 	// problem is set if the response is an error of a shiftkv node, as opposed to one of a proxy.
 	problem *Problem
 }

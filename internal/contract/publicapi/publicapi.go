@@ -39,6 +39,9 @@ const (
 	ReceivedSizeHeader = "Shiftkv-Received-Size"
 	// AttemptHeader marks a repeated read as a "hedge", which a node may decline, or as a "retry".
 	AttemptHeader = "Shiftkv-Attempt"
+	// OverloadHeader has the value ClusterOverload in the refusal of a read whose Retry-After applies to every node.
+	OverloadHeader  = "Shiftkv-Overload"
+	ClusterOverload = "cluster"
 	// ClusterIDHeader names the cluster that a request is for, or that a response is from.
 	ClusterIDHeader = "Shiftkv-Cluster-Id"
 	// NodeIDHeader names the node that answers at ReadinessPath. A node and its replacement may share a public URL.

@@ -18,6 +18,9 @@ type Operations interface {
 	// CountFreeReadSlots returns how many more reads the caller should start, which is math.MaxInt unless peers have
 	// lately been congested. It changes when a read starts or ends. Read does not enforce it.
 	CountFreeReadSlots() int
+	// CheckClusterOverload reports whether this node and most others refuse most reads for congestion. newRefusalCount is
+	// the number of reads that the caller has refused for lack of a slot since its last call.
+	CheckClusterOverload(newRefusalCount int) bool
 	// ShouldDeclineHedge reports whether requests to peers have lately waited in queues.
 	ShouldDeclineHedge() bool
 	// Write stores or deletes a key. Its error is nil if and only if the outcome is OutcomeSaved.

@@ -41,6 +41,7 @@ type Coordinator struct {
 
 	reads, smallWrites, largeWrites *admission
 	readLimit                       *readLimit
+	overload                        *overloadDetector
 	peers                           peerMonitor
 	budgets                         forwardingBudgets
 	refresher                       refresher
@@ -59,7 +60,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		peers:       peerMonitor{Endpoint: endpoint, readServer: readServer},
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
-	c.readLimit = newReadLimit(&c.peers)
+	c.readLimit, c.overload = newReadLimit(&c.peers), newOverloadDetector(endpoint)
 	c.initializeRefresher()
 	c.values.checkAdmissionUntil = make([]time.Duration, shards.GetShardCount()+1)
 	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: make([]inlineBudget, c.directory.GetShardCount()+1)}

@@ -40,7 +40,9 @@ func (r *read) lookUpKey(isAdmitted bool) {
 	c := r.coordinator
 	var acquired slot
 	if isAdmitted {
-		acquired, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard)
+		if acquired, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard); !isAdmitted {
+			c.overload.recordRefusals(1)
+		}
 	}
 	if !isAdmitted {
 		r.done(api.ReadResult{}, api.ErrOverloaded)
@@ -56,6 +58,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 			r.done(api.ReadResult{}, api.ErrUnavailable)
 			return
 		}
+		c.overload.recordAnswer()
 		result := api.ReadResult{Version: reply.Version, Size: int(reply.Size)}
 		switch {
 		case !readserver.NeedsValue(&lookup, reply.Version):

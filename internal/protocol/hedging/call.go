@@ -198,6 +198,13 @@ func (c *Call) RecordFailure(index int, now, retryAfter time.Duration) {
 	}
 }
 
+// RecordClusterOverload is RecordFailure for a refusal whose retryAfter applies to every node.
+func (c *Call) RecordClusterOverload(index int, now, retryAfter time.Duration) {
+	c.RecordFailure(index, now, retryAfter)
+	c.startBackoff(now)
+	c.RestartRound(now + retryAfter)
+}
+
 // RecordConnectionFailure is RecordFailure for an attempt that has had no response. The client leaves its node at once: it
 // has no connection to keep, and with an empty retry budget it would never ask another node.
 func (c *Call) RecordConnectionFailure(index int, now time.Duration) {

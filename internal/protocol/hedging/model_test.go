@@ -75,12 +75,14 @@ type outcome int
 const (
 	outcomeAnswered outcome = iota
 	outcomeOverloaded
+	outcomeClusterOverloaded
 	outcomeDeclined
 	outcomeUnsent
 )
 
 type modelNode struct {
 	networkNode
+	overloadState
 	// rank is uniform in [0, 1), and selects the node's fault.
 	rank         float64
 	busyUntil    time.Duration
@@ -124,7 +126,7 @@ func (m model) measureReads(seed uint64) measurement {
 		run.names = append(run.names, fmt.Sprintf("%04d", index))
 		run.nodes[run.names[index]] = &modelNode{rank: (float64(index) + 0.5) / float64(m.nodeCount), networkNode: networkNode{
 			machineIndex: index % len(run.machineBusyUntil), answers: Rate{Window: 200 * millisecond}, roundTrip: Latency{Maximum: time.Second},
-		}}
+		}, overloadState: overloadState{recentRefusals: Rate{Window: refusalRateWindow}, recentAnswers: Rate{Window: refusalRateWindow}}}
 	}
 	if m.floodRate > 0 {
 		run.scheduleEvent(faultStart, run.sendFlood)
@@ -240,6 +242,8 @@ func (r *modelRun) receiveResponse(read *modelRead, index int, result outcome) {
 		read.call.RecordDecline(index, r.now)
 	case read.isInLostShard:
 		read.call.RecordFailure(index, r.now, 0)
+	case result == outcomeClusterOverloaded:
+		read.call.RecordClusterOverload(index, r.now, time.Second)
 	default:
 		read.call.RecordFailure(index, r.now, time.Second)
 	}
@@ -255,7 +259,11 @@ func (r *modelRun) serveAttempt(node *modelNode, read *modelRead, kind AttemptKi
 	if !isRefused {
 		result = r.admitAttempt(node, kind)
 	}
+	if queueDelay > maxQueueDelay {
+		result = r.refuseForCongestion(node)
+	}
 	if result == outcomeAnswered {
+		node.recentAnswers.Add(r.now, 1)
 		latency, cost = r.roundTrip+queueDelay+r.drawLatency(node), 1
 	}
 	if !isConnected {

@@ -90,6 +90,7 @@ func (r *modelRun) serveNetworkAttempt(node *modelNode, read *modelRead, kind At
 			r.scheduleEvent(r.now+r.drawCorrelatedLatency(node, read), func() {
 				node.startTimes = slices.DeleteFunc(node.startTimes, func(at time.Duration) bool { return at == startedAt })
 				node.answers.Add(r.now, 1)
+				node.recentAnswers.Add(r.now, 1)
 				sendResponse()
 			})
 		})
@@ -101,7 +102,7 @@ func (r *modelRun) admitAttempt(node *modelNode, kind AttemptKind) outcome {
 		return outcomeOverloaded
 	}
 	if node.isReadLimitFull(r.now) {
-		return outcomeOverloaded
+		return r.refuseForCongestion(node)
 	}
 	if kind == EarlyHedge && node.roundTrip.GetMean() > maxHedgeQueueDelay {
 		return outcomeDeclined

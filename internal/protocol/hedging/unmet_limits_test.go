@@ -20,8 +20,6 @@ func TestPolicyMeetsTheStricterLimits(t *testing.T) {
 		{"lossy", tailBug, limits{p999: 100 * millisecond}},
 		{"cold", tailBug, limits{p999: 600 * millisecond}},
 		{"overload-2x", overloadBug, limits{attempts: 1.5, missShare: 1}},
-		{"overload-2x", overloadBug, limits{handshakes: 0.35, missShare: 1}},
-		{"overload-2x", overloadBug, limits{missShare: 0.7}},
 	} {
 		t.Run(row.caseName, func(t *testing.T) {
 			t.Parallel()

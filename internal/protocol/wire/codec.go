@@ -119,6 +119,7 @@ var messageTypes = []Value{
 	new(SurvivorRequest), new(SurvivorReply),
 	new(CheckpointSyncRequest),
 	new(CheckpointSyncReply), new(RelayProbeRequest),
+	new(OverloadRequest), new(OverloadReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -1,6 +1,6 @@
 package wire
 
-//msgp:tuple PingRequest DemandRequest Demand
+//msgp:tuple PingRequest DemandRequest Demand OverloadRequest OverloadReply
 
 // PingRequest asks for an immediate Acknowledgement. One with Padding is its own reply.
 type PingRequest struct {
@@ -18,4 +18,12 @@ type Demand struct {
 	// FirstReadRate and FirstFetchRate omit hedges and retries.
 	FirstReadRate  uint64
 	FirstFetchRate uint64
+}
+
+// OverloadRequest asks a node for an OverloadReply.
+type OverloadRequest struct{}
+
+// OverloadReply reports whether a node currently refuses most of its clients' reads for congestion.
+type OverloadReply struct {
+	IsOverloaded bool
 }

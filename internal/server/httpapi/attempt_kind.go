@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"time"
-
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
@@ -20,7 +18,7 @@ func (handler *publicHandler) admitAttempt(request *request) bool {
 		isCongested := operations.ShouldDeclineHedge()
 		if isCongested {
 			// This returns the slot of the request.
-			shedder.SetFreeCount(operations.CountFreeReadSlots(), time.Now())
+			updateShedder(shedder, operations)
 		}
 		done(isCongested, nil)
 	})

@@ -78,7 +78,7 @@ func (reader *keyReader) lookUpKeys(origin origin, reads []keyRead, onResult fun
 func (reader *keyReader) startLookup(operations api.Operations, origin origin, read *keyRead, onResult func(*keyRead), completions chan<- struct{}) {
 	shedder := &origin.connection.table.shedder
 	finish := func(result api.ReadResult, err error) {
-		shedder.SetFreeCount(operations.CountFreeReadSlots(), time.Now())
+		updateShedder(shedder, operations)
 		read.result, read.err = result, err
 		onResult(read)
 		reader.slots.Release(origin.connection.client, wire.GetShard(read.key, reader.shardCount), 1)
@@ -86,10 +86,16 @@ func (reader *keyReader) startLookup(operations api.Operations, origin origin, r
 	}
 	if request := read.newRequest(origin.getAPIOrigin()); request.Origin.Age < maxReadAge {
 		operations.Read(request, finish)
-		shedder.SetFreeCount(operations.CountFreeReadSlots(), time.Now())
+		updateShedder(shedder, operations)
 	} else {
 		finish(api.ReadResult{}, api.ErrOverloaded)
 	}
+}
+
+// updateShedder runs on the event loop.
+func updateShedder(shedder *admission.Shedder, operations api.Operations) {
+	shedder.IsClusterOverloaded.Store(operations.CheckClusterOverload(shedder.TakeNewRefusalCount()))
+	shedder.SetFreeCount(operations.CountFreeReadSlots(), time.Now())
 }
 
 // fetchValues completes the reads that need a deferred value, whose sizes must add up to at most wire.MaxValueSize.

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -52,6 +53,10 @@ func (handler *publicHandler) serveRequest(request *request) response {
 		request.admitRequest()
 	}
 	operation, result := handler.routeBoundRequest(request)
+	if request.connection.table.shedder.IsClusterOverloaded.Load() && request.isKeyRead() &&
+		slices.Contains(result.extraHeaders, header{publicapi.ProblemHeader, publicapi.ErrOverloaded.Type}) {
+		result.extraHeaders = append(result.extraHeaders, clusterOverloadHeader)
+	}
 	if result.status != http.StatusContinue {
 		handler.metrics.recordResponse(operation, result.status, time.Since(startedAt))
 	}

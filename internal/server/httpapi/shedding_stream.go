@@ -9,14 +9,17 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
+var clusterOverloadHeader = header{publicapi.OverloadHeader, publicapi.ClusterOverload}
+
 // readRefusal is the response to a read that reaches no handler, and the metrics that count it.
 type readRefusal struct {
-	encoded []byte
-	metrics *requestMetrics
+	encoded, encodedForClusterOverload []byte
+	metrics                            *requestMetrics
 }
 
 func newReadRefusal(clusterID string, metrics *requestMetrics) *readRefusal {
-	return &readRefusal{formatRefusal(publicapi.ErrOverloaded, header{publicapi.ClusterIDHeader, clusterID}), metrics}
+	idHeader := header{publicapi.ClusterIDHeader, clusterID}
+	return &readRefusal{formatRefusal(publicapi.ErrOverloaded, idHeader), formatRefusal(publicapi.ErrOverloaded, idHeader, clusterOverloadHeader), metrics}
 }
 
 // sheddingStream is an HTTP/1.1 stream that answers reads itself while its listener has no free slot, and hides them from
@@ -63,7 +66,11 @@ func (stream *sheddingStream) sendRefusal() error {
 	if err := stream.SetDeadline(time.Now().Add(idleTimeout)); err != nil {
 		return err
 	}
-	_, err := stream.Write(stream.refusal.encoded)
+	encoded := stream.refusal.encoded
+	if connection.table.shedder.IsClusterOverloaded.Load() {
+		encoded = stream.refusal.encodedForClusterOverload
+	}
+	_, err := stream.Write(encoded)
 	return err
 }
 

@@ -43,7 +43,7 @@ export function checkRequestId(reply: Reply, headers: Headers, requestId: string
     : discardReply(reply, `lacks the request's ${REQUEST_ID_HEADER}, so no node has answered this request`);
 }
 
-function discardReply({ status, retryAfterMs }: Reply, reason: string): Reply {
+function discardReply({ status, retryAfterMs, isClusterOverloaded }: Reply, reason: string): Reply {
   const error = new ShiftKVError("unexpected-response", `the response with HTTP status ${status} ${reason}`);
-  return { status: 0, body: new Uint8Array(), retryAfterMs, isProblem: false, error };
+  return { status: 0, body: new Uint8Array(), retryAfterMs, isClusterOverloaded, isProblem: false, error };
 }

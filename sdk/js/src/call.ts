@@ -126,6 +126,8 @@ export class Call {
       // This Retry-After applies to the write, and not to the node.
       this.policy.recordFailure(plan, now, 0);
       this.policy.restartRound(now + reply.retryAfterMs);
+    } else if (reply.isClusterOverloaded) {
+      this.policy.recordClusterOverload(plan, now, reply.retryAfterMs);
     } else if (reply.status === 0 && reply.retryAfterMs === 0) {
       this.policy.recordConnectionFailure(plan, now);
     } else {

@@ -16,6 +16,8 @@ export interface Reply {
   /** The bytes of an upload that the node has received, in the reply to a probe. */
   receivedSize?: number | undefined;
   retryAfterMs: number;
+  /** Extends `retryAfterMs` to every node. */
+  isClusterOverloaded?: boolean | undefined;
   /** Whether the response is an error of a shiftkv node, as opposed to one of a proxy. */
   isProblem: boolean;
   /** Whether the connection was refused. Only Node.js reveals that. */
@@ -58,14 +60,15 @@ export async function decodeResponse(
     return { status, body, version, valueSize, receivedSize, retryAfterMs: 0, isProblem: false };
   }
   const retryAfterMs = Math.min((parseInteger(headers.get("Retry-After")) ?? 0) * 1000, MAX_RETRY_AFTER_MS);
+  const failure = { status, body, retryAfterMs, isClusterOverloaded: headers.get("Shiftkv-Overload") === "cluster" };
   const problemType = headers.get("Shiftkv-Problem");
   if (!problemType?.startsWith(PROBLEM_TYPE_PREFIX)) {
-    return { status, body, retryAfterMs, isProblem: false, error: createUnexpectedResponseError(status) };
+    return { ...failure, isProblem: false, error: createUnexpectedResponseError(status) };
   }
   const code = problemType.slice(PROBLEM_TYPE_PREFIX.length);
   const { title = code, detail } = parseJSONObject(body);
   const message = `HTTP ${status}: ${JSON.stringify(detail ? `${title}: ${detail}` : title)}`;
-  return { status, body, retryAfterMs, isProblem: true, error: new ShiftKVError(code, message) };
+  return { ...failure, isProblem: true, error: new ShiftKVError(code, message) };
 }
 
 export function decodeNetworkError(cause: unknown): Reply {

@@ -157,6 +157,19 @@ test("no retry goes to a node within its Retry-After", async (t) => {
   );
 });
 
+test("a read waits for the Retry-After of an overloaded cluster", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ time }) =>
+    time < 2000
+      ? createProblemResponse(503, "overloaded", undefined, { "Retry-After": "1", "Shiftkv-Overload": "cluster" })
+      : createValueResponse("v"),
+  );
+  assert.equal((await runUntilSettled(client.get("key")))?.version, 7n);
+  assert.deepEqual(
+    requests.map(({ time }) => Math.floor(time / 1000)),
+    [0, 1, 2],
+  );
+});
+
 test("a signal ends one call, and close ends all calls and attempts", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, () => undefined);
   const controller = new AbortController();

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,11 +16,15 @@ const (
 // Shedder holds a count of free slots that the event loop computes, so that a refusal need not wait for the loop.
 // Its zero value has no limit. It is safe for concurrent use. See journal/shared-processors.md.
 type Shedder struct {
+	// IsClusterOverloaded is set while a refused read would probably be refused by other nodes too.
+	IsClusterOverloaded atomic.Bool
+
 	mutex     sync.Mutex
 	freeCount int
 	// refusalCount counts from the last SetFreeCount or probe.
 	refusalCount       int
 	probeAt, expiresAt time.Time
+	newRefusalCount    int
 }
 
 // SetFreeCount replaces the count, which may be negative.
@@ -35,6 +40,7 @@ func (shedder *Shedder) TryTakeSlot(now time.Time) bool {
 	shedder.mutex.Lock()
 	defer shedder.mutex.Unlock()
 	if shedder.isFull(now) {
+		shedder.newRefusalCount++
 		return false
 	}
 	if shedder.freeCount--; shedder.freeCount < 0 {
@@ -55,7 +61,16 @@ func (shedder *Shedder) CountRefusal() int {
 	shedder.mutex.Lock()
 	defer shedder.mutex.Unlock()
 	shedder.refusalCount++
+	shedder.newRefusalCount++
 	return shedder.refusalCount
+}
+
+// TakeNewRefusalCount returns the number of calls of CountRefusal, and of failures of TryTakeSlot, since its last call.
+func (shedder *Shedder) TakeNewRefusalCount() (count int) {
+	shedder.mutex.Lock()
+	defer shedder.mutex.Unlock()
+	count, shedder.newRefusalCount = shedder.newRefusalCount, 0
+	return count
 }
 
 func (shedder *Shedder) isFull(now time.Time) bool {

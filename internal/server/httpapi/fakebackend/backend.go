@@ -38,6 +38,9 @@ type Backend struct {
 	OnUnknownToken func(done func(wire.Token, error))
 	// FreeReadSlotCount is the result of CountFreeReadSlots.
 	FreeReadSlotCount int
+	// IsClusterOverloaded is the result of CheckClusterOverload, and RefusalCount the sum of its arguments.
+	IsClusterOverloaded bool
+	RefusalCount        int
 	// IsCongested is the result of ShouldDeclineHedge.
 	IsCongested bool
 	// FetchCount counts the deferred values that were fetched.
@@ -111,6 +114,12 @@ func (backend *Backend) Submit(task func(api.Operations)) {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	task(backend)
+}
+
+// CheckClusterOverload implements api.Operations.
+func (backend *Backend) CheckClusterOverload(newRefusalCount int) bool {
+	backend.RefusalCount += newRefusalCount
+	return backend.IsClusterOverloaded
 }
 
 // CountFreeReadSlots implements api.Operations.

@@ -175,6 +175,13 @@ export class CallPolicy {
     }
   }
 
+  /** Is `recordFailure` for a refusal whose `retryAfter` applies to every node. */
+  recordClusterOverload(failure: PlannedAttempt, now: number, retryAfter: number): void {
+    this.recordFailure(failure, now, retryAfter);
+    this.startBackoff(now);
+    this.restartRound(now + retryAfter);
+  }
+
   restartRound(at: number): void {
     this.roundStartedAt = Math.max(this.roundStartedAt, at);
   }

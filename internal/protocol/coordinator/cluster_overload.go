@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// journal/bug-overload-collapse.md has the measurements.
+const (
+	// A node is overloaded for localOverloadDuration after it has refused more reads for congestion than it has answered,
+	// and over minRefusalRate a second. With fewer refusals, a client's immediate retries succeed.
+	localOverloadDuration = 500 * time.Millisecond
+	refusalRateWindow     = 500 * time.Millisecond
+	minRefusalRate        = 10
+	// The cluster is overloaded if minOverloadedShare of a survey is. A flood of 45% of the nodes passes 1 survey in 350.
+	minOverloadedShare = 0.75
+	// The interval between surveys doubles while a node stays overloaded.
+	minOverloadSurveyInterval, maxOverloadSurveyInterval = 250 * time.Millisecond, 4 * time.Second
+	overloadSurveyLifetime                               = maxOverloadSurveyInterval + time.Second
+)
+
+// overloadDetector distinguishes an overload of the whole cluster, which retries worsen, from a flood of this node, which
+// they evade. A client cannot do that, because it would have to be refused by a dozen nodes first.
+type overloadDetector struct {
+	endpoint                     *rpc.Endpoint
+	refusals, answers            hedging.Rate
+	localUntil, confirmedUntil   time.Duration
+	nextSurveyAt, surveyInterval time.Duration
+}
+
+func newOverloadDetector(endpoint *rpc.Endpoint) *overloadDetector {
+	d := &overloadDetector{endpoint: endpoint, refusals: hedging.Rate{Window: refusalRateWindow}, answers: hedging.Rate{Window: refusalRateWindow}}
+	rpc.Handle(endpoint, func(caller rpc.Caller, _ *wire.OverloadRequest) {
+		caller.Reply(&wire.OverloadReply{IsOverloaded: endpoint.Clock.Now() < d.localUntil})
+	})
+	return d
+}
+
+func (d *overloadDetector) recordAnswer() { d.answers.Add(d.endpoint.Clock.Now(), 1) }
+
+func (d *overloadDetector) recordRefusals(count int) {
+	d.refusals.Add(d.endpoint.Clock.Now(), float64(count))
+}
+
+// checkCluster reports whether this node and the cluster are overloaded. It starts a survey if one is due.
+func (d *overloadDetector) checkCluster() bool {
+	now := d.endpoint.Clock.Now()
+	if d.refusals.Add(now, 0) <= max(d.answers.Add(now, 0), minRefusalRate) {
+		return false
+	}
+	if now >= d.localUntil+maxOverloadSurveyInterval {
+		d.surveyInterval = 0
+	}
+	if d.localUntil = now + localOverloadDuration; now >= d.nextSurveyAt {
+		d.surveyInterval = min(max(2*d.surveyInterval, minOverloadSurveyInterval), maxOverloadSurveyInterval)
+		d.nextSurveyAt = now + d.surveyInterval
+		d.startSurvey()
+	}
+	return now < d.confirmedUntil
+}
+
+func (d *overloadDetector) startSurvey() {
+	startedAt, requiredCount, overloadedCount := d.endpoint.Clock.Now(), minOverloadedShare*float64(d.endpoint.GetSurveySize()), 0.0
+	d.endpoint.StartSurvey(&wire.OverloadRequest{}, func(body wire.Value) {
+		if reply, isReply := body.(*wire.OverloadReply); isReply && reply.IsOverloaded {
+			overloadedCount++
+		}
+		if overloadedCount >= requiredCount {
+			d.confirmedUntil, d.nextSurveyAt, d.surveyInterval = startedAt+overloadSurveyLifetime, startedAt+maxOverloadSurveyInterval, 0
+		}
+	}, func() {})
+}
+
+// CheckClusterOverload implements api.Operations.
+func (c *Coordinator) CheckClusterOverload(newRefusalCount int) bool {
+	c.overload.recordRefusals(newRefusalCount)
+	return len(c.directory.Catalog.Roster.Order) >= minSheddingNodeCount && c.overload.checkCluster()
+}
