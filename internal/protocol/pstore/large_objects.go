@@ -165,7 +165,7 @@ func (p *put) countPendingBytes(byteCount int) {
 
 func (p *put) getTransferTime() time.Duration {
 	if !p.isDistributed() {
-		return getTransferTime(p.store.outbound.byteCount) + getSyncDelay(p.request)
+		return getTransferTime(p.store.outbound.byteCount) + getSyncDelay(p.request) + p.getBatchQueueTime()
 	}
 	source := link{&p.store.endpoint.RoundTrip, min(fetchesPerSource, p.copyCount/pushesPerRound) * len(p.request.Data)}
 	// A late target has answered its ping, so it is probably slow, and spares would add to the load.
