@@ -45,6 +45,8 @@ type admission struct {
 	endpoint     *rpc.Endpoint
 	windows      []window
 	runningCount int
+	// addedLatency raises the target latency.
+	addedLatency time.Duration
 }
 
 type window struct {
@@ -80,7 +82,7 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 }
 
 func (a *admission) isWindowFull(w *window, now time.Duration) bool {
-	target := a.localLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
+	target := a.localLatency + a.addedLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
 	completedCount := int(w.successes.Add(now, 0) * target.Seconds())
 	// The minimum windows of many nodes together keep a leader overloaded, and CheckCongestion ignores a few slow peers.
 	// See journal/bug-overload-collapse.md.

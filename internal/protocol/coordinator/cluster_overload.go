@@ -20,6 +20,9 @@ const (
 	// The interval between surveys doubles while a node stays overloaded.
 	minOverloadSurveyInterval, maxOverloadSurveyInterval = 250 * time.Millisecond, 4 * time.Second
 	overloadSurveyLifetime                               = maxOverloadSurveyInterval + time.Second
+	// overloadAddedLatency raises the target latency of reads. On saturated processors even a single read exceeds the
+	// normal target, so the limits would fall to their minimum, and the time would go to refusals.
+	overloadAddedLatency = 200 * time.Millisecond
 )
 
 // overloadDetector distinguishes an overload of the whole cluster, which retries worsen, from a flood of this node, which
@@ -77,5 +80,10 @@ func (d *overloadDetector) startSurvey() {
 // CheckClusterOverload implements api.Operations.
 func (c *Coordinator) CheckClusterOverload(newRefusalCount int) bool {
 	c.overload.recordRefusals(newRefusalCount)
+	var addedLatency time.Duration
+	if c.endpoint.Clock.Now() < c.overload.confirmedUntil {
+		addedLatency = overloadAddedLatency
+	}
+	c.readLimit.addedLatency, c.reads.addedLatency = addedLatency, addedLatency
 	return len(c.directory.Catalog.Roster.Order) >= minSheddingNodeCount && c.overload.checkCluster()
 }

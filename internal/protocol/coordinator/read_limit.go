@@ -46,6 +46,8 @@ type readLimit struct {
 	startTimes                      []time.Duration
 	answers                         hedging.Rate
 	limitedUntil, nextProvisionalAt time.Duration
+	// addedLatency raises the target latency.
+	addedLatency time.Duration
 }
 
 func newReadLimit(peers congestionMonitor) *readLimit {
@@ -64,7 +66,7 @@ func (l *readLimit) recordEnd(startedAt, now time.Duration, isAnswered bool) {
 }
 
 func (l *readLimit) countFreeSlots(now, baseRoundTrip time.Duration) int {
-	target := targetLocalLatency + targetRoundTripCount*baseRoundTrip
+	target := targetLocalLatency + l.addedLatency + targetRoundTripCount*baseRoundTrip
 	expiredCount, _ := slices.BinarySearch(l.startTimes, now-maxAgeFactor*target)
 	l.startTimes = l.startTimes[expiredCount:]
 	overdueCount, _ := slices.BinarySearch(l.startTimes, now-target)
