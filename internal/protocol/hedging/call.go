@@ -201,6 +201,8 @@ func (c *Call) RecordFailure(index int, now, retryAfter time.Duration) {
 // RecordClusterOverload is RecordFailure for a refusal whose retryAfter applies to every node.
 func (c *Call) RecordClusterOverload(index int, now, retryAfter time.Duration) {
 	c.RecordFailure(index, now, retryAfter)
+	// A brief overload leaves the call several retries, and a lasting one soon leaves none.
+	c.class.retries.Balance /= 2
 	c.startBackoff(now)
 	c.RestartRound(now + retryAfter)
 }

@@ -10,7 +10,7 @@ import (
 
 // Each row has one limit that is stricter than that of its case in matrix, and that the policy does not meet.
 func TestPolicyMeetsTheStricterLimits(t *testing.T) {
-	const tailBug, overloadBug = "bug-slow-hedges-lengthen-tail", "bug-overload-collapse"
+	const tailBug = "bug-slow-hedges-lengthen-tail"
 	for _, row := range []struct {
 		caseName, bugName string
 		limits
@@ -19,7 +19,6 @@ func TestPolicyMeetsTheStricterLimits(t *testing.T) {
 		{"unresponsive-23ms", tailBug, limits{p999: 100 * millisecond}},
 		{"lossy", tailBug, limits{p999: 100 * millisecond}},
 		{"cold", tailBug, limits{p999: 600 * millisecond}},
-		{"overload-2x", overloadBug, limits{attempts: 1.5, missShare: 1}},
 	} {
 		t.Run(row.caseName, func(t *testing.T) {
 			t.Parallel()
@@ -43,8 +42,12 @@ func TestAttackOnABusyNetworkCausesNoHedgeStorm(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var violation error
-			if result := newNetworkModel(attack).measureReads(0); result.missCount > 0 {
+			result := newNetworkModel(attack).measureReads(0)
+			if result.missCount > 0 {
 				violation = fmt.Errorf("%d of %d reads missed", result.missCount, result.readCount)
+			}
+			if (limits{missShare: 0.4}).isExceededBy(result) {
+				t.Errorf("the goodput collapsed: %v", violation)
 			}
 			knownbug.ExpectFailure(t, "bug-overload-collapse", violation)
 		})

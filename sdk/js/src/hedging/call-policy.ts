@@ -178,6 +178,7 @@ export class CallPolicy {
   /** Is `recordFailure` for a refusal whose `retryAfter` applies to every node. */
   recordClusterOverload(failure: PlannedAttempt, now: number, retryAfter: number): void {
     this.recordFailure(failure, now, retryAfter);
+    this.trafficClass.retries.halveBalance();
     this.startBackoff(now);
     this.restartRound(now + retryAfter);
   }

@@ -20,6 +20,10 @@ export class Limiter {
     return this.balance >= reserve + 1;
   }
 
+  halveBalance(): void {
+    this.balance /= 2;
+  }
+
   recordRepeat(): void {
     this.balance--;
   }
