@@ -85,5 +85,5 @@ func (c *Coordinator) CheckClusterOverload(newRefusalCount int) bool {
 		addedLatency = overloadAddedLatency
 	}
 	c.readLimit.addedLatency, c.reads.addedLatency = addedLatency, addedLatency
-	return len(c.directory.Catalog.Roster.Order) >= minSheddingNodeCount && c.overload.checkCluster()
+	return c.endpoint.GetRosterSize() >= minSheddingNodeCount && c.overload.checkCluster()
 }

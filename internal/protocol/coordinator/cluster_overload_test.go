@@ -43,3 +43,32 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 		})
 	}
 }
+
+func TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	endpoint := cluster.endpoints[0]
+	c := &Coordinator{
+		endpoint: endpoint, overload: newOverloadDetector(endpoint), reads: newAdmission(endpoint, 1, readClass),
+		readLimit: newFullReadLimit(&fixedCongestion{isConfirmed: true}),
+	}
+	for range 10 {
+		endpoint.RoundTrip.Observe(0)
+	}
+	endpoint.RoundTrip.Observe(time.Second)
+	window := &c.reads.windows[0]
+	window.runningCount = 20
+	window.successes.Add(0, 10)
+	c.readLimit.answers.Add(0, 10)
+	c.readLimit.limitedUntil = time.Hour
+	cluster.GetMachine(0).Submit(func() {
+		for confirmedUntil, expectedCount := range map[time.Duration]int{0: 10, endpoint.Clock.Now() + time.Second: 20} {
+			c.overload.confirmedUntil = confirmedUntil
+			c.CheckClusterOverload(0)
+			expectFreeSlots(t, c.readLimit, 0, expectedCount)
+			if isFull := c.reads.isWindowFull(window, 0); isFull != (confirmedUntil == 0) {
+				t.Errorf("isWindowFull is %t with confirmedUntil %v", isFull, confirmedUntil)
+			}
+		}
+	})
+	cluster.RunFor(time.Second)
+}
