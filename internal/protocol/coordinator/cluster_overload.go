@@ -11,7 +11,9 @@ import (
 // journal/bug-overload-collapse.md has the measurements.
 const (
 	// A node is overloaded for localOverloadDuration after it has refused more reads for congestion than it has answered,
-	// and over minRefusalRate a second. With fewer refusals, a client's immediate retries succeed.
+	// and over minRefusalRate a second. Until a survey confirms that, it takes initialRefusalFactor times as many, because
+	// immediate retries still bring nearly every read through a brief congestion.
+	initialRefusalFactor  = 2
 	localOverloadDuration = 500 * time.Millisecond
 	refusalRateWindow     = 500 * time.Millisecond
 	minRefusalRate        = 10
@@ -51,7 +53,11 @@ func (d *overloadDetector) recordRefusals(count int) {
 // checkCluster reports whether this node and the cluster are overloaded. It starts a survey if one is due.
 func (d *overloadDetector) checkCluster() bool {
 	now := d.endpoint.Clock.Now()
-	if d.refusals.Add(now, 0) <= max(d.answers.Add(now, 0), minRefusalRate) {
+	threshold := d.answers.Add(now, 0)
+	if now >= d.confirmedUntil {
+		threshold *= initialRefusalFactor
+	}
+	if d.refusals.Add(now, 0) <= max(threshold, minRefusalRate) {
 		return false
 	}
 	if now >= d.localUntil+maxOverloadSurveyInterval {

@@ -13,8 +13,8 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 		refusingNodeCount, refusalsPerTwoAnswers int
 		isExpected                               bool
 	}{
-		"overload":           {nodeCount, 4, true},
-		"brief congestion":   {nodeCount, 1, false},
+		"overload":           {nodeCount, 6, true},
+		"brief congestion":   {nodeCount, 3, false},
 		"flood of a tenth":   {nodeCount / 10, 100, false},
 		"flood of a quarter": {nodeCount / 4, 100, false},
 	} {

@@ -8,7 +8,7 @@ import (
 // These constants mirror those of the coordinator's overloadDetector.
 const (
 	localOverloadDuration, refusalRateWindow             = 500 * millisecond, 500 * millisecond
-	minRefusalRate                                       = 10
+	minRefusalRate, initialRefusalFactor                 = 10, 2
 	surveySize, minOverloadedCount                       = 24, 18
 	minOverloadSurveyInterval, maxOverloadSurveyInterval = 250 * millisecond, 4 * time.Second
 	overloadSurveyLifetime                               = maxOverloadSurveyInterval + time.Second
@@ -22,7 +22,11 @@ type overloadState struct {
 }
 
 func (r *modelRun) refuseForCongestion(node *modelNode) outcome {
-	if node.recentRefusals.Add(r.now, 1) <= max(node.recentAnswers.Add(r.now, 0), minRefusalRate) {
+	threshold := node.recentAnswers.Add(r.now, 0)
+	if r.now >= node.confirmedUntil {
+		threshold *= initialRefusalFactor
+	}
+	if node.recentRefusals.Add(r.now, 1) <= max(threshold, minRefusalRate) {
 		return outcomeOverloaded
 	}
 	if r.now >= node.localUntil+maxOverloadSurveyInterval {
