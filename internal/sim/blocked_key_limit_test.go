@@ -1,12 +1,15 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
@@ -17,10 +20,32 @@ func TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes(t *testing.T) {
 }
 
 func TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes(t *testing.T) {
-	knownbug.ExpectFailure(t, "bug-blocked-key-fills-read-limit", checkReadSlotsWithBlockedKey(t, 40*time.Millisecond))
+	if err := checkReadSlotsWithBlockedKey(t, 40*time.Millisecond); err != nil {
+		t.Error(err)
+	}
 }
 
-func checkReadSlotsWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) error {
+func TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes(t *testing.T) {
+	f, via := startFixtureWithBlockedKey(t, 40*time.Millisecond)
+	var violation error
+	for range 6 {
+		for range 10 {
+			f.startGet(via, 0)
+			f.RunFor(50 * time.Millisecond)
+		}
+		f.GetMachine(via).Submit(func() {
+			f.GetNode(via).Read(api.ReadRequest{Key: sim.GetKeyName(1)}, func(_ api.ReadResult, err error) {
+				if errors.Is(err, api.ErrOverloaded) {
+					violation = fmt.Errorf("the read of another key returned: %w", err)
+				}
+			})
+		})
+	}
+	f.RunFor(2 * time.Second)
+	knownbug.ExpectFailure(t, "bug-blocked-key-fills-read-limit", violation)
+}
+
+func startFixtureWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) (_ *fixture, via wire.NodeID) {
 	config := newConfig()
 	config.NodeCount = 40
 	f := startFixture(t, config)
@@ -32,8 +57,12 @@ func checkReadSlotsWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) e
 		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: maxBatchLatency}
 	}
 	f.RunFor(4 * time.Second)
-	via := f.getNonMembers()[0]
 	dropMessages[*wire.GetRequest](f, nil)
+	return f, f.getNonMembers()[0]
+}
+
+func checkReadSlotsWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) error {
+	f, via := startFixtureWithBlockedKey(t, maxBatchLatency)
 	var violation error
 	for range 15 {
 		f.startGet(via, 0)

@@ -49,11 +49,11 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		return
 	}
 	c.peers.lastReadShard = r.operation.Shard
-	c.readLimit.recordStart(acquired.admittedAt)
+	recordEnd := c.countRead(r.request.Key)
 	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
 	c.readServer.SendClientRead(r.operation, lookup, func(reply *wire.ReadReply) {
 		acquired.releaseSlot(reply != nil)
-		c.readLimit.recordEnd(acquired.admittedAt, c.endpoint.Clock.Now(), reply != nil)
+		recordEnd(reply != nil)
 		if reply == nil {
 			r.done(api.ReadResult{}, api.ErrUnavailable)
 			return

@@ -46,12 +46,14 @@ type readLimit struct {
 	startTimes                      []time.Duration
 	answers                         hedging.Rate
 	limitedUntil, nextProvisionalAt time.Duration
+	// pendingKeys has the keys of the reads that count.
+	pendingKeys map[string]bool
 	// addedLatency raises the target latency.
 	addedLatency time.Duration
 }
 
 func newReadLimit(peers congestionMonitor) *readLimit {
-	return &readLimit{peers: peers, answers: hedging.Rate{Window: answerRateWindow}}
+	return &readLimit{peers: peers, pendingKeys: map[string]bool{}, answers: hedging.Rate{Window: answerRateWindow}}
 }
 
 func (l *readLimit) recordStart(now time.Duration) { l.startTimes = append(l.startTimes, now) }
@@ -60,6 +62,10 @@ func (l *readLimit) recordEnd(startedAt, now time.Duration, isAnswered bool) {
 	if index, isCounted := slices.BinarySearch(l.startTimes, startedAt); isCounted {
 		l.startTimes = slices.Delete(l.startTimes, index, index+1)
 	}
+	l.recordAnswer(now, isAnswered)
+}
+
+func (l *readLimit) recordAnswer(now time.Duration, isAnswered bool) {
 	if isAnswered {
 		l.answers.Add(now, 1)
 	}
@@ -85,6 +91,21 @@ func (l *readLimit) countFreeSlots(now, baseRoundTrip time.Duration) int {
 		return math.MaxInt
 	}
 	return limit - len(l.startTimes)
+}
+
+// countRead returns the function to call at the end of the read. Concurrent reads of one key count once, so that a key
+// whose copies are blocked takes one slot. In an overloaded cluster all count, because one hot key may be the cause.
+func (c *Coordinator) countRead(key string) (recordEnd func(isAnswered bool)) {
+	l, startedAt := c.readLimit, c.endpoint.Clock.Now()
+	if l.pendingKeys[key] && startedAt >= c.overload.confirmedUntil {
+		return func(isAnswered bool) { l.recordAnswer(c.endpoint.Clock.Now(), isAnswered) }
+	}
+	l.pendingKeys[key] = true
+	l.recordStart(startedAt)
+	return func(isAnswered bool) {
+		delete(l.pendingKeys, key)
+		l.recordEnd(startedAt, c.endpoint.Clock.Now(), isAnswered)
+	}
 }
 
 // CountFreeReadSlots implements api.Operations.
