@@ -1,6 +1,6 @@
 # On busy machines, reads of a blocked key made a node refuse other reads
 
-Fixed, except in a confirmed congestion. **Found by** a repetition of `liveness/blocked_key_fails_healthy_keys`, in which 1 of 15 reads failed.
+Partly open in a confirmed congestion. **Found by** a repetition of `liveness/blocked_key_fails_healthy_keys`, in which 1 of 15 reads failed.
 
 **Symptom.** With 160 nodes and 12 busy processes on 6 cores, 1 of 30 reads of a healthy key got `overloaded` after 4 ms.
 
@@ -9,8 +9,12 @@ It took overdue reads for an overload once round trips showed 1 ms of queueing, 
 
 **Fix.** That provisional limit now also needs a shard check, which uses no copy, to take half of the target latency. The check starts before the reads are overdue.
 Releasing the slots of older reads after a fast check was rejected: in a real overload, the limit itself makes checks fast.
-So in a confirmed congestion, with 20 ms of queueing, reads of blocked keys still count like others.
+Instead, concurrent reads of one key count once, so in a confirmed congestion, with 20 ms of queueing, one blocked key no longer affects other shards.
+In [an overload of the cluster](bug-overload-collapse.md) they all count.
+
+**Open.** In such a congestion, those reads still fill their shard's admission window, and three or more distinct blocked keys can still fill the read limit.
+A read of a blocked key looks like a slow one until it is overdue, and by then 20 reads a second have filled the window. The window is also what bounds the reads of one hot key, so it cannot count them once too.
 
 **Cost.** Up to 10 checks a second on a node whose reads are slow. The overload measurements on real nodes were not repeated.
 
-**Tests.** `TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes`. `TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes` is expected to fail.
+**Tests.** `TestReadsOfABlockedKeyLeaveReadSlotsOnBusyNodes` and `TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes`. `TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes` is expected to fail.
