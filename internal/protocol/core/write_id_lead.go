@@ -16,6 +16,10 @@ const (
 	minWriteIDLead = 2 * time.Second
 	// maxLeadConflicts bounds the repetitions of a commit that another change of the catalog has preceded.
 	maxLeadConflicts = 4
+	// maxLeadDelay bounds the time that a request waits for its lead to fall to the recorded one.
+	maxLeadDelay = 3 * time.Second
+	// leadDelayMargin covers the rounding of timestamps, and the drift of the wall clock during that delay.
+	leadDelayMargin = 10 * time.Millisecond
 )
 
 // leadWaiter waits until the catalog covers lead and resolvedAt.
@@ -38,11 +42,37 @@ func (n *Node) recordWriteIDLead(ids []wire.WriteID, done func(error)) {
 	n.addLeadWaiter(ids, leadWaiter{done: done})
 }
 
-func (n *Node) addLeadWaiter(ids []wire.WriteID, waiter leadWaiter) {
+// computeLead returns the greatest lead of ids over the cluster time, or zero.
+func (n *Node) computeLead(ids []wire.WriteID) (lead time.Duration) {
 	now := n.endpoint.GetTimestamp().ToTime()
 	for _, id := range ids {
-		waiter.lead = max(waiter.lead, id.GetTimestamp().ToTime().Sub(now))
+		lead = max(lead, id.GetTimestamp().ToTime().Sub(now))
 	}
+	return lead
+}
+
+// startLeadTimer races a commit against delay, after which the catalog covers ids without the system shard. It returns
+// the callback of the commit. waiter.done runs once: at the first success, or after both have failed.
+func (n *Node) startLeadTimer(ids []wire.WriteID, waiter leadWaiter, delay time.Duration) func(error) {
+	pendingCount := 2
+	handleResult := func(err error) {
+		if pendingCount--; pendingCount == 0 || pendingCount > 0 && err == nil {
+			pendingCount = 0
+			waiter.done(err)
+		}
+	}
+	n.endpoint.Clock.RunAfter(delay+leadDelayMargin, func() {
+		if waiter.lead = n.computeLead(ids); n.isWaiterCovered(waiter) {
+			handleResult(nil)
+		} else {
+			handleResult(api.ErrUnavailable)
+		}
+	})
+	return handleResult
+}
+
+func (n *Node) addLeadWaiter(ids []wire.WriteID, waiter leadWaiter) {
+	waiter.lead = n.computeLead(ids)
 	if n.isWaiterCovered(waiter) {
 		waiter.done(nil)
 		return
@@ -50,6 +80,9 @@ func (n *Node) addLeadWaiter(ids []wire.WriteID, waiter leadWaiter) {
 	if err := n.CheckWriteIDs(ids...); err != nil {
 		waiter.done(err)
 		return
+	}
+	if delay := waiter.lead - n.getMaxWriteIDLead(); delay > 0 && delay <= maxLeadDelay {
+		waiter.done = n.startLeadTimer(ids, waiter, delay)
 	}
 	if n.leadWaiters = append(n.leadWaiters, waiter); len(n.leadWaiters) == 1 {
 		n.serveLeadWaiters()

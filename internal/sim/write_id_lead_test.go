@@ -1,0 +1,55 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// startSystemShardOutage crashes a majority of the system shard, and no member of the data shard.
+func startSystemShardOutage(t *testing.T) resetScript {
+	s, others := startDisjointGroups(t, 1)
+	s.via = others[0]
+	s.Crash(s.GetNode(s.via).GetNodeStatus().Directory[wire.SystemShard].Members[:3]...)
+	s.RunFor(5 * time.Second)
+	s.saveValue("key", []byte("first"))
+	return s
+}
+
+func (s resetScript) newLeadingWrite(lead time.Duration) api.WriteRequest {
+	return api.WriteRequest{ID: s.newLeadingID(lead), Key: "key", Value: []byte(lead.String()), TokenHash: s.Genesis.Tokens[0].Hash}
+}
+
+func TestWriteWithASmallLeadIsSavedWithoutTheSystemShard(t *testing.T) {
+	// A reset waits for unrecordedLead if the catalog has no greater lead.
+	const unrecordedLead = 2 * time.Second
+	s := startSystemShardOutage(t)
+	for _, lead := range []time.Duration{2100 * time.Millisecond, 4 * time.Second, 5 * time.Second} {
+		request, startTime := s.newLeadingWrite(lead), s.Now()
+		earlyMessages := recordMessages(s.fixture, func(_ message, proposal *wire.ProposeRequest) bool {
+			return proposal.Command.Write != nil && proposal.Command.Write.ID == request.ID && s.Now()-startTime < lead-unrecordedLead
+		})
+		result, err := s.write(request)
+		duration := s.Now() - startTime
+		s.require(err == nil && result.Outcome == api.OutcomeSaved, "the write with lead %v returned %+v and %v", lead, result, err)
+		s.require(len(earlyMessages.messages) == 0, "the write with lead %v was proposed while its lead exceeded %v", lead, unrecordedLead)
+		s.require(duration >= lead-unrecordedLead && duration < api.WriteTimeout, "the write with lead %v took %v", lead, duration)
+		s.requireValue("key", request.Value)
+	}
+}
+
+func TestWriteWithALargeLeadIsSavedWithoutTheSystemShard(t *testing.T) {
+	s := startSystemShardOutage(t)
+	_, err := s.write(s.newLeadingWrite(time.Minute))
+	var violation error
+	if err != nil {
+		s.require(errors.Is(err, api.ErrUnavailable), "the write returned %v", err)
+		violation = fmt.Errorf("a write to an available shard, with an ID 1 minute ahead, returned: %w", err)
+	}
+	knownbug.ExpectFailure(t, "bug-fast-writer-needs-system-shard", violation)
+}
