@@ -45,11 +45,20 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 	n.maintainer.StartVerification()
 	n.AddReporter(func(report *wire.NodeReport, done func()) {
 		report.HasNewDisk = startedWithNewDisk
-		report.RefillingShards = n.maintainer.ListRefillingShards()
-		report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
-		done()
+		n.reportRefill(report, done)
 	})
 	return nil
+}
+
+func (n *Node) reportRefill(report *wire.NodeReport, done func()) {
+	report.RefillingShards = n.maintainer.ListRefillingShards()
+	report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
+	done()
+}
+
+// refreshRefillReport repeats reportRefill after a new comparison of the receipts.
+func (n *Node) refreshRefillReport(report *wire.NodeReport, done func()) {
+	n.maintainer.RefreshVerification(func() { n.reportRefill(report, done) })
 }
 
 func (n *Node) markRefilled() {

@@ -28,7 +28,8 @@ func (n *Node) handleReportRequest(caller rpc.Caller, request *wire.NodeReportRe
 	report := &wire.NodeReport{IsReady: status.IsReady, CatalogVersion: status.CatalogVersion, Incarnation: n.endpoint.Incarnation}
 	reporters := n.reporters
 	if request.ChecksStreams {
-		reporters = append(slices.Clip(reporters), n.reportStreams)
+		// Only CollectNodeReports sets ChecksStreams. The periodic requests of neighbours need neither check.
+		reporters = append(slices.Clip(reporters), n.reportStreams, n.refreshRefillReport)
 	}
 	rpc.RunParallel(len(reporters), len(reporters), func(index int, done func(error)) {
 		reporters[index](report, func() { done(nil) })

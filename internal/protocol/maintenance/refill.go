@@ -37,6 +37,8 @@ type refill struct {
 	unreachableRoundCount int
 	// earlyRanges were refilled before finishVerification of their shard.
 	earlyRanges []keyRange
+	// nextRefreshAt limits the rate of RefreshVerification.
+	nextRefreshAt time.Duration
 }
 
 // keyRange has no upper bound if end is empty.

@@ -20,6 +20,8 @@ const (
 	maxVerifyInterval = 5 * time.Minute
 	// reverifyJitterPerNode limits nodes that start together to 200 requests a second for each shard.
 	reverifyJitterPerNode = 5 * time.Millisecond
+	// refreshTimeout bounds the delay that RefreshVerification adds to a node's report.
+	refreshTimeout = 250 * time.Millisecond
 )
 
 // StartVerification compares this node's disk with its receipt in every shard, now, after reverifyDelay
@@ -34,6 +36,40 @@ func (m *Maintainer) StartVerification() {
 	for _, shard := range m.listDataShards() {
 		m.schedulePeriodicVerification(shard, 2*reverifyDelay)
 	}
+}
+
+// RefreshVerification repeats the comparison in each shard that is between its first and its second one, because a
+// receipt of the previous process may have committed since. A shard that does not answer within refreshTimeout keeps
+// its last result, as do all shards if calls exceed the rate of reverifyJitterPerNode.
+func (m *Maintainer) RefreshVerification(done func()) {
+	var shards []wire.ShardID
+	for offset := range m.directory.GetShardCount() {
+		if shard := wire.ShardID(offset + 1); m.objects.IsVerified(shard) && !m.objects.IsVerificationFinished(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	now := m.endpoint.Clock.Now()
+	if len(shards) == 0 || now < m.refill.nextRefreshAt {
+		done()
+		return
+	}
+	m.refill.nextRefreshAt = now + time.Duration(len(m.directory.Catalog.Roster.Nodes))*reverifyJitterPerNode
+	m.endpoint.Random.Shuffle(len(shards), func(first, second int) { shards[first], shards[second] = shards[second], shards[first] })
+	isFinished := false
+	finishRefresh := func() {
+		if !isFinished {
+			isFinished = true
+			done()
+		}
+	}
+	m.endpoint.Clock.RunAfter(refreshTimeout, finishRefresh)
+	rpc.RunParallel(len(shards), verifyParallelism, func(index int, done func(error)) {
+		if isFinished {
+			done(nil)
+		} else {
+			m.verifyShard(shards[index], func(bool) { done(nil) })
+		}
+	}, func(error) { finishRefresh() })
 }
 
 // schedulePeriodicVerification finds the receipts of earlier processes that commit late, since no delay bounds a proposal.
