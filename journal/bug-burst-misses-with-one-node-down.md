@@ -15,4 +15,5 @@ The kill came 0.1 s before the first. The machine's load average was 27 to 60 on
 **Cause.** On one core, the misses need no fault, and with one they continue in all three bursts.
 The client itself was starved: calls returned seconds after their deadline, some without an attempt. That is [an overload](bug-overload-collapse.md).
 
-**Undecided.** The 49 misses were all in the second burst, and most had a refusal for congestion. Whether idle cores give any, and why the loss of one node doubles the median, could not be measured on the busy machine.
+**On 6 idle cores,** one run for each killed node missed none of 24,000 reads, and failed no write. The median was 485 to 550 ms, and the maximum 1.57 s.
+So the misses needed contended cores, on which the burst exceeds the capacity.
