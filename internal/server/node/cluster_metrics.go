@@ -2,13 +2,15 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
@@ -28,8 +30,8 @@ const (
 type clusterCollector struct {
 	service *admin.Service
 
-	mutex        sync.Mutex
-	nextSurveyAt time.Time
+	mutex       sync.Mutex
+	attemptedAt time.Time
 
 	surveyMutex sync.Mutex
 	survey      adminapi.ClusterStatus
@@ -60,7 +62,7 @@ func (c *clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		sink.addGauge("oldest_group_age_seconds", "Age of the oldest group in this node's directory.", oldestAge)
 	}
 	// An unready node surveys too, because no node is ready while all shards wait for a recovery.
-	c.runSurveyIfDue(ctx, len(status.Nodes))
+	c.runSurveyIfDue(ctx, status)
 	c.surveyMutex.Lock()
 	defer c.surveyMutex.Unlock()
 	if time.Since(c.surveyedAt) < surveyLifetime {
@@ -84,16 +86,24 @@ func (sink metricSink) addSurvey(survey adminapi.ClusterStatus) {
 	sink.addGauge("full_shards", "Shards that refuse the writes of at least one token, at this node's last survey.", float64(fullCount))
 }
 
+// computeTurnAge returns the time since this node's last turn to survey. Multiples of the golden ratio spread the turns
+// of any consecutive nodes evenly over the cycle, so some node has a result even while many are down.
+func computeTurnAge(status api.NodeStatus) time.Duration {
+	cycle := (surveyInterval * time.Duration(max(1, len(status.Nodes)))).Milliseconds()
+	rank := slices.IndexFunc(status.Nodes, func(node wire.Node) bool { return node.ID == status.ID })
+	return time.Duration((int64(status.Time)+int64(float64(rank)*math.Phi*float64(cycle)))%cycle) * time.Millisecond
+}
+
 // runSurveyIfDue waits for the survey until ctx ends. A slower one serves the next scrape.
-func (c *clusterCollector) runSurveyIfDue(ctx context.Context, nodeCount int) {
-	now, interval := time.Now(), surveyInterval*time.Duration(nodeCount)
-	if c.nextSurveyAt.IsZero() {
-		c.nextSurveyAt = now.Add(rand.N(interval) - surveyLifetime)
+func (c *clusterCollector) runSurveyIfDue(ctx context.Context, status api.NodeStatus) {
+	now := time.Now()
+	if c.attemptedAt.IsZero() {
+		c.attemptedAt = now.Add(-surveyLifetime)
 	}
-	if now.Before(c.nextSurveyAt) {
+	if now.Sub(c.attemptedAt) <= computeTurnAge(status) {
 		return
 	}
-	c.nextSurveyAt = now.Add(interval)
+	c.attemptedAt = now
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"strconv"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
 )
@@ -53,5 +56,34 @@ func TestExposureAgeIsExportedOnlyIfEveryShardAnswers(t *testing.T) {
 		if _, exists := gauges["shiftkv_exposure_age_seconds"]; exists != isAvailable {
 			t.Errorf("with isAvailable = %t for the shard with the oldest placement, exists = %t", isAvailable, exists)
 		}
+	}
+}
+
+// One scrape without the gauge resets the "for" of an alert.
+func TestSomeNodeAlwaysExportsASurvey(t *testing.T) {
+	for nodeCount := 13; nodeCount <= 40; nodeCount++ {
+		synctest.Test(t, func(t *testing.T) {
+			roster, registry := make([]wire.Node, nodeCount), prometheus.NewRegistry()
+			for index := range roster {
+				roster[index].ID = wire.NodeID(index)
+			}
+			for _, node := range roster[:nodeCount/2+1] {
+				backend := fakebackend.New()
+				backend.Status.ID, backend.Status.Nodes = node.ID, roster
+				labels := prometheus.Labels{"node": strconv.Itoa(int(node.ID))}
+				prometheus.WrapRegistererWith(labels, registry).MustRegister(&clusterCollector{service: &admin.Service{Backend: backend}})
+			}
+			for scrape := range 40 {
+				families, err := registry.Gather()
+				hasSurvey := false
+				for _, family := range families {
+					hasSurvey = hasSurvey || family.GetName() == "shiftkv_unavailable_shards"
+				}
+				if !hasSurvey || err != nil {
+					t.Fatalf("with half of %d nodes running, scrape %d has no survey: %v", nodeCount, scrape, err)
+				}
+				time.Sleep(15 * time.Second)
+			}
+		})
 	}
 }
