@@ -77,15 +77,19 @@ func (f *fixture) measurePeerLoad(apps []readerApp, nodes []wire.NodeID) (peerLo
 	return f.measurePeerLoadAtRate(apps, nodes, normalReadRate, f.drawZipfKey)
 }
 
-func (f *fixture) measurePeerLoadAtRate(apps []readerApp, nodes []wire.NodeID, ratePerNode int, drawKey func() (history.KeyIndex, bool)) (total peerLoad, reads appLoad) {
+func (f *fixture) measurePeerLoadAtRate(apps []readerApp, nodes []wire.NodeID, ratePerNode int, drawKey func() (history.KeyIndex, bool)) (peerLoad, appLoad) {
+	return f.measurePeerLoadFor(*floodDuration, apps, nodes, ratePerNode, drawKey)
+}
+
+func (f *fixture) measurePeerLoadFor(duration time.Duration, apps []readerApp, nodes []wire.NodeID, ratePerNode int, drawKey func() (history.KeyIndex, bool)) (total peerLoad, reads appLoad) {
 	before := map[wire.NodeID]api.Counters{}
 	for _, node := range nodes {
 		before[node] = f.GetNode(node).GetNodeStatus().Counters
 	}
-	reads = f.runAppReads(apps, ratePerNode, *floodDuration, drawKey)
+	reads = f.runAppReads(apps, ratePerNode, duration, drawKey)
 	for _, node := range nodes {
 		after := f.GetNode(node).GetNodeStatus().Counters
-		requestCount := float64(after.PeerRequests-before[node].PeerRequests) + float64(ratePerNode)*floodDuration.Seconds()
+		requestCount := float64(after.PeerRequests-before[node].PeerRequests) + float64(ratePerNode)*duration.Seconds()
 		if total.requestCount += requestCount; requestCount > total.maxRequestCount {
 			total.maxRequestCount, total.busiestNode = requestCount, node
 		}

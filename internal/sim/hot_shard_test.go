@@ -60,6 +60,12 @@ func TestSkewedReads(t *testing.T) {
 	}
 }
 
+// startDesignWrites sends puts of 1 KiB through vias, at writesPerNode for each node of the cluster.
+func (f *fixture) startDesignWrites(vias []wire.NodeID, drawKey func() history.KeyIndex) {
+	f.startAttempt(vias[f.Random.IntN(len(vias))], f.NewPut(drawKey(), 1<<10))
+	f.Schedule(time.Duration(f.Random.ExpFloat64()/writesPerNode/float64(f.Config.NodeCount)*float64(time.Second)), func() { f.startDesignWrites(vias, drawKey) })
+}
+
 func runSkewedReads(t *testing.T, scenario string) {
 	f := startProfileFixture(t, readProfile{nodeCount: *skewNodeCount, storedKeyCount: skewKeyCount, roundTrip: 2 * time.Millisecond}, *profileSeedFlag)
 	f.MaxEventCount = math.MaxInt
@@ -71,12 +77,7 @@ func runSkewedReads(t *testing.T, scenario string) {
 	drawShardKey := func(*fixture) history.KeyIndex {
 		return f.FindKey(wire.GetShard(sim.GetKeyName(0), f.Config.ShardCount), history.KeyIndex(f.Random.IntN(2*skewKeyCount)))
 	}
-	var startWrite func()
-	startWrite = func() {
-		f.startAttempt(healthy[f.Random.IntN(len(healthy))], f.NewPut(drawNormalKey(), 1<<10))
-		f.Schedule(time.Duration(f.Random.ExpFloat64()/writesPerNode/float64(len(nodes))*float64(time.Second)), startWrite)
-	}
-	startWrite()
+	f.startDesignWrites(healthy, drawNormalKey)
 	runPhase := func(name string, ratePerNode int, drawKey func() history.KeyIndex) (requestsPerRead float64) {
 		phase, before := &scalePhase{fixture: f}, f.GetCounters()
 		f.Network.Filter = phase.countMessage
