@@ -1,6 +1,6 @@
 # A brief jump of the clocks during writes without an ID stopped all writes
 
-Fixed. Found by an independent test of the core: `clock-jump-with-plain-writes-stops-shard`. [The floor's catch-up](bug-write-id-floor-lag.md) caused it.
+Fixed in part. Found by an independent test of the core: `clock-jump-with-plain-writes-stops-shard`. [The floor's catch-up](bug-write-id-floor-lag.md) caused it.
 
 **Symptom.** All clocks were a year ahead for 40 s, during 9,000 such writes. Every later write got 410, and `status --check` exited with 0.
 
@@ -12,4 +12,5 @@ Lowering it would let an ID whose result was evicted take effect again. `status 
 
 **Cost.** After an outage, a shard with only such writes keeps up to 3/8 of its result limit for longer.
 
-**Tests.** `TestWritesDuringAClockJumpKeepTheFloorInThePast` and `TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard`.
+**Tests.** `TestWritesDuringAClockJumpKeepTheFloorInThePast` and `TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard`. `TestWritesResumeAfterAClockJumpThatFilledAShard` is an expected failure.
+A test of the fix needed 26,000 writes for that, with a `memory_limit` of 128 MiB (`future-floor-passes-status-check`).

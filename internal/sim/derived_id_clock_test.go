@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,11 +51,28 @@ func TestSmallClockErrorsFailNoWriteWithoutAnID(t *testing.T) {
 	config.NodeCount, config.Tuning.GroupSize, config.Tuning.CopyCount = 2, 2, 2
 	f := startFixture(t, config)
 	f.Crash(0, 1)
-	f.StepClock(0, 20*time.Second)
+	f.StepClock(0, 100*time.Second)
 	f.Restart(0, 1)
 	f.RunFor(5 * time.Second)
 	for _, via := range f.ListNodes() {
 		_, result, err := f.sendWithoutID(via)
 		f.require(err == nil, "node %d returned %+v and %v", via, result, err)
 	}
+}
+
+// The wrong clocks are a minority of the roster, and a majority of the system shard's members.
+func TestSystemShardDecidesNoTimeWhileMostNodesAnswer(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 9
+	f := startFixture(t, config)
+	members := f.GetNode(0).GetNodeStatus().Directory[wire.SystemShard].Members
+	others := slices.DeleteFunc(f.ListNodes(), func(node wire.NodeID) bool { return slices.Contains(members, node) })
+	f.Crash(others[0], others[1], members[0])
+	for _, member := range members[:3] {
+		f.StepClock(member, time.Hour)
+	}
+	f.Restart(members[0])
+	f.RunFor(5 * time.Second)
+	_, result, err := f.sendWithoutID(members[0])
+	f.require(errors.Is(err, api.ErrNoClusterTime), "a node with a wrong clock returned %+v and %v", result, err)
 }

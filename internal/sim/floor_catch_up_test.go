@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -85,4 +86,17 @@ func TestResultOfAnIDFromBeforeAnOutageLastsFifteenMinutes(t *testing.T) {
 		f.RunFor(2 * time.Minute)
 		f.requireResolution(0, write, api.OutcomeExpired)
 	}
+}
+
+func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
+	const jump = 24 * time.Hour
+	f := startShiftedFixture(t, 16<<20, 0, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(jump) })
+	f.saveVia(0, f.NewPut(0, inlineSize))
+	f.stepEveryClock(jump, false)
+	f.RunFor(time.Minute)
+	f.stepEveryClock(-jump, false)
+	f.RunFor(time.Minute)
+	_, err := f.Put(0, 1, inlineSize)
+	f.require(f.getStatus().ExpiresCurrentIDs == (err != nil), "the status does not match the write's error %v", err)
+	knownbug.ExpectFailure(t, "bug-clock-jump-with-derived-ids", err)
 }

@@ -39,3 +39,10 @@ func TestCheckIsCriticalWhileAShardIsFull(t *testing.T) {
 		t.Errorf("got exit code %d", err.code)
 	}
 }
+
+func TestCheckIsCriticalWhileAShardExpiresCurrentIDs(t *testing.T) {
+	status := adminapi.ClusterStatus{NodeCount: 3, Shards: []adminapi.ShardStatus{{IsAvailable: true, ExpiresCurrentIDs: true}}}
+	if err, _ := errors.AsType[exitError](checkStatus(status, 0)); err.code != checkCritical {
+		t.Errorf("got exit code %d", err.code)
+	}
+}

@@ -41,6 +41,9 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 		if shard.IsFull {
 			return fmt.Errorf("shard %d is full, and refuses writes", shard.Shard)
 		}
+		if shard.ExpiresCurrentIDs {
+			return fmt.Errorf("shard %d expires every current write ID, because most clocks were ahead: wait for the time that they showed, or restore a new backup into a new cluster", shard.Shard)
+		}
 	}
 	trusted := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsReachable && !node.IsCertificateExpired })
 	if len(status.NodeHealth) > 0 && len(trusted) == 0 {

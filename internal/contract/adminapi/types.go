@@ -135,6 +135,8 @@ type ShardStatus struct {
 	Copies        CopySummary `json:"copies"`
 	// IsFull means that the shard refuses the writes of at least one token.
 	IsFull bool `json:"is_full,omitempty"`
+	// ExpiresCurrentIDs means that the shard refuses every write, because most clocks were ahead.
+	ExpiresCurrentIDs bool `json:"expires_current_ids,omitempty"`
 	// HasDrainingPredecessor means that the group may still need its state from a draining node.
 	HasDrainingPredecessor bool `json:"has_draining_predecessor,omitempty"`
 	// RotationVersion and RelayoutVersion reach those of Settings once the shard has completed these requests.

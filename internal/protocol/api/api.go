@@ -136,6 +136,8 @@ type WriteRequest struct {
 	Origin    Origin
 	// IsIDDerived means that the client sent no ID, and that ID is a result of wire.DeriveWriteID.
 	IsIDDerived bool
+	// IDSalt is that of wire.Write. With it, ErrWriteIDReused means that the request needs another derived ID.
+	IDSalt uint32
 }
 
 // ResolveRequest asks for the final outcome of the write of Key with the given ID.

@@ -65,7 +65,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout - request.Origin.Age)},
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
-			IDScope: wire.ComputeIDScope(request.Key),
+			IDScope: wire.ComputeIDScope(request.Key), IDSalt: request.IDSalt,
 			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID), RenewsRecord: true, RenewsTombstone: true,
 		},
 	}

@@ -165,3 +165,19 @@ func TestIdenticalDeleteSucceedsAfterItsTombstoneWasRenewed(t *testing.T) {
 		}
 	}
 }
+
+// Two identical requests of one minute draw the same derived ID with a probability of 2^-24.
+func TestRequestWithACollidingDerivedIDGetsNoEarlierResult(t *testing.T) {
+	f := newImportFixture(t)
+	for _, step := range []struct {
+		salt     uint32
+		expected wire.Status
+	}{{1<<32 - 1, wire.StatusApplied}, {1<<32 - 1, wire.StatusApplied}, {0, wire.StatusApplied}, {1, wire.StatusIDReused}} {
+		write := newDerivedWrite(1, f.state.Floors.WriteIDTime.ToTime().Sub(time.UnixMilli(0)), "x", wire.Condition{})
+		write.IDSalt = step.salt
+		if result := applyCommand(f.state, &wire.Command{Write: write}); result.Status != step.expected {
+			t.Errorf("the request with salt %d returned %+v, expected status %v", step.salt, result, step.expected)
+		}
+		f.transferState()
+	}
+}

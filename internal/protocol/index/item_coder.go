@@ -75,7 +75,10 @@ func (c *itemCoder) codeResult(result, previous *wire.WriteRecord) {
 	if c.codeArray(fingerprint[:]); c.isDecoding {
 		result.Fingerprint = binary.BigEndian.Uint64(fingerprint[:])
 	}
-	codeInteger(c, &result.Status, 0)
+	// Before format 5, this integer has only the status.
+	saltAndStatus := uint64(result.IDSalt)<<8 | uint64(result.Status)
+	codeInteger(c, &saltAndStatus, 0)
+	result.IDSalt, result.Status = uint32(saltAndStatus>>8), wire.Status(saltAndStatus)
 	codeInteger(c, &result.Version, previous.Version)
 }
 

@@ -43,7 +43,7 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 	// This precedes the write ID, so that a revoked token cannot read a recorded result.
 	case write.CatalogVersion < s.Floors.CatalogVersion:
 		result.Status = wire.StatusCatalogOutdated
-	case hasFingerprint && recorded.Fingerprint != write.Fingerprint:
+	case hasFingerprint && (recorded.Fingerprint != write.Fingerprint || write.IDSalt != 0 && write.IDSalt != recorded.IDSalt):
 		result.Status = wire.StatusIDReused
 	case isRecorded:
 		result = wire.MergedResult{Status: recorded.Status, Version: recorded.Version}
@@ -77,7 +77,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		}
 		current = identical.Version
 	}
-	outcome := wire.WriteRecord{ID: getResultID(write), Fingerprint: write.Fingerprint}
+	outcome := wire.WriteRecord{ID: getResultID(write), Fingerprint: write.Fingerprint, IDSalt: write.IDSalt}
 	switch {
 	case hasIdentical && !s.needsNewTombstone(write, identical, current) && !s.mayApplyLostCopy(write, current):
 		result := s.decideIdenticalWrite(write, identical, current)

@@ -10,7 +10,7 @@ import (
 const maxClockError = 500 * time.Millisecond
 
 // maxApproximateError is the largest error of a time that HasApproximateTime accepts.
-const maxApproximateError = 30 * time.Second
+const maxApproximateError = 2 * time.Minute
 
 // clusterClock is the last measurement of the cluster time: the time of a majority of the nodes' wall clocks.
 type clusterClock struct {

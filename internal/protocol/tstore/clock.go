@@ -32,7 +32,7 @@ const (
 // successful one stays in effect.
 func (s *Store) StartClockMeasurements() {
 	clock := s.endpoint.Clock
-	s.measureClocks(s.drawClockSample(), backgroundClockTimeout, func(bool) {
+	s.measureClocks(s.drawClockSample(), backgroundClockTimeout, func(bool, int) {
 		finishedAt, interval := clock.Now(), clockInterval/2+s.endpoint.DrawDuration(clockInterval)
 		var measureIfDue func()
 		measureIfDue = func() {
@@ -47,19 +47,20 @@ func (s *Store) StartClockMeasurements() {
 	})
 }
 
-// MeasureClusterTime implements api.Operations. It falls back to the system shard's members, so that nodes
-// can still be removed after most of the roster was lost.
+// MeasureClusterTime implements api.Operations. Only if most nodes do not answer, it falls back to the system shard's
+// members, so that lost nodes can still be removed. Most of those members may be a minority with wrong clocks.
 func (s *Store) MeasureClusterTime(done func(wire.Timestamp, error)) {
-	finish := func(isMeasured bool) {
+	finish := func(isMeasured bool, _ int) {
 		if isMeasured {
 			done(s.endpoint.GetTimestamp(), nil)
 		} else {
 			done(0, api.ErrNoClusterTime)
 		}
 	}
-	s.measureClocks(s.drawClockSample(), requestedClockTimeout, func(isMeasured bool) {
-		if isMeasured {
-			finish(true)
+	sample := s.drawClockSample()
+	s.measureClocks(sample, requestedClockTimeout, func(isMeasured bool, replyCount int) {
+		if replyCount >= placement.GetMajority(len(sample)) {
+			finish(isMeasured, replyCount)
 		} else {
 			s.measureClocks(s.directory.GetMembers(wire.SystemShard), requestedClockTimeout, finish)
 		}
@@ -76,13 +77,13 @@ func (s *Store) drawClockSample() []wire.NodeID {
 }
 
 // measureClocks sets the endpoint's cluster time, if the wall clocks of nodes determine it before the timeout.
-func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done func(isMeasured bool)) {
+func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done func(isMeasured bool, replyCount int)) {
 	clock := s.endpoint.Clock
 	stepVersion := s.directory.Catalog.Settings.ClockStepVersion
 	// origins holds each node's wall clock at this process's monotonic time zero.
 	origins := map[wire.NodeID]wire.Timestamp{}
 	race := &rpc.Race{Class: wire.ClassBackground, Delay: timeout / clockRoundCount, Deadline: clock.Now() + timeout}
-	race.OnTimeout = func() { done(false) }
+	race.OnTimeout = func() { done(false, len(origins)) }
 	race.RunRound = func(int) {
 		sentAt := clock.Now()
 		for _, node := range nodes {
@@ -100,7 +101,7 @@ func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done f
 					race.Finish()
 					s.directory.MeasuredStepVersion = stepVersion
 					s.setClusterTime(origin)
-					done(true)
+					done(true, len(origins))
 				} else if lower, upper, exists := findMajorityBounds(clocks, len(nodes)); exists {
 					s.endpoint.RecordClockBounds(lower, upper)
 				}

@@ -47,6 +47,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
 		}
 		status.WriteIDFloor = state.Floors.WriteIDTime
+		status.ExpiresCurrentIDs = s.endpoint.HasClusterTime() && status.WriteIDFloor > s.endpoint.GetTimestamp().Add(2*wire.MaxClockSkew)
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.getUnacknowledgedEpoch(state)

@@ -54,6 +54,8 @@ type Write struct {
 	RenewsTombstone bool
 	// RetainedUntil, unless zero, sets Floors.CatchUpTime, because ID is too old for IsIDOld alone to retain its result.
 	RetainedUntil Timestamp
+	// IDSalt, unless zero, distinguishes identical requests that have drawn the same derived ID.
+	IDSalt uint32
 }
 
 // Cancel records that the write of Key with the given ID failed, unless it has a result already.

@@ -182,6 +182,8 @@ type ShardStatus struct {
 	NewestWriteTime Timestamp
 	// WriteIDFloor is Floors.WriteIDTime.
 	WriteIDFloor Timestamp
+	// ExpiresCurrentIDs means that WriteIDFloor is ahead of the cluster time.
+	ExpiresCurrentIDs bool
 	// RollbackLimit is the group's k.
 	RollbackLimit int
 	// DivergedEpoch is Floors.DivergedEpoch, or zero if an administrator has acknowledged it.

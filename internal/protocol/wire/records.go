@@ -85,6 +85,8 @@ type WriteRecord struct {
 	Fingerprint uint64
 	Status      Status
 	Version     Version
+	// IDSalt is that of the Write.
+	IDSalt uint32
 }
 
 // Position identifies an entry of one group's log. An empty log ends at the zero value.

@@ -120,6 +120,7 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		ResultCount:            status.ResultCount,
 		RollbackLimit:          status.RollbackLimit,
 		DivergedEpoch:          status.DivergedEpoch,
+		ExpiresCurrentIDs:      status.ExpiresCurrentIDs,
 		IsFull:                 status.IsFull,
 		HasDrainingPredecessor: status.HasDrainingPredecessor,
 		Copies:                 adminapi.CopySummary(status.Copies),

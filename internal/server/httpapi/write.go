@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -131,13 +132,7 @@ func (handler *publicHandler) submitWrite(request *request, write *api.WriteRequ
 	if !write.IsDelete && len(body) > 0 {
 		write.Value = body
 	}
-	if write.ID == (wire.WriteID{}) {
-		write.ID, write.IsIDDerived = handler.deriveWriteID(write), true
-	}
-	result, err := callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
-		write.Origin = request.getAPIOrigin()
-		operations.Write(*write, done)
-	})
+	result, err := handler.runWrite(request, write)
 	switch result.Outcome {
 	case api.OutcomeSaved:
 		return result, nil
@@ -155,6 +150,25 @@ func (handler *publicHandler) submitWrite(request *request, write *api.WriteRequ
 		return api.WriteResult{Outcome: api.OutcomeUnknown}, getProblem(err)
 	}
 	return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrOutcomeUnknown
+}
+
+// runWrite sets a missing ID, and replaces that if an identical request has drawn it too.
+func (handler *publicHandler) runWrite(request *request, write *api.WriteRequest) (result api.WriteResult, err error) {
+	const maxDrawCount = 8
+	write.IsIDDerived = write.ID == wire.WriteID{}
+	for range maxDrawCount {
+		if write.IsIDDerived {
+			write.ID, write.IDSalt = handler.deriveWriteID(write), max(1, rand.Uint32())
+		}
+		result, err = callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+			write.Origin = request.getAPIOrigin()
+			operations.Write(*write, done)
+		})
+		if !write.IsIDDerived || !errors.Is(err, api.ErrWriteIDReused) {
+			break
+		}
+	}
+	return result, err
 }
 
 // writeCharge is the memory that is reserved for one write.
