@@ -63,12 +63,13 @@ func TestSmallClockErrorsFailNoWriteWithoutAnID(t *testing.T) {
 // The wrong clocks are a minority of the roster, and a majority of the system shard's members.
 func TestSystemShardDecidesNoTimeWhileMostNodesAnswer(t *testing.T) {
 	config := newConfig()
-	config.NodeCount = 9
-	f := startFixture(t, config)
+	config.NodeCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 9, 7, time.Hour
+	f := newFixture(t, config)
+	f.RunFor(20 * time.Second)
 	members := f.GetNode(0).GetNodeStatus().Directory[wire.SystemShard].Members
 	others := slices.DeleteFunc(f.ListNodes(), func(node wire.NodeID) bool { return slices.Contains(members, node) })
 	f.Crash(others[0], others[1], members[0])
-	for _, member := range members[:3] {
+	for _, member := range members[:4] {
 		f.StepClock(member, time.Hour)
 	}
 	f.Restart(members[0])

@@ -91,12 +91,14 @@ func TestResultOfAnIDFromBeforeAnOutageLastsFifteenMinutes(t *testing.T) {
 func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
 	const jump = 24 * time.Hour
 	f := startShiftedFixture(t, 16<<20, 0, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(jump) })
-	f.saveVia(0, f.NewPut(0, inlineSize))
 	f.stepEveryClock(jump, false)
+	f.RunFor(10 * time.Second)
+	_, _, err := f.sendWithoutID(0)
+	f.require(err == nil, "a write during the jump returned %v", err)
 	f.RunFor(time.Minute)
 	f.stepEveryClock(-jump, false)
 	f.RunFor(time.Minute)
-	_, err := f.Put(0, 1, inlineSize)
+	_, err = f.Put(0, 1, inlineSize)
 	f.require(f.getStatus().ExpiresCurrentIDs == (err != nil), "the status does not match the write's error %v", err)
 	knownbug.ExpectFailure(t, "bug-clock-jump-with-derived-ids", err)
 }
