@@ -89,6 +89,8 @@ type Client struct {
 	counters     Counters
 	refreshAt    time.Duration
 	refreshTimer *time.Timer
+	// No download causes a probe before nextLinkProbeAt.
+	nextLinkProbeAt time.Duration
 }
 
 // New opens no connection and starts no goroutine. With an EndpointList, its cost does not depend on the number of nodes.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,13 +39,15 @@ type downloadProgress struct {
 	count int
 	// leading has received the most.
 	leading download
+	// isLinkIdle is set once a probe has shown that the client's link does not limit the download.
+	isLinkIdle atomic.Bool
 }
 
 // getLastProgress returns the time to which large responses postpone the start of a round, or zero.
 func (progress *downloadProgress) getLastProgress() time.Duration {
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
-	if progress.count == 1 && progress.leading.size > maxDuplicateSize {
+	if progress.count == 1 && (progress.leading.size > maxDuplicateSize || progress.isLinkIdle.Load()) {
 		return min(progress.leading.receivedAt, progress.leading.startedAt+maxSoloDuration)
 	}
 	return progress.leading.receivedAt
@@ -72,8 +75,10 @@ func (progress *downloadProgress) recordProgress(received download, isNew bool) 
 
 // downloadReader reads the response of one attempt, and keeps duplicates from sharing a slow link.
 type downloadReader struct {
-	source io.Reader
-	call   *call
+	source      io.Reader
+	call        *call
+	url         string
+	requestedAt time.Duration
 	download
 }
 
@@ -89,5 +94,6 @@ func (reader *downloadReader) Read(buffer []byte) (int, error) {
 	if !reader.call.download.recordProgress(reader.download, isNew) {
 		return 0, errDuplicateDownload
 	}
+	reader.reviewLink()
 	return size, err
 }

@@ -61,18 +61,12 @@ func newTLSConfig(template *tls.Config, hostname string) *tls.Config {
 
 // send transmits reply.request at most once, and stores the result in reply.
 func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) {
-	if len(endpoint.slots) == maxConnections {
-		// Behind a load balancer, attempts at an unresponsive node share the slots with all others.
-		endpoint.pending.expireLosingAttempts()
-	}
-	select {
-	case endpoint.slots <- struct{}{}:
-		defer func() { <-endpoint.slots }()
-	case <-call.stopped:
+	if !endpoint.acquireSlot(call, reply) {
 		reply.networkError, reply.isUnsent = errCallStopped, true
 		return
 	}
-	startedAt := time.Now()
+	defer func() { <-endpoint.slots }()
+	startedAt, requestedAt := time.Now(), endpoint.client.getTime()
 	connection, err := endpoint.acquireConnection(call, timeout)
 	if err != nil {
 		reply.networkError, reply.isUnsent = err, true
@@ -84,9 +78,9 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 	endpoint.encodeRequest(reply, httpRequest)
 	stopAbort := reply.closeOnAbort(connection)
 	if err = connection.SetDeadline(startedAt.Add(timeout)); err == nil {
-		attempt := endpoint.pending.addAttempt(call, connection)
-		err = exchangeMessages(call, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
-		endpoint.pending.removeAttempt(attempt)
+		attempt := endpoint.pending.addAttempt(call, reply, connection)
+		err = exchangeMessages(&downloadReader{source: connection, call: call, url: endpoint.url, requestedAt: requestedAt}, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
+		endpoint.pending.removeAttempt(attempt, err == nil)
 	}
 	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {
 		_ = connection.Close()
@@ -104,6 +98,27 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 	}
 	if reply.networkError = err; err == nil {
 		decodeResponse(httpResponse, reply)
+	}
+}
+
+// acquireSlot returns false if call stops first. Behind a load balancer, attempts at an unresponsive node share the slots with all others.
+func (endpoint *endpoint) acquireSlot(call *call, reply *reply) bool {
+	var ticks <-chan time.Time
+	for {
+		if len(endpoint.slots) == maxConnections {
+			endpoint.pending.expireLosingAttempts()
+			if reply.index > 0 {
+				endpoint.pending.expireReplacedAttempts(call)
+				ticks = time.After(stallTimeout)
+			}
+		}
+		select {
+		case endpoint.slots <- struct{}{}:
+			return true
+		case <-call.stopped:
+			return false
+		case <-ticks:
+		}
 	}
 }
 
@@ -152,7 +167,7 @@ func (endpoint *endpoint) dialNode(timeout time.Duration) (net.Conn, error) {
 	return tlsConnection, nil
 }
 
-func exchangeMessages(call *call, connection net.Conn, request *fasthttp.Request, response *fasthttp.Response, maxSize int) error {
+func exchangeMessages(source *downloadReader, connection net.Conn, request *fasthttp.Request, response *fasthttp.Response, maxSize int) error {
 	// A node may have refused the request, and closed the connection before the end of its body.
 	writeErr := writeRequest(connection, request)
 	if writeErr != nil {
@@ -160,7 +175,7 @@ func exchangeMessages(call *call, connection net.Conn, request *fasthttp.Request
 	}
 	reader := readerPool.Get().(*bufio.Reader)
 	defer readerPool.Put(reader)
-	reader.Reset(&downloadReader{source: connection, call: call})
+	reader.Reset(source)
 	response.SkipBody = request.Header.IsHead()
 	if err := response.ReadLimitBody(reader, maxSize); err != nil {
 		return cmp.Or(writeErr, err)

@@ -25,6 +25,21 @@ func TestLosingAttemptsLeaveConnectionsForOtherCalls(t *testing.T) {
 	})
 }
 
+func TestReplacedAttemptsLeaveConnectionsForTheirHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 1, func(request receivedRequest) behaviour {
+			if request.index%10 == 0 && request.index < 10*maxConnections {
+				return dropRequest
+			}
+			return respondAfter(millisecond, sendValue)
+		})
+		const readCount = 3000
+		if count := len(network.runReads(readCount, 0)); count != readCount {
+			t.Errorf("%d of %d reads were answered within 2 s", count, readCount)
+		}
+	})
+}
+
 // expiringConnection discards all writes once isExpired is set, as a NAT does that has lost its mapping.
 type expiringConnection struct {
 	net.Conn

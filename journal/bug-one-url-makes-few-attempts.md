@@ -4,7 +4,7 @@ Fixed. A repetition of `test2-clients-lost-attempts-fill-proxy-connections` foun
 
 **Cause.** A call repeated a URL at most every 400 ms. Behind a load balancer with 10% of the nodes blocked, all 5 attempts are lost for 1 read in 100,000.
 
-**Fix.** In both clients, the rounds with several attempts, from 1.2 s on for a read, may repeat a single URL at once. The retry budget still applies, and allows 12 or more attempts. Bodies of 64 KiB or more are excepted.
+**Fix.** In both clients, the rounds with several attempts, from 1.2 s on for a read, may repeat a single URL at once. The retry budget still applies, and allows 12 or more attempts. Bodies of 16 KiB or more are excepted.
 
 **Cost.** A single unresponsive node gets those attempts too, while the budget lasts.
 

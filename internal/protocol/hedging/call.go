@@ -41,10 +41,10 @@ type Class struct {
 	// uploadSize is the sum of the bodies of the pending attempts of unfinished calls.
 	uploadSize int
 	// lastUpload describes the last answered attempt with at least minUploadSampleSize bytes.
-	lastUpload struct {
-		size                 int
-		duration, answeredAt time.Duration
-	}
+	lastUpload uploadSample
+	// duplicateSize is the sum of Call.duplicateSize. lastCountedUpload is the last answered attempt that could count for it.
+	duplicateSize     int
+	lastCountedUpload uploadSample
 	// busyUntil is the end of each node's Retry-After.
 	busyUntil map[string]time.Duration
 	// No early hedge starts before backoffUntil.
@@ -84,6 +84,8 @@ type Call struct {
 	attempts     []attempt
 	failureCount int
 	round        int
+	// duplicateSize is the counted size of the pending attempts, except one.
+	duplicateSize int
 	// reserve is the part of a limiter's balance that this call may not spend.
 	reserve float64
 
@@ -102,10 +104,10 @@ type attempt struct {
 	isFailed bool
 	// isScored is set once the attempt can no longer count against node.
 	isScored bool
-	// isExclusive is set once the other uploads were aborted. No attempt then starts before responsiveUntil.
-	isExclusive               bool
-	probedAt, responsiveUntil time.Duration
-	receivedSize              int
+	// isExclusive is set once the other uploads were aborted. Before responsiveUntil, only a speculative attempt then starts.
+	isExclusive, isSpeculative bool
+	probedAt, responsiveUntil  time.Duration
+	receivedSize               int
 }
 
 // NewCall counts a call that sends bodySize bytes with each attempt.
@@ -117,8 +119,12 @@ func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) 
 
 // StartAttempt returns the node of an attempt that is due.
 func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
-	if c.hasExclusiveUpload(now) {
+	exclusiveIndex := c.findExclusiveUpload(now)
+	if exclusiveIndex >= 0 && !c.mayBeLost(&c.attempts[exclusiveIndex], now) {
 		c.RestartRound(now)
+		return "", false
+	}
+	if c.isDuplicatePostponed(now) {
 		return "", false
 	}
 	if len(c.attempts) > 0 && now >= c.getRoundEnd() {
@@ -140,8 +146,9 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 		limiter.RecordRepeat()
 	}
 	c.hasFreeAttempt = false
-	c.attempts = append(c.attempts, attempt{node: node, kind: kind, startedAt: now, repeatAt: now + c.class.schedule.MaxDelay})
+	c.attempts = append(c.attempts, attempt{node: node, kind: kind, startedAt: now, repeatAt: now + c.class.schedule.MaxDelay, isSpeculative: exclusiveIndex >= 0})
 	c.class.uploadSize += c.bodySize
+	c.updateDuplicateSize(c.getPendingCount())
 	return node, true
 }
 
@@ -152,6 +159,9 @@ func (c *Call) GetKind(index int) AttemptKind { return c.attempts[index].kind }
 func (c *Call) GetWakeTime(now time.Duration) time.Duration {
 	if now < c.roundStartedAt {
 		return c.roundStartedAt
+	}
+	if c.isDuplicatePostponed(now) {
+		return now + duplicatePollInterval
 	}
 	if c.failureCount == 0 && len(c.attempts) < c.getDueCount() {
 		// The answers of other calls may refill the limiter.
@@ -166,8 +176,12 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	c.class.hedges.RecordCall()
 	c.class.retries.RecordCall()
 	c.class.latency.Observe(now - c.attempts[index].startedAt)
-	if upload := &c.class.lastUpload; c.bodySize >= minUploadSampleSize {
-		upload.size, upload.duration, upload.answeredAt = c.bodySize, now-c.attempts[index].startedAt, now
+	sample := uploadSample{c.bodySize, now - c.attempts[index].startedAt, now}
+	if c.bodySize >= minUploadSampleSize {
+		c.class.lastUpload = sample
+	}
+	if c.bodySize >= minCountedSize {
+		c.class.lastCountedUpload = sample
 	}
 	for earlierIndex := range c.attempts {
 		if c.attempts[earlierIndex].isFailed {
@@ -224,7 +238,8 @@ func (c *Call) RestartRound(at time.Duration) { c.roundStartedAt = max(c.roundSt
 
 // Finish ends the call. No method may be called afterwards.
 func (c *Call) Finish() {
-	c.class.uploadSize -= c.bodySize * (len(c.attempts) - c.failureCount)
+	c.class.uploadSize -= c.bodySize * c.getPendingCount()
+	c.updateDuplicateSize(0)
 	if !c.isAnswered && c.reserve == 0 {
 		c.class.unansweredCount++
 	}
@@ -239,6 +254,7 @@ func (c *Call) Finish() {
 func (c *Call) markFailed(index int, now time.Duration) {
 	c.failureCount++
 	c.class.uploadSize -= c.bodySize
+	c.updateDuplicateSize(c.getPendingCount())
 	c.attempts[index].repeatAt, c.attempts[index].isFailed = now, true
 }
 
@@ -259,13 +275,12 @@ func (c *Call) getRoundEnd() time.Duration {
 	if c.round == lastEarlyRound {
 		delay = 2*schedule.MaxDelay - c.firstDelay - schedule.GetDelay(1, c.firstDelay)
 	}
-	return c.roundStartedAt + delay + c.getUploadDelay()
+	return c.roundStartedAt + delay + c.limitUploadDelay(time.Duration(c.class.uploadSize)*uploadDelayPerByte, c.bodySize, c.class.lastUpload)
 }
 
-// getUploadDelay is bounded by an upload that has ended recently, because uploadSize also counts the attempts
+// limitUploadDelay bounds delay by the time of size bytes at the rate of a recent upload, because delay also counts the attempts
 // that wait at an unresponsive node.
-func (c *Call) getUploadDelay() time.Duration {
-	delay, upload := time.Duration(c.class.uploadSize)*uploadDelayPerByte, c.class.lastUpload
+func (c *Call) limitUploadDelay(delay time.Duration, size int, upload uploadSample) time.Duration {
 	if len(c.attempts) == 0 || upload.answeredAt <= c.attempts[0].startedAt-c.class.schedule.MaxDelay || upload.size == 0 {
 		return delay
 	}
@@ -273,7 +288,7 @@ func (c *Call) getUploadDelay() time.Duration {
 	if upload.answeredAt-upload.duration < c.attempts[0].startedAt+c.firstDelay {
 		upload.duration *= uploadTimeFactor
 	}
-	return min(delay, upload.duration*time.Duration(max(c.bodySize, upload.size))/time.Duration(upload.size))
+	return min(delay, upload.duration*time.Duration(max(size, upload.size))/time.Duration(upload.size))
 }
 
 func (c *Call) getDueCount() int {
@@ -319,7 +334,7 @@ func (c *Call) recordLoss(lost *attempt) {
 func (c *Call) selectNode(now time.Duration) (node string, isFound bool) {
 	hasUntriedNode := len(c.attempts) < len(c.selector.nodes)
 	// A single URL may be a load balancer, which sends each attempt to another node.
-	mayRepeat := len(c.selector.nodes) == 1 && c.round >= firstWideRound && c.bodySize < minUploadSampleSize
+	mayRepeat := len(c.selector.nodes) == 1 && c.round >= firstWideRound && c.bodySize < MinUploadSize
 	return c.selector.selectNode(now, func(node string) bool {
 		return len(c.attempts) == 0 || now >= c.class.busyUntil[node] && !slices.ContainsFunc(c.attempts, func(earlier attempt) bool {
 			return earlier.node == node && (hasUntriedNode || now < earlier.repeatAt && !mayRepeat)

@@ -9,7 +9,7 @@ import (
 // its attempt is pending, the client's own link is the likely cause, and duplicates would only share it.
 const (
 	// MinUploadSize is the least body that ReviewUploads probes for or aborts.
-	MinUploadSize = minUploadSampleSize
+	MinUploadSize = 16 << 10
 	// maxDuplicateDuration is the time that a hedge gets to answer.
 	maxDuplicateDuration = 2 * time.Second
 	// A hedge whose node answers probes too gets longer, because a flooded node or a load balancer also answers them.
@@ -22,18 +22,12 @@ const (
 // ReviewUploads returns the indexes of the attempts whose node the owner must probe, and of those that it must abort.
 // The owner calls it after StartAttempt, and records no failure of an aborted attempt.
 func (c *Call) ReviewUploads(now time.Duration) (probedIndexes, abortedIndexes []int) {
-	if c.bodySize < MinUploadSize || len(c.attempts) < 2 {
-		return nil, nil
-	}
-	var pendingIndexes []int
-	for index, attempt := range c.attempts {
-		if !attempt.isFailed {
-			pendingIndexes = append(pendingIndexes, index)
-		}
-	}
+	pendingIndexes := c.listHedgedUploads()
 	if keptIndexes := c.selectExclusiveUploads(pendingIndexes, now); len(keptIndexes) > 0 {
 		for _, index := range pendingIndexes {
-			if c.attempts[index].isExclusive = slices.Contains(keptIndexes, index); !c.attempts[index].isExclusive {
+			upload := &c.attempts[index]
+			upload.isExclusive = slices.Contains(keptIndexes, index)
+			if !upload.isExclusive && (!upload.isSpeculative || now >= upload.startedAt+maxDuplicateDuration) {
 				abortedIndexes = append(abortedIndexes, index)
 			}
 		}
@@ -43,11 +37,24 @@ func (c *Call) ReviewUploads(now time.Duration) (probedIndexes, abortedIndexes [
 		case slices.Contains(abortedIndexes, index):
 			c.markFailed(index, now)
 			attempt.isScored = true
-		case now >= max(attempt.startedAt, attempt.probedAt)+probeInterval:
+		case !attempt.isSpeculative && now >= max(attempt.startedAt, attempt.probedAt)+probeInterval:
 			attempt.probedAt, probedIndexes = now, append(probedIndexes, index)
 		}
 	}
 	return probedIndexes, abortedIndexes
+}
+
+// listHedgedUploads returns the indexes of the pending attempts, if the call has repeated a body of at least MinUploadSize bytes.
+func (c *Call) listHedgedUploads() (pendingIndexes []int) {
+	if c.bodySize < MinUploadSize || len(c.attempts) < 2 {
+		return nil
+	}
+	for index, attempt := range c.attempts {
+		if !attempt.isFailed {
+			pendingIndexes = append(pendingIndexes, index)
+		}
+	}
+	return pendingIndexes
 }
 
 // selectExclusiveUploads returns the oldest of pendingIndexes whose nodes answer, or a hedge that has overtaken it.
@@ -77,8 +84,18 @@ func (c *Call) RecordProbeAnswer(index, receivedSize int, now time.Duration) {
 	c.attempts[index].receivedSize = max(c.attempts[index].receivedSize, receivedSize)
 }
 
-func (c *Call) hasExclusiveUpload(now time.Duration) bool {
-	return slices.ContainsFunc(c.attempts, func(upload attempt) bool {
+// findExclusiveUpload returns the index of an upload that ReviewUploads has kept or is about to keep, or -1.
+func (c *Call) findExclusiveUpload(now time.Duration) int {
+	if keptIndexes := c.selectExclusiveUploads(c.listHedgedUploads(), now); len(keptIndexes) > 0 {
+		return keptIndexes[0]
+	}
+	return slices.IndexFunc(c.attempts, func(upload attempt) bool {
 		return upload.isExclusive && !upload.isFailed && now < upload.responsiveUntil
 	})
+}
+
+// mayBeLost allows for a load balancer, which answers probes for an upload that is lost. No node then reports any received bytes.
+func (c *Call) mayBeLost(upload *attempt, now time.Duration) bool {
+	dueAt := c.attempts[len(c.attempts)-1].startedAt + time.Duration(c.bodySize*(len(c.attempts)-1))*duplicateDelayPerByte
+	return upload.receivedSize == 0 && now >= dueAt
 }

@@ -1,4 +1,5 @@
 import type { PlannedAttempt } from "./hedging/call-policy.js";
+import { PendingAttempts } from "./pending-attempts.js";
 import type { Reply } from "./reply.js";
 import type { Request, Transport } from "./transport.js";
 
@@ -10,6 +11,12 @@ export type CompletedAttempt = Attempt & { reply: Reply };
 /** One `fetch` call. */
 export class Attempt {
   reply: Reply | undefined;
+  hasResponse = false;
+  /** Whether another attempt has answered its call. */
+  hasLost = false;
+  /** Whether this is a first attempt without a large body, whose call has another one pending. */
+  isReplaced = false;
+  isDiscarded = false;
   private readonly controller = new AbortController();
   private abortTimer: ReturnType<typeof setTimeout> | undefined;
 
@@ -20,7 +27,19 @@ export class Attempt {
 
   async sendRequest(transport: Transport, onProgress: (size: number) => void): Promise<CompletedAttempt> {
     this.scheduleAbort(MAX_ATTEMPT_DURATION_MS);
-    const reply = await transport.sendRequest(this.plan, this.request, this.controller, onProgress);
+    const pending = transport.attemptsByUrl.get(this.plan.node) ?? new PendingAttempts();
+    transport.attemptsByUrl.set(this.plan.node, pending);
+    pending.addAttempt(this);
+    const reply = await transport.sendRequest(this.plan, this.request, this.controller, (size) => {
+      pending.recordResponse(this);
+      onProgress(size);
+    });
+    if (reply.status !== 0) {
+      pending.recordResponse(this);
+    }
+    if (pending.removeAttempt(this) === 0) {
+      transport.attemptsByUrl.delete(this.plan.node);
+    }
     clearTimeout(this.abortTimer);
     return Object.assign(this, { reply });
   }
@@ -31,6 +50,12 @@ export class Attempt {
     if (!this.reply) {
       this.abortTimer = setTimeout(() => this.abortRequest(), delay);
     }
+  }
+
+  /** Aborts the attempt to free its connection, which is no failure of its node. */
+  discardRequest(): void {
+    this.isDiscarded = true;
+    this.abortRequest();
   }
 
   abortRequest(): void {

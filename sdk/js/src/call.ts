@@ -1,9 +1,9 @@
 import { Attempt, type CompletedAttempt } from "./attempt.js";
 import { createRequestId } from "./binding.js";
 import { ShiftKVError } from "./errors.js";
-import { CallPolicy, PROBE_TIMEOUT_MS, type PlannedAttempt } from "./hedging/call-policy.js";
+import { CallPolicy, MIN_UPLOAD_SIZE, PROBE_TIMEOUT_MS, type PlannedAttempt } from "./hedging/call-policy.js";
 import type { TrafficClass } from "./hedging/traffic-class.js";
-import { getReplyError, isRejection, isShardFull } from "./reply.js";
+import { getReplyError, isRejection, isShardFull, type Reply } from "./reply.js";
 import { createReadRequest, type Request, type Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
 
@@ -17,6 +17,12 @@ const MAX_PROGRESS_AGE_MS = 100;
 const MAX_SOLO_DURATION_MS = 300;
 /** A duplicate continues while it is this many times as fast as the download that has received the most. */
 const MIN_RATE_FACTOR = 2;
+// A download causes a probe after LINK_PROBE_DELAY_MS. A client sends at most one in LINK_PROBE_INTERVAL_MS.
+const LINK_PROBE_DELAY_MS = 600;
+const LINK_PROBE_INTERVAL_MS = 1000;
+const FULL_PACKET_SIZE = 1400;
+/** Up to this much of the time before a download counts as distance, which delays the probe too. */
+const MAX_DISTANCE_DELAY_MS = 300;
 /**
  * How long an attempt may outlive its call. An abort closes an HTTP/1.1 connection, so a slow node gets time to
  * reply. An unresponsive node must not occupy the browser's six connections to it, or keep a Node.js process running.
@@ -37,6 +43,8 @@ export class Call {
   /** Describes the attempt that has received the most. */
   download = { size: 0, startedAt: 0, receivedAt: 0 };
   private readonly downloadStarts = new Map<Attempt, number>();
+  /** Set once a probe has shown that the client's link does not limit the download. */
+  private isLinkIdle = false;
   private readonly probes: Attempt[] = [];
   private resumeWaiter: (() => void) | undefined;
   private readonly notifyWaiter = () => this.resumeWaiter?.();
@@ -94,6 +102,9 @@ export class Call {
         this.startAttempt(new Attempt(plan, this.request));
       }
       this.reviewUploads(now);
+      if (this.attempts[0] && (this.attempts[0].request.body?.length ?? 0) < MIN_UPLOAD_SIZE) {
+        this.attempts[0].isReplaced = this.pendingAttempts.size > 1;
+      }
       const resumeAt = Math.min(until, this.policy?.getWakeTime(now) ?? now + LOSING_ATTEMPT_TIMEOUT_MS);
       const timer = setTimeout(this.notifyWaiter, Math.ceil(resumeAt - now));
       await new Promise<void>((resolve) => (this.resumeWaiter = resolve));
@@ -102,14 +113,15 @@ export class Call {
   }
 
   recordAnswer({ plan }: CompletedAttempt): void {
+    this.pendingAttempts.forEach((attempt) => (attempt.hasLost = true));
     if (this.policy?.attempts.includes(plan)) {
       this.policy.recordAnswer(plan, performance.now());
     }
   }
 
   recordFailure(failure: CompletedAttempt): void {
-    // `reviewUploads` has counted an attempt that it aborted.
-    if (failure.plan.isFailed) {
+    // `reviewUploads` has counted an attempt that it aborted. A discarded one must not cause a retry.
+    if (failure.plan.isFailed || failure.isDiscarded) {
       return;
     }
     // An explanation from a node is more useful to the caller than a later network error.
@@ -164,11 +176,34 @@ export class Call {
       size * (now - this.download.startedAt) > MIN_RATE_FACTOR * this.download.size * (now - startedAt);
     if (size > this.download.size || now - this.download.receivedAt > MAX_PROGRESS_AGE_MS) {
       this.download = { size, startedAt, receivedAt: now };
-      const needsComparison = this.downloadStarts.size === 1 && size > MAX_DUPLICATE_SIZE;
+      const needsComparison = this.downloadStarts.size === 1 && (size > MAX_DUPLICATE_SIZE || this.isLinkIdle);
       this.policy?.restartRound(needsComparison ? Math.min(now, startedAt + MAX_SOLO_DURATION_MS) : now);
     } else if (size > MAX_DUPLICATE_SIZE && !isMuchFaster) {
       attempt.abortRequest();
     }
+    if (
+      this.policy &&
+      size <= MAX_DUPLICATE_SIZE &&
+      now >= Math.max(startedAt + LINK_PROBE_DELAY_MS, this.transport.nextLinkProbeAt)
+    ) {
+      this.transport.nextLinkProbeAt = now + LINK_PROBE_INTERVAL_MS;
+      const packetDuration = ((now - startedAt) * FULL_PACKET_SIZE) / size;
+      const distanceDelay = Math.min(
+        Math.max(startedAt - attempt.plan.startedAt - packetDuration, 0),
+        MAX_DISTANCE_DELAY_MS,
+      );
+      void this.probeLink(attempt.plan.node, now + distanceDelay + packetDuration / 2);
+    }
+  }
+
+  /**
+   * A duplicate of a response of up to MAX_DUPLICATE_SIZE bytes would fill a slow link before it can be compared. A
+   * probe of another node comes first: on a full link, its response waits behind the download's packets.
+   */
+  private async probeLink(slowNode: string, deadline: number): Promise<void> {
+    const node = this.transport.selector.drawNode(performance.now(), (node) => node !== slowNode) ?? slowNode;
+    const { status } = await this.sendProbe(node, "/livez");
+    this.isLinkIdle ||= status === 200 && performance.now() < deadline;
   }
 
   /** Keeps duplicates of a large body from sharing a slow link. */
@@ -178,13 +213,16 @@ export class Call {
     this.attempts.filter(({ plan }) => aborted.includes(plan)).forEach((attempt) => attempt.abortRequest());
   }
 
-  private async probeNode(plan: PlannedAttempt): Promise<void> {
-    const request = createReadRequest(`/livez?upload=${plan.requestId}`, "HEAD");
-    const probe = new Attempt({ node: plan.node, kind: "first", startedAt: plan.startedAt }, request);
+  private async sendProbe(node: string, target: string): Promise<Reply> {
+    const probe = new Attempt({ node, kind: "first", startedAt: performance.now() }, createReadRequest(target, "HEAD"));
     const completion = probe.sendRequest(this.transport, () => {});
     probe.scheduleAbort(PROBE_TIMEOUT_MS);
     this.probes.push(probe);
-    const { status, receivedSize = 0 } = (await completion).reply;
+    return (await completion).reply;
+  }
+
+  private async probeNode(plan: PlannedAttempt): Promise<void> {
+    const { status, receivedSize = 0 } = await this.sendProbe(plan.node, `/livez?upload=${plan.requestId}`);
     if (status === 200) {
       plan.receivedSize = Math.max(plan.receivedSize ?? 0, receivedSize);
       plan.responsiveUntil = performance.now() + PROBE_TIMEOUT_MS;

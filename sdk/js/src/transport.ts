@@ -5,6 +5,7 @@ import { parseRoster, type Roster } from "./endpoint-list.js";
 import type { PlannedAttempt } from "./hedging/call-policy.js";
 import { Selector } from "./hedging/selector.js";
 import { READ_SCHEDULE, TrafficClass, WRITE_SCHEDULE } from "./hedging/traffic-class.js";
+import type { PendingAttempts } from "./pending-attempts.js";
 import { decodeNetworkError, decodeResponse, type Reply } from "./reply.js";
 import type { ClientConfig } from "./types.js";
 
@@ -28,9 +29,12 @@ export class Transport {
   readonly trafficClasses = { read: new TrafficClass(READ_SCHEDULE), write: new TrafficClass(WRITE_SCHEDULE) };
   onCall: (() => void) | undefined;
   isClosed = false;
+  nextLinkProbeAt = 0;
   readonly counters = { reads: 0, writes: 0, attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
   readonly closeListeners = new Set<() => void>();
+  /** Has an entry for each URL with attempts in progress. */
+  readonly attemptsByUrl = new Map<string, PendingAttempts>();
   readonly cluster: ClusterBinding;
   private discovery: Promise<string> | undefined;
   // A private field keeps the token out of console.log and JSON.stringify.

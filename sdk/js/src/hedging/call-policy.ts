@@ -1,5 +1,5 @@
 import type { Selector } from "./selector.js";
-import { RETRY_CAPACITY, type TrafficClass } from "./traffic-class.js";
+import { RETRY_CAPACITY, type TrafficClass, type UploadSample } from "./traffic-class.js";
 
 const MAX_IMMEDIATE_RETRIES = 3;
 const ERROR_RESERVE = 4;
@@ -10,6 +10,13 @@ const FREE_INTERVAL_GROWTH = 2.5;
 const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
 const MIN_UPLOAD_SAMPLE_SIZE = 64 << 10;
 const UPLOAD_TIME_FACTOR = 4;
+/** The least body that `reviewUploads` probes for or aborts. */
+export const MIN_UPLOAD_SIZE = 16 << 10;
+const MIN_COUNTED_SIZE = 4 << 10;
+const MAX_COUNTED_SIZE = 64 << 10;
+const DUPLICATE_DELAY_MS_PER_BYTE = 0.03;
+const MAX_DUPLICATE_DELAY_MS = 8000;
+const DUPLICATE_POLL_INTERVAL_MS = 100;
 const FREE_RETRY_INTERVAL_MS = 1000;
 const MAX_DUPLICATE_DURATION_MS = 2000;
 /** A flooded node or a load balancer also answers probes, so a hedge whose node answers them gets longer. */
@@ -24,8 +31,9 @@ export interface PlannedAttempt {
   isFailed?: boolean;
   /** Set once the attempt can no longer count against `node`. */
   isScored?: boolean;
-  /** Set once the other uploads were aborted. No attempt then starts before `responsiveUntil`. */
+  /** Set once the other uploads were aborted. Before `responsiveUntil`, only a speculative attempt then starts. */
   isExclusive?: boolean;
+  isSpeculative?: boolean;
   probedAt?: number;
   responsiveUntil?: number;
   /** Names the upload in probes, which report the bytes that its node has received. */
@@ -61,6 +69,8 @@ export class CallPolicy {
   private readonly firstDelay: number;
   private failureCount = 0;
   private round = 0;
+  /** The counted size of the pending attempts, except one. */
+  private duplicateSize = 0;
   /** The part of a limiter's balance that this call may not spend. */
   private reserve = 0;
   /** Lets one attempt bypass the limiter. */
@@ -80,8 +90,14 @@ export class CallPolicy {
 
   /** Returns an attempt that is due. */
   startAttempt(now: number): PlannedAttempt | undefined {
-    if (this.attempts.some((attempt) => attempt.isExclusive && isResponsive(attempt, now))) {
+    const exclusive =
+      selectExclusiveUploads(this.listHedgedUploads(), now)[0] ??
+      this.attempts.find((attempt) => attempt.isExclusive && isResponsive(attempt, now));
+    if (exclusive && !this.mayBeLost(exclusive, now)) {
       this.restartRound(now);
+      return undefined;
+    }
+    if (this.isDuplicatePostponed(now)) {
       return undefined;
     }
     if (this.attempts.length > 0 && now >= this.getRoundEnd()) {
@@ -105,7 +121,8 @@ export class CallPolicy {
     }
     this.hasFreeAttempt = false;
     this.trafficClass.uploadSize += this.bodySize;
-    this.attempts.push({ node, kind, startedAt: now });
+    this.attempts.push({ node, kind, startedAt: now, isSpeculative: exclusive !== undefined });
+    this.updateDuplicateSize(this.getPendingCount());
     return this.attempts.at(-1);
   }
 
@@ -114,23 +131,31 @@ export class CallPolicy {
    * either, and a node answers a probe, the client's own link is the likely cause, and duplicates would only share it.
    */
   reviewUploads(now: number): { probed: PlannedAttempt[]; aborted: PlannedAttempt[] } {
-    const isHedgedUpload = this.bodySize >= MIN_UPLOAD_SAMPLE_SIZE && this.attempts.length > 1;
-    const pending = this.attempts.filter(({ isFailed }) => isHedgedUpload && !isFailed);
+    const pending = this.listHedgedUploads();
     const exclusive = selectExclusiveUploads(pending, now);
     exclusive.forEach((attempt) => (attempt.isExclusive = true));
-    const aborted = pending.filter((attempt) => exclusive.length > 0 && !exclusive.includes(attempt));
+    const aborted = pending.filter(
+      (attempt) =>
+        exclusive.length > 0 &&
+        !exclusive.includes(attempt) &&
+        (!attempt.isSpeculative || now >= attempt.startedAt + MAX_DUPLICATE_DURATION_MS),
+    );
     for (const attempt of aborted) {
       this.markFailed(attempt);
       attempt.isScored = true;
     }
     const probed = pending.filter(
-      ({ isFailed, startedAt, probedAt = startedAt }) => !isFailed && now >= probedAt + PROBE_INTERVAL_MS,
+      ({ isFailed, isSpeculative, startedAt, probedAt = startedAt }) =>
+        !isFailed && !isSpeculative && now >= probedAt + PROBE_INTERVAL_MS,
     );
     probed.forEach((attempt) => (attempt.probedAt = now));
     return { probed, aborted };
   }
 
   getWakeTime(now: number): number {
+    if (this.isDuplicatePostponed(now)) {
+      return now + DUPLICATE_POLL_INTERVAL_MS;
+    }
     const interval = this.attempts.length < this.getDueCount() ? this.firstDelay : this.trafficClass.schedule.maxDelay;
     return now < this.roundStartedAt ? this.roundStartedAt : Math.min(this.getRoundEnd(), now + interval);
   }
@@ -141,8 +166,12 @@ export class CallPolicy {
     this.trafficClass.hedges.recordAnswer();
     this.trafficClass.retries.recordAnswer();
     this.trafficClass.recordLatency(now - answer.startedAt);
+    const sample = { size: this.bodySize, duration: now - answer.startedAt, answeredAt: now };
     if (this.bodySize >= MIN_UPLOAD_SAMPLE_SIZE) {
-      this.trafficClass.lastUpload = { size: this.bodySize, duration: now - answer.startedAt, answeredAt: now };
+      this.trafficClass.lastUpload = sample;
+    }
+    if (this.bodySize >= MIN_COUNTED_SIZE) {
+      this.trafficClass.lastCountedUpload = sample;
     }
     this.recordLosses((attempt) => attempt.isFailed === true);
     this.selector.recordAnswer(answer.node, now);
@@ -188,7 +217,8 @@ export class CallPolicy {
   }
 
   finish(): void {
-    this.trafficClass.uploadSize -= this.bodySize * (this.attempts.length - this.failureCount);
+    this.trafficClass.uploadSize -= this.bodySize * this.getPendingCount();
+    this.updateDuplicateSize(0);
     if (!this.isAnswered && this.reserve === 0) {
       this.trafficClass.unansweredCount++;
     }
@@ -202,26 +232,74 @@ export class CallPolicy {
   private markFailed(failure: PlannedAttempt): void {
     this.failureCount++;
     this.trafficClass.uploadSize -= this.bodySize;
+    this.updateDuplicateSize(this.getPendingCount());
     failure.isFailed = true;
   }
 
+  /** A load balancer answers probes for an upload that is lost, but then no node reports any received bytes. */
+  private mayBeLost(upload: PlannedAttempt, now: number): boolean {
+    const dueAt =
+      this.attempts.at(-1)!.startedAt + this.bodySize * (this.attempts.length - 1) * DUPLICATE_DELAY_MS_PER_BYTE;
+    return !upload.receivedSize && now >= dueAt;
+  }
+
+  private listHedgedUploads(): PlannedAttempt[] {
+    const isHedgedUpload = this.bodySize >= MIN_UPLOAD_SIZE && this.attempts.length > 1;
+    return this.attempts.filter(({ isFailed }) => isHedgedUpload && !isFailed);
+  }
+
+  private getPendingCount(): number {
+    return this.attempts.length - this.failureCount;
+  }
+
+  private updateDuplicateSize(pendingCount: number): void {
+    if (this.bodySize >= MIN_COUNTED_SIZE) {
+      this.trafficClass.duplicateSize -= this.duplicateSize;
+      this.duplicateSize = Math.min(this.bodySize, MAX_COUNTED_SIZE) * Math.max(pendingCount - 1, 0);
+      this.trafficClass.duplicateSize += this.duplicateSize;
+    }
+  }
+
+  /**
+   * The duplicate bodies of one call postpone those of all others, because an abort may not recall what is in a
+   * socket's buffer. On a fast link, the first answer ends that delay.
+   */
+  private isDuplicatePostponed(now: number): boolean {
+    const { duplicateSize, lastCountedUpload } = this.trafficClass;
+    // A call's own hedge postpones only its third attempt, which gives the probes of `reviewUploads` time.
+    const size = duplicateSize - (this.attempts.length === 2 ? 0 : this.duplicateSize);
+    if (this.bodySize < MIN_COUNTED_SIZE || this.getPendingCount() === 0 || size === 0) {
+      return false;
+    }
+    const delay = Math.min(size * DUPLICATE_DELAY_MS_PER_BYTE, MAX_DUPLICATE_DELAY_MS);
+    return (
+      now <
+      this.attempts.at(-1)!.startedAt +
+        this.firstDelay +
+        this.limitUploadDelay(delay, Math.max(size, this.bodySize), lastCountedUpload)
+    );
+  }
+
   private getRoundEnd(): number {
-    const { schedule } = this.trafficClass;
+    const { lastUpload, schedule, uploadSize } = this.trafficClass;
     const secondDelay = Math.min(3 * this.firstDelay, schedule.maxDelay);
     const earlyDelays = [this.firstDelay, secondDelay, 2 * schedule.maxDelay - this.firstDelay - secondDelay];
     const delay = earlyDelays[this.round] ?? schedule.maxDelay;
-    return this.roundStartedAt + delay + this.getUploadDelay();
+    return (
+      this.roundStartedAt +
+      delay +
+      this.limitUploadDelay(uploadSize * UPLOAD_DELAY_MS_PER_BYTE, this.bodySize, lastUpload)
+    );
   }
 
-  private getUploadDelay(): number {
-    const { lastUpload, schedule, uploadSize } = this.trafficClass;
-    const delay = uploadSize * UPLOAD_DELAY_MS_PER_BYTE;
+  private limitUploadDelay(delay: number, size: number, lastUpload: UploadSample | undefined): number {
+    const { schedule } = this.trafficClass;
     if (!lastUpload || !this.attempts[0] || lastUpload.answeredAt <= this.attempts[0].startedAt - schedule.maxDelay) {
       return delay;
     }
     const isOvertaken = lastUpload.answeredAt - lastUpload.duration >= this.attempts[0].startedAt + this.firstDelay;
     const factor = isOvertaken ? 1 : UPLOAD_TIME_FACTOR;
-    return Math.min(delay, factor * lastUpload.duration * Math.max(this.bodySize / lastUpload.size, 1));
+    return Math.min(delay, factor * lastUpload.duration * Math.max(size / lastUpload.size, 1));
   }
 
   private getDueCount(): number {
@@ -258,7 +336,7 @@ export class CallPolicy {
     const hasUntriedNode = this.attempts.length < this.selector.nodes.length;
     // A single URL may be a load balancer, which sends each attempt to another node.
     const mayRepeat =
-      this.selector.nodes.length === 1 && this.round >= FIRST_WIDE_ROUND && this.bodySize < MIN_UPLOAD_SAMPLE_SIZE;
+      this.selector.nodes.length === 1 && this.round >= FIRST_WIDE_ROUND && this.bodySize < MIN_UPLOAD_SIZE;
     const excludesNode = (earlier: PlannedAttempt) =>
       earlier.node === node &&
       (hasUntriedNode || (!mayRepeat && !earlier.isFailed && now < earlier.startedAt + schedule.maxDelay));

@@ -96,7 +96,7 @@ export class Selector {
     return now < (this.suspects.get(node)?.until ?? 0);
   }
 
-  private drawNode(now: number, isEligible: NodeFilter): string | undefined {
+  drawNode(now: number, isEligible: NodeFilter): string | undefined {
     for (let drawCount = 0; drawCount < MAX_DRAW_COUNT; drawCount++) {
       const node = this.nodes[drawIndex(this.nodes.length)]!;
       if (isEligible(node) && !this.isSuspected(node, now)) {

@@ -25,12 +25,23 @@ export const WRITE_SCHEDULE: Schedule = {
   attemptTotals: [1, 2, 3, 3, 5, 7],
 };
 
+/** Describes an answered attempt. */
+export interface UploadSample {
+  size: number;
+  duration: number;
+  answeredAt: number;
+}
+
 /** What a client knows about all of its reads, or all of its writes: the latency estimate and the limiters. */
 export class TrafficClass {
   /** The sum of the bodies of the pending attempts of unfinished calls. */
   uploadSize = 0;
   /** The last answered attempt with a large body. */
-  lastUpload: { size: number; duration: number; answeredAt: number } | undefined;
+  lastUpload: UploadSample | undefined;
+  /** The sum of each call's `duplicateSize`. */
+  duplicateSize = 0;
+  /** The last answered attempt that could count for `duplicateSize`. */
+  lastCountedUpload: UploadSample | undefined;
   nextFreeRetryAt = 0;
   /** The end of each node's Retry-After. */
   readonly busyUntil = new Map<string, number>();
