@@ -58,6 +58,9 @@ type Maintainer struct {
 	// unconfirmedSwapCount counts the instances of unconfirmedSwap that are being watched.
 	unconfirmedSwapCount int
 	fullPeers            fullPeerSearch
+	deletionQueues       map[wire.ShardID]*deletionQueue
+	// unconfirmedDeletionCount counts the objects of every deletionQueue.
+	unconfirmedDeletionCount int
 	// scrubCounts has the number of key ranges of each shard whose copies remain to be checked.
 	scrubCounts map[wire.ShardID]int
 }
@@ -66,7 +69,7 @@ type Maintainer struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *tstore.Client, config Config) *Maintainer {
 	m := &Maintainer{
 		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
-		schedules: map[wire.ShardID]*schedule{},
+		schedules: map[wire.ShardID]*schedule{}, deletionQueues: map[wire.ShardID]*deletionQueue{},
 	}
 	rpc.Handle(endpoint, m.handleRewrite)
 	rpc.Handle(endpoint, m.handleRepair)
@@ -231,7 +234,7 @@ func (r *rewrite) swapPages(done func(error)) {
 			case result.Status != wire.StatusApplied:
 				err = errSwapRejected
 			default:
-				m.objects.DeleteThrough(r.collector, shard, r.superseded)
+				m.deleteSupersededThrough(r.collector, shard, r.superseded)
 			}
 			if err != nil {
 				r.watchUnconfirmedSwap()

@@ -92,7 +92,7 @@ func (u *unconfirmedSwap) checkPages(key string) {
 				return
 			}
 			m.unconfirmedSwapCount--
-			m.objects.DeleteLater(u.shard, slices.SortedFunc(maps.Values(u.candidates), func(first, second *wire.Reference) int {
+			m.DeleteSuperseded(u.shard, slices.SortedFunc(maps.Values(u.candidates), func(first, second *wire.Reference) int {
 				return slices.Compare(first.Seed[:], second.Seed[:])
 			})...)
 		})

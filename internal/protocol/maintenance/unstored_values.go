@@ -18,7 +18,7 @@ func (m *Maintainer) deleteUnlessCurrent(state *index.State, key string, value *
 	shard := state.Shard
 	compareRecord := func(current wire.Record, err error) {
 		if err == nil && !index.RefersTo(&current, value) {
-			m.objects.DeleteLater(shard, value)
+			m.DeleteSuperseded(shard, value)
 		}
 		done(err)
 	}

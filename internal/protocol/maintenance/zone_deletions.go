@@ -1,0 +1,85 @@
+package maintenance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// After the loss of a critical zone, a reset starts from the state of a member outside it. So an object that any state
+// has referred to is deleted only once such a member has synced a state that does not.
+const (
+	// maxUnconfirmedDeletions bounds the objects that wait for that on one node. The watermark collects any others.
+	maxUnconfirmedDeletions = 1 << 15
+	// minConfirmationDelay separates two confirmations of one shard. The delay doubles with each failure.
+	minConfirmationDelay = time.Second
+	maxConfirmationDelay = 32 * time.Second
+)
+
+// deletionQueue holds the superseded objects of one shard that wait for a zone confirmation.
+type deletionQueue struct {
+	shard wire.ShardID
+	// generation is that of the group that superseded objects. A reset group may refer to them again.
+	generation wire.Generation
+	objects    []*wire.Reference
+}
+
+// DeleteSuperseded deletes objects that a committed entry has superseded.
+func (m *Maintainer) DeleteSuperseded(shard wire.ShardID, objects ...*wire.Reference) {
+	m.deleteSupersededThrough(m.endpoint.Self, shard, objects)
+}
+
+func (m *Maintainer) deleteSupersededThrough(collector wire.NodeID, shard wire.ShardID, objects []*wire.Reference) {
+	descriptor := m.directory.GetDescriptor(shard)
+	if !m.hasCriticalZone(descriptor) {
+		m.objects.DeleteThrough(collector, shard, objects)
+		return
+	}
+	queue, generation := m.deletionQueues[shard], descriptor.Group.Epoch.GetGeneration()
+	if queue == nil || queue.generation != generation {
+		queue = &deletionQueue{shard: shard, generation: generation}
+		m.deletionQueues[shard] = queue
+		m.scheduleConfirmation(queue, 0)
+	}
+	for _, object := range objects[:min(len(objects), maxUnconfirmedDeletions-m.unconfirmedDeletionCount)] {
+		queue.objects = append(queue.objects, new(*object))
+		m.unconfirmedDeletionCount++
+	}
+}
+
+func (m *Maintainer) hasCriticalZone(descriptor *wire.Descriptor) bool {
+	roster, memberZones := m.directory.Catalog.Roster, make([]string, len(descriptor.Members))
+	for member, node := range descriptor.GetNodes() {
+		memberZones[member] = roster.GetZone(node)
+	}
+	return len(roster.Zones.ListCriticalZones(memberZones)) > 0
+}
+
+// scheduleConfirmation commits an entry after those that superseded queue.objects, and deletes them once it has its result.
+func (m *Maintainer) scheduleConfirmation(queue *deletionQueue, delay time.Duration) {
+	m.endpoint.Clock.RunAfter(delay, func() {
+		shard, objectCount := queue.shard, len(queue.objects)
+		if objectCount == 0 {
+			if m.deletionQueues[shard] == queue {
+				delete(m.deletionQueues, shard)
+			}
+			return
+		}
+		// This command changes nothing, and its result needs a zone confirmation, like that of any import command.
+		command := wire.Command{Import: &wire.ImportCommand{Action: wire.ImportCheckSkips}}
+		m.groups.Propose(shard, wire.ClassMaintenance, command, m.newImportOperation(shard).Deadline, func(result wire.Result, err error) {
+			switch {
+			case m.directory.GetDescriptor(shard).Group.Epoch.GetGeneration() != queue.generation:
+			case err != nil || result.Status != wire.StatusApplied:
+				m.scheduleConfirmation(queue, min(2*max(delay, minConfirmationDelay), maxConfirmationDelay))
+				return
+			default:
+				m.objects.DeleteLater(shard, queue.objects[:objectCount]...)
+			}
+			queue.objects = slices.Delete(queue.objects, 0, objectCount)
+			m.unconfirmedDeletionCount -= objectCount
+			m.scheduleConfirmation(queue, minConfirmationDelay)
+		})
+	})
+}

@@ -1,0 +1,72 @@
+package sim_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Each operation supersedes the objects of "key" without changing its acknowledged value.
+var supersedingOperations = map[string]struct {
+	isFlushed bool
+	run       func(resetScript)
+}{
+	"flush":      {true, func(s resetScript) { s.startRewrite(s.getLeader(), 0) }},
+	"relocation": {true, func(s resetScript) { s.startRewrite(s.getLeader(), s.newWrite("").ID.GetTimestamp()) }},
+	"relocation without a result": {true, func(s resetScript) {
+		worker := s.getNonMembers()[0]
+		results := dropMessages(s.fixture, func(sent message, _ *wire.Result) bool { return sent.to == worker })
+		s.startRewrite(worker, s.newWrite("").ID.GetTimestamp())
+		s.RunFor(5 * time.Second)
+		s.removeRules(results)
+	}},
+	"unacknowledged write": {false, func(s resetScript) {
+		s.via = s.getLeader()
+		_, err := s.write(s.newWrite("key"))
+		s.require(err != nil, "a write was saved in one zone")
+	}},
+}
+
+// The only member outside the large zone is isolated, while the other nodes of its zone store and delete copies.
+func TestObjectsAreDeletedOnlyAfterAZoneConfirmation(t *testing.T) {
+	for name, operation := range supersedingOperations {
+		for outcome, isZoneLost := range map[string]bool{"zone lost": true, "member returns": false} {
+			t.Run(name+"/"+outcome, func(t *testing.T) {
+				s, others := startDisjointGroups(t, 1)
+				members, survivor, value := s.getMembers(), s.getFollowers()[0], bytes.Repeat([]byte("v"), objectSize)
+				s.setSmallZone(survivor, others[0], others[1], others[2])
+				s.saveValue("key", value)
+				if operation.isFlushed {
+					s.waitForReply(s.startRewrite(s.getLeader(), 0))
+					s.saveValue("other", []byte("v"))
+				}
+				initialCopies := s.listCopies()
+				s.Isolate(survivor)
+				operation.run(s)
+				s.RunFor(40 * time.Second)
+				if !isZoneLost {
+					s.Heal()
+					s.RunFor(time.Minute)
+					remainingCopies := s.listCopies()
+					for object := range initialCopies {
+						if len(remainingCopies[object]) == 0 {
+							return
+						}
+					}
+					t.Fatal("no superseded object was deleted")
+				}
+				s.Crash(excludeNodes(members, survivor)...)
+				s.Heal()
+				s.RunFor(5 * time.Second)
+				generation := s.removeNodesAndReset(excludeNodes(members, survivor))
+				// The reset group must confirm no deletion of the lost one.
+				s.RunFor(time.Minute)
+				salvage := s.restoreKeys(generation)
+				s.require(len(salvage.LostRanges) == 0, "the restore lost the ranges %+v", salvage.LostRanges)
+				s.requireValue("key", value)
+			})
+		}
+	}
+}
