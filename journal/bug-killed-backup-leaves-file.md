@@ -1,11 +1,14 @@
-# Open: a killed backup leaves its temporary file
+# A killed backup left its temporary file
 
-**Found by** an independent test of the bulk commands, as a lead, and confirmed with a real node.
+**Found by** an independent test of the bulk commands, as a lead, and confirmed with a real node (`killed_backup_leaves_file`).
 
-**Symptom.** After SIGKILL of `backup create FILE`, a hidden `.FILE` with a numeric suffix remains, of up to the backup's size. Later backups do not remove it. No data is lost.
+**Symptom.** After SIGKILL of `backup create FILE`, a hidden `.FILE` with a numeric suffix remained, of up to the backup's size. Later backups did not remove it.
 
-**Cause.** Only the process that created the file removes it.
+**Cause.** Only the process that created the file removed it.
 
-**Fix.** None was tried. Backups of one path may overlap, so removing such files needs a lock that shows which are in use.
+**Fix.** `backup create` and `backup salvage` write in a directory `.shiftkv-partial-backup-*` beside the file, and hold a lock in it.
+Each first deletes such directories whose lock is free, whatever their backup's name. Files of earlier releases stay, because nothing shows that they are unused.
 
-**Test.** `TestKilledBackupLeavesNoFileAfterTheNextBackup` is expected to fail.
+**Cost.** One listing of the directory. On a shared file system without shared locks, a backup can make a concurrent one of another machine fail.
+
+**Test.** `TestKilledBackupLeavesNoFileAfterTheNextBackup`, which also runs two backups at once.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func TestKilledBackupLeavesNoFileAfterTheNextBackup(t *testing.T) {
@@ -32,12 +30,16 @@ func TestKilledBackupLeavesNoFileAfterTheNextBackup(t *testing.T) {
 	defer server.Close()
 	killed := cluster.startCommand("backup", "create", cluster.getPath("backup"), "--endpoints", server.URL)
 	waitUntil(t, "the backup scans a shard", isScanning.Load)
+	requirePathCount := func(pattern string, expected int) {
+		t.Helper()
+		if paths, err := filepath.Glob(cluster.getPath(pattern)); err != nil || len(paths) != expected {
+			t.Fatalf("%s matches %q with error %v, expected %d paths", pattern, paths, err, expected)
+		}
+	}
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("concurrent"))
+	requirePathCount(".*/.backup*", 1)
 	requireNoError(t, killed.command.Process.Kill())
 	waitUntil(t, "the backup exits", killed.hasExited)
-	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
-	paths, err := filepath.Glob(cluster.getPath(".backup*"))
-	if requireNoError(t, err); len(paths) > 0 {
-		err = fmt.Errorf("the temporary files %q remain", paths)
-	}
-	knownbug.ExpectFailure(t, "bug-killed-backup-leaves-file", err)
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("next"))
+	requirePathCount(".*backup*", 0)
 }

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
@@ -33,11 +30,11 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 	if err != nil {
 		return Summary{}, err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	file, cleanUp, err := newPendingFile(path)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer func() { _ = file.Cleanup() }() // It has no effect after a success.
+	defer cleanUp()
 	output, err := newWriter(file)
 	if err != nil {
 		return Summary{}, err

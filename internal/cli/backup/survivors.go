@@ -9,13 +9,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"sort"
 	"sync"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
@@ -71,11 +68,11 @@ func CreateFromSurvivors(ctx context.Context, survivors Survivors, path string) 
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return Summary{}, cmp.Or(err, fmt.Errorf("%q exists, and a salvaged backup replaces no file", path))
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	file, cleanUp, err := newPendingFile(path)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer func() { _ = file.Cleanup() }() // It has no effect after a success.
+	defer cleanUp()
 	job := &salvager{Survivors: survivors, shards: make([]salvagedShard, survivors.Sharding.ShardCount+1)}
 	if job.output, err = newVersionedWriter(file, salvagedFormatVersion); err != nil {
 		return Summary{}, err
