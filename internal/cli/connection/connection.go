@@ -200,6 +200,9 @@ func (settings Settings) newClient(token string) (*client.Client, error) {
 	})
 }
 
+// GetToken returns the secret that authorizes requests.
+func (settings Settings) GetToken() (string, error) { return settings.getToken() }
+
 // WithToken returns settings that use token.
 func (settings Settings) WithToken(token string) Settings {
 	settings.getToken = func() (string, error) { return token, nil }

@@ -22,8 +22,9 @@ const tokenCheckpointSuffix = ".pending"
 type tokenCheckpoint struct {
 	InputDigest [sha256.Size]byte
 	Secrets     []string
-	// StartVersion is that of adminapi.CreateTokensRequest.
+	// StartVersion and CreatorID are those of adminapi.CreateTokensRequest.
 	StartVersion wire.Version
+	CreatorID    string
 }
 
 // loadTokenCheckpoint returns a checkpoint without secrets if path does not exist.

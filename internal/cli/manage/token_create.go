@@ -140,7 +140,11 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 	if err != nil {
 		return err
 	}
-	checkpoint.StartVersion = node.CatalogVersion
+	secret, err := s.settings.GetToken()
+	if err != nil {
+		return err
+	}
+	checkpoint.StartVersion, checkpoint.CreatorID = node.CatalogVersion, admin.GetTokenID(auth.HashSecret(secret))
 	err = s.redirectOutput(options.outputPath, func() error {
 		if err := checkpoint.save(checkpointPath); err != nil {
 			return err

@@ -22,7 +22,9 @@ func (s *session) resumeTokenCreation(ctx context.Context, specifications []admi
 	secrets := checkpoint.Secrets
 	storedTokens := make(map[string]adminapi.Token, len(secrets))
 	for batch := range slices.Chunk(specifications, adminapi.MaxTokensPerRequest) {
-		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{Tokens: batch, IsResumed: true, StartVersion: checkpoint.StartVersion})
+		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{
+			Tokens: batch, IsResumed: true, StartVersion: checkpoint.StartVersion, CreatorID: checkpoint.CreatorID,
+		})
 		if errors.Is(err, adminapi.ErrRefused) {
 			return fmt.Errorf("%w. Tokens of an earlier attempt may be valid, and %s has the secret of each row", err, outputPath+tokenCheckpointSuffix)
 		} else if err != nil {

@@ -82,6 +82,8 @@ type CreateTokensRequest struct {
 	IsResumed bool `json:"resume,omitempty"`
 	// StartVersion is a catalog version from before the first attempt. IsResumed needs it once the catalog has dropped revocations.
 	StartVersion wire.Version `json:"start_version,string,omitzero"`
+	// CreatorID, unless empty, is the token of the first attempt. IsResumed creates tokens only while it or its replacement exists.
+	CreatorID string `json:"creator_id,omitempty"`
 }
 
 // Token describes a token without its secret.

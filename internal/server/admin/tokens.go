@@ -267,7 +267,12 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 			if request.IsResumed {
 				tokens = reconcileTokens(catalog, requestedTokens)
 			}
-			return planCreation(catalog, tokens)
+			update, err := planCreation(catalog, tokens)
+			if err == nil && request.IsResumed && len(update.PutTokens) > 0 && mayHaveDepartedCreator(catalog, request) {
+				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("since the first attempt, its token was revoked or all data was moved, as in an offboarding, " +
+					"so a former operator may know the secrets: create new tokens")
+			}
+			return update, err
 		}
 		if _, err := s.updateCatalog(ctx, actor, plan); errors.Is(err, api.ErrShardFull) {
 			return adminapi.TokenList{}, adminapi.ErrRefused.WithDetail("the catalog is full: revoke expired or unused tokens")
@@ -276,6 +281,19 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 		}
 	}
 	return adminapi.TokenList{Tokens: describeTokens(tokens)}, nil
+}
+
+// mayHaveDepartedCreator also counts a relayout, because offboarding a user of a shared token only replaces that token.
+func mayHaveDepartedCreator(catalog api.Catalog, request adminapi.CreateTokensRequest) bool {
+	if catalog.Settings.RelayoutVersion > request.StartVersion {
+		return true
+	}
+	for token := range catalog.Tokens {
+		if token.Roles&wire.RoleAdmin != 0 && (GetTokenID(token.Hash) == request.CreatorID || slices.Contains(token.EarlierIDs.GetIDs(), request.CreatorID)) {
+			return false
+		}
+	}
+	return request.CreatorID != ""
 }
 
 // reconcileTokens implements adminapi.CreateTokensRequest.IsResumed.
