@@ -127,9 +127,6 @@ const (
 	GenerationShift = wire.VersionGenerationShift
 	// MaxGeneration leaves the version counter room to grow without overflow.
 	MaxGeneration = math.MaxUint64>>GenerationShift - 1
-	// maxGenerationLead is how far a generation may be ahead of the clock, in minutes. Restores in quick
-	// succession need a lead. Without a limit, one request could use up all generations.
-	maxGenerationLead = 24 * 60
 )
 
 // GetClockGeneration returns the number of minutes from 2025-01-01 UTC to now.
@@ -137,10 +134,11 @@ func GetClockGeneration(now time.Time) uint64 {
 	return uint64(max(0, now.Sub(time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC))/time.Minute))
 }
 
-// ValidateGeneration checks that a restore may start generation at the time now.
+// ValidateGeneration checks that a restore may start generation at the time now. A cluster that a fast clock has created,
+// and its backups, need a lead. The limit grows every 2 minutes, so that no request can use up all generations.
 func ValidateGeneration(generation uint64, now time.Time) error {
-	if generation == 0 || generation > min(MaxGeneration, GetClockGeneration(now)+maxGenerationLead) {
-		return errors.New("the generation must be positive, below 2^24 - 1, and at most 1440 more than the minutes since 2025-01-01 UTC")
+	if generation == 0 || generation > min(MaxGeneration, (GetClockGeneration(now)+MaxGeneration)/2) {
+		return errors.New("the generation must be positive, and at most halfway from the minutes since 2025-01-01 UTC to 2^24 - 2")
 	}
 	return nil
 }

@@ -118,7 +118,7 @@ func TestStartGenerationValidatesFloors(t *testing.T) {
 		return f.send(http.MethodPost, fmt.Sprintf("/v1/shards/generation?shard=1&generation=%d&time=%d", generation, clientTime), "", authorization)
 	}
 	startGeneration(current, now.UnixMilli(), prefixedTokenLine).expectProblem(publicapi.ErrForbidden, "")
-	for _, generation := range []uint64{0, current + 2000, 1 << 24, 1 << 63} {
+	for _, generation := range []uint64{0, (current+publicapi.MaxGeneration)/2 + 10, 1 << 24, 1 << 63} {
 		startGeneration(generation, now.UnixMilli(), adminAuthorization).expectProblem(publicapi.ErrMalformedRequest, "")
 	}
 	for _, clientTime := range []int64{0, now.Add(time.Hour).UnixMilli(), now.Add(-time.Hour).UnixMilli(), 1<<63 - 1} {
