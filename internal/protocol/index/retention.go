@@ -49,7 +49,7 @@ func (s *State) findWriteResult(id wire.WriteID, key string, scope uint64) (reco
 // expireRestoredResult expires a write that was saved before the last restore, which may have erased it. The restore's
 // write ID floor misses late results, and those of IDs that are ahead of it.
 func (s *State) expireRestoredResult(recorded wire.WriteRecord) wire.WriteRecord {
-	if recorded.Status == wire.StatusApplied && recorded.Version.GetGeneration() < max(s.Epoch.GetGeneration(), s.Floors.RestoringGeneration) {
+	if s.precedesRestore(recorded) && !s.hasGenerationMarker(recorded) {
 		return wire.WriteRecord{Status: wire.StatusIDExpired}
 	}
 	return recorded

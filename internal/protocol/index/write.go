@@ -109,6 +109,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	s.postponeCatchUp(write.RetainedUntil)
 	if s.recordResult(outcome); outcome.Status == wire.StatusApplied {
 		s.recordDeletionAfterReset(&record)
+		s.recordGenerationMarker(write, outcome)
 	}
 	return wire.MergedResult{Status: outcome.Status, Version: outcome.Version}
 }

@@ -50,7 +50,8 @@ type Write struct {
 	// RenewsRecord is false in a command of format 3. With it, an identical request replaces its key's copies without
 	// rejecting a swap, and an identical delete whose tombstone was flushed gets a new version.
 	RenewsRecord bool
-	// RenewsTombstone is false before format 5. With it, an identical delete also gets a new version over a later tombstone.
+	// RenewsTombstone is false before format 5. With it, an identical delete also gets a new version over a later tombstone,
+	// and the result of an identical request after a restore does not expire with the version that it repeats.
 	RenewsTombstone bool
 	// RetainedUntil, unless zero, sets Floors.CatchUpTime, because ID is too old for IsIDOld alone to retain its result.
 	RetainedUntil Timestamp
