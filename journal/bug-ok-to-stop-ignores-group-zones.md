@@ -9,7 +9,10 @@
 **Fix.** The check requires that each data shard keeps an active member outside each critical zone. A shrunken group [rotates once that node returns](bug-half-of-group-in-one-zone.md).
 
 **Cost.** The loop waits up to 10 s there. If a group of full size has only one such member, it waits for a rotation that draws another.
-By reading, that takes a few epochs with the default shard count, and may not end with many more shards than outside nodes. Two outside members in each group would avoid it, but can give them over 4 times their share.
+
+**Open.** That wait may not end. In the simulator, with 2 of 64 nodes outside the zone, 1 of 12 checks in successive epochs passed with the default 4 shards. With 32 shards none did, also with 4 outside nodes.
+Two outside members in each group would avoid it, but can give them over 4 times their share. Draws could instead avoid a node that waits to stop, which needs a new catalog record. Neither was built.
+`TestStopOutsideALargeZoneIsApprovedWithManyShards` is expected to fail.
 
 The first version also waited, without end, for a full node that was alone in its zone (`ok-to-stop-waits-for-full-zone`, from an independent test of the tools). The check now applies only while a second zone is usable.
 
