@@ -153,7 +153,7 @@ func (run *Run) closeRefusedPart(ctx context.Context) error {
 	if isFinal {
 		return run.completeInShards(ctx)
 	}
-	return run.abortInShards(ctx)
+	return run.abandonInShards(ctx)
 }
 
 // cleanUp calls send with a short timeout, even if ctx has ended.

@@ -14,7 +14,12 @@ func (s *State) preparePart(table *wire.ImportTable, run *wire.ImportRun, comman
 	switch {
 	case run == nil || !hasJoinedParts(run, command.Parts):
 	case !hasUnconfirmedSkip(run) || command.EarlierInput == wire.EarlierInputSame:
-		s.recordClosedPart(table, *run, command)
+		wasPrepared := isImportPrepared(table, command.Parts)
+		if s.recordClosedPart(table, *run, command); !wasPrepared && isImportPrepared(table, command.Parts) {
+			for _, duplicate := range listReadingParts(table, command) {
+				duplicate.EndedStartVersion = table.Runs[findSharedRecord(table, command.Parts)].StartVersion
+			}
+		}
 	case command.EarlierInput == wire.EarlierInputUnknown && s.mayConfirmSkip(table, run):
 		return wire.StatusOutdated
 	default:
@@ -33,4 +38,29 @@ func isImportPrepared(table *wire.ImportTable, parts wire.ImportParts) bool {
 	numbers := slices.Concat(table.Runs[index].PreparedParts, table.Runs[index].CompleteParts)
 	slices.Sort(numbers)
 	return len(slices.Compact(numbers)) >= int(parts.Count)
+}
+
+// listReadingParts returns the runs that may still report the input of command, and that have outlived no import.
+func listReadingParts(table *wire.ImportTable, command *wire.ImportCommand) (runs []*wire.ImportRun) {
+	for index := range table.Runs {
+		run := &table.Runs[index]
+		if (run.IsInputAssumed || run.Parts.InputDigest == 0) && run.EndedInputDigest == 0 && mayHaveEqualInput(run, command.Parts, command.HeadDigest) {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// endPreparedImport leaves in the ended import the duplicates that started before its last part was prepared. Only
+// those have an EndedStartVersion.
+func (s *State) endPreparedImport(table *wire.ImportTable, command *wire.ImportCommand) {
+	if !isImportPrepared(table, command.Parts) {
+		return
+	}
+	for _, run := range listReadingParts(table, command) {
+		if run.EndedStartVersion != 0 && run.Run.ID != command.Run.ID {
+			run.EndedInputDigest = command.Parts.InputDigest
+		}
+	}
+	s.endDividedImport(table, command)
 }

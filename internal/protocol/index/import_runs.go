@@ -90,9 +90,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	case command.Action == wire.ImportPrepare:
 		result.Status = s.preparePart(table, run, command)
 	case command.Action == wire.ImportEndPrepared:
-		if isImportPrepared(table, command.Parts) {
-			s.endDividedImport(table, command)
-		}
+		s.endPreparedImport(table, command)
 	case command.Action == wire.ImportRecordSkip:
 		result.Status = recordSkip(table, command)
 	case run == nil, run.IsComplete && command.Action == wire.ImportSuspend:

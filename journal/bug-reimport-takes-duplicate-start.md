@@ -1,0 +1,14 @@
+# `--reimport` took the start of an earlier import's duplicate part
+
+**Found by** the simulator's race of divided imports.
+
+**Symptom.** The last part of an import could not close its run, and a duplicate part was still reading. The next import, with `--reimport`, skipped keys that had changed before its start, and succeeded.
+
+**Cause.** Only a completed import marked [its reading duplicates](bug-late-part-revives-old-start.md). After `--reimport` had ended it, the duplicate joined the new one.
+
+**Fix.** A shard notes the runs that are reading when the last part is prepared, and leaves those in the import that `--reimport` ends. Marking every reading run would include the new parts.
+A duplicate that starts after that is the first part of the new import.
+
+**Cost.** None.
+
+**Tests.** `TestDuplicateOfAPreparedImportLendsNoStartToAReimport` and `TestLaterWritesWinOverDividedImports`.
