@@ -9,6 +9,13 @@
 **Fix.** A shard notes the runs that are reading when the last part is prepared, and leaves those in the import that `--reimport` ends. Marking every reading run would include the new parts.
 A duplicate that starts after that is the first part of the new import.
 
+More seeds gave two further causes of that symptom:
+
+| Cause | Fix |
+|---|---|
+| The earlier import was completed while the new parts were reading, so they counted as its duplicates. | A run records `--reimport`. Without that flag, it cannot be distinguished from a duplicate. |
+| A duplicate failed after only some shards had learned its input, and left its start in the others. | Closing a run also checks whether its import has ended. |
+
 **Cost.** None.
 
-**Tests.** `TestDuplicateOfAPreparedImportLendsNoStartToAReimport` and `TestLaterWritesWinOverDividedImports`.
+**Tests.** `TestDuplicateOfAPreparedImportLendsNoStartToAReimport`, `TestCompletedImportLendsNoStartToAReimport` and `TestLaterWritesWinOverDividedImports`.

@@ -215,9 +215,13 @@ func (r *dividedRace) startProcess(number uint16) {
 }
 
 func (r *dividedRace) stepProcess(process *partProcess) {
-	if simenv.DrawBool(r.Random, 0.12) {
+	switch {
+	case process.isLate && process.step == stepImport && r.isOver():
+		// It may have joined the next import, which has other keys.
+		process.step = stepExited
+	case simenv.DrawBool(r.Random, 0.12):
 		r.interruptProcess(process)
-	} else {
+	default:
 		r.advanceProcess(process)
 	}
 }

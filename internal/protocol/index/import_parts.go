@@ -65,8 +65,9 @@ func (s *State) assumeLeftoverStarts(table *wire.ImportTable, run *wire.ImportRu
 // recordClosedPart keeps the start version of a divided import for its remaining parts. The import is over once each
 // part is complete, or has been refused with StatusImportOutdated. A later part then starts a new one.
 func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun, command *wire.ImportCommand) {
-	parts := command.Parts
-	if parts.InputDigest == 0 || hasOutlivedImport(&closed, command) {
+	parts, wasPrepared := command.Parts, isImportPrepared(table, command.Parts)
+	// The command with the input digest may have reached only other shards.
+	if joinEndedImport(&closed, parts.InputDigest); parts.InputDigest == 0 || hasOutlivedImport(&closed, command) {
 		return
 	}
 	shared := wire.ImportRun{
@@ -90,7 +91,9 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 		return
 	}
 	for index := range table.Runs {
-		if run := &table.Runs[index]; command.RecomputesStart && run.Parts == parts && run.IsInputAssumed && run.EndedInputDigest == 0 {
+		run := &table.Runs[index]
+		isLaterImport := run.IsReimport && wasPrepared && run.EndedStartVersion == 0
+		if command.RecomputesStart && run.Parts == parts && run.IsInputAssumed && run.EndedInputDigest == 0 && !isLaterImport {
 			run.EndedInputDigest, run.EndedStartVersion = parts.InputDigest, shared.StartVersion
 		}
 	}

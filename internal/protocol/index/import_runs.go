@@ -191,7 +191,7 @@ func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, 
 		}
 	}
 	s.recordAttempt(command)
-	run := wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts}
+	run := wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts, IsReimport: command.IsReimport}
 	if command.ConfirmsStart {
 		run.ConfirmedVersion = startVersion
 	}

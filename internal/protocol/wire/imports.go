@@ -83,6 +83,8 @@ type ImportCommand struct {
 	ResendsEntries bool
 	// RefusesPrepared gives StatusImportUnconfirmed to a run that would join an import whose parts are all prepared.
 	RefusesPrepared bool
+	// IsReimport sets that field of a new run.
+	IsReimport bool
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -127,6 +129,8 @@ type ImportRun struct {
 	// EndedInputDigest and EndedStartVersion, unless zero, describe an import that was completed while this run was reading.
 	EndedInputDigest  uint64
 	EndedStartVersion Version
+	// IsReimport means that the run is no duplicate of an import that was prepared before its start.
+	IsReimport bool
 }
 
 // ImportTable exists while a shard retains tombstones for imports.
