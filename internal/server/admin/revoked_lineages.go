@@ -50,6 +50,7 @@ func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string)
 		return nil, nil
 	}
 	isRequested, validIDs, ancestorLineages, tombstoneLineages := newIDSet(ids), collectOwnIDs(stored), map[string]string{}, idSet{}
+	isClassified := idSet{}
 	for hash, lineageID := range catalog.History.VisitRevokedTokens {
 		if isRequested[lineageID] {
 			tombstoneLineages[lineageID] = true
@@ -57,13 +58,16 @@ func findRevokedLineages(catalog api.Catalog, stored []wire.Token, ids []string)
 		switch id := GetTokenID(hash); {
 		case !isRequested[id] || validIDs[id]:
 		case lineageID != "":
-			lineageIDs = append(lineageIDs, lineageID)
+			lineageIDs, isClassified[id] = append(lineageIDs, lineageID), true
 		default:
-			untracedIDs = append(untracedIDs, id)
+			untracedIDs, isClassified[id] = append(untracedIDs, id), true
 		}
 	}
 	for _, token := range stored {
 		for index, id := range token.Ancestors.GetIDs() {
+			if isRequested[id] && !validIDs[id] && !isClassified[id] { // The catalog has dropped its tombstone.
+				untracedIDs, isClassified[id] = append(untracedIDs, id), true
+			}
 			if isRequested[id] && (index > 0 || token.IsFromFirstToken) {
 				ancestorLineages[id] = token.AncestorLineages.GetIDs()[index]
 			}

@@ -51,3 +51,23 @@ func TestRevocationOfAnUnnamedFormat1TokenLeavesNoPossibleChild(t *testing.T) {
 		t.Errorf("the revocation of both tokens returned %v", err)
 	}
 }
+
+func TestRevocationWithoutATombstoneReachesAReplacementsChild(t *testing.T) {
+	rootID, lineageID, revokedID := wire.TokenIDList(GetTokenID(rootToken.Hash)), GetTokenID(wire.Digest{11}), GetTokenID(wire.Digest{12})
+	child := wire.Token{Hash: wire.Digest{21}, IsFromFirstToken: true, Ancestors: rootID.AppendID(revokedID), AncestorLineages: rootID.AppendID(lineageID)}
+	laterChild := child
+	laterChild.Hash, laterChild.Ancestors = wire.Digest{22}, rootID.AppendID(GetTokenID(wire.Digest{13}))
+	catalog, request := api.Catalog{History: untracedHistory{hash: wire.Digest{99}}}, adminapi.RevokeTokensRequest{IDs: []string{revokedID}}
+	selection, err := selectTokens(catalog, []wire.Token{rootToken, child, laterChild}, rootToken, request, testTime)
+	if err != nil || !slices.Equal(selection.tokens, []wire.Token{child, laterChild}) {
+		t.Errorf("selected %d tokens with error %v, expected both children", len(selection.tokens), err)
+	}
+
+	// The replacements were made under a format that recorded no lineage.
+	for _, token := range []*wire.Token{&child, &laterChild} {
+		creatorID := wire.TokenIDList(token.Ancestors.GetIDs()[1])
+		token.IsFromFirstToken, token.Ancestors, token.AncestorLineages, token.Issuer = false, creatorID, creatorID, "root\nalice"
+	}
+	_, err = selectTokens(catalog, []wire.Token{rootToken, child, laterChild}, rootToken, request, testTime)
+	requireRefusal(t, err, "cannot tell")
+}
