@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func TestDiskSpaceProbeReportsFullDisksAndLeavesNoCopy(t *testing.T) {
@@ -18,4 +19,15 @@ func TestDiskSpaceProbeReportsFullDisksAndLeavesNoCopy(t *testing.T) {
 	f.setSpaceLevel(env.SpaceSufficient, f.ListNodes())
 	f.SetLayoutFrozen(false)
 	f.require(f.RunUntil(func() bool { return len(f.listCopies()) == objectCount }, 3*deletionTimeout+10*f.Config.Settings.EpochDuration), "a copy of a probe remains")
+}
+
+func TestDiskSpaceProbeFailsWhileTheSecondZoneHasNoStreams(t *testing.T) {
+	const blocked = 3
+	f := startSpanningFixture(t, 4)
+	f.setSmallZone(blocked)
+	dropMessages(f, func(sent message, body wire.Value) bool {
+		return sent.to == blocked && len(wire.AppendValue(nil, body)) > env.MaxFragmentCount*env.FragmentSize
+	})
+	_, err := runCall(f, 0, api.Operations.ProbeDiskSpace)
+	f.require(err != nil, "the probe succeeded, although no large value can be stored")
 }
