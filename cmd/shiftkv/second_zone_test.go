@@ -7,11 +7,15 @@ import (
 	"testing"
 )
 
+func (c *testCluster) readEntryWithZone(slot int, zone rune) string {
+	return regexp.MustCompile(`(?m)^( +)public_key:`).ReplaceAllString(c.readFile(c.getNodePath(slot, "roster-entry.yaml")), "${1}zone: "+string(zone)+"\n$0")
+}
+
 // startClusterWithZones starts one node in the zone of each letter of zones.
 func startClusterWithZones(t *testing.T, zones string) *testCluster {
 	c, roster := startCluster(t, len(zones)), ""
 	for slot, zone := range zones {
-		roster += regexp.MustCompile(`(?m)^( +)public_key:`).ReplaceAllString(c.readFile(c.getNodePath(slot, "roster-entry.yaml")), "${1}zone: "+string(zone)+"\n$0")
+		roster += c.readEntryWithZone(slot, zone)
 	}
 	c.runCommand("node add", c.writeFile("zones.yaml", roster), "--output", c.getPath("zoned-cluster.yaml"))
 	return c
@@ -43,4 +47,12 @@ func TestReplacementCreatesNoZoneThatWritesNeed(t *testing.T) {
 	requireNoError(t, os.RemoveAll(c.getNodePath(2, "")))
 	roster := c.writeFile("new.yaml", c.initializeNode(2))
 	c.startCommand(c.token, "node replace 2 --wait-timeout 50s --roster", roster, "--output", c.getNodePath(2, "cluster.yaml")).requireExit(t, 1, "set the old zones")
+}
+
+func TestZoneCorrectionOfAStoppedNodeCreatesNoZoneThatWritesNeed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.nodes[2].stop(t)
+	roster := c.writeFile("zones.yaml", c.readEntryWithZone(2, 'b'))
+	c.startCommand(c.token, "node add", roster, "--output", c.getPath("zoned-cluster.yaml")).requireExit(t, 1, "set the old zones")
 }

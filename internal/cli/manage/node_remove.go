@@ -140,15 +140,21 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) er
 	if err != nil {
 		return err
 	}
+	status := adminapi.ClusterStatus{NodeHealth: health.Nodes}
+	blockedIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked && nodeCount > 1 })
 	runningCount := len(slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool {
-		return !node.isRunning || node.isOtherResponder && !(adminapi.ClusterStatus{NodeHealth: health.Nodes}).HasReachableNode([]wire.NodeID{node.ID})
+		return !node.isRunning || slices.Contains(blockedIDs, node.ID) || node.isOtherResponder && !status.HasReachableNode([]wire.NodeID{node.ID})
 	}))
 	requiredCount := max(placement.GetMajority(nodeCount), placement.GetMinGroupSize(getGroupSizeBound(nodeCount)))
+	if runningCount < requiredCount && len(blockedIDs) > 0 {
+		return notMetError{fmt.Errorf("%d of the %d nodes that would remain are usable, and %d must be: nodes %v cannot reach their peers over TCP",
+			runningCount, nodeCount, requiredCount, blockedIDs)}
+	}
 	if runningCount < requiredCount {
 		return notMetError{fmt.Errorf(`%d of the %d nodes that would remain are running, and %d must be: see "shiftkv node list", and remove the nodes that are down too`,
 			runningCount, nodeCount, requiredCount)}
 	}
-	if obstacle := (adminapi.ClusterStatus{NodeHealth: health.Nodes}).CheckRemovalKeepsWrites(ids); obstacle != nil {
+	if obstacle := status.CheckRemovalKeepsWrites(ids); obstacle != nil {
 		return notMetError{obstacle}
 	}
 	return nil

@@ -11,20 +11,26 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
 
-// runOKToStop runs the command against a server that reports status. The first staleRosterCount rosters give node 0
-// a public URL that does not answer.
 func runOKToStop(t *testing.T, status adminapi.ClusterStatus, staleRosterCount int64, arguments ...string) error {
+	return runWithStatus(t, newOKToStopCommand(), status, staleRosterCount, arguments...)
+}
+
+// runWithStatus runs command against a server that reports status. The first staleRosterCount rosters give node 0
+// a public URL that does not answer.
+func runWithStatus(t *testing.T, command *cobra.Command, status adminapi.ClusterStatus, staleRosterCount int64, arguments ...string) error {
 	var rosterCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var document any
 		switch request.URL.Path {
-		case publicapi.ReadinessPath, adminapi.TicketPath, adminapi.ReserveStops.Path:
+		case publicapi.ReadinessPath, adminapi.TicketPath, adminapi.SettingsPath, adminapi.ReserveStops.Path:
 		case adminapi.StatusPath:
 			document = status
 		case adminapi.HealthPath:
@@ -50,7 +56,6 @@ func runOKToStop(t *testing.T, status adminapi.ClusterStatus, staleRosterCount i
 	if err := os.WriteFile(tokenPath, []byte(auth.NewSecret(strings.Repeat("0", 32))), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	command := newOKToStopCommand()
 	command.SetOut(io.Discard)
 	command.SetErr(io.Discard)
 	command.SetArgs(append(arguments, "--admin-url", server.URL, "--token-file", tokenPath))
@@ -75,5 +80,13 @@ func TestNodeWithBlockedPeerTCPCountsAsDown(t *testing.T) {
 	}
 	if err := runOKToStop(t, status, 0, "0"); err != nil {
 		t.Errorf("the stop of the blocked node was refused: %v", err)
+	}
+}
+
+func TestRemovalNeedsAGroupOfNodesWithPeerTCP(t *testing.T) {
+	status := newStatusWithZones("aaaa", 4)
+	status.NodeHealth[0].AreStreamsBlocked = true
+	if err := runWithStatus(t, newNodeRemoveCommand(), status, 0, "1"); err == nil || !strings.Contains(err.Error(), "nodes [0] cannot reach their peers over TCP") {
+		t.Errorf("got %v, expected a refusal that names the blocked node", err)
 	}
 }

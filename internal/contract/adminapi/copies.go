@@ -163,9 +163,11 @@ func (status ClusterStatus) CheckZonesAcceptWrites(stopped ...wire.NodeID) error
 
 // CheckZonesCanSpare returns an error if stopping ids would end writes, by leaving usable nodes in only one zone.
 func (status ClusterStatus) CheckZonesCanSpare(ids []wire.NodeID) error {
-	if status.CheckZonesAcceptWrites() == nil && status.CheckZonesAcceptWrites(ids...) != nil {
-		return fmt.Errorf("a write needs copies in two zones, but only one has usable nodes without nodes %v: "+
-			"start or add a node in another zone, or accept that writes fail while they are stopped", ids)
+	for _, view := range status.ListWriteViews() {
+		if view.CheckZonesAcceptWrites() == nil && view.CheckZonesAcceptWrites(ids...) != nil {
+			return fmt.Errorf("a write needs copies in two zones, but only one has usable nodes without nodes %v: "+
+				"start or add a node in another zone, or accept that writes fail while they are stopped", ids)
+		}
 	}
 	return nil
 }

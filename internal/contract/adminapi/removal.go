@@ -11,8 +11,8 @@ import (
 // CheckRemovalKeepsWrites returns an error if the zones and disks accept writes with ids as active nodes, but not without them.
 // status needs NodeHealth.
 func (status ClusterStatus) CheckRemovalKeepsWrites(ids []wire.NodeID) error {
-	checkWrites := func(isDraining bool) error {
-		planned := ClusterStatus{NodeCount: len(status.NodeHealth), NodeHealth: slices.Clone(status.NodeHealth)}
+	checkWrites := func(view ClusterStatus, isDraining bool) error {
+		planned := ClusterStatus{NodeCount: len(view.NodeHealth), NodeHealth: slices.Clone(view.NodeHealth)}
 		for index := range planned.NodeHealth {
 			node := &planned.NodeHealth[index]
 			if slices.Contains(ids, node.ID) {
@@ -24,8 +24,10 @@ func (status ClusterStatus) CheckRemovalKeepsWrites(ids []wire.NodeID) error {
 		}
 		return cmp.Or(planned.CheckZonesAcceptWrites(), planned.CheckDisksAcceptWrites())
 	}
-	if err := checkWrites(true); err != nil && checkWrites(false) == nil {
-		return fmt.Errorf("without nodes %v, %w", ids, err)
+	for _, view := range status.ListWriteViews() {
+		if err := checkWrites(view, true); err != nil && checkWrites(view, false) == nil {
+			return fmt.Errorf("without nodes %v, %w", ids, err)
+		}
 	}
 	return nil
 }

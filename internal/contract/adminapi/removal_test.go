@@ -6,7 +6,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// Each letter of states is one node: u for usable, d for down, and f for a full disk.
+// Each letter of states is one node: u for usable, d for down, t for blocked TCP, and f for a full disk.
 func TestRemovalMustLeaveZonesAndDisksForWrites(t *testing.T) {
 	for _, test := range []struct {
 		zones, states string
@@ -19,6 +19,9 @@ func TestRemovalMustLeaveZonesAndDisksForWrites(t *testing.T) {
 		{"aaabb", "uuuud", []wire.NodeID{4}, false},
 		{"aaabb", "uuuud", []wire.NodeID{3, 4}, false},
 		{"aaabb", "uuudd", []wire.NodeID{3}, false},
+		{"aaabb", "uuuut", []wire.NodeID{3}, true},
+		{"aaabb", "uuuut", []wire.NodeID{4}, false},
+		{"aaabb", "uuutd", []wire.NodeID{3}, true},
 		{"aaaaa", "ffuuu", []wire.NodeID{3}, true},
 		{"aaaaa", "ffuuu", []wire.NodeID{0}, false},
 	} {
@@ -26,6 +29,7 @@ func TestRemovalMustLeaveZonesAndDisksForWrites(t *testing.T) {
 			var status ClusterStatus
 			for id, state := range test.states {
 				status.NodeHealth = append(status.NodeHealth, NodeHealth{ID: wire.NodeID(id), Zone: test.zones[id : id+1], IsReachable: state != 'd', IsDiskFull: state == 'f'})
+				status.NodeHealth[id].AreStreamsBlocked = state == 't'
 			}
 			status.NodeHealth[test.ids[0]].IsDraining = isDraining
 			if err := status.CheckRemovalKeepsWrites(test.ids); (err != nil) != test.isRefused {

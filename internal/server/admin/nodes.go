@@ -111,6 +111,10 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 			health, err := s.GetClusterHealth(ctx, actor)
 			return update, cmp.Or(err, checkReplacementLimit(catalog, health, replaced), checkReplacementZones(health, update, replaced))
 		}
+		if err == nil && hasZoneChange(catalog, update) {
+			health, err := s.GetClusterHealth(ctx, actor)
+			return update, cmp.Or(err, checkReplacementZones(health, update, nil))
+		}
 		return update, err
 	})
 	return added, err

@@ -35,19 +35,29 @@ func checkReplacementLimit(catalog api.Catalog, health adminapi.ClusterHealth, r
 	return nil
 }
 
-// checkReplacementZones refuses zones with which writes would need a node of replaced, which is active before it runs.
+// hasZoneChange reports whether update moves an active node to another zone.
+func hasZoneChange(catalog api.Catalog, update api.CatalogUpdate) bool {
+	return slices.ContainsFunc(update.PutNodes, func(node wire.Node) bool {
+		old, exists := FindNode(catalog.Nodes, node.ID)
+		return exists && !old.IsDraining && old.Zone != node.Zone
+	})
+}
+
+// checkReplacementZones refuses zones with which writes would need a node that is unusable, or one of replaced, which is active before it runs.
 func checkReplacementZones(health adminapi.ClusterHealth, update api.CatalogUpdate, replaced []wire.NodeID) error {
-	status := adminapi.ClusterStatus{NodeHealth: slices.Clone(health.Nodes)}
-	acceptsWrites := status.CheckZonesAcceptWrites(replaced...) == nil
-	var oldZones, newZones []string
-	for _, node := range update.PutNodes {
-		if index := slices.IndexFunc(health.Nodes, func(old adminapi.NodeHealth) bool { return old.ID == node.ID && old.Zone != node.Zone }); index >= 0 {
-			oldZones, newZones = append(oldZones, health.Nodes[index].Zone), append(newZones, node.Zone)
-			status.NodeHealth[index].Zone = node.Zone
+	for _, status := range (adminapi.ClusterStatus{NodeHealth: slices.Clone(health.Nodes)}).ListWriteViews() {
+		acceptsWrites := status.CheckZonesAcceptWrites(replaced...) == nil
+		var oldZones, newZones []string
+		for _, node := range update.PutNodes {
+			if index := slices.IndexFunc(health.Nodes, func(old adminapi.NodeHealth) bool { return old.ID == node.ID && old.Zone != node.Zone }); index >= 0 {
+				oldZones, newZones = append(oldZones, health.Nodes[index].Zone), append(newZones, node.Zone)
+				status.NodeHealth[index].Zone = node.Zone
+			}
 		}
-	}
-	if acceptsWrites && status.CheckZonesAcceptWrites(replaced...) != nil {
-		return adminapi.ErrRefused.WithDetail("with the zones %q instead of %q, writes would fail whenever nodes %v are down: set the old zones in the roster file", newZones, oldZones, replaced)
+		if acceptsWrites && status.CheckZonesAcceptWrites(replaced...) != nil {
+			return adminapi.ErrRefused.WithDetail("with the zones %q instead of %q, writes would need a node that is down, full or being replaced: "+
+				"set the old zones in the roster file, and correct them once it is ready", newZones, oldZones)
+		}
 	}
 	return nil
 }
