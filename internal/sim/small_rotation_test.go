@@ -104,3 +104,19 @@ func TestDrainRotatesWhileARemainingNonMemberIsDown(t *testing.T) {
 	f.setDraining(true, 3)
 	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
 }
+
+func TestDrainRotatesWhileARemainingNonMemberIsNearlyFull(t *testing.T) {
+	for _, nodeCount := range []int{4, 7} {
+		f := startSpanningFixture(t, nodeCount)
+		f.setSpaceLevel(env.SpaceVeryLow, []wire.NodeID{2})
+		f.rotate(2)
+		f.require(!slices.Contains(f.getMembers(), 2), "the full node is still a member")
+		f.save(f.NewPut(0, inlineSize))
+		probes := recordMessages(f, func(sent message, probe *wire.ProbeRequest) bool {
+			return sent.to == 2 && probe.Shard != wire.SystemShard && probe.StateSize >= inlineSize
+		})
+		f.setDraining(true, 3)
+		f.require(f.checkRotation() == nil && slices.Contains(f.getMembers(), 2), "%d nodes did not rotate to the full node", nodeCount)
+		f.require(len(probes.messages) > 0, "no probe had the size of the state")
+	}
+}

@@ -95,6 +95,7 @@ func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done f
 				if !isValid || clock.Now()-sentAt > maxClockRoundTrip {
 					return
 				}
+				s.inheritClockBaseline(reply.Baseline)
 				origins[node] = reply.WallTime.Add(-(sentAt + clock.Now()) / 2)
 				clocks := slices.Collect(maps.Values(origins))
 				if origin, exists := findMajorityTime(clocks, len(nodes)); exists {
@@ -112,7 +113,7 @@ func (s *Store) measureClocks(nodes []wire.NodeID, timeout time.Duration, done f
 }
 
 func (s *Store) handleClock(caller rpc.Caller, _ *wire.ClockRequest) {
-	caller.Reply(&wire.ClockReply{WallTime: s.endpoint.GetLocalTimestamp()})
+	caller.Reply(&wire.ClockReply{WallTime: s.endpoint.GetLocalTimestamp(), Baseline: s.getClockBaseline()})
 }
 
 func (s *Store) setClusterTime(origin wire.Timestamp) {

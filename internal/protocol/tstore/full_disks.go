@@ -24,14 +24,24 @@ func (g *group) refusesInlineValue(command *wire.Command) bool {
 		(g.endpoint.Clock.Now() < g.disksFullUntil || g.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient)
 }
 
-// hasSpaceForSuccessors reports that the disk can take a second state of every group, because all may rotate at once.
+// hasSpaceForSuccessors reports that the disk can take a further state of every group that has or needs this node,
+// because all may rotate at once.
 func (s *Store) hasSpaceForSuccessors() bool {
-	const maxEncodedResultSize = 64
-	byteCount := 0
+	byteCount, localSizes := 0, map[wire.ShardID]int{}
 	for _, g := range s.groups {
 		if g.state != nil && !g.handover.isDeleted {
-			byteCount += g.log.snapshotBytes + g.state.GetRecentSize() + g.state.GetResultCount()*maxEncodedResultSize
+			byteCount += g.estimateStateSize()
+			localSizes[g.address.Shard] += g.estimateStateSize()
 		}
 	}
+	for shard, size := range s.probedStateSizes {
+		byteCount += max(0, size-localSizes[shard])
+	}
 	return s.endpoint.Disk.HasSpaceFor(byteCount)
+}
+
+// estimateStateSize returns an upper estimate of the bytes in a snapshot of g.state.
+func (g *group) estimateStateSize() int {
+	const maxEncodedResultSize = 64
+	return g.log.snapshotBytes + g.state.GetRecentSize() + g.state.GetResultCount()*maxEncodedResultSize
 }

@@ -200,6 +200,7 @@ func (g *group) requestRecoveryReply(race *rpc.Race, node wire.NodeID, request w
 	race.Call(node, request, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.RecoveryReply:
+			g.store.inheritClockBaseline(reply.ClockBaseline)
 			if reply.IsDiverged {
 				g.reportDivergence()
 			} else {
@@ -239,6 +240,7 @@ func (g *group) answerRecovery(request *wire.RecoveryRequest, done func(*wire.Re
 			Term: term, Disk: g.endpoint.Disk.GetID(), Last: g.log.last, Committed: g.log.applied.Position,
 			IsCurrent:             !g.isRecovering && !g.log.last.IsBefore(g.recovery.floor),
 			HasUnverifiedRecovery: slices.Contains(g.recovery.fenceSet, unverifiedMarker),
+			ClockBaseline:         g.store.getClockBaseline(),
 		})
 	})
 }

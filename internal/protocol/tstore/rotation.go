@@ -111,11 +111,11 @@ func (g *group) considerRotation() {
 	if g.canRetainMember() {
 		minReplyCount--
 	}
-	var requiredNodes []wire.NodeID
+	var probe wire.ProbeRequest
 	if g.needsEveryActiveNode() {
-		requiredNodes = g.nodes
+		probe = wire.ProbeRequest{IsRequiredMember: true, Shard: g.address.Shard, StateSize: g.estimateStateSize()}
 	}
-	rotation.race = g.store.newProbeRaceWithMinimum(minReplyCount, requiredNodes, func(members []wire.Member) {
+	rotation.race = g.store.newProbeRaceWithMinimum(minReplyCount, probe, func(members []wire.Member) {
 		if len(members) >= minSize {
 			g.precopyState(members, drawnAt, order, false, 0)
 		} else if completed, retainedCount := g.completeSuccessor(members); completed != nil {
@@ -128,11 +128,11 @@ func (g *group) considerRotation() {
 // newProbeRace returns a race that probes nodes in a fresh random order, and selects from those that answer
 // in that same order, so that a fast reply is no advantage. done receives nil if too few nodes answer.
 func (s *Store) newProbeRace(done func([]wire.Member)) *rpc.Race {
-	return s.newProbeRaceWithMinimum(placement.GetMinGroupSize(s.directory.Catalog.Roster.GroupSize), nil, done)
+	return s.newProbeRaceWithMinimum(placement.GetMinGroupSize(s.directory.Catalog.Roster.GroupSize), wire.ProbeRequest{}, done)
 }
 
-// newProbeRaceWithMinimum sets wire.ProbeRequest.IsRequiredMember for requiredNodes.
-func (s *Store) newProbeRaceWithMinimum(minGroupSize int, requiredNodes []wire.NodeID, done func([]wire.Member)) *rpc.Race {
+// newProbeRaceWithMinimum sends copies of probe, in which it sets IsForZone.
+func (s *Store) newProbeRaceWithMinimum(minGroupSize int, probe wire.ProbeRequest, done func([]wire.Member)) *rpc.Race {
 	roster := s.directory.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
 	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
@@ -171,8 +171,9 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, requiredNodes []wire.N
 			if replies[index] != nil {
 				continue
 			}
-			isForZone := round >= probeRoundCount/2 && slices.ContainsFunc(exclusiveZones, func(zone string) bool { return roster.GetZone(node) != zone })
-			race.Call(node, &wire.ProbeRequest{IsForZone: isForZone, IsRequiredMember: slices.Contains(requiredNodes, node)}, func(body wire.Value) {
+			request := probe
+			request.IsForZone = round >= probeRoundCount/2 && slices.ContainsFunc(exclusiveZones, func(zone string) bool { return roster.GetZone(node) != zone })
+			race.Call(node, &request, func(body wire.Value) {
 				if reply, isReply := body.(*wire.ProbeReply); isReply && reply.Member.Node == node {
 					if replies[index] = reply; !slices.Contains(replies, nil) {
 						finishIfEnough(false)
@@ -189,6 +190,9 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, requiredNodes []wire.N
 // is recovering in that group, and this one never opens a group again after it has learned of a later epoch.
 // A node with a full disk comes last. It must not decline, because only a rotation raises the watermark that frees its space.
 func (s *Store) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
+	if request.IsRequiredMember && s.directory.HasShard(request.Shard) {
+		s.probedStateSizes[request.Shard] = request.StateSize
+	}
 	level := s.endpoint.Disk.GetSpaceLevel()
 	if level == env.SpaceExhausted || level == env.SpaceVeryLow && !request.IsForZone && (!request.IsRequiredMember || !s.hasSpaceForSuccessors()) {
 		caller.Refuse(wire.RefusalDiskFull)

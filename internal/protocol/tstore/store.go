@@ -81,6 +81,8 @@ type Store struct {
 	requestRate requestRateEstimator
 	// reservations holds the expiry of each accepted probe.
 	reservations []time.Duration
+	// probedStateSizes holds the last wire.ProbeRequest.StateSize of each shard.
+	probedStateSizes map[wire.ShardID]int
 	// sentResults holds the last results that this node has sent to proposers.
 	sentResults *simplelru.LRU[proposalID, *wire.Result]
 	// retiredLogs holds the checkpoints of the groups that have left groups, newest first.
@@ -102,7 +104,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	s := &Store{
 		endpoint: endpoint, directory: shards, config: config, mirrors: map[wire.ShardID]*mirror{},
 		syncLatency:    hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
-		divergedEpochs: map[wire.ShardID]wire.Epoch{},
+		divergedEpochs: map[wire.ShardID]wire.Epoch{}, probedStateSizes: map[wire.ShardID]int{},
 	}
 	// NewLRU fails only for a size that is not positive.
 	s.sentResults, _ = simplelru.NewLRU[proposalID, *wire.Result](maxSentResultCount, nil)

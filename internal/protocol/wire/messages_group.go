@@ -128,6 +128,7 @@ type RecoveryReply struct {
 	IsCurrent bool
 	// HasUnverifiedRecovery reports that some member has recovered from disks alone.
 	HasUnverifiedRecovery bool
+	ClockBaseline         ClockBaseline
 	// IsDiverged reports that the responder's state contradicts RecoveryRequest.Applied. The other fields are then zero.
 	IsDiverged bool
 }
@@ -138,8 +139,11 @@ type ProbeRequest struct {
 	IsForJob bool
 	// IsForZone means that the group has no other candidate outside a large zone, so the node accepts with less free space.
 	IsForZone bool
-	// IsRequiredMember means that the node is a member, and that no successor can omit it. It accepts if a second state fits on its disk.
+	// IsRequiredMember means that no successor can omit the node. It accepts if a further state of each shard fits on its disk.
 	IsRequiredMember bool
+	// Shard and StateSize, which is in bytes, are set with IsRequiredMember.
+	Shard     ShardID
+	StateSize int
 }
 
 // ProbeReply accepts a probe.
