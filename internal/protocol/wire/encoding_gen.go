@@ -1196,11 +1196,68 @@ func (z Class) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ClockReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z ClockBaseline) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, int64(z.Time))
+	o = msgp.AppendDuration(o, z.Age)
+	o = msgp.AppendDuration(o, z.Lead)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClockBaseline) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		z.Time = Timestamp(zb0002)
+	}
+	z.Age, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Age")
+		return
+	}
+	z.Lead, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lead")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ClockBaseline) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClockReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, int64(z.WallTime))
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, int64(z.Baseline.Time))
+	o = msgp.AppendDuration(o, z.Baseline.Age)
+	o = msgp.AppendDuration(o, z.Baseline.Lead)
 	return
 }
 
@@ -1212,8 +1269,8 @@ func (z *ClockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	{
@@ -1225,13 +1282,42 @@ func (z *ClockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.WallTime = Timestamp(zb0002)
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Baseline")
+		return
+	}
+	if zb0003 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		return
+	}
+	{
+		var zb0004 int64
+		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Baseline", "Time")
+			return
+		}
+		z.Baseline.Time = Timestamp(zb0004)
+	}
+	z.Baseline.Age, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Baseline", "Age")
+		return
+	}
+	z.Baseline.Lead, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Baseline", "Lead")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ClockReply) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size
+func (z *ClockReply) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize
 	return
 }
 
@@ -7367,13 +7453,15 @@ func (z *ProbeReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.IsForJob)
 	o = msgp.AppendBool(o, z.IsForZone)
 	o = msgp.AppendBool(o, z.IsRequiredMember)
+	o = msgp.AppendUint16(o, uint16(z.Shard))
+	o = msgp.AppendInt(o, z.StateSize)
 	return
 }
 
@@ -7385,8 +7473,8 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.IsForJob, bts, err = msgp.ReadBoolBytes(bts)
@@ -7404,13 +7492,27 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsRequiredMember")
 		return
 	}
+	{
+		var zb0002 uint16
+		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		z.Shard = ShardID(zb0002)
+	}
+	z.StateSize, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StateSize")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ProbeRequest) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+func (z *ProbeRequest) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size + msgp.IntSize
 	return
 }
 
@@ -8354,8 +8456,8 @@ func (z *RecoveryRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, uint64(z.Disk))
 	// array header, size 2
@@ -8368,6 +8470,11 @@ func (z *RecoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Committed.Index)
 	o = msgp.AppendBool(o, z.IsCurrent)
 	o = msgp.AppendBool(o, z.HasUnverifiedRecovery)
+	o, err = z.ClockBaseline.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClockBaseline")
+		return
+	}
 	o = msgp.AppendBool(o, z.IsDiverged)
 	return
 }
@@ -8380,8 +8487,8 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8470,6 +8577,11 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasUnverifiedRecovery")
 		return
 	}
+	bts, err = z.ClockBaseline.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ClockBaseline")
+		return
+	}
 	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsDiverged")
@@ -8481,7 +8593,7 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.ClockBaseline.Msgsize() + msgp.BoolSize
 	return
 }
 
