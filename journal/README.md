@@ -115,10 +115,10 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB20 | fixed | [reset-repeats-versions](bug-reset-repeats-versions.md) |
 | KB21 | fixed | [refusal-taken-as-failure](bug-refusal-taken-as-failure.md) |
 | KB22 | fixed | [import-counts-after-retry](bug-import-counts-after-retry.md) |
-| KB23 | fixed, except for empty output | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
+| KB23 | fixed, except for a power loss during `export >>` | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
 | KB25 | votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
-| KB26 | fixed; impossible after a correction that no node saw | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
+| KB26 | fixed; open for slewed clocks | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
@@ -145,31 +145,31 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB50 | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
 | KB51 | fixed; an import is still refused | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB52 | recover-without loses a running node's writes: fixed; the wait itself: impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
-| KB53 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
+| KB53 | fixed; open for a rotation or an election during the write | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md), [rotation-exceeds-write-timeout](bug-rotation-exceeds-write-timeout.md) |
 | KB54 | fixed | [token-tombstones](bug-token-tombstones.md) |
 | KB55 | committed state: fixed; entries that no survivor knows to be committed: impossible, and their keys are listed | [reset-discards-minority-state](bug-reset-discards-minority-state.md), [reset-discards-undecided-entries](bug-reset-discards-undecided-entries.md), [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
 | KB56 | fixed | [down-hosts-fill-send-buffer](bug-down-hosts-fill-send-buffer.md) |
-| KB57 | open | [ok-to-stop-is-no-lock](bug-ok-to-stop-is-no-lock.md) |
+| KB57 | fixed | [ok-to-stop-is-no-lock](bug-ok-to-stop-is-no-lock.md) |
 | KB58 | shown not to occur | [immediate-503-around-restarts](bug-immediate-503-around-restarts.md) |
-| KB59 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
-| KB60 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
-| KB61 | open (no new real run) | [overload-collapse](bug-overload-collapse.md) |
-| KB62 | write results: fixed; the sum of the budgets: open | [write-results-exceed-memory](bug-write-results-exceed-memory.md), [memory-budgets-exceed-limit](bug-memory-budgets-exceed-limit.md) |
+| KB59 | open: A9 failed in one of three valid runs on 32 nodes | [overload-collapse](bug-overload-collapse.md) |
+| KB60 | open: no miss on 24 nodes, and no valid run on 256 | [overload-collapse](bug-overload-collapse.md) |
+| KB61 | open, with fewer misses | [overload-collapse](bug-overload-collapse.md) |
+| KB62 | write results and budgets: fixed; unflushed records and stream buffers: open | [write-results-exceed-memory](bug-write-results-exceed-memory.md), [memory-budgets-exceed-limit](bug-memory-budgets-exceed-limit.md), [shard-state-ignores-memory-limit](bug-shard-state-ignores-memory-limit.md) |
 | KB63 | the import finishes; its extra bytes: open | [import-on-saturated-disks](bug-import-on-saturated-disks.md) |
 | KB64 | fixed | [token-tombstones](bug-token-tombstones.md) |
 | KB65 | impossible: a bounded shard must refuse, or drop promised results; unchanged | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
 | KB66 | fixed: every state has a way out. A failed restore still keeps the shards closed, by design | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
-| KB67 | a down node among 3, 5 or 6, and paused repairs: fixed; a full node, and one that is down during a join or drain or alone in its zone: open | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md), [pause-stops-repairs](bug-pause-stops-repairs.md) |
+| KB67 | fixed in part; open without space for a second state, for a non-member that is down during a drain, and for a lost value | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md), [pause-stops-repairs](bug-pause-stops-repairs.md) |
 | KB68 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
-| KB69 | damage: fixed; a full write queue: open | [damaged-block-stops-node](bug-damaged-block-stops-node.md), [full-write-queue-stops-node](bug-full-write-queue-stops-node.md) |
+| KB69 | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md), [full-write-queue-stops-node](bug-full-write-queue-stops-node.md) |
 | KB70 | shown not to occur (simulator, 256 and 1,024 nodes) | [equally-hot-keys](bug-equally-hot-keys.md) |
 | KB71 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
 | KB72 | shown not to occur with killed processes | [slow-recovery-after-power-loss](bug-slow-recovery-after-power-loss.md) |
-| KB73 | the disk stall: shown not to occur; shared cores: undecided | [unhealthy-during-disk-stall](bug-unhealthy-during-disk-stall.md) |
+| KB73 | shown not to occur | [unhealthy-during-disk-stall](bug-unhealthy-during-disk-stall.md) |
 | KB74 | fixed | [old-write-id-outcome](bug-old-write-id-outcome.md) |
 | KB75 | fixed for an import with a result; impossible for a killed or cut-off one. Imports stay non-atomic, and backups are no snapshots, as documented | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | KB76 | fixed | [missed-deletions](bug-missed-deletions.md) |
-| KB77 | open, as an overload | [burst-misses-with-one-node-down](bug-burst-misses-with-one-node-down.md) |
+| KB77 | shown not to occur on idle cores | [burst-misses-with-one-node-down](bug-burst-misses-with-one-node-down.md) |
 | KB78 | lockout; duration at 4096 nodes unmeasured: fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB79 | the alerts: fixed; Grafana, `LimitNOFILE` and the neighbor table: not verified | [alerts-miss-faults](bug-alerts-miss-faults.md) |
 | KB80 | open, not examined | [release-runs](release-runs.md) |
@@ -182,8 +182,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB87 | fixed | [write-relay-hedges](bug-write-relay-hedges.md) |
 | KB88 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
 | KB89 | fixed for the rate: the documents say 36.6, which the harness already gated. The 10 s window and the uncounted heartbeats and gossip remain. | [hot-shard](hot-shard.md) |
-| KB90 | open, not examined at 4,096 nodes. At 256, TestScale's busiest node had 3.5 to 3.9 times the mean peer requests in phases of 3 s. | [state-transfer](state-transfer.md) |
-| KB91 | open, not examined | [hot-shard](hot-shard.md) |
+| KB90 | open; the cold start was not repeated | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
+| KB91 | shown not to occur at 256 simulated nodes; open from 1,024 | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
 | KB92 | fixed | [breaker-opened-by-blocked-key](bug-breaker-opened-by-blocked-key.md) |
 | KB93 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
 | KB94 | fixed (slow clocks, `fetchSendsOnce`); outcomes without a time limit are impossible in bounded memory | [old-write-id-outcome](bug-old-write-id-outcome.md) |
@@ -282,7 +282,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A small disk that an earlier release has filled | did not occur in three upgrades | [level-zero-exceeds-reserve](bug-level-zero-exceeds-reserve.md) |
 | A member that lags at a rotation | fixed | [member-lags-across-rotation](bug-member-lags-across-rotation.md) |
 | A reset loses an import that the backup has | fixed | [import-keeps-version-counter](bug-import-keeps-version-counter.md) |
-| An abandoned address change blocks a restart of all nodes | open, in whole or in part | [abandoned-move-blocks-restart](bug-abandoned-move-blocks-restart.md) |
+| An abandoned address change blocks a restart of all nodes | fixed | [abandoned-move-blocks-restart](bug-abandoned-move-blocks-restart.md) |
 | From 32 shards on, a backup did not replace its predecessor | fixed | [backup-summary-exceeds-tail](bug-backup-summary-exceeds-tail.md) |
 | On busy machines, reads of a blocked key made a node refuse other reads | open, in whole or in part | [blocked-key-fills-read-limit](bug-blocked-key-fills-read-limit.md) |
 | One broken link to the small zone stopped a shard's writes | fixed | [broken-link-stops-zone-writes](bug-broken-link-stops-zone-writes.md) |
@@ -293,12 +293,12 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Reads timed out for up to 20 s after a NAT lost its state | fixed | [dead-idle-connections](bug-dead-idle-connections.md) |
 | A large write aborted its healthy hedge | open, in whole or in part | [exclusive-upload-keeps-slow-node](bug-exclusive-upload-keeps-slow-node.md) |
 | A token with an expiry could not salvage a restarted survivor | fixed | [expiring-token-blocks-salvage](bug-expiring-token-blocks-salvage.md) |
-| A part that fails while closing may count as complete | open, in whole or in part | [failed-last-part-ends-import](bug-failed-last-part-ends-import.md) |
+| A part that fails while closing may count as complete | fixed | [failed-last-part-ends-import](bug-failed-last-part-ends-import.md) |
 | A large fetch hedged into its own full link | fixed | [fetch-hedges-into-full-link](bug-fetch-hedges-into-full-link.md) |
 | The upgrade refused a directory that still had its first log | fixed | [first-log-counts-as-damaged](bug-first-log-counts-as-damaged.md) |
 | Flushes starved a relocation that took over 30 s | fixed | [flushes-starve-slow-relocation](bug-flushes-starve-slow-relocation.md) |
 | Full disks in the small zone stopped every delete | open, in whole or in part | [full-zone-refuses-deletes](bug-full-zone-refuses-deletes.md) |
-| Revocations by holder can overfill the catalog | open, in whole or in part | [holder-tombstones-fill-catalog](bug-holder-tombstones-fill-catalog.md) |
+| Revocations by holder can overfill the catalog | fixed | [holder-tombstones-fill-catalog](bug-holder-tombstones-fill-catalog.md) |
 | A repeated write without an ID failed while its page was blocked | fixed | [identical-write-needs-blocked-page](bug-identical-write-needs-blocked-page.md) |
 | Repeated writes without an ID stopped the relocation of their page | fixed | [identical-writes-starve-swaps](bug-identical-writes-starve-swaps.md) |
 | The Go client's import read the caller's buffer after it had returned | fixed | [import-reads-buffer-after-return](bug-import-reads-buffer-after-return.md) |
@@ -316,7 +316,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A reset with a recent backup of an earlier release discarded a newer state | fixed | [old-backup-discards-survivor-state](bug-old-backup-discards-survivor-state.md) |
 | A recent fallback of an earlier release replaced the survivors' newer state | fixed | [old-fallback-discards-survivor-state](bug-old-fallback-discards-survivor-state.md) |
 | A read through one URL made only 5 attempts in 2 s | fixed | [one-url-makes-few-attempts](bug-one-url-makes-few-attempts.md) |
-| An export of large values fails on a slow link | open, in whole or in part | [parallel-scans-share-slow-link](bug-parallel-scans-share-slow-link.md) |
+| An export of large values fails on a slow link | fixed | [parallel-scans-share-slow-link](bug-parallel-scans-share-slow-link.md) |
 | A refused restore aborted a running one with `--overwrite` | fixed | [refused-restore-aborts-running-restore](bug-refused-restore-aborts-running-restore.md) |
 | A relocation under fast clocks stalled, or moved nothing | fixed | [relocation-depends-on-clocks](bug-relocation-depends-on-clocks.md) |
 | `relocation start --wait` trusted a member with old settings | fixed | [relocation-wait-trusts-stale-member](bug-relocation-wait-trusts-stale-member.md) |
@@ -344,3 +344,49 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A part that timed out at its end undid writes when it was repeated | fixed | [waiting-part-counts-as-complete](bug-waiting-part-counts-as-complete.md) |
 | Values written during a clock correction escaped `exposure` | fixed | [write-during-clock-correction](bug-write-during-clock-correction.md) |
 | A process could not write after its fast clock was corrected | fixed | [write-ids-keep-fast-clock](bug-write-ids-keep-fast-clock.md) |
+| One blocked node behind a load balancer almost stopped an import | fixed | [blocked-node-collapses-import-window](bug-blocked-node-collapses-import-window.md) |
+| On slow disks, a candidate discarded the votes that it was about to get | fixed | [candidate-discards-slow-votes](bug-candidate-discards-slow-votes.md) |
+| After an outage, the result of a retried write expired within a minute | fixed | [catch-up-expires-new-result](bug-catch-up-expires-new-result.md) |
+| The checkpoint of an unread file was accepted for any other | fixed | [checkpoint-accepts-other-file](bug-checkpoint-accepts-other-file.md) |
+| A brief jump of the clocks during writes without an ID stopped all writes | open, in whole or in part | [clock-jump-with-derived-ids](bug-clock-jump-with-derived-ids.md) |
+| Objects were deleted while the only state outside a zone referred to them | fixed | [deletion-precedes-zone-confirmation](bug-deletion-precedes-zone-confirmation.md) |
+| A PUT without an ID was acknowledged with another request's result | fixed | [derived-id-collision](bug-derived-id-collision.md) |
+| `token revoke ID` missed a descendant after the ID's tombstone was dropped | fixed | [dropped-tombstone-hides-descendant](bug-dropped-tombstone-hides-descendant.md) |
+| A cluster that was created with a fast clock refused restores | fixed | [fast-creation-clock-refuses-restores](bug-fast-creation-clock-refuses-restores.md) |
+| A writer whose clock is ahead needs the system shard | open, in whole or in part | [fast-writer-needs-system-shard](bug-fast-writer-needs-system-shard.md) |
+| Frequent maintenance requests starved `offboard` and `rotate` | fixed | [frequent-requests-starve-rotation](bug-frequent-requests-starve-rotation.md) |
+| A drain stopped rotation if a remaining node was nearly full and in no group | fixed | [full-non-member-stops-drain](bug-full-non-member-stops-drain.md) |
+| One result from the far future made each import block its shard | fixed | [future-result-stalls-imports](bug-future-result-stalls-imports.md) |
+| A group kept half of its members in one zone after the other nodes had returned | open, in whole or in part | [half-of-group-in-one-zone](bug-half-of-group-in-one-zone.md) |
+| Hedges waited for the connections that their first attempts held | fixed | [hedges-wait-for-connections](bug-hedges-wait-for-connections.md) |
+| A saved write of a kept key resolved as `expired` | fixed | [kept-key-write-resolves-as-expired](bug-kept-key-write-resolves-as-expired.md) |
+| A killed backup left its temporary file | fixed | [killed-backup-leaves-file](bug-killed-backup-leaves-file.md) |
+| A late duplicate of a part left its start for the next import | fixed | [late-part-revives-old-start](bug-late-part-revives-old-start.md) |
+| Long Unicode names made `offboard` time out | fixed | [long-names-block-offboard](bug-long-names-block-offboard.md) |
+| On a slow uplink, concurrent writes failed because of their own hedges | fixed | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
+| An approved stop left a group no member in a second zone | open, in whole or in part | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
+| A probe that another node answered misled two safety checks | fixed | [probe-answered-by-other-node](bug-probe-answered-by-other-node.md) |
+| Behind a load balancer, probes kept two lost uploads until the timeout | open, in whole or in part | [probes-keep-lost-uploads](bug-probes-keep-lost-uploads.md) |
+| A rate-limited import uploaded its file 150 times | fixed | [rate-limited-import-resends-bodies](bug-rate-limited-import-resends-bodies.md) |
+| Two permanent refusals did not say how to continue | fixed | [refusal-without-advice](bug-refusal-without-advice.md) |
+| A part that a restore refused while reading dropped its import's start | fixed | [refused-reading-part-drops-start](bug-refused-reading-part-drops-start.md) |
+| `--reimport` took the start of an earlier import's duplicate part | fixed | [reimport-takes-duplicate-start](bug-reimport-takes-duplicate-start.md) |
+| `node remove` counted a node without peer TCP as usable | fixed | [removal-ignores-blocked-tcp](bug-removal-ignores-blocked-tcp.md) |
+| `node remove` removed the last running node of the second zone | fixed | [removal-leaves-one-usable-zone](bug-removal-leaves-one-usable-zone.md) |
+| A repeated delete of an unchanged key got 428 | fixed | [repeated-delete-gets-428](bug-repeated-delete-gets-428.md) |
+| A replacement without its zone stopped all writes | fixed | [replacement-creates-second-zone](bug-replacement-creates-second-zone.md) |
+| The status was healthy while a rolled-back node lacked a listed copy | fixed | [report-misses-late-reference](bug-report-misses-late-reference.md) |
+| A group that was drawn before many joins could not be reset | open, in whole or in part | [reset-refused-after-joins](bug-reset-refused-after-joins.md) |
+| A restore closed every shard although the second zone had no peer TCP | fixed | [restore-probe-misses-blocked-tcp](bug-restore-probe-misses-blocked-tcp.md) |
+| A resumed token file activated secrets that a former operator knew | fixed | [resumed-token-file-activates-known-secrets](bug-resumed-token-file-activates-known-secrets.md) |
+| `token revoke ID` missed descendants that no stored token linked to it | fixed | [revocation-misses-untraced-descendants](bug-revocation-misses-untraced-descendants.md) |
+| A rolling reboot hid a backward clock step | fixed | [rolling-reboot-hides-clock-step](bug-rolling-reboot-hides-clock-step.md) |
+| A salvage with a large fallback could not succeed | fixed | [salvage-proof-expires-during-fallback](bug-salvage-proof-expires-during-fallback.md) |
+| A few seeds fail the coverage check because they store no object | fixed | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
+| On saturated processors, settlements kept repeating their copies | fixed | [settlement-repeats-every-copy](bug-settlement-repeats-every-copy.md) |
+| A slow node held a read of up to 32 KiB | fixed | [slow-node-holds-medium-read](bug-slow-node-holds-medium-read.md) |
+| A periodic gap in the survey gauges kept alerts pending | fixed | [survey-gap-silences-alerts](bug-survey-gap-silences-alerts.md) |
+| An interrupted part took the start of its import with it | fixed | [terminated-reading-part-loses-start](bug-terminated-reading-part-loses-start.md) |
+| A restore that could not print its result was repeated | fixed | [unprinted-result-repeats-restore](bug-unprinted-result-repeats-restore.md) |
+| An import that could not print its result lost its checkpoint | fixed | [unprinted-result-restarts-import](bug-unprinted-result-restarts-import.md) |
+| A minority's wrong clock applied a write without an ID twice | fixed | [unverified-clock-repeats-write](bug-unverified-clock-repeats-write.md) |

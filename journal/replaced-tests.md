@@ -77,3 +77,22 @@ The refusal of an old token checkpoint had no test, and now has `TestCreationFro
 | Two tests of parts that time out | By reading: the message names only the last failure, which can be a transient one. |
 
 `TestResetComparesTheTimeOfABackupWithoutVersions` is stricter: it expected the loss of the survivors' value, and now expects a refusal and then that value.
+
+# Review of the tests that changed after 744e0c8
+
+The reviewers wrote none of the changes. They read them, and ran only the scripts.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` | **Weaker** on the outcome, otherwise stricter | It allows `unknown`, because a duplicate of a refused proposal may commit. It requires a quick `disk-full` that resolves as `failed`. |
+| `TestMemoryBudgetsFitInTheMemoryLimit` | A tighter limit, but **weaker** on the cache | It assumes that the cache shrinks. Real nodes peaked at 116 of 128 MiB. |
+| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Weaker, with reason | Its group really was new. It now stores a value, and accepts "cannot tell". |
+| `TestPartsThatAreRepeatedAfterAnInterruptionKeepLaterWrites` | Changed contract | It is stricter on the data, and needs a flag to complete. |
+| Assumed starts and the lost response of the last part | Stricter | The latter injects an error instead of a timeout. |
+| Concurrent replacements, the hung disk, the abandoned move, a removed node's key, the killed export | As strict | |
+
+| Adapted script | Verdict |
+|---|---|
+| `terminated_reading_part_keeps_start` | The same check of the data, but it accepts a refusal |
+| `new_import_ignores_killed_part` | **Weaker**: any first failure passes |
+| `unmeasured_clock_adapted` | Stricter. It exits with 0, and with 1 at 744e0c8. |
