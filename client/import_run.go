@@ -43,8 +43,11 @@ type ImportRun struct {
 	EarlierInput string `json:"-"`
 	// ResendsEntries says that a resumed part sends all of its entries again, so that its earlier skips do not count.
 	ResendsEntries bool `json:"-"`
-	// IsReimport starts a new import if all parts of the last one are prepared, but not all are closed. OpenImportRun otherwise fails.
-	IsReimport bool `json:"-"`
+	// ReimportID, unless zero, replaces the import with that ID, whose parts are all prepared, but not all closed.
+	// OpenImportRun otherwise fails, with the ID in its error.
+	ReimportID uint64 `json:"-"`
+	// HasRejectedLines makes the next import of this input need ReimportID, although CloseImportRun completes this part.
+	HasRejectedLines bool `json:"-"`
 
 	maxVersion uint64
 }
@@ -118,7 +121,8 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, actio
 		query.Set("head", strconv.FormatUint(run.HeadDigest, 10))
 		query.Set("input", strconv.FormatUint(run.InputDigest, 10))
 		query.Set("resend", strconv.FormatBool(run.ResendsEntries))
-		query.Set("reimport", strconv.FormatBool(run.IsReimport))
+		query.Set("reimport", strconv.FormatUint(run.ReimportID, 10))
+		query.Set("rejected", strconv.FormatBool(run.HasRejectedLines))
 		if run.EarlierInput != "" {
 			query.Set("earlier_input", run.EarlierInput)
 		}

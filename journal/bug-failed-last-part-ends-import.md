@@ -10,11 +10,11 @@ So did the repetition of a part that exited with 1 for rejected lines.
 **First attempt.** No shard completed a part before [all had answered a check](bug-waiting-part-counts-as-complete.md). That only narrowed the window, and the check omitted the system shard.
 
 **Fix.** A part ends in [two phases](../docs/protocol.md#import-runs). `prepare` decides the result, and ends nothing. `complete` follows the printed result, and its failure is a warning.
-Between them, a new part may be a repetition or a new import, so it is refused unless it has `--reimport`. A part with rejected lines and no checkpoint stays prepared.
+Between them, a new part may be a repetition or a new import, so it is refused unless it has `--reimport`. A part with rejected lines and no checkpoint stays prepared in the system shard.
 An implicit checkpoint was rejected, because it does not cover a repetition on another machine. A required name for each import would break the documented commands.
 
 **Cost.** One more commit in every shard for each part. After a fault in the last two requests, or rejected lines, the next import of that file within 72 hours needs the flag.
-Such an import counts among a token's 64 unfinished ones.
+After such a fault, the import counts among a token's 64 unfinished ones.
 
 **Limit.** A part that is killed after printing its result, and after the last commit, has succeeded without an exit code. The shards are then exactly as after an exit with 0, so the same command is a new import.
 

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -94,6 +95,46 @@ func (job dividedImport) requireNewImport(flags ...string) {
 	job.requireContent(job.getValues("imported"))
 }
 
+// getReimportFlag takes the ID from the refusal of a part.
+func (job dividedImport) getReimportFlag(flags ...string) string {
+	job.Helper()
+	command := job.startCommand(append([]string{"import", job.input, "--part", "1/2"}, flags...)...)
+	command.requireExit(job.T, 1, "import ID ")
+	return "--reimport=" + regexp.MustCompile(`import ID (\d+)`).FindStringSubmatch(command.stderr.String())[1]
+}
+
+func TestRepeatedReimportKeepsLaterWrites(t *testing.T) {
+	t.Parallel()
+	job := startDividedImport(t, "")
+	job.requirePart(0, "", "2/2")
+	job.requirePart(0, "", "1/2", "--endpoints", job.interceptRunAction(publicapi.RunComplete, rejectRunRequest))
+	reimportFlag := job.getReimportFlag()
+	job.requirePart(0, "", "2/2", reimportFlag)
+	job.putLaterValues()
+	job.requirePart(1, "", "1/2", reimportFlag, "--endpoints", job.interceptRunAction(publicapi.RunPrepare, loseRunResponse))
+	job.requirePart(1, "--reimport", "1/2", reimportFlag)
+	job.requireContent(job.getValues("later"))
+	job.requireNewImport(job.getReimportFlag())
+}
+
+func TestRefusedFileWithoutFinalNewlineLeavesNoStart(t *testing.T) {
+	t.Parallel()
+	job := startDividedImport(t, "")
+	job.requireRun(1, "no enclosing array", "import", job.writeFile("array", `[{"key":"a","value":"b"}]`), "--part", "1/2")
+	job.requireNewImport()
+}
+
+func TestPartWithEmptyInputKeepsItsStart(t *testing.T) {
+	t.Parallel()
+	job := startDividedImport(t, "")
+	job.requireRun(1, "empty", "import", job.writeFile("input", ""), "--part", "1/2", "--checkpoint", job.getPath("checkpoint"))
+	job.putLaterValues()
+	job.writeFile("input", formatLines(t, job.getValues("imported")))
+	job.requirePart(0, "", "1/2", "--checkpoint", job.getPath("checkpoint"))
+	job.requirePart(0, "", "2/2")
+	job.requireContent(job.getValues("later"))
+}
+
 func TestLastPartWhoseFinalResponseIsLostSucceeds(t *testing.T) {
 	t.Parallel()
 	job := startDividedImport(t, "")
@@ -124,7 +165,7 @@ func TestPartsAreRefusedWhileTheEndOfTheirImportIsUnknown(t *testing.T) {
 				job.requirePart(1, "--reimport", part)
 			}
 			job.requireContent(job.getValues("later"))
-			job.requireNewImport("--reimport")
+			job.requireNewImport(job.getReimportFlag())
 			job.requireNewImport()
 		})
 	}
@@ -148,7 +189,15 @@ func TestRepeatedPartWithRejectedLinesKeepsLaterWrites(t *testing.T) {
 		job.requirePart(1, "1 rejected lines", part, "--rejected", job.getPath("rejected"))
 	}
 	job.putLaterValues()
-	job.requirePart(1, "", "1/2", "--rejected", job.getPath("rejected"))
+	job.requirePart(1, "every write and restore since", "1/2", "--rejected", job.getPath("rejected"))
+	job.requireContent(job.getValues("later"))
+	reimportFlag := job.getReimportFlag("--rejected", job.getPath("rejected"))
+	for _, part := range []string{"1/2", "2/2"} {
+		job.requirePart(1, "1 rejected lines", part, "--rejected", job.getPath("rejected"), reimportFlag)
+	}
+	job.requireContent(job.getValues("imported"))
+	job.putLaterValues()
+	job.requirePart(1, "--reimport", "1/2", "--rejected", job.getPath("rejected"), reimportFlag)
 	job.requireContent(job.getValues("later"))
 }
 

@@ -46,9 +46,11 @@ type dividedRace struct {
 	// isPartFinal is set, by part number, after a success or a permanent refusal.
 	isPartFinal    map[uint16]bool
 	hasSentPrepare map[uint16]bool
-	// needsReimport is set while the previous import may be prepared, and mayStayPrepared if this one may not end.
-	needsReimport, mayStayPrepared bool
-	hasStarted, isRestored         bool
+	// reimportID is the --reimport flag of every process.
+	reimportID uint64
+	// mayStayPrepared is set if this import may not end.
+	mayStayPrepared        bool
+	hasStarted, isRestored bool
 	// mayHaveEarlierStart is set by a late duplicate of the previous import, or once a part has accepted the start of a killed one.
 	mayHaveEarlierStart bool
 }
@@ -78,7 +80,7 @@ func callUntilDecided(c *Cluster, newAttempt func() func(api.Operations, func(er
 }
 
 func (r *dividedRace) sendCommand(process *partProcess, action wire.ImportAction, shards []wire.ShardID) error {
-	request := api.ImportRunRequest{Shards: shards, Command: process.command, TokenHash: r.Genesis.Tokens[0].Hash, IsReimport: r.needsReimport}
+	request := api.ImportRunRequest{Shards: shards, Command: process.command, TokenHash: r.Genesis.Tokens[0].Hash}
 	if request.Command.Action = action; action == wire.ImportComplete {
 		request.Command.EarlierInput = wire.EarlierInputSame
 	}
@@ -94,8 +96,8 @@ func (r *dividedRace) sendCommand(process *partProcess, action wire.ImportAction
 	})
 	// A part also takes the start of a killed one from before an earlier restore.
 	r.isRestored = r.isRestored || errors.Is(err, api.ErrImportOutdated)
-	r.t.Logf("%v %s: process %d, part %d, step %d, action %d, fence %d, shards %v, reimport %t: %.40v", r.Now(), r.keys[0].Key,
-		slices.Index(r.processes, process), process.command.PartNumber, process.step, action, process.command.Run.Fence, shards, request.IsReimport, err)
+	r.t.Logf("%v %s: process %d, part %d, step %d, action %d, fence %d, shards %v, reimport %d: %.40v", r.Now(), r.keys[0].Key,
+		slices.Index(r.processes, process), process.command.PartNumber, process.step, action, process.command.Run.Fence, shards, r.reimportID, err)
 	return err
 }
 
@@ -156,7 +158,7 @@ func (process *partProcess) resumeRun() {
 func (r *dividedRace) advanceProcess(process *partProcess) {
 	switch err := r.sendNextRequest(process, r.listShards()); {
 	case err == nil:
-		r.hasStarted, r.needsReimport = true, r.needsReimport && process.step != stepReportDigest
+		r.hasStarted = true
 		if process.step++; process.step == stepComplete {
 			r.isPartFinal[process.command.PartNumber] = true
 		}
@@ -207,7 +209,7 @@ func (r *dividedRace) startProcess(number uint16) {
 		r.isPartFinal[number] = r.isPartFinal[number] || !isRunning
 	case !r.isPartFinal[number] && (!isRunning || simenv.DrawBool(r.Random, 0.2)):
 		process := &partProcess{isLate: len(r.hasSentPrepare) == int(r.parts.Count), command: wire.ImportCommand{
-			Run: wire.ImportRunID{ID: r.drawWriteID()}, Parts: wire.ImportParts{Count: r.parts.Count}, PartNumber: number, ResendsEntries: true,
+			Run: wire.ImportRunID{ID: r.drawWriteID()}, Parts: wire.ImportParts{Count: r.parts.Count}, PartNumber: number, ResendsEntries: true, ReimportID: r.reimportID,
 		}}
 		r.processes = append(r.processes, process)
 		r.stepProcess(process)
@@ -265,10 +267,28 @@ func (r *dividedRace) isOver() bool {
 	return !slices.ContainsFunc(r.processes, func(process *partProcess) bool { return process.step == stepComplete })
 }
 
+// requestReimportID starts a part without --reimport. If it is refused, every later process has the reported ID.
+func (r *dividedRace) requestReimportID() {
+	process := &partProcess{step: stepReportDigest, command: wire.ImportCommand{
+		Run: wire.ImportRunID{ID: r.drawWriteID()}, PartNumber: 1, HeadDigest: r.parts.InputDigest, ResendsEntries: true,
+	}}
+	process.command.Parts.Count = r.parts.Count
+	_ = r.sendCommand(process, wire.ImportOpen, r.listShards()) // The next request gets the same refusal.
+	if refusal, isRefused := errors.AsType[api.PreparedImportError](r.sendNextRequest(process, r.listShards())); isRefused {
+		r.reimportID, process.command.Parts.InputDigest = refusal.ImportID, 0
+		r.failProcess(process, refusal)
+	} else {
+		r.processes = append(r.processes, process)
+	}
+}
+
 // runUntilOver also advances the remaining processes of previous, which may be nil.
 func (r *dividedRace) runUntilOver(previous *dividedRace, generation wire.Generation) {
 	for _, key := range r.keys[:len(r.keys)/2] {
 		key.hasWriteAttempt = !r.writeKey(key)
+	}
+	if previous != nil && previous.mayStayPrepared {
+		r.requestReimportID()
 	}
 	for !r.isOver() && r.GetFailure() == nil {
 		switch key, choice := drawElement(r.Random, r.keys...), r.Random.IntN(200); {
@@ -307,7 +327,6 @@ func TestLaterWritesWinOverDividedImports(t *testing.T) {
 			for len(races) < importCount && cluster.GetFailure() == nil {
 				race := &dividedRace{importRace: importRace{Cluster: cluster}, t: t, parts: parts, isPartFinal: map[uint16]bool{}, hasSentPrepare: map[uint16]bool{}}
 				if previous != nil {
-					race.needsReimport = previous.mayStayPrepared
 					race.mayHaveEarlierStart = slices.ContainsFunc(previous.processes, func(process *partProcess) bool { return process.isLate && process.step != stepExited })
 				}
 				for index := range keyCount {

@@ -15,12 +15,11 @@ import (
 // PartOptions are the operator's answers where the shards cannot know to which import a part belongs. See client.ImportRun.
 type PartOptions struct {
 	EarlierInput string
-	IsReimport   bool
+	ReimportID   uint64
 }
 
 // ErrAlreadyImported is the result of Run.SetInputDigest for a part that may be either a repetition or a new import.
-var ErrAlreadyImported = fmt.Errorf("%w. That import needs no repetition. To start a new one, which overwrites the writes since, "+
-	"run all parts with --reimport", api.ErrImportPrepared)
+var ErrAlreadyImported = errors.New("to start a new import, which overwrites every write and restore since, run all parts with --reimport and that ID")
 
 const earlierInputAdvice = "If that part will not continue, add --earlier-input same to keep those keys, or --earlier-input other to overwrite them"
 

@@ -51,7 +51,7 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action, inputPath str
 		state.Run = client.NewImportRun(nil)
 	}
 	state.Run.PartNumber, state.Run.PartCount = cluster.Part.Number, cluster.Part.Count
-	state.Run.EarlierInput, state.Run.IsReimport, state.Run.ResendsEntries = options.EarlierInput, options.IsReimport, len(state.KeyCounts) == 0
+	state.Run.EarlierInput, state.Run.ReimportID, state.Run.ResendsEntries = options.EarlierInput, options.ReimportID, len(state.KeyCounts) == 0
 	for shard := 1; shard <= cluster.Sharding.ShardCount; shard++ {
 		state.Run.Shards = append(state.Run.Shards, shard)
 	}
@@ -209,7 +209,7 @@ func (run *Run) SetInputDigest(ctx context.Context, digest uint64) error {
 	if hasProblemDetail(err, api.ErrImportPrepared) {
 		// Closing the run with its digest would add it to the earlier import.
 		run.run.InputDigest = 0
-		return ErrAlreadyImported
+		return fmt.Errorf("%w; %w", err, ErrAlreadyImported)
 	}
 	return err
 }
@@ -270,11 +270,8 @@ func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError er
 // Complete makes the same command a new import, except with hasRejectedLines, whose exit code may cause a repetition.
 // The request of a part may end its import without a response, so its failure is only written to warnings.
 func (run *Run) Complete(ctx context.Context, hasRejectedLines bool, warnings io.Writer) error {
-	switch {
-	case run.run.PartCount < 2:
-	case hasRejectedLines && run.Checkpoint.path == "":
-		_ = run.cleanUp(ctx, run.abortInShards) // The part stays prepared either way.
-	default:
+	if run.run.PartCount > 1 {
+		run.run.HasRejectedLines = hasRejectedLines && run.Checkpoint.path == ""
 		if err := run.cluster.RunRequest(ctx, run.completeInShards); err != nil {
 			fmt.Fprintf(warnings, "The part has succeeded, but the next import of this file may need --reimport, because closing its run failed: %v\n", err)
 		}

@@ -51,7 +51,7 @@ A key that is written or deleted after the import has started is skipped.`,
 	command.Flags().StringVar(&command.rejectedPath, "rejected", "", "write malformed lines to `FILE`, and import the others")
 	command.Flags().StringVar(&command.partOptions.EarlierInput, "earlier-input", "",
 		"with --part, whether an earlier part that stopped while reading had this file: `same|other`")
-	command.Flags().BoolVar(&command.partOptions.IsReimport, "reimport", false, "with --part, start a new import if the last one processed all keys, but did not end")
+	command.Flags().Uint64Var(&command.partOptions.ReimportID, "reimport", 0, "with --part, start a new import after the one whose `ID` an error has reported")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if value := command.partOptions.EarlierInput; value != "" && value != publicapi.EarlierInputSame && value != publicapi.EarlierInputOther {
 			return fmt.Errorf("--earlier-input is %q, and must be %s or %s", value, publicapi.EarlierInputSame, publicapi.EarlierInputOther)
@@ -87,11 +87,11 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	// A part without readable input would lend its start to the parts of any other import.
 	isPartWithoutInput := cluster.Part.Count > 1
 	err = readInput(ctx, command.Command, path, func(input io.Reader) error {
+		isPartWithoutInput = false
 		input, err := checkNotEmpty(input)
 		if err != nil {
 			return err
 		}
-		isPartWithoutInput = false
 		if input, err = run.ReportInputHead(ctx, input); err != nil {
 			return err
 		}

@@ -136,8 +136,12 @@ func (reader *Reader) readFragment() (err error) {
 }
 
 // IsLineUnterminated reports whether the input ends inside the current line, as after a broken pipe.
+// It is false for a line that no export starts with.
 func (reader *Reader) IsLineUnterminated() bool {
-	return !reader.isLineTruncated && !bytes.HasSuffix(reader.line, []byte("\n"))
+	text := bytes.TrimSpace(reader.line)
+	// Fewer than utf8.UTFMax bytes may be a truncated character or byte order mark.
+	hasValidPrefix := len(text) < utf8.UTFMax || text[0] == '{' || bytes.HasPrefix([]byte(incompleteLine), text)
+	return hasValidPrefix && !reader.isLineTruncated && !bytes.HasSuffix(reader.line, []byte("\n"))
 }
 
 // GetLineNumber counts from 1, and includes blank lines.

@@ -25,6 +25,15 @@ var ErrImportUnconfirmed = errors.New("this part has skipped keys that changed b
 // ErrImportPrepared refuses a part that may be either a repetition or a new import.
 var ErrImportPrepared = errors.New("every part of an earlier import of this input has processed its keys, but not each has reported its success")
 
+// PreparedImportError is ErrImportPrepared with the wire.ImportCommand.ReimportID that replaces the earlier import.
+type PreparedImportError struct{ ImportID uint64 }
+
+func (e PreparedImportError) Error() string {
+	return fmt.Sprintf("import ID %d: %v", e.ImportID, ErrImportPrepared)
+}
+
+func (PreparedImportError) Unwrap() error { return ErrImportPrepared }
+
 // ImportRunRequest commits Command in each of Shards.
 type ImportRunRequest struct {
 	Shards    []wire.ShardID
@@ -32,8 +41,6 @@ type ImportRunRequest struct {
 	TokenHash wire.Digest
 	// StartCatalogVersion, unless zero, is the catalog's version at the start of a divided import.
 	StartCatalogVersion wire.Version
-	// IsReimport ends the earlier import instead of failing with ErrImportPrepared.
-	IsReimport bool
 }
 
 // ImportRunResult describes a run in the shards that have it.

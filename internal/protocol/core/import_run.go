@@ -77,17 +77,17 @@ func (n *Node) updateSystemRun(request api.ImportRunRequest, done func(api.Impor
 }
 
 // openAfterPreparedImport handles a part that the system shard has refused because all parts of its import are prepared.
-func (n *Node) openAfterPreparedImport(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
-	if !request.IsReimport {
-		done(api.ImportRunResult{}, api.ErrImportPrepared)
+func (n *Node) openAfterPreparedImport(request api.ImportRunRequest, importID uint64, done func(api.ImportRunResult, error)) {
+	if request.Command.ReimportID == 0 || request.Command.ReimportID != importID {
+		done(api.ImportRunResult{}, api.PreparedImportError{ImportID: importID})
 		return
 	}
-	request.IsReimport = false
 	n.updateAllShards(request, wire.ImportEndPrepared, func(_ api.ImportRunResult, err error) {
 		if err != nil {
 			done(api.ImportRunResult{}, err)
 			return
 		}
+		request.Command.ReimportID = 0
 		n.updatePartRun(request, done)
 	})
 }
@@ -105,7 +105,7 @@ func (n *Node) updatePartRun(request api.ImportRunRequest, done func(api.ImportR
 	n.updateSystemRun(request, func(result api.ImportRunResult, err error) {
 		switch {
 		case errors.Is(err, api.ErrImportUnconfirmed):
-			n.openAfterPreparedImport(request, done)
+			n.openAfterPreparedImport(request, uint64(result.StartVersions[wire.SystemShard]), done)
 		// Only the data shards have a run of format 3.
 		case errors.Is(err, api.ErrImportEnded), errors.Is(err, api.ErrWriteIDExpired):
 			updateDataShards(nil)

@@ -65,7 +65,7 @@ func (s *State) assumeLeftoverStarts(table *wire.ImportTable, run *wire.ImportRu
 // recordClosedPart keeps the start version of a divided import for its remaining parts. The import is over once each
 // part is complete, or has been refused with StatusImportOutdated. A later part then starts a new one.
 func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun, command *wire.ImportCommand) {
-	parts, wasPrepared := command.Parts, isImportPrepared(table, command.Parts)
+	parts := command.Parts
 	// The command with the input digest may have reached only other shards.
 	if joinEndedImport(&closed, parts.InputDigest); parts.InputDigest == 0 || hasOutlivedImport(&closed, command) {
 		return
@@ -77,14 +77,18 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	s.recomputeStart(table, &shared, command)
 	if index := findSharedRecord(table, parts); index >= 0 {
 		shared.CompleteParts, shared.PreparedParts = slices.Clone(table.Runs[index].CompleteParts), slices.Clone(table.Runs[index].PreparedParts)
+		shared.RejectedParts, shared.ImportIDs = slices.Clone(table.Runs[index].RejectedParts), slices.Clone(table.Runs[index].ImportIDs)
 		table.Runs = slices.Delete(table.Runs, index, index+1)
 	}
-	if command.Action == wire.ImportPrepare && !slices.Contains(shared.PreparedParts, command.PartNumber) {
-		shared.PreparedParts = append(shared.PreparedParts, command.PartNumber)
+	if command.Action == wire.ImportPrepare {
+		shared.PreparedParts = appendUnique(shared.PreparedParts, command.PartNumber)
+		addImportID(&shared, closed.Run.ID)
 	}
-	isFinal := command.Action == wire.ImportComplete || shared.StartVersion < table.MinStartVersion
-	if isFinal && !slices.Contains(shared.CompleteParts, command.PartNumber) {
-		shared.CompleteParts = append(shared.CompleteParts, command.PartNumber)
+	if command.Action == wire.ImportComplete && command.HasRejectedLines && command.RefusesPrepared {
+		shared.RejectedParts = appendUnique(shared.RejectedParts, command.PartNumber)
+		addImportID(&shared, closed.Run.ID)
+	} else if command.Action == wire.ImportComplete || shared.StartVersion < table.MinStartVersion {
+		shared.CompleteParts = appendUnique(shared.CompleteParts, command.PartNumber)
 	}
 	if len(shared.CompleteParts) < int(parts.Count) {
 		table.Runs = append(table.Runs, shared)
@@ -92,12 +96,19 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	}
 	for index := range table.Runs {
 		run := &table.Runs[index]
-		isLaterImport := run.IsReimport && wasPrepared && run.EndedStartVersion == 0
+		isLaterImport := slices.Contains(shared.ImportIDs, run.ReimportID)
 		if command.RecomputesStart && run.Parts == parts && run.IsInputAssumed && run.EndedInputDigest == 0 && !isLaterImport {
 			run.EndedInputDigest, run.EndedStartVersion = parts.InputDigest, shared.StartVersion
 		}
 	}
 	s.endDividedImport(table, command)
+}
+
+func appendUnique[T comparable](values []T, value T) []T {
+	if slices.Contains(values, value) {
+		return values
+	}
+	return append(values, value)
 }
 
 // findSharedRecord returns an index in table.Runs, or -1.
@@ -151,7 +162,7 @@ func selectStartRecords(table *wire.ImportTable) []bool {
 	}
 	var order []int
 	for index, run := range table.Runs {
-		if run.Parts.Count != 0 {
+		if run.Parts.Count != 0 && !isImportFinished(run) {
 			order = append(order, index)
 		}
 	}

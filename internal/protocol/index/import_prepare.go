@@ -1,7 +1,10 @@
 package index
 
 import (
+	"cmp"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -32,12 +35,48 @@ func (s *State) preparePart(table *wire.ImportTable, run *wire.ImportRun, comman
 // and a new run may be either a repetition or a new import.
 func isImportPrepared(table *wire.ImportTable, parts wire.ImportParts) bool {
 	index := findSharedRecord(table, parts)
+	return index >= 0 && coversIncompleteParts(table.Runs[index], table.Runs[index].PreparedParts)
+}
+
+func coversIncompleteParts(shared wire.ImportRun, partNumbers []uint16) bool {
+	numbers := slices.Concat(partNumbers, shared.CompleteParts, shared.RejectedParts)
+	slices.Sort(numbers)
+	return len(slices.Compact(numbers)) >= int(shared.Parts.Count)
+}
+
+// isImportFinished reports whether every data shard has ended the import of shared, which only refuses repetitions.
+func isImportFinished(shared wire.ImportRun) bool {
+	return len(shared.RejectedParts) > 0 && coversIncompleteParts(shared, nil)
+}
+
+// evictFinishedImport removes the oldest record of a finished import.
+func (s *State) evictFinishedImport(table *wire.ImportTable) (isEvicted bool) {
+	index := slices.IndexFunc(table.Runs, isImportFinished)
 	if index < 0 {
 		return false
 	}
-	numbers := slices.Concat(table.Runs[index].PreparedParts, table.Runs[index].CompleteParts)
-	slices.Sort(numbers)
-	return len(slices.Compact(numbers)) >= int(parts.Count)
+	shared := table.Runs[index]
+	s.endPreparedImport(table, &wire.ImportCommand{Parts: shared.Parts, HeadDigest: shared.HeadDigest, ConfirmsStart: true, ReimportID: getImportID(table, shared.Parts)})
+	return true
+}
+
+// addImportID limits shared.ImportIDs, because a part may be repeated any number of times.
+func addImportID(shared *wire.ImportRun, runID wire.WriteID) {
+	if len(shared.ImportIDs) < int(shared.Parts.Count)+MaxImportRunCount {
+		shared.ImportIDs = appendUnique(shared.ImportIDs, max(1, xxhash.Sum64(runID[:])))
+	}
+}
+
+// listImportIDs is empty until a part is prepared.
+func listImportIDs(table *wire.ImportTable, parts wire.ImportParts) []uint64 {
+	if index := findSharedRecord(table, parts); index >= 0 {
+		return table.Runs[index].ImportIDs
+	}
+	return nil
+}
+
+func getImportID(table *wire.ImportTable, parts wire.ImportParts) uint64 {
+	return cmp.Or(listImportIDs(table, parts)...)
 }
 
 // listReadingParts returns the runs that may still report the input of command, and that have outlived no import.
@@ -54,7 +93,7 @@ func listReadingParts(table *wire.ImportTable, command *wire.ImportCommand) (run
 // endPreparedImport leaves in the ended import the duplicates that started before its last part was prepared. Only
 // those have an EndedStartVersion.
 func (s *State) endPreparedImport(table *wire.ImportTable, command *wire.ImportCommand) {
-	if !isImportPrepared(table, command.Parts) {
+	if !isImportPrepared(table, command.Parts) || !slices.Contains(listImportIDs(table, command.Parts), command.ReimportID) {
 		return
 	}
 	for _, run := range listReadingParts(table, command) {

@@ -120,7 +120,8 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 }
 
 func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, token wire.TokenTag) wire.Result {
-	if findRun(table, command.Run.ID) == nil {
+	isNewRun := findRun(table, command.Run.ID) == nil
+	if isNewRun {
 		if status := s.createRun(table, command, token); status != wire.StatusApplied {
 			return wire.Result{Status: status}
 		}
@@ -141,8 +142,8 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 	joinEndedImport(run, command.Parts.InputDigest)
 	joinsParts := command.Parts.InputDigest != 0 && !hasOutlivedImport(run, command)
 	if joinsParts {
-		if command.RefusesPrepared && !hasJoinedParts(run, command.Parts) && isImportPrepared(table, command.Parts) {
-			return wire.Result{Status: wire.StatusImportUnconfirmed}
+		if command.RefusesPrepared && (isNewRun || !hasJoinedParts(run, command.Parts)) && isImportPrepared(table, command.Parts) {
+			return wire.Result{Status: wire.StatusImportUnconfirmed, Version: wire.Version(getImportID(table, command.Parts))}
 		}
 		joinParts(table, run, command.Parts)
 		s.assumeLeftoverStarts(table, run)
@@ -158,7 +159,7 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 	if joinsParts && !hasStartRecord(table, command.Parts) {
 		return wire.Result{Status: wire.StatusFull}
 	}
-	if len(table.Runs) > MaxImportRunCount && !s.evictRun(table, token) {
+	if len(table.Runs) > MaxImportRunCount && !s.evictFinishedImport(table) && !s.evictRun(table, token) {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	return result
@@ -191,7 +192,7 @@ func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, 
 		}
 	}
 	s.recordAttempt(command)
-	run := wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts, IsReimport: command.IsReimport}
+	run := wire.ImportRun{Run: command.Run, StartVersion: startVersion, Token: token, Parts: command.Parts, ReimportID: command.ReimportID}
 	if command.ConfirmsStart {
 		run.ConfirmedVersion = startVersion
 	}

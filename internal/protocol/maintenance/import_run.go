@@ -13,7 +13,7 @@ import (
 func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
 	total := api.ImportRunResult{StartVersions: map[wire.ShardID]wire.Version{}}
 	var firstError error
-	request.Command.ConfirmsStart, request.Command.RecomputesStart, request.Command.IsReimport = true, true, request.IsReimport
+	request.Command.ConfirmsStart, request.Command.RecomputesStart = true, true
 	rpc.RunParallel(len(request.Shards), importParallelism, func(position int, done func(error)) {
 		shard, command := request.Shards[position], wire.Command{Import: new(request.Command), Token: wire.GetTokenTag(request.TokenHash)}
 		command.Import.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < m.directory.Catalog.GetResetVersion(shard)

@@ -24,7 +24,7 @@ const (
 	ImportCheckSkips
 	// ImportPrepare records that a part has processed all of its entries, unless it has an unconfirmed skip.
 	ImportPrepare
-	// ImportEndPrepared ends the divided import Parts if each of its parts is prepared.
+	// ImportEndPrepared ends the divided import Parts if each of its parts is prepared, and ReimportID names it.
 	ImportEndPrepared
 	// ImportAbandon suspends a part that has not read its input, and that no process can resume.
 	ImportAbandon
@@ -82,9 +82,12 @@ type ImportCommand struct {
 	// ResendsEntries resets MinSkippedVersion if the command raises the run's fence.
 	ResendsEntries bool
 	// RefusesPrepared gives StatusImportUnconfirmed to a run that would join an import whose parts are all prepared.
+	// Result.Version is then the ID of that import.
 	RefusesPrepared bool
-	// IsReimport sets that field of a new run.
-	IsReimport bool
+	// ReimportID sets that field of a new run.
+	ReimportID uint64
+	// HasRejectedLines, with RefusesPrepared, makes ImportComplete add the part to RejectedParts instead of CompleteParts.
+	HasRejectedLines bool
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -129,8 +132,12 @@ type ImportRun struct {
 	// EndedInputDigest and EndedStartVersion, unless zero, describe an import that was completed while this run was reading.
 	EndedInputDigest  uint64
 	EndedStartVersion Version
-	// IsReimport means that the run is no duplicate of an import that was prepared before its start.
-	IsReimport bool
+	// ReimportID, unless zero, names the prepared import that this run replaces. It may be a duplicate of any other.
+	ReimportID uint64
+	// ImportIDs has a hash of each prepared run's ID. The system shard prepares last, so every shard has its first one.
+	ImportIDs []uint64
+	// RejectedParts lists the parts that had rejected lines, and are complete in every data shard.
+	RejectedParts []uint16
 }
 
 // ImportTable exists while a shard retains tombstones for imports.

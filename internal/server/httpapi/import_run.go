@@ -23,7 +23,7 @@ import (
 const runShardsPerWrite = 16
 
 var (
-	runParameters = []string{"run", "fence", "shards", "max_version", "part", "parts", "input", "head", "earlier_input", "resend", "reimport"}
+	runParameters = []string{"run", "fence", "shards", "max_version", "part", "parts", "input", "head", "earlier_input", "resend", "reimport", "rejected"}
 	runActions    = map[string]wire.ImportAction{
 		publicapi.RunSuspend: wire.ImportSuspend, publicapi.RunAbort: wire.ImportAbort, publicapi.RunComplete: wire.ImportComplete,
 		publicapi.RunPrepare: wire.ImportPrepare, publicapi.RunAbandon: wire.ImportAbandon,
@@ -46,7 +46,7 @@ func (handler *publicHandler) serveRun(request *request, token wire.Token, query
 		query.recordMalformed("earlier_input must be %s or %s", publicapi.EarlierInputSame, publicapi.EarlierInputOther)
 	}
 	command.ResendsEntries = query.getBoolean("resend")
-	isReimport := query.getBoolean("reimport")
+	command.ReimportID, command.HasRejectedLines = query.getUnsignedInteger("reimport", 64), query.getBoolean("rejected")
 	if request.method == http.MethodPost {
 		var isKnown bool
 		if command.Action, isKnown = runActions[query.values.Get("action")]; !isKnown {
@@ -66,7 +66,7 @@ func (handler *publicHandler) serveRun(request *request, token wire.Token, query
 	shards := handler.getShardsParameter(query)
 	return handler.runAdmittedScan(token, query, func() response {
 		handler.tokenRates.chargeWrites(token, time.Now(), len(shards)/runShardsPerWrite)
-		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: shards, Command: command, TokenHash: token.Hash, IsReimport: isReimport})
+		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: shards, Command: command, TokenHash: token.Hash})
 		if errors.Is(err, api.ErrImportPartUndecided) {
 			if command.Action != wire.ImportOpen {
 				err = fmt.Errorf("%w; %w", err, api.ErrImportUnconfirmed)
