@@ -4396,8 +4396,8 @@ func (z ImportAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4423,7 +4423,8 @@ func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.EarlierInput))
 	o = msgp.AppendBool(o, z.ResendsEntries)
 	o = msgp.AppendBool(o, z.RefusesPrepared)
-	o = msgp.AppendBool(o, z.IsReimport)
+	o = msgp.AppendUint64(o, z.ReimportID)
+	o = msgp.AppendBool(o, z.HasRejectedLines)
 	return
 }
 
@@ -4611,9 +4612,17 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsReimport, bts, err = msgp.ReadBoolBytes(bts)
+		z.ReimportID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsReimport")
+			err = msgp.WrapError(err, "ReimportID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasRejectedLines, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRejectedLines")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4633,7 +4642,7 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 3 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -4768,8 +4777,8 @@ func (z ImportParts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Run.ID)[:])
@@ -4805,7 +4814,15 @@ func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsAbandoned)
 	o = msgp.AppendUint64(o, z.EndedInputDigest)
 	o = msgp.AppendUint64(o, uint64(z.EndedStartVersion))
-	o = msgp.AppendBool(o, z.IsReimport)
+	o = msgp.AppendUint64(o, z.ReimportID)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportIDs)))
+	for za0004 := range z.ImportIDs {
+		o = msgp.AppendUint64(o, z.ImportIDs[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RejectedParts)))
+	for za0005 := range z.RejectedParts {
+		o = msgp.AppendUint16(o, z.RejectedParts[za0005])
+	}
 	return
 }
 
@@ -5072,10 +5089,52 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsReimport, bts, err = msgp.ReadBoolBytes(bts)
+		z.ReimportID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsReimport")
+			err = msgp.WrapError(err, "ReimportID")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportIDs")
+			return
+		}
+		if cap(z.ImportIDs) >= int(zb0012) {
+			z.ImportIDs = (z.ImportIDs)[:zb0012]
+		} else {
+			z.ImportIDs = make([]uint64, zb0012)
+		}
+		for za0004 := range z.ImportIDs {
+			z.ImportIDs[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportIDs", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RejectedParts")
+			return
+		}
+		if cap(z.RejectedParts) >= int(zb0013) {
+			z.RejectedParts = (z.RejectedParts)[:zb0013]
+		} else {
+			z.RejectedParts = make([]uint16, zb0013)
+		}
+		for za0005 := range z.RejectedParts {
+			z.RejectedParts[za0005], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RejectedParts", za0005)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5094,7 +5153,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 3 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PreparedParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PreparedParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportIDs) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.RejectedParts) * (msgp.Uint16Size))
 	return
 }
 
