@@ -358,7 +358,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A drain stopped rotation if a remaining node was nearly full and in no group | fixed | [full-non-member-stops-drain](bug-full-non-member-stops-drain.md) |
 | One result from the far future made each import block its shard | fixed | [future-result-stalls-imports](bug-future-result-stalls-imports.md) |
 | A group kept half of its members in one zone after the other nodes had returned | open, in whole or in part | [half-of-group-in-one-zone](bug-half-of-group-in-one-zone.md) |
-| Hedges waited for the connections that their first attempts held | fixed | [hedges-wait-for-connections](bug-hedges-wait-for-connections.md) |
+| Hedges waited for the connections that their first attempts held | open, in whole or in part | [hedges-wait-for-connections](bug-hedges-wait-for-connections.md) |
 | A saved write of a kept key resolved as `expired` | fixed | [kept-key-write-resolves-as-expired](bug-kept-key-write-resolves-as-expired.md) |
 | A killed backup left its temporary file | fixed | [killed-backup-leaves-file](bug-killed-backup-leaves-file.md) |
 | A late duplicate of a part left its start for the next import | fixed | [late-part-revives-old-start](bug-late-part-revives-old-start.md) |
@@ -382,7 +382,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `token revoke ID` missed descendants that no stored token linked to it | fixed | [revocation-misses-untraced-descendants](bug-revocation-misses-untraced-descendants.md) |
 | A rolling reboot hid a backward clock step | fixed | [rolling-reboot-hides-clock-step](bug-rolling-reboot-hides-clock-step.md) |
 | A salvage with a large fallback could not succeed | fixed | [salvage-proof-expires-during-fallback](bug-salvage-proof-expires-during-fallback.md) |
-| A few seeds fail the coverage check because they store no object | fixed | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
+| A few seeds fail the coverage check because they store no object | a false alarm outside the seeds of CI | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
 | On saturated processors, settlements kept repeating their copies | fixed | [settlement-repeats-every-copy](bug-settlement-repeats-every-copy.md) |
 | A slow node held a read of up to 32 KiB | fixed | [slow-node-holds-medium-read](bug-slow-node-holds-medium-read.md) |
 | A periodic gap in the survey gauges kept alerts pending | fixed | [survey-gap-silences-alerts](bug-survey-gap-silences-alerts.md) |
@@ -390,3 +390,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A restore that could not print its result was repeated | fixed | [unprinted-result-repeats-restore](bug-unprinted-result-repeats-restore.md) |
 | An import that could not print its result lost its checkpoint | fixed | [unprinted-result-restarts-import](bug-unprinted-result-restarts-import.md) |
 | A minority's wrong clock applied a write without an ID twice | fixed | [unverified-clock-repeats-write](bug-unverified-clock-repeats-write.md) |
+| A refused part gave false advice after a restore | fixed | [prepared-import-survives-restore](bug-prepared-import-survives-restore.md) |
+| A refused file without a final newline failed the next divided import | fixed | [refused-file-fails-unrelated-import](bug-refused-file-fails-unrelated-import.md) |
+| 64 divided imports with rejected lines blocked a token's next one | fixed | [rejected-lines-block-divided-imports](bug-rejected-lines-block-divided-imports.md) |
+| A repeated part with `--reimport` overwrote acknowledged writes | fixed | [repeated-reimport-overwrites-writes](bug-repeated-reimport-overwrites-writes.md) |
