@@ -172,8 +172,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB77 | shown not to occur on idle cores | [burst-misses-with-one-node-down](bug-burst-misses-with-one-node-down.md) |
 | KB78 | lockout; duration at 4096 nodes unmeasured: fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB79 | the alerts: fixed; Grafana, `LimitNOFILE` and the neighbor table: not verified | [alerts-miss-faults](bug-alerts-miss-faults.md) |
-| KB80 | open, not examined | [release-runs](release-runs.md) |
-| KB81 | open, not examined | [release-runs](release-runs.md) |
+| KB80 | open; probably an overload of the machine | [untraced-read-misses](bug-untraced-read-misses.md) |
+| KB81 | open; those scenarios were not repeated | [untraced-read-misses](bug-untraced-read-misses.md) |
 | KB82 | open: not run; stated in docs/performance.md | [full-scale](full-scale.md) |
 | KB83 | fixed, with one real run of `probing` | [member-inherits-slots](bug-member-inherits-slots.md) |
 | KB84 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |

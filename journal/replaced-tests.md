@@ -89,10 +89,13 @@ The reviewers wrote none of the changes. They read them, and ran only the script
 | `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Weaker, with reason | Its group really was new. It now stores a value, and accepts "cannot tell". |
 | `TestPartsThatAreRepeatedAfterAnInterruptionKeepLaterWrites` | Changed contract | It is stricter on the data, and needs a flag to complete. |
 | Assumed starts and the lost response of the last part | Stricter | The latter injects an error instead of a timeout. |
+| `TestStartGenerationValidatesFloors` | As strict, for a wider limit | |
+| The overload cases of the hedging model, the congested blocked key, removals, the killed backup | Stricter | The model's surveys take no time and lose nothing. |
 | Concurrent replacements, the hung disk, the abandoned move, a removed node's key, the killed export | As strict | |
 
 | Adapted script | Verdict |
 |---|---|
 | `terminated_reading_part_keeps_start` | The same check of the data, but it accepts a refusal |
 | `new_import_ignores_killed_part` | **Weaker**: any first failure passes |
+| `killed_backup_leaves_any_hidden_file` | Stricter |
 | `unmeasured_clock_adapted` | Stricter. It exits with 0, and with 1 at 744e0c8. |

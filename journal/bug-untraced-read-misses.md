@@ -1,0 +1,14 @@
+# Attack runs on 256 nodes miss reads for causes that are not established
+
+**Open. Found by** the [release runs](release-runs.md) (KB80, KB81), and by these runs on one 32-core machine. No test reproduces them. None gave a wrong answer.
+
+| Run | Missed reads | Circumstances |
+|---|---|---|
+| `hot-shard`, seed 74, `53dbfa5`, valid | 1, of a relocated key | 13 s into the attack, a quarter of the reads of 0.6 s took 1.2 to 1.4 s. Peer hedges rose from 1,200 to 17,000 a second, and a rotation was counted in the next second. A third of the machine was idle. |
+| `hot-shard`, seed 61, `744e0c8`, invalid | 71,845 | Under 10% of the machine was idle for the attack's first 20 s. It then recovered under attack. |
+| `probing`, seed 71, `53dbfa5`, invalid | 133 | All were a minute before the attack, with a host steal of 23 to 35%. |
+| `probing`, seed 77, `53dbfa5`, invalid | 47,228 | Those of A1 were all in the attack's first 12 s, with a host steal of up to 40%. |
+
+The last resembles KB80, which missed 6,619 reads within 12 s beside other work, and is probably [an overload](bug-overload-collapse.md). The first suggests that a hot shard stalls at some rotations.
+The simulator's rotations of [a hot shard](bug-hot-shard-outgrows-its-group.md) showed no such stall at that size. [The other runs](../docs/performance.md#format-5-under-attack) missed no read.
+At `f5f1d7e`, `insider` with seed 41 and `probing` with seed 23 missed none either, with an A3 of 2.42 and 3.54.
