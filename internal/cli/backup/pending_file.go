@@ -24,6 +24,10 @@ func newPendingFile(path string) (_ *renameio.PendingFile, cleanUp func(), _ err
 	if err != nil {
 		return nil, nil, err
 	}
+	// A umask such as 177 removes the owner's search permission. An inherited setgid bit stays.
+	if info, err := os.Stat(directory); err == nil && info.Mode().Perm() != 0o700 {
+		_ = os.Chmod(directory, info.Mode()|0o700) // CreateTemp reports a permission that is still missing.
+	}
 	lock, err := os.CreateTemp(directory, pendingLockName)
 	if err != nil {
 		return nil, nil, errors.Join(err, os.Remove(directory))
