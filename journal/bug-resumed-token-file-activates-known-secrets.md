@@ -7,7 +7,7 @@
 **Cause.** Rows that were never committed have no tombstone, and the checkpoint did not record who generated it.
 
 **Fix.** The checkpoint names the first attempt's token. A resumption creates no token unless that token or its replacement exists, and no relayout was requested since.
-The second rule covers `offboard` of a shared token. A checkpoint of an earlier release has only that rule.
+The second rule covers `offboard` of a shared token. [A later fix](bug-second-operator-knows-secrets.md) covers further attempts, and checkpoints of earlier releases.
 
 **Cost.** A relayout for another reason, such as a doubled roster, also ends the resumption. The remaining rows then need a new file.
 

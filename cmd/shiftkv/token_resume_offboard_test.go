@@ -38,3 +38,42 @@ func TestTokenFileOfADepartedOperatorIsNotResumed(t *testing.T) {
 		})
 	}
 }
+
+func TestTokenFileThatADepartedOperatorReadIsNotResumed(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"second operator", "earlier release", "mistyped token"} {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			bobToken, outputPath := strings.TrimSpace(c.runCommand("token create --role admin,write --holder bob")), c.getPath("tokens.jsonl")
+			command := "token create --role write --output " + outputPath + " --file " + c.writeFile("tokens.csv", "holder,prefix\ngazette,b/\n")
+			urls := c.startAdminProxy(func(request adminRequest) (int, []byte) {
+				if request.isChange() {
+					return http.StatusTeapot, nil
+				}
+				return request.sendTo(c, 0)
+			})
+			c.startCommandAt(urls, c.token, command).requireExit(t, 1, "418")
+			var checkpoint map[string]any
+			requireNoError(t, json.Unmarshal([]byte(c.readFile(outputPath+".pending")), &checkpoint))
+			switch variant {
+			case "second operator":
+				c.startCommandAt(urls, bobToken, command).requireExit(t, 1, "418")
+			case "mistyped token":
+				c.startCommand(bobToken+"x", command).requireExit(t, 1, "token")
+			default:
+				delete(checkpoint, "CreatorID")
+				content, err := json.Marshal(checkpoint)
+				requireNoError(t, err)
+				c.writeFile("tokens.jsonl.pending", string(content))
+			}
+			c.runCommand("token revoke --holder bob")
+			if variant == "mistyped token" {
+				c.runCommand(command)
+			} else {
+				c.startCommand(c.token, command).requireExit(t, 1, "may know the secrets")
+			}
+			c.requireValidity(variant == "mistyped token", checkpoint["Secrets"].([]any)[0].(string))
+		})
+	}
+}

@@ -22,9 +22,10 @@ const tokenCheckpointSuffix = ".pending"
 type tokenCheckpoint struct {
 	InputDigest [sha256.Size]byte
 	Secrets     []string
-	// StartVersion and CreatorID are those of adminapi.CreateTokensRequest.
+	// StartVersion, CreatorID and ResumerIDs are those of adminapi.CreateTokensRequest.
 	StartVersion wire.Version
 	CreatorID    string
+	ResumerIDs   []string
 }
 
 // loadTokenCheckpoint returns a checkpoint without secrets if path does not exist.

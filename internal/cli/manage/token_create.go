@@ -103,6 +103,11 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 		return err
 	}
 	isResumed := checkpoint.Secrets != nil
+	if isResumed {
+		if err := s.recordResumer(&checkpoint, checkpointPath); err != nil {
+			return err
+		}
+	}
 	for index := range specifications {
 		if !isResumed {
 			checkpoint.Secrets = append(checkpoint.Secrets, auth.NewSecret(s.settings.ClusterID))

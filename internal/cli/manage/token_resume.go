@@ -17,13 +17,24 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
+// recordResumer adds the token of the session to checkpoint and to its file at path, before any request can fail.
+func (s *session) recordResumer(checkpoint *tokenCheckpoint, path string) error {
+	secret, err := s.settings.GetToken()
+	id := admin.GetTokenID(auth.HashSecret(secret))
+	if err != nil || id == checkpoint.CreatorID || slices.Contains(checkpoint.ResumerIDs, id) {
+		return err
+	}
+	checkpoint.ResumerIDs = append(checkpoint.ResumerIDs, id)
+	return replaceJSONLines(path, checkpoint)
+}
+
 // resumeTokenCreation completes a failed "token create --file". outputPath is unchanged until every batch is committed.
 func (s *session) resumeTokenCreation(ctx context.Context, specifications []adminapi.TokenSpecification, checkpoint tokenCheckpoint, outputPath string) error {
 	secrets := checkpoint.Secrets
 	storedTokens := make(map[string]adminapi.Token, len(secrets))
 	for batch := range slices.Chunk(specifications, adminapi.MaxTokensPerRequest) {
 		created, err := sendAction(ctx, s, adminapi.CreateTokens, adminapi.CreateTokensRequest{
-			Tokens: batch, IsResumed: true, StartVersion: checkpoint.StartVersion, CreatorID: checkpoint.CreatorID,
+			Tokens: batch, IsResumed: true, StartVersion: checkpoint.StartVersion, CreatorID: checkpoint.CreatorID, ResumerIDs: checkpoint.ResumerIDs,
 		})
 		if errors.Is(err, adminapi.ErrRefused) {
 			return fmt.Errorf("%w. Tokens of an earlier attempt may be valid, and %s has the secret of each row", err, outputPath+tokenCheckpointSuffix)
@@ -44,7 +55,7 @@ func (s *session) resumeTokenCreation(ctx context.Context, specifications []admi
 			s.reportf("Token %s of row %d (holder %q) was revoked.", id, index+1, specifications[index].Holder)
 		}
 	}
-	if err := replaceTokenOutput(outputPath, tokens); err != nil {
+	if err := replaceJSONLines(outputPath, tokens...); err != nil {
 		return err
 	}
 	err := os.Remove(outputPath + tokenCheckpointSuffix)
@@ -55,15 +66,15 @@ func (s *session) resumeTokenCreation(ctx context.Context, specifications []admi
 	return err
 }
 
-func replaceTokenOutput(path string, tokens []createdToken) (err error) {
+func replaceJSONLines[Document any](path string, documents ...Document) (err error) {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Cleanup()) }()
 	encoder := json.NewEncoder(file)
-	for _, token := range tokens {
-		if err := encoder.Encode(token); err != nil {
+	for _, document := range documents {
+		if err := encoder.Encode(document); err != nil {
 			return err
 		}
 	}

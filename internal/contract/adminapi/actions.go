@@ -82,8 +82,11 @@ type CreateTokensRequest struct {
 	IsResumed bool `json:"resume,omitempty"`
 	// StartVersion is a catalog version from before the first attempt. IsResumed needs it once the catalog has dropped revocations.
 	StartVersion wire.Version `json:"start_version,string,omitzero"`
-	// CreatorID, unless empty, is the token of the first attempt. IsResumed creates tokens only while it or its replacement exists.
+	// CreatorID is the token of the first attempt. IsResumed creates tokens only while it or its replacement exists or, if it
+	// is empty, while no token was revoked without a replacement.
 	CreatorID string `json:"creator_id,omitempty"`
+	// ResumerIDs are the tokens of later attempts. IsResumed creates no token after one was revoked without a replacement.
+	ResumerIDs []string `json:"resumer_ids,omitempty"`
 }
 
 // Token describes a token without its secret.

@@ -269,7 +269,7 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 			}
 			update, err := planCreation(catalog, tokens)
 			if err == nil && request.IsResumed && len(update.PutTokens) > 0 && mayHaveDepartedCreator(catalog, request) {
-				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("since the first attempt, its token was revoked or all data was moved, as in an offboarding, " +
+				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("a token that an earlier attempt may have used was revoked, or all data was moved, as in an offboarding, " +
 					"so a former operator may know the secrets: create new tokens")
 			}
 			return update, err
@@ -288,12 +288,23 @@ func mayHaveDepartedCreator(catalog api.Catalog, request adminapi.CreateTokensRe
 	if catalog.Settings.RelayoutVersion > request.StartVersion {
 		return true
 	}
+	isAdministrator := idSet{}
 	for token := range catalog.Tokens {
-		if token.Roles&wire.RoleAdmin != 0 && (GetTokenID(token.Hash) == request.CreatorID || slices.Contains(token.EarlierIDs.GetIDs(), request.CreatorID)) {
-			return false
+		if token.Roles&wire.RoleAdmin != 0 {
+			maps.Copy(isAdministrator, newIDSet(getOwnIDs(token)))
 		}
 	}
-	return request.CreatorID != ""
+	if request.CreatorID != "" && !isAdministrator[request.CreatorID] {
+		return true
+	}
+	// A later attempt counts only with a tombstone, because its token may have been mistyped.
+	isResumer := newIDSet(request.ResumerIDs)
+	for hash := range catalog.History.VisitRevokedTokens {
+		if id := GetTokenID(hash); !isAdministrator[id] && (isResumer[id] || request.CreatorID == "") {
+			return true
+		}
+	}
+	return false
 }
 
 // reconcileTokens implements adminapi.CreateTokensRequest.IsResumed.
