@@ -11,6 +11,6 @@ The reset then lost a whole page of acknowledged keys, or the overwritten key.
 That also covers swaps and writes whose result was lost. A reset discards the queue. Delaying each swap's result instead would have covered neither those nor writes.
 
 **Cost.** In such groups, up to one more entry a second for each shard and node that has garbage. Garbage stays while no outside member answers.
-Beyond 32,768 objects on a node, or after its restart, only the watermark collects the queued ones.
+Beyond 32,768 objects on a node, or after the restart of one that is not [nearly full](bug-restart-loses-zone-deletions.md), only the watermark collects the queued ones.
 
 **Test.** `TestObjectsAreDeletedOnlyAfterAZoneConfirmation`.

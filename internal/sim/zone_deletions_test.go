@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -68,5 +69,59 @@ func TestObjectsAreDeletedOnlyAfterAZoneConfirmation(t *testing.T) {
 				s.requireValue("key", value)
 			})
 		}
+	}
+}
+
+// The worker of a relocation restarts while its deletions wait for the isolated member outside the large zone.
+func TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart(t *testing.T) {
+	for _, outcome := range []string{"member returns", "restart before a reset", "restart after a reset", "restart during a reset"} {
+		t.Run(outcome, func(t *testing.T) {
+			s, others := startDisjointGroups(t, 1)
+			survivor, worker, value := s.getFollowers()[0], others[3], bytes.Repeat([]byte("v"), objectSize)
+			lostMembers := excludeNodes(s.getMembers(), survivor)
+			s.setSmallZone(survivor, others[0], others[1], others[2])
+			s.saveValue("key", value)
+			s.flush()
+			initialCopies := s.listCopies()
+			s.GetMachine(worker).Disk.IsNearlyFull = true
+			s.Isolate(survivor)
+			s.requireRewriteResult(s.startRewrite(worker, s.newWrite("").ID.GetTimestamp()), true)
+			s.RunFor(time.Second)
+			s.Crash(worker)
+			if outcome == "member returns" || outcome == "restart before a reset" {
+				s.Restart(worker)
+			}
+			s.RunFor(40 * time.Second)
+			if outcome == "member returns" {
+				s.Heal()
+				s.RunFor(90 * time.Second)
+				remainingCopies := s.listCopies()
+				for object := range initialCopies {
+					s.require(len(remainingCopies[object]) == 0, "nodes %v keep the superseded object %x", remainingCopies[object], object)
+				}
+			} else {
+				s.Crash(lostMembers...)
+				s.Heal()
+				s.RunFor(5 * time.Second)
+				generation := s.removeNodesAndReset(lostMembers)
+				if outcome == "restart during a reset" {
+					// The worker stores the new descriptor, and gets no result that would discard its queue.
+					results := dropMessages(s.fixture, func(sent message, _ *wire.Result) bool { return sent.to == worker })
+					s.Restart(worker)
+					s.RunFor(2 * time.Second)
+					s.GetMachine(worker).CrashKeepingWrites(math.MaxInt)
+					s.removeRules(results)
+				}
+				if outcome != "restart before a reset" {
+					s.Restart(worker)
+				}
+				s.RunFor(90 * time.Second)
+				salvage := s.restoreKeys(generation)
+				s.require(len(salvage.LostRanges) == 0, "the restore lost the ranges %+v", salvage.LostRanges)
+				s.requireValue("key", value)
+			}
+			storedKeys := s.SaveDiskImage(worker).ListKeys("y")
+			s.require(len(storedKeys) == 0, "the worker still stores %d deletions", len(storedKeys))
+		})
 	}
 }

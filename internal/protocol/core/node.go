@@ -130,6 +130,9 @@ func New(environment env.Env, config Config) (*Node, error) {
 	if err := store.Start(&config.Genesis); err != nil {
 		return nil, err
 	}
+	if err := n.maintainer.LoadDeletionQueues(); err != nil {
+		return nil, err
+	}
 	rpc.Handle(endpoint, n.handleReportRequest)
 	shards.StartGossip()
 	n.lease.StartRenewals()

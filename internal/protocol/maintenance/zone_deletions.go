@@ -23,6 +23,8 @@ type deletionQueue struct {
 	// generation is that of the group that superseded objects. A reset group may refer to them again.
 	generation wire.Generation
 	objects    []*wire.Reference
+	// diskKeys has the keys of those objects that are also queued on the disk, oldest first.
+	diskKeys [][]byte
 }
 
 // DeleteSuperseded deletes objects that a committed entry has superseded.
@@ -36,16 +38,23 @@ func (m *Maintainer) deleteSupersededThrough(collector wire.NodeID, shard wire.S
 		m.objects.DeleteThrough(collector, shard, objects)
 		return
 	}
-	queue, generation := m.deletionQueues[shard], descriptor.Group.Epoch.GetGeneration()
+	queue := m.openDeletionQueue(shard, descriptor.Group.Epoch.GetGeneration())
+	objects = objects[:min(len(objects), max(0, maxUnconfirmedDeletions-m.unconfirmedDeletionCount))]
+	for _, object := range objects {
+		queue.objects = append(queue.objects, new(*object))
+		m.unconfirmedDeletionCount++
+	}
+	m.storeQueuedDeletionsIfFull(queue, objects)
+}
+
+func (m *Maintainer) openDeletionQueue(shard wire.ShardID, generation wire.Generation) *deletionQueue {
+	queue := m.deletionQueues[shard]
 	if queue == nil || queue.generation != generation {
 		queue = &deletionQueue{shard: shard, generation: generation}
 		m.deletionQueues[shard] = queue
 		m.scheduleConfirmation(queue, 0)
 	}
-	for _, object := range objects[:min(len(objects), maxUnconfirmedDeletions-m.unconfirmedDeletionCount)] {
-		queue.objects = append(queue.objects, new(*object))
-		m.unconfirmedDeletionCount++
-	}
+	return queue
 }
 
 func (m *Maintainer) hasCriticalZone(descriptor *wire.Descriptor) bool {
@@ -59,7 +68,7 @@ func (m *Maintainer) hasCriticalZone(descriptor *wire.Descriptor) bool {
 // scheduleConfirmation commits an entry after those that superseded queue.objects, and deletes them once it has its result.
 func (m *Maintainer) scheduleConfirmation(queue *deletionQueue, delay time.Duration) {
 	m.endpoint.Clock.RunAfter(delay, func() {
-		shard, objectCount := queue.shard, len(queue.objects)
+		shard, objectCount, diskKeyCount := queue.shard, len(queue.objects), len(queue.diskKeys)
 		if objectCount == 0 {
 			if m.deletionQueues[shard] == queue {
 				delete(m.deletionQueues, shard)
@@ -77,6 +86,7 @@ func (m *Maintainer) scheduleConfirmation(queue *deletionQueue, delay time.Durat
 			default:
 				m.objects.DeleteLater(shard, queue.objects[:objectCount]...)
 			}
+			m.deleteDiskKeys(queue, diskKeyCount)
 			queue.objects = slices.Delete(queue.objects, 0, objectCount)
 			m.unconfirmedDeletionCount -= objectCount
 			m.scheduleConfirmation(queue, minConfirmationDelay)

@@ -1,0 +1,16 @@
+# A restart lost the deletions that waited for a zone confirmation
+
+**Found by** an independent test of recent fixes: `check3-leads-restart-loses-zone-deletions`, also with `--outage`.
+
+**Symptom.** Three nodes in two zones had full disks. After 127 MiB of deletes and a restart, the space did not return within a minute in 5 of 29 runs.
+
+**Cause.** The [queue for the confirmation](bug-deletion-precedes-zone-confirmation.md) was only in memory, and a node [stored a deletion](bug-restart-loses-deletions.md) only once it left that queue.
+A full cluster cannot relocate, so no watermark collected the copies.
+
+**Fix.** A nearly full node stores each queued object with the shard's generation. After a restart, the object needs a new confirmation in that generation.
+Storing it as an ordinary deletion would have skipped the confirmation, and deleted objects that a reset group refers to.
+
+**Cost.** One more synced write for each swap or overwrite, on nearly full disks in groups with a critical zone.
+A node that is killed between a commit and that sync still leaves the commit's objects to the watermark.
+
+**Test.** `TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart`, which also restarts the node before, during and after a reset.
