@@ -56,7 +56,7 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 	switch finalStates, err := getRestoreStates(ctx, cluster); {
 	case err != nil:
 		return Summary{}, err
-	case !slices.Equal(finalStates, states):
+	case !slices.EqualFunc(finalStates, states, isSameRestore):
 		return Summary{}, errors.New("a restore started during the backup")
 	}
 	if output.summary.NewestWriteAt, err = getNewestWriteTime(ctx, cluster); err != nil {
@@ -98,6 +98,11 @@ func getRestoreStates(ctx context.Context, cluster bulk.Cluster) ([]client.Resto
 }
 
 func isRestoring(state client.RestoreState) bool { return state.IsRestoring }
+
+// isSameRestore ignores WriteIDFloor, which also advances without a restore.
+func isSameRestore(first, second client.RestoreState) bool {
+	return first.Generation == second.Generation && first.IsRestoring == second.IsRestoring && first.IsReset == second.IsReset
+}
 
 func getMaxGeneration(states []client.RestoreState) (generation uint64) {
 	for _, state := range states {
