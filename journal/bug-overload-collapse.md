@@ -6,7 +6,7 @@
 
 1. **Retries.** A client cannot tell an overload from a flood of its node, so it made up to 13 attempts, and the refusals took the capacity.
    A node that refuses twice as many reads as it answers now asks 24 peers. If 18 do too, its refusals have `Shiftkv-Overload: cluster` while it refuses most reads.
-   The client then waits 1 s, and halves its retry budget. The flooded tenth alone cannot give 18 such replies.
+   The client then waits 1 s, and halves its retry budget. The flooded tenth alone cannot give 18 such replies. [Readers of a blocked page could](bug-blocked-page-signals-overload.md), so the detector has a further condition.
 2. **The target latency.** On saturated processors a round trip took 100 ms, so no limit could reach 200 ms. In a confirmed overload the target is 400 ms.
    Its gain alone is within the noise of single runs. 600 ms was no better. An earlier attempt with 20 ms gave 0% for A9, and 7,028 misses of 18,707 in the model's flood.
 3. **[Settlements repeated their copies](bug-settlement-repeats-every-copy.md).**

@@ -45,6 +45,31 @@ func TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes(t *testing.T) 
 	knownbug.ExpectFailure(t, "bug-blocked-key-fills-read-limit", violation)
 }
 
+func TestReadsOfABlockedKeySignalNoClusterOverload(t *testing.T) {
+	f, _ := startFixtureWithBlockedKey(t, 40*time.Millisecond)
+	var readCount, refusalCount, signalCount int
+	for range 120 {
+		for _, node := range f.ListNodes() {
+			f.GetMachine(node).Submit(func() {
+				readCount++
+				f.GetNode(node).Read(api.ReadRequest{Key: sim.GetKeyName(0)}, func(_ api.ReadResult, err error) {
+					if errors.Is(err, api.ErrOverloaded) {
+						refusalCount++
+					}
+					if f.GetNode(node).CheckClusterOverload(0) {
+						signalCount++
+					}
+				})
+			})
+		}
+		f.RunFor(25 * time.Millisecond)
+	}
+	f.RunFor(2 * time.Second)
+	if refusalCount <= readCount/2 || signalCount > 0 {
+		t.Errorf("%d reads had %d refusals and %d overload signals, expected mostly refusals and no signal", readCount, refusalCount, signalCount)
+	}
+}
+
 func startFixtureWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) (_ *fixture, via wire.NodeID) {
 	config := newConfig()
 	config.NodeCount = 40

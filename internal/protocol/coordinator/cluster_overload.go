@@ -17,6 +17,9 @@ const (
 	localOverloadDuration = 500 * time.Millisecond
 	refusalRateWindow     = 500 * time.Millisecond
 	minRefusalRate        = 10
+	// Reads that get an answer must also occupy minAnsweredShare of the normal read limit. In an overload they fill it.
+	// Reads of blocked keys cause refusals too, but get no answer, and an immediate retry of any other read succeeds.
+	minAnsweredShare = 0.5
 	// The cluster is overloaded if minOverloadedShare of a survey is. A flood of 45% of the nodes passes 1 survey in 350.
 	minOverloadedShare = 0.75
 	// The interval between surveys doubles while a node stays overloaded.
@@ -34,30 +37,43 @@ type overloadDetector struct {
 	refusals, answers            hedging.Rate
 	localUntil, confirmedUntil   time.Duration
 	nextSurveyAt, surveyInterval time.Duration
+	// answerSeconds sums the latencies of answers. By Little's law, its rate is the mean number of those reads in progress.
+	answerSeconds hedging.Rate
 }
 
 func newOverloadDetector(endpoint *rpc.Endpoint) *overloadDetector {
-	d := &overloadDetector{endpoint: endpoint, refusals: hedging.Rate{Window: refusalRateWindow}, answers: hedging.Rate{Window: refusalRateWindow}}
+	emptyRate := hedging.Rate{Window: refusalRateWindow}
+	d := &overloadDetector{endpoint: endpoint, refusals: emptyRate, answers: emptyRate, answerSeconds: emptyRate}
 	rpc.Handle(endpoint, func(caller rpc.Caller, _ *wire.OverloadRequest) {
 		caller.Reply(&wire.OverloadReply{IsOverloaded: endpoint.Clock.Now() < d.localUntil})
 	})
 	return d
 }
 
-func (d *overloadDetector) recordAnswer() { d.answers.Add(d.endpoint.Clock.Now(), 1) }
+func (d *overloadDetector) recordAnswer(latency time.Duration) {
+	now := d.endpoint.Clock.Now()
+	d.answers.Add(now, 1)
+	d.answerSeconds.Add(now, latency.Seconds())
+}
 
 func (d *overloadDetector) recordRefusals(count int) {
 	d.refusals.Add(d.endpoint.Clock.Now(), float64(count))
 }
 
-// checkCluster reports whether this node and the cluster are overloaded. It starts a survey if one is due.
-func (d *overloadDetector) checkCluster() bool {
-	now := d.endpoint.Clock.Now()
-	threshold := d.answers.Add(now, 0)
+func (d *overloadDetector) isNodeOverloaded(now time.Duration) bool {
+	answerRate := d.answers.Add(now, 0)
+	threshold := answerRate
 	if now >= d.confirmedUntil {
 		threshold *= initialRefusalFactor
 	}
-	if d.refusals.Add(now, 0) <= max(threshold, minRefusalRate) {
+	normalLimit := minReadLimit + answerRate*getTargetLatency(d.endpoint.RoundTrip.GetBase()).Seconds()
+	return d.refusals.Add(now, 0) > max(threshold, minRefusalRate) && d.answerSeconds.Add(now, 0) >= minAnsweredShare*normalLimit
+}
+
+// checkCluster reports whether this node and the cluster are overloaded. It starts a survey if one is due.
+func (d *overloadDetector) checkCluster() bool {
+	now := d.endpoint.Clock.Now()
+	if !d.isNodeOverloaded(now) {
 		return false
 	}
 	if now >= d.localUntil+maxOverloadSurveyInterval {

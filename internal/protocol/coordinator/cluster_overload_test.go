@@ -11,12 +11,14 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 	const nodeCount, interval, loadDuration = 100, 20 * time.Millisecond, 12 * time.Second
 	for name, test := range map[string]struct {
 		refusingNodeCount, refusalsPerTwoAnswers int
+		answerLatency                            time.Duration
 		isExpected                               bool
 	}{
-		"overload":           {nodeCount, 6, true},
-		"brief congestion":   {nodeCount, 3, false},
-		"flood of a tenth":   {nodeCount / 10, 100, false},
-		"flood of a quarter": {nodeCount / 4, 100, false},
+		"overload":           {nodeCount, 6, targetLocalLatency, true},
+		"blocked keys":       {nodeCount, 100, targetLocalLatency / 4, false},
+		"brief congestion":   {nodeCount, 3, targetLocalLatency, false},
+		"flood of a tenth":   {nodeCount / 10, 100, targetLocalLatency, false},
+		"flood of a quarter": {nodeCount / 4, 100, targetLocalLatency, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, nodeCount)
@@ -28,8 +30,8 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 				isTransition := test.isExpected && elapsed%loadDuration < time.Second
 				for node, detector := range detectors {
 					c.GetMachine(wire.NodeID(node)).Submit(func() {
-						detector.recordAnswer()
-						detector.recordAnswer()
+						detector.recordAnswer(test.answerLatency)
+						detector.recordAnswer(test.answerLatency)
 						if node < test.refusingNodeCount && elapsed < loadDuration {
 							detector.recordRefusals(test.refusalsPerTwoAnswers)
 						}

@@ -58,7 +58,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 			r.done(api.ReadResult{}, api.ErrUnavailable)
 			return
 		}
-		c.overload.recordAnswer()
+		c.overload.recordAnswer(c.endpoint.Clock.Now() - acquired.admittedAt)
 		result := api.ReadResult{Version: reply.Version, Size: int(reply.Size)}
 		switch {
 		case !readserver.NeedsValue(&lookup, reply.Version):

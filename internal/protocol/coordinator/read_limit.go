@@ -71,8 +71,12 @@ func (l *readLimit) recordAnswer(now time.Duration, isAnswered bool) {
 	}
 }
 
+func getTargetLatency(baseRoundTrip time.Duration) time.Duration {
+	return targetLocalLatency + targetRoundTripCount*baseRoundTrip
+}
+
 func (l *readLimit) countFreeSlots(now, baseRoundTrip time.Duration) int {
-	target := targetLocalLatency + l.addedLatency + targetRoundTripCount*baseRoundTrip
+	target := getTargetLatency(baseRoundTrip) + l.addedLatency
 	expiredCount, _ := slices.BinarySearch(l.startTimes, now-maxAgeFactor*target)
 	l.startTimes = l.startTimes[expiredCount:]
 	overdueCount, _ := slices.BinarySearch(l.startTimes, now-target)

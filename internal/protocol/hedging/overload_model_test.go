@@ -14,7 +14,7 @@ const (
 	overloadSurveyLifetime                               = maxOverloadSurveyInterval + time.Second
 )
 
-// overloadState models that detector, with surveys that take no time.
+// overloadState models that detector, with surveys that take no time. It omits minAnsweredShare, because no key is blocked.
 type overloadState struct {
 	recentRefusals, recentAnswers Rate
 	localUntil, confirmedUntil    time.Duration
