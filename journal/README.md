@@ -394,3 +394,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A refused file without a final newline failed the next divided import | fixed | [refused-file-fails-unrelated-import](bug-refused-file-fails-unrelated-import.md) |
 | 64 divided imports with rejected lines blocked a token's next one | fixed | [rejected-lines-block-divided-imports](bug-rejected-lines-block-divided-imports.md) |
 | A repeated part with `--reimport` overwrote acknowledged writes | fixed | [repeated-reimport-overwrites-writes](bug-repeated-reimport-overwrites-writes.md) |
+| A backup failed when a write ID floor advanced | fixed | [backup-fails-when-floor-advances](bug-backup-fails-when-floor-advances.md) |
+| A backup failed with umask 177 | fixed | [backup-fails-with-umask-177](bug-backup-fails-with-umask-177.md) |
+| Readers of a blocked page raised the overload signal | fixed | [blocked-page-signals-overload](bug-blocked-page-signals-overload.md) |
+| A restart lost the deletions that waited for a zone confirmation | fixed | [restart-loses-zone-deletions](bug-restart-loses-zone-deletions.md) |
+| A resumed token file activated secrets that a second operator had read | fixed | [second-operator-knows-secrets](bug-second-operator-knows-secrets.md) |

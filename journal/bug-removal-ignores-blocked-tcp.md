@@ -13,3 +13,5 @@ The nodes that must remain for a group need peer TCP as well.
 **Cost.** More refusals, and one collection of the nodes' health for a zone correction.
 
 **Tests.** `TestRemovalMustLeaveZonesAndDisksForWrites`, `TestRemovalNeedsAGroupOfNodesWithPeerTCP`, `TestZoneCorrectionOfAStoppedNodeCreatesNoZoneThatWritesNeed`.
+
+**A false refusal.** With that fix, `access/remove_during_refill_loses_values` was once refused a removal just after a slow link had healed. `node remove` now repeats the check for up to 15 s (`TestOnlyALastingBlockOfStreamsIsConfirmed`).

@@ -136,7 +136,7 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) er
 	}
 	roster.Nodes = slices.DeleteFunc(roster.Nodes, func(node adminapi.Node) bool { return !isActive(node) || slices.Contains(ids, node.ID) })
 	nodeCount := len(roster.Nodes)
-	health, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
+	health, err := confirmBlockedStreams(ctx, func() (adminapi.ClusterHealth, error) { return callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth) })
 	if err != nil {
 		return err
 	}
