@@ -29,6 +29,8 @@ type Run struct {
 	// initialStatus counts the keys that earlier processes have stored.
 	initialStatus client.ImportRunStatus
 	stopRenewal   context.CancelFunc
+	// shortHeadDigest is the unreported head digest of an input that ends within its head, and so may be truncated.
+	shortHeadDigest uint64
 }
 
 // StartRun opens a new run, or resumes the one in the checkpoint at path. A new checkpoint is saved only once every
@@ -62,6 +64,9 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action, inputPath str
 	if err := run.openInShards(ctx); err != nil {
 		if !isResumed {
 			_ = run.cleanUp(ctx, run.abortInShards) // It has sent no keys, and an abandoned run expires.
+		} else if hasProblemDetail(err, api.ErrImportPrepared) {
+			// The run has not joined that import, and can be resumed with a ReimportID.
+			return nil, fmt.Errorf("%w; %w", err, ErrAlreadyImported)
 		} else if errors.Is(err, client.ErrWriteCancelled) {
 			// The part must be final in every shard, or some would lend its start to the next import.
 			_ = run.cleanUp(ctx, run.completeInShards) // The same command repeats this.
@@ -189,15 +194,28 @@ func (run *Run) ReportInputHead(ctx context.Context, input io.Reader) (io.Reader
 	if state.HeadDigest != 0 && state.HeadDigest != digest {
 		return nil, run.Checkpoint.newRefusal(errors.New("its import began to read another input"))
 	}
-	if input, state.HeadDigest = io.MultiReader(bytes.NewReader(head), input), digest; run.run.PartCount < 2 {
-		return input, run.Checkpoint.saveState()
+	if len(head) < headSize {
+		run.shortHeadDigest = digest
+		return bytes.NewReader(head), nil
+	}
+	return io.MultiReader(bytes.NewReader(head), input), run.reportHeadDigest(ctx, digest)
+}
+
+func (run *Run) reportHeadDigest(ctx context.Context, digest uint64) error {
+	if run.Checkpoint.state.HeadDigest = digest; run.run.PartCount < 2 {
+		return run.Checkpoint.saveState()
 	}
 	run.run.HeadDigest = digest
-	return input, run.openInShards(ctx)
+	return run.openInShards(ctx)
 }
 
 // SetInputDigest checks the whole input against the checkpoint, and joins the other parts that have the same one.
 func (run *Run) SetInputDigest(ctx context.Context, digest uint64) error {
+	if run.shortHeadDigest != 0 {
+		if err := run.reportHeadDigest(ctx, run.shortHeadDigest); err != nil {
+			return err
+		}
+	}
 	digest = max(1, digest)
 	if saved := run.run.InputDigest; saved != 0 && saved != digest {
 		return fmt.Errorf("the checkpoint %q is for input %016x, and this is input %016x; remove it to start again", run.Checkpoint.path, saved, digest)

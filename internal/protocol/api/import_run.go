@@ -23,7 +23,7 @@ var ErrImportUnconfirmed = errors.New("this part has skipped keys that changed b
 	"that has not reported the same input")
 
 // ErrImportPrepared refuses a part that may be either a repetition or a new import.
-var ErrImportPrepared = errors.New("every part of an earlier import of this input has processed its keys, but not each has reported its success")
+var ErrImportPrepared = errors.New("every part of an earlier import of this input has been refused or has processed its keys, but not each has reported its success")
 
 // PreparedImportError is ErrImportPrepared with the wire.ImportCommand.ReimportID that replaces the earlier import.
 type PreparedImportError struct{ ImportID uint64 }

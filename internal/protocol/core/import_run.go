@@ -104,6 +104,10 @@ func (n *Node) updatePartRun(request api.ImportRunRequest, done func(api.ImportR
 	}
 	n.updateSystemRun(request, func(result api.ImportRunResult, err error) {
 		switch {
+		// The system shard has abandoned the run, because an abort would add it to a prepared import.
+		case errors.Is(err, api.ErrImportUnconfirmed) && request.Command.Action == wire.ImportAbort:
+			request.Command.Action, request.StartCatalogVersion = wire.ImportAbandon, result.StartVersions[wire.SystemShard]
+			n.RefreshCatalog(updateDataShards)
 		case errors.Is(err, api.ErrImportUnconfirmed):
 			n.openAfterPreparedImport(request, uint64(result.StartVersions[wire.SystemShard]), done)
 		// Only the data shards have a run of format 3.

@@ -38,6 +38,12 @@ func isImportPrepared(table *wire.ImportTable, parts wire.ImportParts) bool {
 	return index >= 0 && coversIncompleteParts(table.Runs[index], table.Runs[index].PreparedParts)
 }
 
+// isOutsidePreparedImport reports whether the system shard refuses to add run to the import of command.Parts.
+func isOutsidePreparedImport(table *wire.ImportTable, run wire.ImportRun, command *wire.ImportCommand) bool {
+	joinEndedImport(&run, command.Parts.InputDigest)
+	return command.RefusesPrepared && isImportPrepared(table, command.Parts) && !hasJoinedParts(&run, command.Parts) && !hasOutlivedImport(&run, command)
+}
+
 func coversIncompleteParts(shared wire.ImportRun, partNumbers []uint16) bool {
 	numbers := slices.Concat(partNumbers, shared.CompleteParts, shared.RejectedParts)
 	slices.Sort(numbers)

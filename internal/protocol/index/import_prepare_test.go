@@ -101,3 +101,25 @@ func TestCompletedImportLendsNoStartToAReimport(t *testing.T) {
 		}
 	}
 }
+
+func TestAbortAddsNoRunToAPreparedImport(t *testing.T) {
+	f := newImportFixture(t)
+	for number := range uint16(2) {
+		run := f.newRunID()
+		f.sendPartCommand(run, number+1, wire.ImportOpen, 7)
+		f.sendPartCommand(run, number+1, wire.ImportPrepare, 7)
+	}
+	f.deleteKey("a")
+	abort := f.newPartCommand(1, 7)
+	abort.Action, abort.RecomputesStart, abort.RefusesPrepared = wire.ImportAbort, true, true
+	expected := f.sendPartCommand(abort.Run, 1, wire.ImportOpen, 0)
+	f.deleteKey("b")
+	for range 2 {
+		f.changeRun(wire.StatusImportUnconfirmed, abort)
+	}
+	repetition := f.newRunID()
+	f.sendPartCommand(repetition, 1, wire.ImportEndPrepared, 7)
+	if start := f.sendPartCommand(repetition, 1, wire.ImportOpen, 7); start != expected {
+		t.Errorf("the repetition starts at version %d, expected %d", start, expected)
+	}
+}

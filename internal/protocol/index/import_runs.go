@@ -100,6 +100,10 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		s.closeRun(table, run.Run.ID)
 	case command.Action == wire.ImportAbandon:
 		run.Run, run.IsSuspended, run.IsAbandoned = command.Run, true, true
+	case command.Action == wire.ImportAbort && isOutsidePreparedImport(table, *run, command):
+		run.Run, run.IsSuspended, run.IsAbandoned = command.Run, true, true
+		s.storeImportTable(table)
+		result.Status = wire.StatusImportUnconfirmed
 	case command.Action == wire.ImportComplete && hasUnconfirmedSkip(run) && !command.RecomputesStart:
 		result.Status = s.completeUnconfirmedRun(table, run, command)
 	case run.IsComplete:
