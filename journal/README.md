@@ -399,3 +399,6 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Readers of a blocked page raised the overload signal | fixed | [blocked-page-signals-overload](bug-blocked-page-signals-overload.md) |
 | A restart lost the deletions that waited for a zone confirmation | fixed | [restart-loses-zone-deletions](bug-restart-loses-zone-deletions.md) |
 | A resumed token file activated secrets that a second operator had read | fixed | [second-operator-knows-secrets](bug-second-operator-knows-secrets.md) |
+| A failed part joined an import that had refused it | fixed | [abort-joins-prepared-import](bug-abort-joins-prepared-import.md) |
+| A part whose input failed within 4 KiB lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
+| A part that is refused for an assumed start counts as complete | open, in whole or in part | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
