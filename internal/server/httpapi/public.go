@@ -27,6 +27,7 @@ type publicHandler struct {
 	auditRestore             func(request *request, token wire.Token, detail string) error
 	endpointCache            endpointCache
 	uploads                  uploadTable
+	nonces                   nonceAllocator
 }
 
 func newPublicHandler(node *nodeAccess, config Config, metrics *requestMetrics) *publicHandler {

@@ -62,14 +62,6 @@ func isRefusedByEveryNode(problem *publicapi.Problem) bool {
 	}
 }
 
-// deriveWriteID returns the ID of a request that has none.
-func (handler *publicHandler) deriveWriteID(write *api.WriteRequest) wire.WriteID {
-	// After an error, ClockError is zero.
-	status, _ := handler.node.getCachedStatus()
-	source := wire.WriteID(publicapi.NewWriteID()).WithTimestamp(wire.NewTimestamp(time.Now().Add(-status.ClockError)))
-	return wire.DeriveWriteID(source, write.Key, write.ComputeFingerprint())
-}
-
 func (request *request) getWriteIDText() (text []byte, isPresent bool) {
 	if text, isPresent = request.headers.getHeader(publicapi.WriteIDCopyHeader); isPresent {
 		return text, true
@@ -158,7 +150,10 @@ func (handler *publicHandler) runWrite(request *request, write *api.WriteRequest
 	write.IsIDDerived = write.ID == wire.WriteID{}
 	for range maxDrawCount {
 		if write.IsIDDerived {
-			write.ID, write.IDSalt = handler.deriveWriteID(write), max(1, rand.Uint32())
+			if write.ID, err = handler.deriveWriteID(write); err != nil {
+				return api.WriteResult{Outcome: api.OutcomeNotAttempted}, err
+			}
+			write.IDSalt = max(1, rand.Uint32())
 		}
 		result, err = callWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
 			write.Origin = request.getAPIOrigin()
