@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -110,20 +112,32 @@ type seedRun struct {
 // extension, because a cluster that is never given time to recover cannot make progress.
 func (r *seedRun) runFaultPhase() {
 	r.RunFor(r.scenario.FaultDuration)
+	deadline := maxFaultPhaseDuration
 	for r.GetFailure() == nil {
 		counters, operationCount := r.GetCounters(), r.log.completedCount
-		if operationCount >= minOperationCount && counters.Rotations >= minRotationCount &&
-			(counters.Flushes > 0 || r.Config.Seed >= firstLargeBudgetSeed) && counters.Relocations > 0 {
+		hasOtherCoverage := operationCount >= minOperationCount && counters.Rotations >= minRotationCount &&
+			(counters.Flushes > 0 || r.Config.Seed >= firstLargeBudgetSeed)
+		if hasOtherCoverage && counters.Relocations > 0 {
 			r.workload.isStopped = true
 			r.faults.stop()
 			return
 		}
-		if r.Now() >= maxFaultPhaseDuration {
+		if r.Now() >= deadline && deadline == maxFaultPhaseDuration && hasOtherCoverage && counters.Flushes == 0 && !r.hasStoredObject() {
+			// Every value has stayed fresh, so a relocation had no input. The phase repeats once, with a size that is stored as an object.
+			r.workload.config.ValueSizes = append(slices.Clone(r.workload.config.ValueSizes), index.DefaultFreshValueSize+1)
+			r.faults.config.MeanInterval = r.scenario.Faults.MeanInterval
+			deadline += maxFaultPhaseDuration
+		}
+		if r.Now() >= deadline {
 			r.Fail(fmt.Errorf("the fault phase is below the minimum coverage: %d operations, %+v", operationCount, counters))
 		}
 		r.faults.config.MeanInterval += r.scenario.Faults.MeanInterval / 4
 		r.RunFor(extensionDuration)
 	}
+}
+
+func (c *Cluster) hasStoredObject() bool {
+	return slices.ContainsFunc(c.ListNodes(), func(node wire.NodeID) bool { return len(c.SaveDiskImage(node).ListKeys(ObjectKeyPrefix)) > 0 })
 }
 
 // requireProgress requires every data shard to save a write, and every shard to commit in a group that was

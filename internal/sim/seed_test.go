@@ -46,6 +46,11 @@ func TestLargeBudgetsOfRecent(t *testing.T) {
 	runSeeds(t, firstLargeBudgetSeed, quickSeedCount/4, Options{})
 }
 
+// With the sizes that this seed draws, every value stays fresh.
+func TestSeedWithoutObjectsCoversARelocation(t *testing.T) {
+	runSeeds(t, firstLargeBudgetSeed+7295, 1, Options{})
+}
+
 func TestReplicasConvergeOrRefusePastTheBound(t *testing.T) {
 	// Few seeds diverge, and every change of the protocol changes which ones.
 	const batchSize, maxSeedCount = quickSeedCount / 4, 4 * quickSeedCount
