@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 func (f *fixture) checkRotation() error {
@@ -95,6 +96,18 @@ func TestThreeNodesRotateWhileOneHasNoSpaceForASecondState(t *testing.T) {
 	f := startSpanningFixture(t, 3)
 	f.setSpaceLevel(env.SpaceExhausted, f.getFollowers()[:1])
 	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
+}
+
+// A storage.Store reports IsOverloaded once a sync has been pending for its stallTimeout.
+func TestThreeNodesRotateWhileOneHasAHungDisk(t *testing.T) {
+	f := startSpanningFixture(t, 3)
+	disk := f.GetMachine(f.getFollowers()[0]).Disk
+	disk.Conditions.SyncLatency = simenv.Latency{Min: time.Hour, Max: time.Hour}
+	write := f.save(f.NewPut(0, inlineSize))
+	f.RunFor(10 * time.Second)
+	disk.IsOverloaded = true
+	knownbug.ExpectFailure(t, "bug-small-cluster-stops-rotating", f.checkRotation())
+	f.requireValue(f.getLeader(), 0, write)
 }
 
 func TestDrainRotatesWhileARemainingNonMemberIsDown(t *testing.T) {

@@ -2,11 +2,16 @@ package sim_test
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 // Each operation supersedes the objects of "key" without changing its acknowledged value.
@@ -124,4 +129,42 @@ func TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart(t *testing.T) {
 			s.require(len(storedKeys) == 0, "the worker still stores %d deletions", len(storedKeys))
 		})
 	}
+}
+
+func TestFullClusterCollectsAValueAfterACrashAtItsDelete(t *testing.T) {
+	for _, hasCriticalZone := range []bool{false, true} {
+		if err := checkCollectionAfterCrash(t, hasCriticalZone, time.Second); err != nil {
+			t.Errorf("with hasCriticalZone %t and a crash 1 s after the commit, %v", hasCriticalZone, err)
+		}
+		knownbug.ExpectFailure(t, "bug-restart-loses-zone-deletions", checkCollectionAfterCrash(t, hasCriticalZone, 0))
+	}
+}
+
+// checkCollectionAfterCrash restarts the leader crashDelay after it has saved the delete of one of two values. The sync that
+// follows the commit takes 100 ms.
+func checkCollectionAfterCrash(t *testing.T, hasCriticalZone bool, crashDelay time.Duration) error {
+	f := startFixture(t, newCopiesConfig(3))
+	leader := f.getLeader()
+	if hasCriticalZone {
+		f.setSmallZone(f.getFollowers()[0])
+	}
+	f.putKeys(2, objectSize)
+	f.RunFor(time.Second)
+	f.setSpaceLevel(env.SpaceLow, f.ListNodes())
+	write, disk := f.NewDelete(0), f.GetMachine(leader).Disk
+	syncCount, isSaved := disk.SyncCount, false
+	f.StartAttempt(leader, write, func(_ api.WriteResult, err error) { isSaved = err == nil })
+	f.waitUntil("the sync of the log entry", func() bool { return disk.SyncCount > syncCount })
+	disk.Conditions.SyncLatency = simenv.Latency{Min: 100 * time.Millisecond, Max: 100 * time.Millisecond}
+	f.waitUntil("the result of the delete", func() bool { return isSaved })
+	f.RunFor(crashDelay)
+	f.GetMachine(leader).CrashKeepingWrites(0)
+	f.Restart(leader)
+	f.SetLayoutFrozen(false)
+	f.RunFor(2 * time.Minute)
+	f.requireValue(leader, 0, write)
+	if valueCount := f.countStoredValues(); valueCount != 1 {
+		return fmt.Errorf("the full disks have %d values after 2 minutes, expected 1", valueCount)
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import {
   sleepFor,
   type SentRequest,
 } from "./support/fake-network.js";
+import { expectFailure } from "./support/known-bug.js";
 
 const PACKET_SIZE = 1400;
 
@@ -73,8 +74,7 @@ for (const readCount of [100, 200, 2000]) {
     const results = await runUntilSettled(Promise.allSettled(reads));
     const failureCount = results.filter(({ status }) => status === "rejected").length;
     if (readCount === 2000) {
-      assert.ok(failureCount > 0, "bug-hedges-wait-for-connections no longer occurs: make this an ordinary test");
-      t.todo("expected failure: bug-hedges-wait-for-connections");
+      expectFailure(t, "bug-hedges-wait-for-connections", failureCount > 0);
     }
     assert.equal(failureCount, 0);
   });
@@ -123,6 +123,39 @@ for (const [urlCount, writeCount, size] of [
       return createOutcomeResponse("saved", "9");
     };
     await checkWrites(createFakeNetwork(t, respond, { endpoints: listEndpoints(urlCount) }), writeCount, size, 9000);
+  });
+}
+
+for (const hasLoadBalancer of [false, true]) {
+  const target = hasLoadBalancer ? "a load balancer" : "an endpoint list";
+  test(`consecutive writes of 60000 bytes to ${target} are saved over 128 kbit/s`, async (t) => {
+    const [size, transferPacket, receivedSizes] = [60_000, createLink(88), new Map<string | null, number>()];
+    const respond = async ({ method, url, headers }: SentRequest) => {
+      if (method === "HEAD") {
+        // A load balancer sends the probe to a node without the upload.
+        const receivedSize = hasLoadBalancer ? undefined : receivedSizes.get(url.searchParams.get("upload"));
+        return new Response(null, { headers: receivedSize ? { "Shiftkv-Received-Size": `${receivedSize}` } : {} });
+      }
+      if (method !== "PUT") {
+        return createOutcomeResponse("failed");
+      }
+      for (let offset = PACKET_SIZE; offset <= size; offset += PACKET_SIZE) {
+        await transferPacket();
+        receivedSizes.set(headers.get("Shiftkv-Request-Id"), offset);
+      }
+      return createOutcomeResponse("saved", "9");
+    };
+    const endpoints = listEndpoints(hasLoadBalancer ? 1 : 10);
+    const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints });
+    let failureCount = 0;
+    for (let index = 0; index < 3; index++) {
+      await runUntilSettled(client.put("key", new Uint8Array(size))).catch(() => failureCount++);
+    }
+    assert.ok(failureCount < 3, "no write was saved");
+    if (hasLoadBalancer) {
+      expectFailure(t, "bug-medium-upload-hedges-starve-writes", failureCount > 0);
+    }
+    assert.equal(failureCount, 0);
   });
 }
 
