@@ -58,6 +58,12 @@ func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	status := f.getStatus()
 	f.require(status.OldestPlacementAt < cutoff || status.OldestEpoch <= status.OutageEpoch, "the value counts as placed after the cutoff: %+v", status)
+	// The exposure age uses OldestPlacementAt without OutageEpoch.
+	var violation error
+	if status.OldestPlacementAt >= cutoff {
+		violation = fmt.Errorf("OldestPlacementAt is %d ms after the cutoff", status.OldestPlacementAt-cutoff)
+	}
+	knownbug.ExpectFailure(t, "bug-unobserved-clock-step", violation)
 }
 
 func TestPlacementIsExposedAfterClockStepsInARow(t *testing.T) {

@@ -77,13 +77,29 @@ func TestLeaderStaysWhileNoMemberReachesTheSmallZone(t *testing.T) {
 	}
 }
 
-func TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull(t *testing.T) {
+func startFixtureWithFullSmallZone(t *testing.T) *fixture {
 	f := startFixture(t, newCopiesConfig(4))
 	outside := f.getFollowers()[0]
 	f.setSmallZone(outside)
 	f.putKeys(1, objectSize)
 	f.setSpaceLevel(env.SpaceVeryLow, []wire.NodeID{outside})
 	f.rotate(2)
+	return f
+}
+
+func TestSmallWriteHasAKnownOutcomeWhileTheSmallZoneIsFull(t *testing.T) {
+	f := startFixtureWithFullSmallZone(t)
+	var violation error
+	for _, coordinator := range slices.Repeat(f.ListNodes(), 2) {
+		if result, err := f.Attempt(coordinator, f.NewPut(0, inlineSize)); result.Outcome == api.OutcomeUnknown {
+			violation = errors.Join(errors.New("the outcome of a small write is unknown"), err)
+		}
+	}
+	knownbug.ExpectFailure(t, "bug-full-zone-refuses-deletes", violation)
+}
+
+func TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull(t *testing.T) {
+	f := startFixtureWithFullSmallZone(t)
 	refusalCount := 0
 	for _, coordinator := range slices.Repeat(f.ListNodes(), 2) {
 		write, startedAt := f.NewPut(0, inlineSize), f.Now()

@@ -25,7 +25,7 @@ func TestLargestCacheLeavesMemoryForTheWriteQueue(t *testing.T) {
 	}
 }
 
-// The other half is for the program, the listener, the transport, the logs and garbage.
+// With the least cache, the other half is for the program, the listener, the transport, the logs and garbage.
 func TestMemoryBudgetsFitInTheMemoryLimit(t *testing.T) {
 	const resultSize = 96
 	divided := divideWithLargestCache(t)
@@ -33,6 +33,9 @@ func TestMemoryBudgetsFitInTheMemoryLimit(t *testing.T) {
 	sum := minCacheSize + divided.storageCacheSize + divided.maxQueuedWriteBytes + resultSize*int64(tstore.ComputeResultLimit(divided.memoryLimit, 1))
 	if sum > divided.memoryLimit/2 {
 		t.Errorf("the budgets allow %d MiB, and memory_limit is %d MiB", sum>>20, divided.memoryLimit>>20)
+	}
+	if maxSum := sum - minCacheSize + divided.cacheSize; maxSum > divided.memoryLimit {
+		t.Errorf("with a full cache, the budgets allow %d MiB, and memory_limit is %d MiB", maxSum>>20, divided.memoryLimit>>20)
 	}
 }
 
