@@ -99,3 +99,30 @@ func checkReadSlotsWithBlockedKey(t *testing.T, maxBatchLatency time.Duration) e
 	f.RunFor(2 * time.Second)
 	return violation
 }
+
+func TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 40
+	f := startFixture(t, config)
+	f.save(f.NewPut(0, inlineSize))
+	for _, node := range f.ListNodes() {
+		f.GetMachine(node).BatchLatency = simenv.Latency{Min: time.Millisecond, Max: 100 * time.Millisecond}
+	}
+	f.RunFor(4 * time.Second)
+	hasSignaled := map[wire.NodeID]bool{}
+	for range 300 {
+		for _, node := range f.ListNodes() {
+			f.GetMachine(node).Submit(func() {
+				for range 3 {
+					f.GetNode(node).Read(api.ReadRequest{Key: sim.GetKeyName(0)}, func(api.ReadResult, error) {})
+				}
+				if f.GetNode(node).CheckClusterOverload(0) {
+					hasSignaled[node] = true
+				}
+			})
+		}
+		f.RunFor(10 * time.Millisecond)
+	}
+	f.RunFor(2 * time.Second)
+	f.require(len(hasSignaled) > config.NodeCount/2, "%d of %d nodes signaled an overload, expected most", len(hasSignaled), config.NodeCount)
+}

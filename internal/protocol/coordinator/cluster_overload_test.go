@@ -14,11 +14,12 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 		answerLatency                            time.Duration
 		isExpected                               bool
 	}{
-		"overload":           {nodeCount, 6, targetLocalLatency, true},
-		"blocked keys":       {nodeCount, 100, targetLocalLatency / 4, false},
-		"brief congestion":   {nodeCount, 3, targetLocalLatency, false},
-		"flood of a tenth":   {nodeCount / 10, 100, targetLocalLatency, false},
-		"flood of a quarter": {nodeCount / 4, 100, targetLocalLatency, false},
+		"overload":                     {nodeCount, 6, targetLocalLatency, true},
+		"overload with faster answers": {nodeCount, 6, targetLocalLatency * 3 / 4, true},
+		"blocked keys":                 {nodeCount, 100, targetLocalLatency / 4, false},
+		"brief congestion":             {nodeCount, 3, targetLocalLatency, false},
+		"flood of a tenth":             {nodeCount / 10, 100, targetLocalLatency, false},
+		"flood of a quarter":           {nodeCount / 4, 100, targetLocalLatency, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, nodeCount)

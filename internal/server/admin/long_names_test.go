@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -19,6 +22,20 @@ func TestHolderMatcherNormalizesNoLongOrRepeatedName(t *testing.T) {
 		}
 	}); count != 0 {
 		t.Errorf("the comparisons made %v allocations, expected 0", count)
+	}
+}
+
+func TestReviewNormalizesARepeatedIssuerOnce(t *testing.T) {
+	const tokenCount, issuerCount = 100, 30
+	countAllocations := func(character string) float64 {
+		tokens, name := make([]wire.Token, tokenCount), strings.Repeat(character, 65)
+		for index := range tokens {
+			tokens[index] = wire.Token{Hash: wire.Digest{9, byte(index)}, Holder: name + "a", Issuer: "root" + strings.Repeat(issuerSeparator+name, issuerCount)}
+		}
+		return testing.AllocsPerRun(1, func() { reviewTokens(api.Catalog{Tokens: slices.Values(tokens)}, rootToken, adminapi.ReviewRequest{}) })
+	}
+	if addedCount := countAllocations("\ufdfa") - countAllocations("x"); addedCount >= tokenCount*issuerCount {
+		t.Errorf("the normalizations made %v allocations, expected fewer than one for each of %d issuers", addedCount, tokenCount*issuerCount)
 	}
 }
 

@@ -71,3 +71,28 @@ func TestRevocationWithoutATombstoneReachesAReplacementsChild(t *testing.T) {
 	_, err = selectTokens(catalog, []wire.Token{rootToken, child, laterChild}, rootToken, request, testTime)
 	requireRefusal(t, err, "cannot tell")
 }
+
+// tokenBackend has a catalog with tokens, and cannot update it.
+type tokenBackend struct {
+	truncatedBackend
+	tokens []wire.Token
+}
+
+func (backend tokenBackend) Submit(task func(api.Operations)) { task(backend) }
+
+func (backend tokenBackend) GetCatalog(_ bool, done func(api.Catalog, error)) {
+	done(api.Catalog{Tokens: slices.Values(backend.tokens)}, nil)
+}
+
+func TestRevokeTokensChecksFormat1ChildrenOnlyInAFormat1Cluster(t *testing.T) {
+	parent := wire.Token{Hash: wire.Digest{12}, Roles: wire.AllRoles, Holder: "alice", Issuer: "root\nalice"}
+	child := wire.Token{Hash: wire.Digest{14}, Holder: "bob", Issuer: parent.Issuer}
+	service := &Service{Backend: tokenBackend{tokens: []wire.Token{rootToken, parent, child}}}
+	request := adminapi.RevokeTokensRequest{IDs: []string{GetTokenID(parent.Hash)}, IsDryRun: true}
+	_, err := service.RevokeTokens(t.Context(), rootToken, request)
+	requireRefusal(t, err, "under format version 1, such as "+GetTokenID(child.Hash))
+	service.Genesis.FirstVersion = 1
+	if _, err = service.RevokeTokens(t.Context(), rootToken, request); err != nil {
+		t.Errorf("with FirstVersion 1, RevokeTokens returned %v", err)
+	}
+}
