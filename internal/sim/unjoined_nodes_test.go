@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/fence"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -76,4 +77,31 @@ func TestNodesThatJoinedLaterDoNotFenceTheEarlierVoters(t *testing.T) {
 	s.require(err == nil, "UpdateCatalog: %v", err)
 	_, err = s.reset(dataShard)
 	s.require(errors.Is(err, api.ErrNoFenceQuorum), "ResetShard returned %v", err)
+}
+
+// The disk of node 0 equals a snapshot from just before the added node joined.
+func TestSingleActiveNodeServesAfterARestartWhileAnAddedNodeIsUnstarted(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 2
+	f := newFixture(t, config)
+	added := f.Genesis.Nodes[1]
+	added.IsDraining, added.PendingSteps = true, wire.StepJoin
+	for _, node := range f.ListNodes() {
+		f.GetMachine(node).CrashKeepingWrites(0)
+	}
+	f.Genesis.Nodes = f.Genesis.Nodes[:1]
+	f.Restart(0)
+	f.RunFor(recoveryTimeout)
+	version := f.updateCatalog(api.CatalogUpdate{
+		PutNodes: []wire.Node{added}, AwaitFirstJoins: []wire.NodeID{added.ID}, PutInitialKeys: []api.InitialKey{{Key: added.PublicKeys[0], Node: added.ID}},
+	})
+	f.Genesis.LaterNodes, f.Genesis.LaterVersion = []wire.Node{f.Genesis.Nodes[0], added}, version
+	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	f.Restart(0)
+	f.RunFor(recoveryTimeout)
+	_, err := f.Get(0, 0)
+	knownbug.ExpectFailure(t, "bug-first-node-serves-alone", err)
+	f.Restart(added.ID)
+	f.RunFor(recoveryTimeout)
+	f.requireValue(0, 0, write)
 }

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 var sampleEntries = []entrycodec.Entry{{Key: "a", Value: []byte("one")}, {Key: "\xff", Value: []byte{}}}
@@ -58,6 +60,20 @@ func TestEveryDamageIsDetected(t *testing.T) {
 			t.Fatalf("accepted %q", damaged)
 		}
 	}
+}
+
+// The checksums need no secret, so the editor of a file can compute them again.
+func TestEditedBackupWithNewChecksumsIsRefused(t *testing.T) {
+	entries, _, err := decodeBackup(encodeBackup(t, sampleEntries))
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries[0].Value = []byte("edited")
+	var violation error
+	if decoded, _, err := decodeBackup(encodeBackup(t, entries)); err == nil {
+		violation = fmt.Errorf("Read accepted the entries %q", decoded)
+	}
+	knownbug.ExpectFailure(t, "bug-forged-backup", violation)
 }
 
 func TestLargestEntriesRoundTripAndMissingFrameIsDetected(t *testing.T) {
