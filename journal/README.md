@@ -118,7 +118,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB23 | fixed, except for a power loss during `export >>` | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
 | KB25 | votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
-| KB26 | fixed; open for slewed clocks | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
+| KB26 | fixed; open for slewed clocks, and for the exposure age after an outage | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
@@ -130,7 +130,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB35 | fixed | [membership-leaks](bug-membership-leaks.md) |
 | KB36 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
 | KB37 | fixed | [token-prefix-covers-longer-names](bug-token-prefix-covers-longer-names.md) |
-| KB38 | open (need features; documented; no test) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
+| KB38 | open (need features) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
 | KB39 | open | [probing-finds-group](bug-probing-finds-group.md) |
 | KB40 | fixed (simulator only) | [election-discards-rotation](bug-election-discards-rotation.md) |
 | KB41 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
@@ -139,7 +139,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB44 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
 | KB45 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB46 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
-| KB47 | open (need features; documented; no test) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
+| KB47 | open (need features) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
 | KB48 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB49 | impossible (by argument; not traced per seed) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB50 | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
@@ -159,7 +159,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB64 | fixed | [token-tombstones](bug-token-tombstones.md) |
 | KB65 | impossible: a bounded shard must refuse, or drop promised results; unchanged | [write-results-exceed-memory](bug-write-results-exceed-memory.md) |
 | KB66 | fixed: every state has a way out. A failed restore still keeps the shards closed, by design | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
-| KB67 | fixed in part; open without space for a second state, for a non-member that is down during a drain, and for a lost value | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md), [pause-stops-repairs](bug-pause-stops-repairs.md) |
+| KB67 | fixed in part; open without space for a second state, with a hung disk, for a non-member that is down during a drain, and for a lost value | [small-cluster-stops-rotating](bug-small-cluster-stops-rotating.md), [pause-stops-repairs](bug-pause-stops-repairs.md) |
 | KB68 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB69 | fixed | [damaged-block-stops-node](bug-damaged-block-stops-node.md), [full-write-queue-stops-node](bug-full-write-queue-stops-node.md) |
 | KB70 | shown not to occur (simulator, 256 and 1,024 nodes) | [equally-hot-keys](bug-equally-hot-keys.md) |
@@ -188,7 +188,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB93 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
 | KB94 | fixed (slow clocks, `fetchSendsOnce`); outcomes without a time limit are impossible in bounded memory | [old-write-id-outcome](bug-old-write-id-outcome.md) |
 | KB95 | fixed | [token-file-duplicates](bug-token-file-duplicates.md), [token-file-without-output-duplicates](bug-token-file-without-output-duplicates.md) |
-| KB96 | open: one limit restored, seven are expected failures | [loosened-tests](bug-loosened-tests.md), [slow-hedges-lengthen-tail](bug-slow-hedges-lengthen-tail.md) |
+| KB96 | open: the limits that the policy does not meet are expected failures | [loosened-tests](bug-loosened-tests.md), [slow-hedges-lengthen-tail](bug-slow-hedges-lengthen-tail.md) |
 | KB97 | open: 1,480 ms is an expected failure; the slot counts stay | [loosened-tests](bug-loosened-tests.md) |
 | KB98 | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
 | KB99 | intended; a test shows that a read reaches 16 distinct nodes | [loosened-tests](bug-loosened-tests.md) |
@@ -211,7 +211,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Early failure deletes checkpoint | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | Floor catch up restarts run | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
 | Later part forgets start | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
-| Parts join unrelated import | fixed with `--checkpoint`, open without | [import-part-joins-other-input](bug-import-part-joins-other-input.md) |
+| Parts join unrelated import | fixed | [import-part-joins-other-input](bug-import-part-joins-other-input.md) |
 | Refused import attempt overwrites write | fixed | [uncancelled-import-attempt](bug-uncancelled-import-attempt.md) |
 | Unpaired surrogate in a JavaScript value | fixed | [unpaired-surrogate-value](bug-unpaired-surrogate-value.md) |
 | Shared buffer in `getMany` | fixed | [shared-batch-buffer](bug-shared-batch-buffer.md) |
@@ -248,7 +248,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Concurrent restores mix backups | fixed | [concurrent-restores-mix-backups](bug-concurrent-restores-mix-backups.md) |
 | Stale, overlapping and delayed requests of a restore | fixed | [repeated-restore-erases-writes](bug-repeated-restore-erases-writes.md) |
 | Rewrite without id stores nothing | fixed | [identical-write-keeps-lost-copies](bug-identical-write-keeps-lost-copies.md) |
-| New import keeps old start | fixed, except with an equal first 4 KiB | [failed-import-lends-start](bug-failed-import-lends-start.md) |
+| New import keeps old start | fixed | [failed-import-lends-start](bug-failed-import-lends-start.md) |
 | Eviction of the parts' shared record | fixed | [eviction-loses-import-start](bug-eviction-loses-import-start.md) |
 | Import tombstones across a reset | shown not to occur, with correct client clocks | [reset-forgets-earlier-requests](bug-reset-forgets-earlier-requests.md) |
 | A part or a write without an ID across a reset | fixed | [reset-forgets-earlier-requests](bug-reset-forgets-earlier-requests.md) |
@@ -336,7 +336,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A dead node counted as running while its replacement had its public URL | fixed | [shared-url-marks-lost-node-running](bug-shared-url-marks-lost-node-running.md) |
 | A slow node reported its peer TCP as blocked | fixed | [slow-node-reports-blocked-tcp](bug-slow-node-reports-blocked-tcp.md) |
 | A shard that was lost during a rotation could not be restored | fixed | [stateless-successor-refuses-reset](bug-stateless-successor-refuses-reset.md) |
-| A torn log of format 1 or 2 was refused | fixed | [torn-log-blocks-upgrade](bug-torn-log-blocks-upgrade.md) |
+| A torn log of format 1 or 2 was refused | open, in whole or in part | [torn-log-blocks-upgrade](bug-torn-log-blocks-upgrade.md) |
 | Revoking a token that was renamed twice missed its children | fixed | [twice-renamed-token-keeps-descendants](bug-twice-renamed-token-keeps-descendants.md) |
 | Unavailable shards used up the time of `status` | fixed | [unavailable-shards-delay-status](bug-unavailable-shards-delay-status.md) |
 | Revoking a replaced unnamed token missed its predecessor's children | fixed | [unnamed-predecessor-keeps-descendants](bug-unnamed-predecessor-keeps-descendants.md) |
@@ -363,7 +363,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A killed backup left its temporary file | fixed | [killed-backup-leaves-file](bug-killed-backup-leaves-file.md) |
 | A late duplicate of a part left its start for the next import | fixed | [late-part-revives-old-start](bug-late-part-revives-old-start.md) |
 | Long Unicode names made `offboard` time out | fixed | [long-names-block-offboard](bug-long-names-block-offboard.md) |
-| On a slow uplink, concurrent writes failed because of their own hedges | fixed | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
+| On a slow uplink, concurrent writes failed because of their own hedges | open, in whole or in part | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
 | An approved stop left a group no member in a second zone | open, in whole or in part | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
 | A probe that another node answered misled two safety checks | fixed | [probe-answered-by-other-node](bug-probe-answered-by-other-node.md) |
 | Behind a load balancer, probes kept two lost uploads until the timeout | open, in whole or in part | [probes-keep-lost-uploads](bug-probes-keep-lost-uploads.md) |
@@ -382,7 +382,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `token revoke ID` missed descendants that no stored token linked to it | fixed | [revocation-misses-untraced-descendants](bug-revocation-misses-untraced-descendants.md) |
 | A rolling reboot hid a backward clock step | fixed | [rolling-reboot-hides-clock-step](bug-rolling-reboot-hides-clock-step.md) |
 | A salvage with a large fallback could not succeed | fixed | [salvage-proof-expires-during-fallback](bug-salvage-proof-expires-during-fallback.md) |
-| A few seeds fail the coverage check because they store no object | a false alarm outside the seeds of CI | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
+| A few seeds fail the coverage check because they store no object | fixed (a false alarm of the simulator) | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
 | On saturated processors, settlements kept repeating their copies | fixed | [settlement-repeats-every-copy](bug-settlement-repeats-every-copy.md) |
 | A slow node held a read of up to 32 KiB | fixed | [slow-node-holds-medium-read](bug-slow-node-holds-medium-read.md) |
 | A periodic gap in the survey gauges kept alerts pending | fixed | [survey-gap-silences-alerts](bug-survey-gap-silences-alerts.md) |
@@ -397,7 +397,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A backup failed when a write ID floor advanced | fixed | [backup-fails-when-floor-advances](bug-backup-fails-when-floor-advances.md) |
 | A backup failed with umask 177 | fixed | [backup-fails-with-umask-177](bug-backup-fails-with-umask-177.md) |
 | Readers of a blocked page raised the overload signal | fixed | [blocked-page-signals-overload](bug-blocked-page-signals-overload.md) |
-| A restart lost the deletions that waited for a zone confirmation | fixed | [restart-loses-zone-deletions](bug-restart-loses-zone-deletions.md) |
+| A restart lost the deletions that waited for a zone confirmation | open, in whole or in part | [restart-loses-zone-deletions](bug-restart-loses-zone-deletions.md) |
 | A resumed token file activated secrets that a second operator had read | fixed | [second-operator-knows-secrets](bug-second-operator-knows-secrets.md) |
 | A failed part joined an import that had refused it | fixed | [abort-joins-prepared-import](bug-abort-joins-prepared-import.md) |
 | A part whose input failed within 4 KiB lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |

@@ -11,7 +11,7 @@ not drop the last holder outside a zone. If every zone has under half of the nod
 `status --check` exits with 2 while only one zone is usable.
 
 A zone with over 63/64 of the nodes has no fix. With n nodes, a fair share is 16/n of the objects. If each object has a copy on one of m other nodes, one of them has at least
-1/m. That is n/16m times its share, which exceeds the promised 4 when m < n/64. [Values in the log](bug-large-zone-commits-alone.md) remain open for a zone with half of the nodes.
+1/m. That is n/16m times its share, which exceeds the promised 4 when m < n/64. [Values in the log](bug-large-zone-commits-alone.md) needed a later fix for a zone with half of the nodes.
 
 **Cost.** While no second zone answers, writes of stored values fail, relocation stops, and small writes fail once their shard is full. An attacker who can block all
 nodes outside the largest zone can cause that. Reads continue.

@@ -22,4 +22,4 @@ The one miss was not traced. The refusals themselves remain, and nodes from befo
 **Cost.** One valid run of `overload` on 32 nodes with a fourfold burst, in a build that logged the detector's state, still raised the signal. A9 was 116%, and A7 3.3 s.
 The new condition held in 1,108 of the 1,151 samples that met the earlier ones. A node that answers no read at all no longer counts as overloaded. The tenfold burst was not repeated, and the hedging model omits the condition.
 
-**Tests.** `TestReadsOfABlockedKeySignalNoClusterOverload`, and the case `blocked keys` of `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`.
+**Tests.** `TestReadsOfABlockedKeySignalNoClusterOverload`, `TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload`, and the case `blocked keys` of `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`.

@@ -25,4 +25,4 @@ For the same reason, a single active node that restarts waits for added nodes th
 its disk equals a snapshot from just before they joined. That is an explicit error, which their start or `node recover-without` ends.
 
 **Tests.** `TestFirstNodeFromBeforeGrowthDoesNotServeAlone` in `cmd/shiftkv`, and `TestOnlyAuthenticBeaconsAreReported`.
-`TestIsolatedFirstNodeFromBeforeGrowthServesNoOldValue` is the expected failure of what remains.
+`TestIsolatedFirstNodeFromBeforeGrowthServesNoOldValue` and `TestSingleActiveNodeServesAfterARestartWhileAnAddedNodeIsUnstarted` are the expected failures of what remains.

@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted. Signatures need key management, which is a new feature. [Backup](../docs/backup.md) and [Clients](../docs/clients.md) state both limits.
 
-**Test.** None.
+**Test.** `TestEditedBackupWithNewChecksumsIsRefused` is the expected failure. The key record has no test.

@@ -23,7 +23,7 @@ After a refused proposal its `outcome` is `unknown`, as for `shard-full`: a dela
 and the same request would be refused for 15 minutes after space was freed.
 
 The tests are `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull`, `TestLargeWriteFailsAtOnceOnlyIfTheWholeSmallZoneIsFull` and `TestFullDisksAreNamedAfterARefusedProposal`.
-The first had asked only for another outcome than `unknown`. It now requires `disk-full` within 200 ms, and that the write resolves as failed.
+The first requires `disk-full` within 200 ms, and that the write resolves as failed. `TestSmallWriteHasAKnownOutcomeWhileTheSmallZoneIsFull` asks for another outcome than `unknown`, and is an expected failure.
 
 ## Open: no space for logs
 

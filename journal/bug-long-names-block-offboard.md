@@ -8,4 +8,4 @@
 
 **Failed attempt.** `norm.Iter` stops at the first difference, but took 4 µs even for short ASCII names.
 
-**Tests.** `TestHolderMatcherNormalizesNoLongOrRepeatedName`, `TestEveryFormOfACharacterIsTheSamePerson`.
+**Tests.** `TestHolderMatcherNormalizesNoLongOrRepeatedName`, `TestReviewNormalizesARepeatedIssuerOnce`, `TestEveryFormOfACharacterIsTheSamePerson`.

@@ -4,7 +4,7 @@
 
 | Number | Change | Now |
 |---|---|---|
-| KB96 | Eight limits of the hedging model | `overload-onset` has its 3.5 attempts again, and passes. The other seven are expected failures, of [the tail](bug-slow-hedges-lengthen-tail.md) and of [overload](bug-overload-collapse.md). |
+| KB96 | Eight limits of the hedging model | Those of `overload-onset` and `overload-2x` are restored, and pass. The others are expected failures, of [the tail](bug-slow-hedges-lengthen-tail.md) and of [overload](bug-overload-collapse.md). |
 | KB97 | A read's 16th node after 1,600 ms, not 1,480 | An expected failure of the tail |
 | KB97 | The read limit's 105 and 315 free slots, not 10 and 220 | Kept. They are exact results of the formula for its target latency, so the test is as strict. The earlier target [collapses in a flood](bug-overload-collapse.md). |
 | KB99 | A memory gate of 256 MiB | Kept: the requirement changed. |

@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted. TLS by default needs certificate provisioning, which is a new feature. [Clients](../docs/clients.md#dns-and-certificates) states the limit.
 
-**Test.** None.
+**Test.** `TestReadDetectsAValueThatAProxyAltered` is the expected failure.

@@ -11,6 +11,9 @@ A full cluster cannot relocate, so no watermark collected the copies.
 Storing it as an ordinary deletion would have skipped the confirmation, and deleted objects that a reset group refers to.
 
 **Cost.** One more synced write for each swap or overwrite, on nearly full disks in groups with a critical zone.
-A node that is killed between a commit and that sync still leaves the commit's objects to the watermark.
 
-**Test.** `TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart`, which also restarts the node before, during and after a reset.
+**Open.** A node that is killed between a commit and that sync still leaves the commit's objects to the watermark, with or without a critical zone.
+Only the leader queues them, and a member that applies the entry later does not. No fix was attempted: every member would have to store the deletions, or a new leader repeat them, and a wrong deletion loses data.
+
+**Tests.** `TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart`, which also restarts the node before, during and after a reset.
+`TestFullClusterCollectsAValueAfterACrashAtItsDelete` is the expected failure. It also requires the collection if the kill comes 1 s later.

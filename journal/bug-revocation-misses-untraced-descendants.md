@@ -12,4 +12,4 @@
 
 **Cost.** One byte in each tombstone, or 16 for a replacement. Repeating a revocation from before the upgrade can be refused.
 
-**Tests.** `TestRevocationOfAnUnnamedFormat1TokenLeavesNoPossibleChild`, `TestRevocationByIDMissesNoUntracedDescendant`, `TestRevocationAfterKeepCreatedReachesAPredecessorsChild`. In 2,163 dry runs on random lineages across two upgrades, none missed a token, and 230 were refused.
+**Tests.** `TestRevocationOfAnUnnamedFormat1TokenLeavesNoPossibleChild`, `TestRevokeTokensChecksFormat1ChildrenOnlyInAFormat1Cluster`, `TestRevocationByIDMissesNoUntracedDescendant`, `TestRevocationAfterKeepCreatedReachesAPredecessorsChild`. In 2,163 dry runs on random lineages across two upgrades, none missed a token, and 230 were refused.

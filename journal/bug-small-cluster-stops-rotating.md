@@ -37,6 +37,7 @@ On real processes, `rotate` timed out with a full node, a lost zone, a join and 
 |---|---|
 | One of 2 nodes is down. | No majority runs, so nothing commits. |
 | The node has no space for a second state. | The successor needs it, and it must keep the first until the successor is established. |
+| The node's disk hangs. | It declines the probe, but still answers the leader. Only a silent member is retained, because the leader does not distinguish this refusal from a lack of space. Stopping the node ends the wait. |
 | During a drain, a remaining node that is not a member is down. | Its incarnation and disk are unknown, and a group without it would be smaller than before. `node remove` refuses to start in that state. |
 
 ## The other waits of KB67
@@ -52,4 +53,4 @@ A second count in each row would change the stored state and its digest, and sti
 **Tests.** `TestOneFullNodeStopsNeitherSmallWritesNorRotation`, `TestThreeNodesRotateWhileOneIsDown`, `TestRotationsWithoutOneNodeKeepWritesThroughAnOldDisk` and
 `TestEmptyDiskIsReadyOnceItHasEveryReachableCopy` in `internal/sim`.
 `TestThreeNodesRotateWhileOneHasNoSpace` and `small_rotation_test.go` have the later cases. The expected failures are `TestThreeNodesRotateWhileOneHasNoSpaceForASecondState`,
-`TestDrainRotatesWhileARemainingNonMemberIsDown` and `TestRemovalIgnoresALostValueThatTheNodeNeverHeld`.
+`TestThreeNodesRotateWhileOneHasAHungDisk`, `TestDrainRotatesWhileARemainingNonMemberIsDown` and `TestRemovalIgnoresALostValueThatTheNodeNeverHeld`.

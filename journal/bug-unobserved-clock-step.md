@@ -12,4 +12,4 @@
 
 **Open: slewing.** Linux slews the monotonic clock too. `CLOCK_MONOTONIC_RAW` could show a fast slew, and was not tried. A slow one looks like the drift of an oscillator, for which a node allows 0.1%. The exposure age and `relocation start --cutoff` also still trust the times from before an outage.
 
-**Tests.** `TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved`, `TestPlacementIsExposedAfterAClockStepDuringAnOutage`, `TestPlacementIsExposedAfterClockStepsInARow`. Only the simulator had wrong clocks. Expected failure: `TestPlacementIsExposedAfterTheClocksWereSlewed`.
+**Tests.** `TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved`, `TestPlacementIsExposedAfterAClockStepDuringAnOutage`, `TestPlacementIsExposedAfterClockStepsInARow`. Only the simulator had wrong clocks. Expected failures: `TestPlacementIsExposedAfterTheClocksWereSlewed`, and the last assertion of the second test, for the placement time after an outage.

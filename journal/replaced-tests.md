@@ -80,13 +80,13 @@ The refusal of an old token checkpoint had no test, and now has `TestCreationFro
 
 # Review of the tests that changed after 744e0c8
 
-The reviewers wrote none of the changes. They read them, and ran only the scripts.
+The reviewers wrote none of the changes. The first two tables come from reading them, and from running the scripts.
 
 | Test | Verdict | Evidence |
 |---|---|---|
-| `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` | **Weaker** on the outcome, otherwise stricter | It allows `unknown`, because a duplicate of a refused proposal may commit. It requires a quick `disk-full` that resolves as `failed`. |
-| `TestMemoryBudgetsFitInTheMemoryLimit` | A tighter limit, but **weaker** on the cache | It assumes that the cache shrinks. Real nodes peaked at 116 of 128 MiB. |
-| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Weaker, with reason | Its group really was new. It now stores a value, and accepts "cannot tell". |
+| `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` | **Weaker** on the outcome, otherwise stricter | It allows `unknown`, because a duplicate of a refused proposal may commit. It requires a quick `disk-full` that resolves as `failed`. The earlier assertion is again an expected failure, `TestSmallWriteHasAKnownOutcomeWhileTheSmallZoneIsFull`. |
+| `TestMemoryBudgetsFitInTheMemoryLimit` | A tighter limit, but **weaker** on the cache | It assumes that the cache shrinks. Real nodes peaked at 116 of 128 MiB. The earlier sum, with a full cache, is asserted again, and passes. |
+| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Weaker, with reason | Its group really was new. It now stores a value, and accepts "cannot tell". The earlier assertion is again an expected failure, for that value. |
 | `TestPartsThatAreRepeatedAfterAnInterruptionKeepLaterWrites` | Changed contract | It is stricter on the data, and needs a flag to complete. |
 | Assumed starts and the lost response of the last part | Stricter | The latter injects an error instead of a timeout. |
 | `TestStartGenerationValidatesFloors` | As strict, for a wider limit | |
@@ -96,6 +96,28 @@ The reviewers wrote none of the changes. They read them, and ran only the script
 | Adapted script | Verdict |
 |---|---|
 | `terminated_reading_part_keeps_start` | The same check of the data, but it accepts a refusal |
-| `new_import_ignores_killed_part` | **Weaker**: any first failure passes |
+| `new_import_ignores_killed_part` | **Weaker**: any first failure passes. The script was not kept, so it was not corrected. `TestKilledPartOfACompleteImportDelaysNoOtherImport` requires the exact status of each refusal. |
 | `killed_backup_leaves_any_hidden_file` | Stricter |
 | `unmeasured_clock_adapted` | Stricter. It exits with 0, and with 1 at 744e0c8. |
+
+## The overload detector's test in 94cf6b2
+
+A reader who did not write it checked `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`.
+
+| Cases | Verdict | Evidence |
+|---|---|---|
+| No signal: brief congestion and two floods | As strict | Their latency meets the new condition, so that does not mask the earlier ones. They fail without the survey, with a share of 25%, or with one refusal for each answer. |
+| A signal within 1 s | Changed contract, with a gap that is now closed | It needs slow answers, because the same counts with fast ones are [the bug](bug-blocked-page-signals-overload.md). It had only the full target latency, and now also three quarters, which fails with a `minAnsweredShare` of 0.75. |
+
+## New tests that nobody had seen fail
+
+Each fix was disabled, in parts: revocations of descendants, long names, upload progress, the overload detector and its signal, the removal with blocked TCP, and the JavaScript client.
+Every new test of those fixes failed for at least one part, or, if it guards against a side effect, with a wrong limit or condition. The removal of these parts failed none of them:
+
+| Part | Now fails without it |
+|---|---|
+| The latency that a read passes to the overload detector. With zero, no node ever signals. | `TestSlowAnswersAndRefusalsOnAllNodesSignalAClusterOverload`, which also covers the count of refusals |
+| The call of the format 1 check in `RevokeTokens` | `TestRevokeTokensChecksFormat1ChildrenOnlyInAFormat1Cluster` |
+| The cache of names in a review, whose commit had no test | `TestReviewNormalizesARepeatedIssuerOnce` |
+| JavaScript: halving the retry budget, and the signal in a refusal without a request ID | A new test in `read.test.ts` |
+| JavaScript: reviews of uploads from 16 KiB on | The case of 128 kbit/s with an endpoint list in `shared-link.test.ts` |
