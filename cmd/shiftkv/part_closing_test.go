@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
+	"sync"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -212,4 +213,38 @@ func TestPartThatResumesAfterItsImportSharesNoStartWithTheNext(t *testing.T) {
 	job.requirePart(0, "", "1/2", "--checkpoint", job.getPath("checkpoint"))
 	job.requireContent(job.getValues("later"))
 	job.requireNewImport()
+}
+
+func TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused(t *testing.T) {
+	t.Parallel()
+	job := dividedImport{bulkCluster: startBulkCluster(t, 3)}
+	lines := formatLines(t, job.getValues("imported"))
+	job.input = job.writeFile("input", formatLines(t, paddingValues)+lines)
+	job.requirePart(0, "", "2/2")
+	held, released := make(chan struct{}), make(chan struct{})
+	reportHeld, releaseRequest := sync.OnceFunc(func() { close(held) }), sync.OnceFunc(func() { close(released) })
+	defer releaseRequest()
+	proxyURL := job.interceptRunAction(publicapi.RunComplete, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		reportHeld()
+		<-released
+		node.ServeHTTP(writer, request)
+	})
+	last := job.startCommand("import", job.input, "--part", "1/2", "--endpoints", proxyURL)
+	<-held
+	job.putLaterValues()
+	late, pipe := job.startReadingPart()
+	releaseRequest()
+	last.requireExit(t, 0, "")
+	_, err := pipe.WriteString(lines)
+	requireNoError(t, err)
+	requireNoError(t, pipe.Close())
+	late.requireExit(t, 1, "--reimport")
+	for range 2 {
+		job.putLaterValues()
+		job.requirePart(0, "", "1/2")
+		job.requirePart(0, "", "2/2")
+		for key, expected := range job.getValues("imported") {
+			requireValue(t, job.Nodes[0].URL, key, expected)
+		}
+	}
 }

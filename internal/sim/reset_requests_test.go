@@ -60,6 +60,41 @@ func TestPartAfterAResetKeepsTheStartOfItsImport(t *testing.T) {
 	}
 }
 
+func TestPartsShareTheirStartAfterAResetRefusesAnAssumedStart(t *testing.T) {
+	s, _ := startDisjointGroups(t, 1)
+	newCommand := func(number uint16, inputDigest uint64, earlierInput wire.EarlierInput) wire.ImportCommand {
+		return wire.ImportCommand{
+			Run: wire.ImportRunID{ID: s.newLeadingID(0)}, Parts: wire.ImportParts{Count: 2, InputDigest: inputDigest}, PartNumber: number, EarlierInput: earlierInput,
+		}
+	}
+	s.require(s.updateImportRun(newCommand(1, 0, wire.EarlierInputUnknown)) == nil, "the part without input did not open")
+	s.loseAndOpenShard()
+	refused := newCommand(1, 7, wire.EarlierInputUnknown)
+	err := s.updateImportRun(refused)
+	s.require(errors.Is(err, api.ErrAssumedStartOutdated), "part 1 returned %v", err)
+	getStart := func(command wire.ImportCommand) wire.Version {
+		request := api.ImportRunRequest{Shards: []wire.ShardID{dataShard}, Command: command, TokenHash: s.Genesis.Tokens[0].Hash}
+		result, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.ImportRunResult, error)) {
+			operations.UpdateImportRun(request, done)
+		})
+		s.require(err == nil, "action %d of part %d returned %v", command.Action, command.PartNumber, err)
+		return result.StartVersions[dataShard]
+	}
+	// The command line takes a run that a shard lacks as permanently refused.
+	refused.Action = wire.ImportSuspend
+	getStart(refused)
+	expected := getStart(refused)
+	s.require(expected != 0, "the suspension has closed the run")
+	for _, number := range []uint16{2, 1} {
+		s.saveValue("key", []byte("later"))
+		command := newCommand(number, 7, wire.EarlierInputOther)
+		start := getStart(command)
+		s.require(start == expected, "part %d starts at version %d, expected %d", number, start, expected)
+		command.Action = wire.ImportComplete
+		getStart(command)
+	}
+}
+
 func TestResetExpiresTheIDsOfClocksThatAreAhead(t *testing.T) {
 	for name, sendRequest := range map[string]func(resetScript, wire.WriteID) error{
 		"import": func(s resetScript, id wire.WriteID) error {

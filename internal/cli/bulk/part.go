@@ -23,6 +23,8 @@ var ErrAlreadyImported = errors.New("to start a new import, which overwrites eve
 
 const earlierInputAdvice = "If that part will not continue, add --earlier-input same to keep those keys, or --earlier-input other to overwrite them"
 
+const outdatedStartAdvice = "To ignore that part, add --earlier-input other, which overwrites the keys that changed between its start and that of the other parts"
+
 func hasProblemDetail(err, detail error) bool {
 	problem, isProblem := errors.AsType[*client.Problem](err)
 	return isProblem && strings.HasSuffix(problem.Detail, detail.Error())

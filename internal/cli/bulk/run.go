@@ -67,7 +67,7 @@ func (cluster Cluster) StartRun(ctx context.Context, path, action, inputPath str
 		} else if hasProblemDetail(err, api.ErrImportPrepared) {
 			// The run has not joined that import, and can be resumed with a ReimportID.
 			return nil, fmt.Errorf("%w; %w", err, ErrAlreadyImported)
-		} else if errors.Is(err, client.ErrWriteCancelled) {
+		} else if errors.Is(err, client.ErrWriteCancelled) && !hasProblemDetail(err, api.ErrAssumedStartOutdated) {
 			// The part must be final in every shard, or some would lend its start to the next import.
 			_ = run.cleanUp(ctx, run.completeInShards) // The same command repeats this.
 		}
@@ -169,6 +169,9 @@ func (run *Run) cleanUp(ctx context.Context, send func(context.Context) error) e
 }
 
 func (run *Run) explainRefusal(err error) error {
+	if hasProblemDetail(err, api.ErrAssumedStartOutdated) {
+		return fmt.Errorf("%w. %s", err, outdatedStartAdvice)
+	}
 	if run.run.Fence == 0 || run.Checkpoint.path == "" || !errors.Is(err, client.ErrWriteCancelled) {
 		return err
 	}

@@ -15,6 +15,10 @@ var (
 	ErrImportRestored = fmt.Errorf("since the import started, a restore has stored another value of one of its keys, so %w", ErrImportRefused)
 )
 
+// ErrAssumedStartOutdated is the only ErrImportRefused after which a part does not count as final.
+var ErrAssumedStartOutdated = fmt.Errorf("an earlier part has not reported its input, and since it started, a restore has changed keys or reset a shard, "+
+	"or a shard has not retained all deleted keys, so %w", ErrImportRefused)
+
 // ErrImportPartUndecided delays a part until it can tell which runs belong to its import.
 var ErrImportPartUndecided = errors.New("another part is still reading its input, or was killed while reading in the last 10 minutes")
 
@@ -39,14 +43,16 @@ type ImportRunRequest struct {
 	Shards    []wire.ShardID
 	Command   wire.ImportCommand
 	TokenHash wire.Digest
-	// StartCatalogVersion, unless zero, is the catalog's version at the start of a divided import.
+	// StartCatalogVersion, unless zero, is the catalog's version at the confirmed start of a divided import.
 	StartCatalogVersion wire.Version
+	// AssumedCatalogVersion, unless zero, is that version at the assumed start of a part that is being opened with its input digest.
+	AssumedCatalogVersion wire.Version
 }
 
 // ImportRunResult describes a run in the shards that have it.
 type ImportRunResult struct {
 	StartVersions map[wire.ShardID]wire.Version
 	Counts        wire.ImportCounts
-	// StartCatalogVersion is the start of a prepared part in the system shard.
+	// StartCatalogVersion is the confirmed start of a part in the system shard.
 	StartCatalogVersion wire.Version
 }

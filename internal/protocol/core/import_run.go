@@ -65,7 +65,7 @@ func (n *Node) updateAllShards(request api.ImportRunRequest, action wire.ImportA
 			return
 		}
 		n.updateSystemRun(request, func(systemResult api.ImportRunResult, err error) {
-			result.StartCatalogVersion = systemResult.StartVersions[wire.SystemShard]
+			result.StartCatalogVersion = systemResult.StartCatalogVersion
 			done(result, err)
 		})
 	})
@@ -106,7 +106,7 @@ func (n *Node) updatePartRun(request api.ImportRunRequest, done func(api.ImportR
 		switch {
 		// The system shard has abandoned the run, because an abort would add it to a prepared import.
 		case errors.Is(err, api.ErrImportUnconfirmed) && request.Command.Action == wire.ImportAbort:
-			request.Command.Action, request.StartCatalogVersion = wire.ImportAbandon, result.StartVersions[wire.SystemShard]
+			request.Command.Action, request.StartCatalogVersion = wire.ImportAbandon, result.StartCatalogVersion
 			n.RefreshCatalog(updateDataShards)
 		case errors.Is(err, api.ErrImportUnconfirmed):
 			n.openAfterPreparedImport(request, uint64(result.StartVersions[wire.SystemShard]), done)
@@ -116,7 +116,10 @@ func (n *Node) updatePartRun(request api.ImportRunRequest, done func(api.ImportR
 		case err != nil:
 			updateDataShards(err)
 		default:
-			request.StartCatalogVersion = result.StartVersions[wire.SystemShard]
+			request.StartCatalogVersion = result.StartCatalogVersion
+			if request.Command.Action == wire.ImportOpen && request.Command.Parts.InputDigest != 0 {
+				request.AssumedCatalogVersion = result.StartVersions[wire.SystemShard]
+			}
 			n.RefreshCatalog(updateDataShards)
 		}
 	})

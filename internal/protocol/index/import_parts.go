@@ -38,7 +38,16 @@ func (s *State) isPartOutdated(run wire.ImportRun, command *wire.ImportCommand) 
 	table := s.copyImportTable()
 	joinParts(table, &run, command.Parts)
 	s.recomputeStart(table, &run, command)
-	return run.StartVersion < s.imports.MinStartVersion
+	return isStartOutdated(s.imports, &run, command)
+}
+
+// isStartOutdated reports whether the refusal of run is final. One for an assumed start is not, because the earlier part
+// may expire or report another input, and wire.EarlierInputOther ignores it.
+func isStartOutdated(table *wire.ImportTable, run *wire.ImportRun, command *wire.ImportCommand) bool {
+	if command.RefusesByConfirmedStart && !hasOutlivedImport(run, command) {
+		return max(run.StartVersion, run.ConfirmedVersion) < table.MinStartVersion
+	}
+	return run.StartVersion < table.MinStartVersion
 }
 
 // hasUndecidedPart reports whether a live run that is assumed to have another input may still prove to have that of command.
@@ -87,7 +96,7 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	if command.Action == wire.ImportComplete && command.HasRejectedLines && command.RefusesPrepared {
 		shared.RejectedParts = appendUnique(shared.RejectedParts, command.PartNumber)
 		addImportID(&shared, closed.Run.ID)
-	} else if command.Action == wire.ImportComplete || shared.StartVersion < table.MinStartVersion {
+	} else if command.Action == wire.ImportComplete || isStartOutdated(table, &shared, command) {
 		shared.CompleteParts = appendUnique(shared.CompleteParts, command.PartNumber)
 	}
 	if len(shared.CompleteParts) < int(parts.Count) {
@@ -98,6 +107,10 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 		run := &table.Runs[index]
 		isLaterImport := slices.Contains(shared.ImportIDs, run.ReimportID)
 		if command.RecomputesStart && run.Parts == parts && run.IsInputAssumed && run.EndedInputDigest == 0 && !isLaterImport {
+			// Without an EndedStartVersion, run may have started after the last part reported its success.
+			if command.RefusesLateRuns && command.RefusesPrepared && run.EndedStartVersion == 0 {
+				run.EndedImportID = cmp.Or(shared.ImportIDs...)
+			}
 			run.EndedInputDigest, run.EndedStartVersion = parts.InputDigest, shared.StartVersion
 		}
 	}

@@ -99,6 +99,10 @@ func listReadingParts(table *wire.ImportTable, command *wire.ImportCommand) (run
 // endPreparedImport leaves in the ended import the duplicates that started before its last part was prepared. Only
 // those have an EndedStartVersion.
 func (s *State) endPreparedImport(table *wire.ImportTable, command *wire.ImportCommand) {
+	// The caller's run replaces that import, also if it has been completed meanwhile.
+	if run := findRun(table, command.Run.ID); command.RefusesLateRuns && run != nil && run.EndedInputDigest == command.Parts.InputDigest {
+		run.EndedInputDigest, run.EndedStartVersion, run.EndedImportID = 0, 0, 0
+	}
 	if !isImportPrepared(table, command.Parts) || !slices.Contains(listImportIDs(table, command.Parts), command.ReimportID) {
 		return
 	}

@@ -1,38 +1,102 @@
 package index
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func TestPartsShareTheirStartAfterARefusalForAnAssumedStart(t *testing.T) {
-	f := newImportFixture(t)
+// newCurrentPartCommand has the flags that a node of the current format sets, and the input digest 7.
+func (f *importFixture) newCurrentPartCommand(number uint16, earlierInput wire.EarlierInput) wire.ImportCommand {
+	command := f.newPartCommand(number, 7)
+	command.RecomputesStart, command.RefusesByConfirmedStart, command.RefusesLateRuns, command.EarlierInput = true, true, true, earlierInput
+	return command
+}
+
+// runPart opens a part, expects that status, and then sends each of actions. It returns the start version.
+func (f *importFixture) runPart(command wire.ImportCommand, expected wire.Status, actions ...wire.ImportAction) wire.Version {
+	f.Helper()
+	f.sendPartCommand(command.Run, command.PartNumber, wire.ImportOpen, 0)
+	startVersion := f.changeRun(expected, command).Version
+	for _, command.Action = range actions {
+		f.changeRun(wire.StatusApplied, command)
+	}
+	return startVersion
+}
+
+func (f *importFixture) abandonPartAndRestore() {
 	stopped := f.newRunID()
 	f.sendPartCommand(stopped, 1, wire.ImportOpen, 0)
 	f.sendPartCommand(stopped, 1, wire.ImportAbandon, 0)
 	f.importKey(wire.StatusApplied, wire.ImportRunID{}, 1) // A swap without a run is a restore.
-	runPart := func(number uint16, ignoresStoppedPart bool, expected wire.Status) wire.Version {
+}
+
+func TestPartsShareTheirStartAfterARefusalForAnAssumedStart(t *testing.T) {
+	for name, actions := range map[string][]wire.ImportAction{
+		"killed": nil, "checkpoint": {wire.ImportSuspend}, "no checkpoint": {wire.ImportSuspend, wire.ImportAbort},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t)
+			f.abandonPartAndRestore()
+			expected := f.state.Floors.Version
+			f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusAssumedStartOutdated, actions...)
+			for _, number := range []uint16{2, 1} {
+				f.deleteKey("a")
+				f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputSame), wire.StatusAssumedStartOutdated, actions...)
+				if start := f.runPart(f.newCurrentPartCommand(number, wire.EarlierInputOther), wire.StatusApplied, wire.ImportComplete); start != expected {
+					t.Errorf("part %d starts at version %d, expected %d", number, start, expected)
+				}
+			}
+			if start := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied); start != f.state.Floors.Version {
+				t.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
+			}
+		})
+	}
+}
+
+// A replica may apply an entry of format 5 after its upgrade.
+func TestRefusalOfFormatFiveCountsForAnAssumedStart(t *testing.T) {
+	f := newImportFixture(t)
+	f.abandonPartAndRestore()
+	for _, number := range []uint16{1, 2} {
 		command := f.newPartCommand(number, 7)
-		if command.RecomputesStart = true; ignoresStoppedPart {
-			command.EarlierInput = wire.EarlierInputOther
-		}
-		f.sendPartCommand(command.Run, number, wire.ImportOpen, 0)
-		startVersion := f.changeRun(expected, command).Version
-		if command.Action = wire.ImportComplete; expected != wire.StatusApplied {
-			command.Action = wire.ImportSuspend
-		}
-		f.changeRun(wire.StatusApplied, command)
-		return startVersion
+		command.RecomputesStart = true
+		f.runPart(command, wire.StatusImportOutdated, wire.ImportSuspend)
 	}
-	runPart(1, false, wire.StatusImportOutdated)
-	expected := runPart(2, true, wire.StatusApplied)
+	if runs := f.state.imports.Runs; len(runs) != 0 {
+		t.Errorf("the table has the runs %+v, expected none", runs)
+	}
+}
+
+func TestRunThatStartsAfterTheLastPrepareIsNoDuplicate(t *testing.T) {
+	f := newImportFixture(t)
 	f.deleteKey("a")
-	var violation error
-	if start := runPart(1, true, wire.StatusApplied); start != expected {
-		violation = fmt.Errorf("part 1 starts at version %d, and part 2 at %d", start, expected)
+	newCommand := func(number uint16) wire.ImportCommand {
+		command := f.newCurrentPartCommand(number, wire.EarlierInputUnknown)
+		command.RefusesPrepared = true
+		return command
 	}
-	knownbug.ExpectFailure(t, "bug-unconfirmed-refusal-ends-import", violation)
+	last, duplicate, late := newCommand(2), newCommand(1), newCommand(1)
+	oldStart := f.runPart(newCommand(1), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
+	f.deleteKey("b")
+	f.sendPartCommand(duplicate.Run, 1, wire.ImportOpen, 0)
+	f.runPart(last, wire.StatusApplied, wire.ImportPrepare)
+	importID := getImportID(f.state.imports, last.Parts)
+	f.deleteKey("c")
+	newStart := f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: late.Run, Parts: wire.ImportParts{Count: 2}, ConfirmsStart: true}).Version
+	last.Action = wire.ImportComplete
+	f.changeRun(wire.StatusApplied, last)
+	f.transferState()
+	if start := f.changeRun(wire.StatusApplied, duplicate).Version; start != oldStart {
+		t.Errorf("the duplicate starts at version %d, expected %d", start, oldStart)
+	}
+	if id := f.changeRun(wire.StatusImportUnconfirmed, late).Version; uint64(id) != importID {
+		t.Errorf("the refusal has the import ID %d, expected %d", id, importID)
+	}
+	replacement := late
+	replacement.Action, replacement.ReimportID = wire.ImportEndPrepared, importID
+	f.changeRun(wire.StatusApplied, replacement)
+	if start := f.changeRun(wire.StatusApplied, late).Version; start != newStart {
+		t.Errorf("the reimport starts at version %d, expected %d", start, newStart)
+	}
 }

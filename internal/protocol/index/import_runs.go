@@ -68,7 +68,7 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	table := s.copyImportTable()
 	run, result := findRun(table, command.Run.ID), wire.Result{}
 	if run != nil {
-		result = wire.Result{Version: run.StartVersion, ImportCounts: new(run.Counts)}
+		result = newRunResult(run)
 	}
 	switch isStart := command.Action == wire.ImportOpen || command.Action == wire.ImportRetainTombstones; {
 	case isStart && s.IsRestoring():
@@ -115,12 +115,21 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		s.closeRun(table, closed.Run.ID)
 		s.recordClosedPart(table, closed, command)
 	}
-	if result.Status == wire.StatusApplied {
-		if s.storeImportTable(table); command.Action == wire.ImportOpen && s.hasUndecidedPart(command) {
-			result.Status = wire.StatusOutdated
-		}
+	if result.Status != wire.StatusApplied {
+		return result
+	}
+	switch s.storeImportTable(table); {
+	case command.Action != wire.ImportOpen:
+	case command.Parts.InputDigest != 0 && result.Version < table.MinStartVersion:
+		result.Status = wire.StatusAssumedStartOutdated
+	case s.hasUndecidedPart(command):
+		result.Status = wire.StatusOutdated
 	}
 	return result
+}
+
+func newRunResult(run *wire.ImportRun) wire.Result {
+	return wire.Result{Version: run.StartVersion, ImportCounts: new(run.Counts), ConfirmedVersion: run.ConfirmedVersion}
 }
 
 func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, token wire.TokenTag) wire.Result {
@@ -143,6 +152,9 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 			run.Parts.InputDigest, run.IsInputAssumed, run.IsImportOver = 0, false, false
 		}
 	}
+	if run.EndedImportID != 0 && run.EndedInputDigest == command.Parts.InputDigest {
+		return wire.Result{Status: wire.StatusImportUnconfirmed, Version: wire.Version(run.EndedImportID)}
+	}
 	joinEndedImport(run, command.Parts.InputDigest)
 	joinsParts := command.Parts.InputDigest != 0 && !hasOutlivedImport(run, command)
 	if joinsParts {
@@ -153,10 +165,10 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 		s.assumeLeftoverStarts(table, run)
 		s.recomputeStart(table, run, command)
 	}
-	if run.StartVersion < table.MinStartVersion {
+	if isStartOutdated(table, run, command) {
 		return wire.Result{Status: wire.StatusImportOutdated}
 	}
-	result := wire.Result{Version: run.StartVersion, ImportCounts: new(run.Counts)}
+	result := newRunResult(run)
 	for _, id := range command.PreviousIDs {
 		s.closeRun(table, id)
 	}

@@ -14,16 +14,24 @@ func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api
 	total := api.ImportRunResult{StartVersions: map[wire.ShardID]wire.Version{}}
 	var firstError error
 	request.Command.ConfirmsStart, request.Command.RecomputesStart = true, true
+	request.Command.RefusesByConfirmedStart, request.Command.RefusesLateRuns = true, true
 	rpc.RunParallel(len(request.Shards), importParallelism, func(position int, done func(error)) {
 		shard, command := request.Shards[position], wire.Command{Import: new(request.Command), Token: wire.GetTokenTag(request.TokenHash)}
-		command.Import.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < m.directory.Catalog.GetResetVersion(shard)
+		resetVersion := m.directory.Catalog.GetResetVersion(shard)
+		command.Import.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < resetVersion
 		m.groups.Propose(shard, wire.ClassMaintenance, command, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
 			if err == nil {
 				err = getImportRunError(result.Status)
 			}
-			// ErrImportUnconfirmed is final, so it must not hide a shard that needs the command again.
-			if firstError == nil || err != nil && errors.Is(firstError, api.ErrImportUnconfirmed) {
+			if err == nil && request.AssumedCatalogVersion != 0 && request.AssumedCatalogVersion < resetVersion {
+				err = api.ErrAssumedStartOutdated
+			}
+			// These errors ask for a flag, so they must not hide a shard that needs the command again, or refuses it permanently.
+			if firstError == nil || err != nil && (errors.Is(firstError, api.ErrImportUnconfirmed) || errors.Is(firstError, api.ErrAssumedStartOutdated)) {
 				firstError = err
+			}
+			if shard == wire.SystemShard {
+				total.StartCatalogVersion = max(result.Version, result.ConfirmedVersion)
 			}
 			if result.Version != 0 {
 				total.StartVersions[shard] = result.Version
@@ -44,6 +52,8 @@ func getImportRunError(status wire.Status) error {
 		return api.ErrImportEnded
 	case wire.StatusImportOutdated:
 		return api.ErrImportOutdated
+	case wire.StatusAssumedStartOutdated:
+		return api.ErrAssumedStartOutdated
 	case wire.StatusOutdated:
 		return api.ErrImportPartUndecided
 	case wire.StatusImportUnconfirmed:

@@ -192,6 +192,9 @@ const (
 	StatusDiskFull
 	// StatusImportUnconfirmed answers the completion of a run that has skipped a key only because of an assumed start.
 	StatusImportUnconfirmed
+	// StatusAssumedStartOutdated answers the opening of a part whose assumed start precedes ImportTable.MinStartVersion,
+	// and whose confirmed start does not. The run is open, but accepts no swap.
+	StatusAssumedStartOutdated
 )
 
 // Result is the result of a command. Version is set for an applied write or catalog change.
@@ -202,6 +205,8 @@ type Result struct {
 	Merged []MergedResult
 	// ImportCounts is set for an ImportCommand whose run exists. Version is then the run's start version.
 	ImportCounts *ImportCounts
+	// ConfirmedVersion is then that field of the run.
+	ConfirmedVersion Version
 }
 
 // Scope says which reads must wait for an undecided entry.

@@ -4396,8 +4396,8 @@ func (z ImportAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -4425,6 +4425,8 @@ func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.RefusesPrepared)
 	o = msgp.AppendUint64(o, z.ReimportID)
 	o = msgp.AppendBool(o, z.HasRejectedLines)
+	o = msgp.AppendBool(o, z.RefusesByConfirmedStart)
+	o = msgp.AppendBool(o, z.RefusesLateRuns)
 	return
 }
 
@@ -4628,6 +4630,22 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RefusesByConfirmedStart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusesByConfirmedStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RefusesLateRuns, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusesLateRuns")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4642,7 +4660,7 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -4777,8 +4795,8 @@ func (z ImportParts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBytes(o, (z.Run.ID)[:])
@@ -4823,6 +4841,7 @@ func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.RejectedParts {
 		o = msgp.AppendUint16(o, z.RejectedParts[za0005])
 	}
+	o = msgp.AppendUint64(o, z.EndedImportID)
 	return
 }
 
@@ -5139,6 +5158,14 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EndedImportID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndedImportID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5153,7 +5180,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 3 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PreparedParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportIDs) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.RejectedParts) * (msgp.Uint16Size))
+	s = 3 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PreparedParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportIDs) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.RejectedParts) * (msgp.Uint16Size)) + msgp.Uint64Size
 	return
 }
 
@@ -9701,8 +9728,8 @@ func (z RestorePhase) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
@@ -9722,6 +9749,7 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.ImportCounts.CreatedCount)
 		o = msgp.AppendInt(o, z.ImportCounts.OverwrittenCount)
 	}
+	o = msgp.AppendUint64(o, uint64(z.ConfirmedVersion))
 	return
 }
 
@@ -9832,6 +9860,18 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ConfirmedVersion")
+				return
+			}
+			z.ConfirmedVersion = Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9855,6 +9895,7 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	}
+	s += msgp.Uint64Size
 	return
 }
 

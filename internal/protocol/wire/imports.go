@@ -88,6 +88,10 @@ type ImportCommand struct {
 	ReimportID uint64
 	// HasRejectedLines, with RefusesPrepared, makes ImportComplete add the part to RejectedParts instead of CompleteParts.
 	HasRejectedLines bool
+	// RefusesByConfirmedStart makes a refusal final only if the run's ConfirmedVersion is outdated. It is false before format 6.
+	RefusesByConfirmedStart bool
+	// RefusesLateRuns, with RefusesPrepared, makes the end of an import set EndedImportID. It is false before format 6.
+	RefusesLateRuns bool
 }
 
 // ImportCounts counts stored keys. CreatedCount of them were absent, and OverwrittenCount had another value.
@@ -138,6 +142,8 @@ type ImportRun struct {
 	ImportIDs []uint64
 	// RejectedParts lists the parts that had rejected lines, and are complete in every data shard.
 	RejectedParts []uint16
+	// EndedImportID, unless zero, names the import of EndedInputDigest, whose parts were all prepared before this run started.
+	EndedImportID uint64
 }
 
 // ImportTable exists while a shard retains tombstones for imports.
