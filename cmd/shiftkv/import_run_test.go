@@ -9,6 +9,8 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -213,6 +215,59 @@ func TestExportThatIsKilledBeforeItsFirstKeyIsRefused(t *testing.T) {
 	cluster := startBulkCluster(t, 1)
 	cluster.requireRun(1, "the input is empty", "import", cluster.writeFile("input", ""))
 	cluster.requireRun(0, "Stored 0 keys", "import", cluster.writeFile("input", "\n"))
+}
+
+func TestCompleteExportOfNoKeysIsImported(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	output := cluster.requireRun(0, "", "export", "--prefix", "absent/")
+	if strings.TrimSpace(output) != "" || strings.Contains(output, "\n") {
+		t.Errorf("the export printed %q, expected only whitespace without a newline", output)
+	}
+	for _, part := range []string{"1/1", "1/2", "2/2"} {
+		cluster.requireRun(0, "Stored 0 keys", "import", cluster.writeFile("input", output), "--part", part)
+	}
+	const line = `{"key":"a","value":"1"}` + "\n"
+	cluster.requireRun(0, "Stored 1 keys", "import", cluster.writeFile("input", output+line+output))
+	cluster.requireRun(1, "an export that failed", "import", cluster.writeFile("input", output+"!"+line[1:]+line), "--rejected", cluster.getPath("rejected"))
+}
+
+// A reset removes the runs of a shard and raises its generation. An eviction only removes a run.
+func TestImportFailsIfAShardWithItsKeysWasReset(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		part    string
+		isReset bool
+	}{"reset": {"1/1", true}, "reset during a part": {"1/2", true}, "eviction": {"1/1", false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			job := startDividedImport(t, "")
+			runIDs, released := make(chan string, 1), make(chan struct{})
+			releaseRequest := sync.OnceFunc(func() { close(released) })
+			defer releaseRequest()
+			proxyURL := job.interceptRunAction(publicapi.RunSuspend, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+				select {
+				case runIDs <- request.URL.Query().Get("run"):
+				default:
+				}
+				<-released
+				node.ServeHTTP(writer, request)
+			})
+			arguments := []string{"import", job.input, "--part", test.part, "--checkpoint", job.getPath("checkpoint")}
+			importer := job.startCommand(append(arguments, "--endpoints", proxyURL)...)
+			requireNoError(t, job.client.CloseImportRun(t.Context(), &client.ImportRun{ID: <-runIDs, Shards: []int{1}}, false))
+			if !test.isReset {
+				releaseRequest()
+				importer.requireExit(t, 0, "")
+				return
+			}
+			job.requireRun(0, "", "backup", "create", job.getPath("backup"))
+			job.requireRun(0, "", "backup", "restore", job.getPath("backup"))
+			releaseRequest()
+			importer.requireExit(t, 1, "shard 1 has been restored")
+			job.requireRun(1, "cannot be resumed safely", arguments...)
+		})
+	}
 }
 
 func TestImportKeepsItsStartAfterAFailureToRead(t *testing.T) {

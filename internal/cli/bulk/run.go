@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -85,10 +87,38 @@ func (run *Run) startRenewal(ctx context.Context) {
 	})
 }
 
-// checkGenerations refuses a complete checkpoint if a restore may have undone its import. Its own run may be closed, so
-// it reads the shards' versions with another.
+// checkGenerations refuses a complete checkpoint if a restore may have undone its import.
 func (run *Run) checkGenerations(ctx context.Context) error {
-	probe := client.NewImportRun(run.run.Shards)
+	savedVersions, _ := run.Checkpoint.state.StartVersions.(map[string]any)
+	shard, err := run.findRestoredShard(ctx, run.run.Shards, func(shard int) string { return fmt.Sprint(savedVersions[strconv.Itoa(shard)]) })
+	if shard == 0 {
+		return err
+	}
+	_ = run.cleanUp(ctx, run.completeInShards) // The same command repeats this.
+	return run.Checkpoint.newRefusal(fmt.Errorf("its import was complete, but shard %d has been restored since that started", shard))
+}
+
+// checkResets fails if a shard that status omits has lost the run in a reset, which may also have discarded its keys.
+func (run *Run) checkResets(ctx context.Context, status client.ImportRunStatus) error {
+	startVersions := run.initialStatus.StartVersions
+	shards := slices.DeleteFunc(slices.Sorted(maps.Keys(startVersions)), func(shard int) bool { return status.StartVersions[shard] != "" })
+	if len(shards) == 0 {
+		return nil
+	}
+	shard, err := run.findRestoredShard(ctx, shards, func(shard int) string { return startVersions[shard] })
+	if err != nil {
+		return fmt.Errorf("shard %d no longer has the run, as after a restore that has lost its keys, and reading its generation failed: %w", shards[0], err)
+	}
+	if shard == 0 {
+		return nil
+	}
+	return fmt.Errorf("shard %d has been restored since the import started, and may have lost its keys: %w", shard, publicapi.ErrImportEnded)
+}
+
+// findRestoredShard returns one of shards whose generation is not that of its start version, or zero. The run may be
+// closed, so it reads the shards' versions with another.
+func (run *Run) findRestoredShard(ctx context.Context, shards []int, getStartVersion func(shard int) string) (int, error) {
+	probe := client.NewImportRun(shards)
 	var status client.ImportRunStatus
 	err := run.cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
 		status, err = run.cluster.Client.OpenImportRun(ctx, probe)
@@ -96,16 +126,14 @@ func (run *Run) checkGenerations(ctx context.Context) error {
 	})
 	_ = run.cleanUp(ctx, func(ctx context.Context) error { return run.cluster.Client.CloseImportRun(ctx, probe, false) }) // An abandoned run expires.
 	if err != nil {
-		return err
+		return 0, err
 	}
-	savedVersions, _ := run.Checkpoint.state.StartVersions.(map[string]any)
 	for shard, version := range status.StartVersions {
-		if parseGeneration(version) != parseGeneration(fmt.Sprint(savedVersions[strconv.Itoa(shard)])) {
-			_ = run.cleanUp(ctx, run.completeInShards) // The same command repeats this.
-			return run.Checkpoint.newRefusal(fmt.Errorf("its import was complete, but shard %d has been restored since that started", shard))
+		if parseGeneration(version) != parseGeneration(getStartVersion(shard)) {
+			return shard, nil
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 // parseGeneration returns zero for a malformed version.
@@ -244,7 +272,7 @@ func (run *Run) Discard(ctx context.Context) error {
 	return run.Checkpoint.finish(nil)
 }
 
-// suspendAndCount sets the counts of totals that a lost response would lower.
+// suspendAndCount sets the counts of totals that a lost response would lower. With isComplete, it also calls checkResets.
 func (run *Run) suspendAndCount(ctx context.Context, totals *ImportTotals, isComplete bool) error {
 	status, err := run.cluster.Client.SuspendImportRun(ctx, run.run)
 	if err == nil {
@@ -253,6 +281,9 @@ func (run *Run) suspendAndCount(ctx context.Context, totals *ImportTotals, isCom
 		if unreportedCount := int64(status.StoredCount-run.initialStatus.StoredCount) - totals.StoredCount; unreportedCount > 0 && unreportedCount <= totals.SkippedCount && isComplete {
 			totals.StoredCount, totals.SkippedCount = totals.StoredCount+unreportedCount, totals.SkippedCount-unreportedCount
 		}
+	}
+	if err == nil && isComplete {
+		return run.checkResets(ctx, status)
 	}
 	return err
 }
@@ -281,6 +312,8 @@ func (run *Run) Finish(ctx context.Context, totals *ImportTotals, importError er
 	err := run.cluster.RunRequest(ctx, suspendRun)
 	if err == nil {
 		err = run.cluster.RunRequest(ctx, run.completeInShards)
+	} else if errors.Is(err, client.ErrWriteCancelled) && checkpoint.path == "" {
+		_ = run.cleanUp(ctx, run.abortInShards) // A suspended run accepts no request, and expires.
 	}
 	if err != nil {
 		return fmt.Errorf("all keys were processed, but completing the run failed: %w", err)
