@@ -401,4 +401,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A resumed token file activated secrets that a second operator had read | fixed | [second-operator-knows-secrets](bug-second-operator-knows-secrets.md) |
 | A failed part joined an import that had refused it | fixed | [abort-joins-prepared-import](bug-abort-joins-prepared-import.md) |
 | A part whose input failed within 4 KiB lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
-| A part that is refused for an assumed start counts as complete | open, in whole or in part | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
+| A part that was refused for an assumed start counted as complete | fixed | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
+| The part of a new import succeeded as a duplicate | fixed | [late-part-succeeds-as-duplicate](bug-late-part-succeeds-as-duplicate.md) |
+| An import succeeded after a reset had discarded its keys | fixed | [import-succeeds-after-reset](bug-import-succeeds-after-reset.md) |
+| `import` refused the complete export of no keys | fixed | [empty-export-is-refused](bug-empty-export-is-refused.md) |
