@@ -23,6 +23,20 @@ func TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved(t *testing.T) {
 	c.runCommand("exposure --wait --cutoff", cutoff)
 }
 
+// Clocks that were set back during the outage would leave the same placement times, after the cutoff.
+func TestRelocationWithACutoffMovesPlacementsFromBeforeAnOutage(t *testing.T) {
+	t.Parallel()
+	cutoff := time.Now().Add(-time.Minute).Format(time.RFC3339)
+	c := startCluster(t, 3)
+	requirePut(t, c.getURL(0), c.token, "key", strings.Repeat("v", 8000))
+	c.restartWithSettings(3, "")
+	c.runCommand("rotate")
+	c.startCommand(c.token, "exposure --cutoff", cutoff).requireExit(t, 2, "as it was at the cutoff")
+	c.runCommand("relocation start --wait --cutoff", cutoff)
+	c.runCommand("rotate")
+	c.runCommand("exposure --cutoff", cutoff)
+}
+
 // Another relayout is requested before each poll, so no status shows the newest one as complete.
 func TestLaterRelayoutsDoNotStarveAnOffboarding(t *testing.T) {
 	t.Parallel()

@@ -36,7 +36,7 @@ cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
 	}
 	flags := addCommonFlags(command)
 	isCheck := command.Flags().Bool("check", false, "report the health in the exit code")
-	maxExposureAge := command.Flags().Duration("max-exposure-age", 0, "with --check, warn above this exposure age")
+	maxExposureAge := command.Flags().Duration("max-exposure-age", 0, "with --check, warn if the exposure age may exceed this")
 	showsAllShards := command.Flags().Bool("shards", false, "list healthy shards too")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		status, err := fetchStatus(command.Context(), flags)
@@ -117,6 +117,9 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{status.CheckReachableCopies(), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
+	case maxExposureAge > 0 && status.UncertainShardCount > 0:
+		return exitError{fmt.Errorf(`the exposure age may exceed --max-exposure-age %s: %d shards have placements from before an outage, `+
+			`in which the clocks may have been set back; "shiftkv relocation start" moves them`, maxExposureAge, status.UncertainShardCount), checkWarning}
 	default:
 		return nil
 	}
@@ -125,7 +128,7 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	degradedCount, qualifier := countDegradedShards(status), ""
-	if status.UnavailableShardCount > 0 {
+	if status.UnavailableShardCount+status.UncertainShardCount > 0 {
 		qualifier = "at least "
 	}
 	printSizes(table, status)

@@ -54,7 +54,7 @@ func (cutoff layoutCutoff) isShardRotated(shard adminapi.ShardStatus) bool {
 
 // hasUncertainTimes reports that a placement of shard precedes an outage, so its time cannot be compared with the operator's.
 func (cutoff layoutCutoff) hasUncertainTimes(shard adminapi.ShardStatus) bool {
-	return cutoff.isLocal && cutoff.relayoutVersion == 0 && shard.IsAvailable && shard.OldestEpoch <= shard.OutageEpoch
+	return cutoff.isLocal && cutoff.relayoutVersion == 0 && shard.HasUncertainTimes()
 }
 
 // isShardHidden takes an epoch whose group was drawn after the cutoff, or zero. RelayoutVersion shows only the newest

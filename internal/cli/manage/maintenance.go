@@ -67,7 +67,10 @@ func newRelocationStartCommand() *cobra.Command {
 		Long: `Relocate all data, or a prefix, now and without the rate limit of the periodic scan.
 
 There is one such request at a time: a later one replaces the prefix of an earlier one. While all data is
-being relocated, the prefix moves first, and the rest follows.`,
+being relocated, the prefix moves first, and the rest follows.
+
+If a shard is unavailable, or has placements from before an outage, their times may be wrong. Every group then
+rotates, and all data of the prefix moves, whatever the cutoff is.`,
 	}
 	request := adminapi.MaintenanceRequest{Relocate: true}
 	command.Flags().StringVar(&request.Prefix, "prefix", "", "relocate only the keys that start with this")
@@ -84,6 +87,9 @@ being relocated, the prefix moves first, and the rest follows.`,
 			return err
 		}
 		s.reportf("Requested the relocation of what was placed before %s.%s", formatCutoff(settings.RelocateBefore), describePause(settings))
+		if settings.RelocationVersion != 0 && settings.RelocationVersion == settings.ClockStepVersion {
+			s.reportf("The clocks may have been set back during an outage of a shard, so every group rotates, and later placements move too.")
+		}
 		if !*isWaiting {
 			return nil
 		}
@@ -116,6 +122,9 @@ func (s *session) waitForRelocation(ctx context.Context, settings adminapi.Setti
 		})
 		if isCountStale {
 			progress += " A shard has yet to learn of the request."
+		}
+		if state.PendingPageCount > 0 && state.rotationObstacle != "" && state.settings.RelocationVersion == state.settings.ClockStepVersion {
+			progress += " " + state.rotationObstacle
 		}
 		return !isCountStale && state.PendingPageCount+state.UnavailableShardCount == 0, progress, err
 	})

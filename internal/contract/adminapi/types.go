@@ -37,8 +37,10 @@ type ClusterStatus struct {
 	// ShardCount is the number of data shards.
 	ShardCount            int `json:"shard_count"`
 	UnavailableShardCount int `json:"unavailable_shard_count"`
-	// ExposureAgeSeconds is the age of the oldest live placement. It is a lower bound unless every shard
-	// is available.
+	// UncertainShardCount counts the shards for which HasUncertainTimes is true.
+	UncertainShardCount int `json:"uncertain_shard_count"`
+	// ExposureAgeSeconds is the age of the oldest live placement. It is a lower bound unless
+	// UnavailableShardCount and UncertainShardCount are zero.
 	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
 	IsRelocationPaused bool    `json:"relocation_paused"`
 	// IsPlacementOmitted means that no shard lists its members: the token has a prefix, or the system shard is unavailable.
@@ -156,6 +158,11 @@ type ShardStatus struct {
 // IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.
 func (shard ShardStatus) IsPlacedSince(cutoff time.Time) bool {
 	return shard.IsAvailable && !shard.OldestPlacementAt.Before(cutoff)
+}
+
+// HasUncertainTimes reports whether a placement of the shard precedes an outage, so its time may be too late.
+func (shard ShardStatus) HasUncertainTimes() bool {
+	return shard.IsAvailable && shard.OldestEpoch <= shard.OutageEpoch
 }
 
 // HasAnyMember reports whether one of ids is in the shard's group.

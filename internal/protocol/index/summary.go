@@ -25,6 +25,8 @@ type Range struct {
 	OldestPlacedAt wire.Timestamp
 	// PrecedesRelayout means that OldestEpoch is below PlacementBounds.RelayoutEpoch.
 	PrecedesRelayout bool
+	// PrecedesClockStep means that OldestEpoch is below PlacementBounds.ClockStepEpoch.
+	PrecedesClockStep bool
 }
 
 // GetRanges summarizes every page, in key order, with the placement times as they are stored.
@@ -63,13 +65,15 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 	})
 	for index := range ranges {
 		ranges[index].PrecedesRelayout = ranges[index].OldestEpoch < bounds.RelayoutEpoch
+		ranges[index].PrecedesClockStep = ranges[index].OldestEpoch < bounds.ClockStepEpoch
 	}
 	return ranges
 }
 
 // NeedsUrgentRelocation reports whether settings ask to relocate the range ahead of the periodic scan.
 func (r *Range) NeedsUrgentRelocation(settings wire.Settings) bool {
-	return r.PrecedesRelayout || r.OverlapsPrefix(settings.RelocatePrefix) && r.OldestPlacedAt < settings.RelocateBefore
+	isOld := r.OldestPlacedAt < settings.RelocateBefore || r.PrecedesClockStep && settings.RelocationVersion == settings.ClockStepVersion
+	return r.PrecedesRelayout || r.OverlapsPrefix(settings.RelocatePrefix) && isOld
 }
 
 // OverlapsPrefix reports whether the range can hold a key that starts with prefix.

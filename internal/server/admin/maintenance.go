@@ -100,8 +100,12 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 	if err := CheckMaintenancePrefixes(request); err != nil {
 		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
+	assumesClockStep, err := s.needsAssumedClockStep(ctx, actor, request)
+	if err != nil {
+		return adminapi.Settings{}, err
+	}
 	var settings wire.Settings
-	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
+	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
 		if settings = catalog.Settings; request.Rotate || request.Relocate {
 			now, err := s.MeasureClusterTime(ctx)
 			planned := request
@@ -114,6 +118,10 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 			if err != nil {
 				return update, err
 			}
+			if assumesClockStep {
+				settings = *requestRotation(settings, now, catalog.Version+1)
+				settings.ClockStepVersion = settings.RelocationVersion
+			}
 		}
 		if request.Pause != nil {
 			settings.IsRelocationPaused = *request.Pause
@@ -124,6 +132,24 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 		return update, nil
 	})
 	return describeSettings(settings), err
+}
+
+// isRelayout reports whether request moves every group and object by the order of events.
+func isRelayout(request adminapi.MaintenanceRequest) bool {
+	return request.Rotate && request.Relocate && request.Prefix == "" && request.Cutoff.IsZero()
+}
+
+// needsAssumedClockStep reports whether request would select objects by placement times that may precede an outage,
+// in which the clocks may have been set back. An unavailable shard may have such times too.
+func (s *Service) needsAssumedClockStep(ctx context.Context, actor wire.Token, request adminapi.MaintenanceRequest) (bool, error) {
+	if !request.Relocate || isRelayout(request) {
+		return false, nil
+	}
+	if err := CheckClusterScope(actor); err != nil {
+		return false, err
+	}
+	status, err := s.GetClusterStatus(ctx, actor)
+	return status.UncertainShardCount+status.UnavailableShardCount > 0, err
 }
 
 // keepPendingRelocation makes the prefix of request the first of an incomplete relocation of all data, which it would
@@ -171,7 +197,7 @@ func planCutoffs(settings wire.Settings, request adminapi.MaintenanceRequest, no
 	switch {
 	case !request.Rotate || !request.Cutoff.IsZero():
 		return settings, nil
-	case request.Relocate && request.Prefix == "":
+	case isRelayout(request):
 		return *requestRelayout(settings, now, version), nil
 	default:
 		return *requestRotation(settings, now, version), nil

@@ -75,6 +75,9 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	s.diagnoseUnavailableShards(ctx, &status)
 	markRestoringShards(&status, catalog.Restore)
 	for index, shard := range status.Shards {
+		if shard.HasUncertainTimes() {
+			status.UncertainShardCount++
+		}
 		if !shard.IsAvailable {
 			if index < len(node.Directory) && !shard.HasAnswered() {
 				status.Shards[index].Members = node.Directory[index].Members

@@ -95,7 +95,7 @@ func New() *Backend {
 	for shard := range wire.ShardID(3) {
 		members := []wire.NodeID{0, 1, 2}
 		placedAt := wire.NewTimestamp(time.Now().Add(-time.Duration(shard) * 30 * time.Minute))
-		backend.Shards = append(backend.Shards, &api.ShardStatus{Shard: shard, Epoch: 2, Members: members, ActiveMembers: members, OldestPlacementAt: placedAt})
+		backend.Shards = append(backend.Shards, &api.ShardStatus{Shard: shard, Epoch: 2, OldestEpoch: 2, Members: members, ActiveMembers: members, OldestPlacementAt: placedAt})
 	}
 	for secret, token := range map[string]wire.Token{
 		AdminSecret:    {Roles: wire.AllRoles},

@@ -1,0 +1,80 @@
+package sim_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+)
+
+// startOutageFixture places values under clocks that are a minute ahead, and corrects those during an outage of 10 s.
+func startOutageFixture(t *testing.T) (_ *fixture, _ []*sim.Write, cutoff time.Time) {
+	f := startFastClockFixture(t)
+	writes := f.putKeys(40, objectSize)
+	f.Crash(f.ListNodes()...)
+	f.stepClocks(-time.Minute, f.ListNodes()...)
+	f.RunFor(10 * time.Second)
+	f.Restart(f.ListNodes()...)
+	f.SetLayoutFrozen(false)
+	f.RunFor(10 * time.Second)
+	return f, writes, f.GetWallTime()
+}
+
+func (f *fixture) requestMaintenance(request adminapi.MaintenanceRequest) adminapi.Settings {
+	f.t.Helper()
+	settings, err := f.RequestMaintenance(0, request)
+	f.require(err == nil, "RequestMaintenance(%+v) returned %v", request, err)
+	return settings
+}
+
+// runRelocation resumes the relocation only after the wrong placement times have passed, and waits for its end.
+func (f *fixture) runRelocation(request adminapi.MaintenanceRequest) adminapi.Settings {
+	f.t.Helper()
+	request.Relocate, request.Pause = true, new(true)
+	settings := f.requestMaintenance(request)
+	f.RunFor(2 * time.Minute)
+	f.requestMaintenance(adminapi.MaintenanceRequest{Pause: new(false)})
+	f.pollUntil("the relocation", func() bool { return f.getStatus().PendingRelocationCount == 0 })
+	return settings
+}
+
+func TestRelocationMovesValuesFromBeforeAClockStepDuringAnOutage(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasCutoff bool
+		prefix    string
+	}{"cutoff": {true, ""}, "default cutoff": {false, ""}, "prefix": {true, sim.GetKeyName(0)[:1]}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, writes, cutoff := startOutageFixture(t)
+				request := adminapi.MaintenanceRequest{Prefix: test.prefix}
+				if test.hasCutoff {
+					request.Cutoff = cutoff
+				}
+				f.requireMovedValues(writes, func() {
+					f.runRelocation(request)
+					status := f.getStatus()
+					f.require(status.OldestEpoch > status.OutageEpoch, "epoch %d remains after the outage in epoch %d", status.OldestEpoch, status.OutageEpoch)
+				})
+			})
+		})
+	}
+}
+
+func TestRelocationAfterAnOutageMovesOnlyItsPrefixAndOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _, cutoff := startOutageFixture(t)
+		first, last := f.getEntry(0).PlacedAt, f.getEntry(39).PlacedAt
+		f.runRelocation(adminapi.MaintenanceRequest{Prefix: sim.GetKeyName(0), Cutoff: cutoff})
+		f.require(f.getEntry(0).PlacedAt != first && f.getEntry(39).PlacedAt == last, "expected key 0 to move, and key 39 to stay")
+
+		assumed := f.runRelocation(adminapi.MaintenanceRequest{Cutoff: cutoff})
+		first = f.getEntry(0).PlacedAt
+		later := f.runRelocation(adminapi.MaintenanceRequest{Cutoff: cutoff})
+		f.require(later.ClockStepVersion == assumed.ClockStepVersion, "a request without uncertain times has assumed a step")
+		f.restartAll()
+		f.RunFor(time.Minute)
+		f.require(f.getEntry(0).PlacedAt == first, "key 0 has moved again")
+	})
+}
