@@ -10,6 +10,21 @@
 
 **Cost.** After most members of a group were down at once, as in an upgrade, `exposure` with a cutoff of your own exits with 2 until that shard's data has moved. That takes one relocation period, or `relocation start`.
 
-**Open: slewing.** Linux slews the monotonic clock too. `CLOCK_MONOTONIC_RAW` could show a fast slew, and was not tried. A slow one looks like the drift of an oscillator, for which a node allows 0.1%. The exposure age and `relocation start --cutoff` also still trust the times from before an outage.
+**Fix for `relocation start`.** It still compared those times with its cutoff, and reported success without moving the data. The default cutoff could skip data too, once a wrong time had passed.
+If a shard has such a placement or is unavailable, the request now commits a step of unknown size: `ClockStepVersion` equals `RelocationVersion`. Every group rotates, and the prefix's objects of earlier epochs move, whatever their times are. A relayout would have ignored the prefix.
+That costs a rotation, more data than the cutoff selects, and up to 8 s for the request while a shard is unavailable. `--wait` needs that rotation. The sum of earlier steps applies again to what has not moved.
+A measured step during that relocation ends this selection. `exposure` then still exits with 2, and a second request moves the rest.
 
-**Tests.** `TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved`, `TestPlacementIsExposedAfterAClockStepDuringAnOutage`, `TestPlacementIsExposedAfterClockStepsInARow`. Only the simulator had wrong clocks. Expected failures: `TestPlacementIsExposedAfterTheClocksWereSlewed`, and the last assertion of the second test, for the placement time after an outage.
+**Fix for the exposure age.** No upper bound is known, so `status` says "at least", `--max-exposure-age` warns, and `uncertain_shard_count` and `shiftkv_uncertain_shards` are positive. The gauge of the age stays, because its alert is right for a lower bound, and would otherwise be silent for a day after each upgrade.
+
+**Open: slewing.** Linux slews the monotonic clock too, so no node sees it. `CLOCK_MONOTONIC_RAW` is not slewed, but also keeps the error of the oscillator. The simulator's monotonic clock behaves like it, and gave these results with 5 nodes:
+
+| Allowed drift | Slew of 8.3% | Slew of 0.09% | One oscillator 0.05% fast | One oscillator 7% fast |
+|---|---|---|---|---|
+| 0.1%, as released | found | missed | no false step in 6 h | 73 false steps in 1 h |
+| 0.01% | found | found | 2 false steps in 6 h | 73 false steps in 1 h |
+
+[Virtual machines have had errors of 7%](https://github.com/microsoft/WSL/issues/8204). A time daemon can correct the monotonic clock for them, but not the raw one. Each false step costs a rotation, and makes all earlier placements count as older by the sum of all steps. So the raw clock was not adopted.
+While a slew lasts, a node has the same readings as with a fast oscillator. Counting it only at its end would leave the answer wrong until then, and a majority of oscillators fails for virtual machines on one host.
+
+**Tests.** `TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved`, `TestPlacementIsExposedAfterAClockStepDuringAnOutage`, `TestPlacementIsExposedAfterClockStepsInARow`, `TestRelocationMovesValuesFromBeforeAClockStepDuringAnOutage`, `TestRelocationAfterAnOutageMovesOnlyItsPrefixAndOnlyOnce`, `TestRelocationWithACutoffMovesPlacementsFromBeforeAnOutage`, `TestExposureAgeIsALowerBoundAfterAnOutage`. Only the simulator had wrong clocks. Expected failures: `TestPlacementIsExposedAfterTheClocksWereSlewed`, and the last assertion of the second test, for the placement time after an outage.
