@@ -56,3 +56,22 @@ func TestZoneCorrectionOfAStoppedNodeCreatesNoZoneThatWritesNeed(t *testing.T) {
 	roster := c.writeFile("zones.yaml", c.readEntryWithZone(2, 'b'))
 	c.startCommand(c.token, "node add", roster, "--output", c.getPath("zoned-cluster.yaml")).requireExit(t, 1, "set the old zones")
 }
+
+func TestRemovalWaitsForTheReservedStopOfTheOtherNodeOfItsZone(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithZones(t, "aaabb")
+	c.runCommand("node ok-to-stop 3 --wait --reserve 15m")
+	c.startCommand(c.token, "node remove 4 --wait-timeout 15s").requireExit(t, 2, "the stop of nodes [3] is reserved")
+	c.nodes[3].stop(t)
+	c.startNode(3)
+	c.waitUntilReady(3)
+	c.runCommand("node remove 4")
+}
+
+func TestZoneCorrectionCreatesNoZoneThatOnlyAReservedStopServes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.runCommand("node ok-to-stop 2 --wait --reserve 15m")
+	roster := c.writeFile("zones.yaml", c.readEntryWithZone(2, 'b'))
+	c.startCommand(c.token, "node add", roster, "--output", c.getPath("zoned-cluster.yaml")).requireExit(t, 1, "set the old zones")
+}

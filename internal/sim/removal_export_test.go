@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
@@ -9,5 +11,18 @@ import (
 // RemoveDrainedNode performs adminapi.RemoveNodes on node via. It must be called in a synctest bubble.
 func (c *Cluster) RemoveDrainedNode(via, id wire.NodeID) error {
 	_, err := callAdmin(c, via, (*admin.Service).RemoveNodes, adminapi.NodeSelection{IDs: []wire.NodeID{id}})
+	return err
+}
+
+// DrainNode performs adminapi.DrainNodes on node via. It must be called in a synctest bubble.
+func (c *Cluster) DrainNode(via, id wire.NodeID) error {
+	_, err := callAdmin(c, via, (*admin.Service).DrainNodes, adminapi.NodeSelection{IDs: []wire.NodeID{id}})
+	return err
+}
+
+// ReserveStop performs adminapi.ReserveStops on node via. It must be called in a synctest bubble.
+func (c *Cluster) ReserveStop(via, id wire.NodeID, checkedVersion wire.Version, duration time.Duration) error {
+	request := adminapi.StopReservationRequest{IDs: []wire.NodeID{id}, CheckedVersion: checkedVersion, DurationMilliseconds: duration.Milliseconds()}
+	_, err := callAdmin(c, via, (*admin.Service).ReserveStops, request)
 	return err
 }

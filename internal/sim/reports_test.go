@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,4 +55,38 @@ func TestSlowNodeDoesNotReportBlockedStreams(t *testing.T) {
 		f.deliver(delayed...)
 	}
 	f.require(len(streamPings.messages) > 0 && report != nil && !report.AreStreamsBlocked, "after %d stream pings, the report is %+v", len(streamPings.messages), report)
+}
+
+// Each letter of zones is one node. No stream connects a node of isolated to a node outside it.
+func TestReportNamesTheNodesWhoseStreamsReachNoOtherZone(t *testing.T) {
+	for _, test := range []struct {
+		zones              string
+		isolated, expected []wire.NodeID
+	}{
+		{"aaabb", []wire.NodeID{3, 4}, []wire.NodeID{3, 4}},
+		{"aaabbb", []wire.NodeID{3, 4, 5}, []wire.NodeID{3, 4, 5}},
+		{"aaaabc", []wire.NodeID{4, 5}, []wire.NodeID{4, 5}},
+		{"aabbcc", []wire.NodeID{0, 1}, []wire.NodeID{0, 1}},
+		{"aaaab", []wire.NodeID{4}, []wire.NodeID{4}},
+		{"aaabb", []wire.NodeID{0}, []wire.NodeID{0}},
+		{"aaabb", nil, nil},
+	} {
+		config := newConfig()
+		config.NodeCount = len(test.zones)
+		f := startFixture(t, config)
+		roster := slices.Clone(f.Genesis.Nodes)
+		for index := range roster {
+			roster[index].Zone = test.zones[index : index+1]
+		}
+		f.updateCatalog(api.CatalogUpdate{PutNodes: roster})
+		f.RunFor(10 * time.Second)
+		dropMessages(f, func(sent message, ping *wire.PingRequest) bool {
+			return len(ping.Padding) > 0 && slices.Contains(test.isolated, sent.from) != slices.Contains(test.isolated, sent.to)
+		})
+		nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
+		f.require(err == nil && len(nodes) == len(roster), "got %d nodes and error %v", len(nodes), err)
+		for _, node := range nodes {
+			f.require(node.Report != nil && node.Report.AreStreamsBlocked == slices.Contains(test.expected, node.ID), "%+v: node %d reported %+v", test, node.ID, node.Report)
+		}
+	}
 }

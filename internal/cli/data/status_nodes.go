@@ -49,7 +49,14 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 	if len(status.NodeHealth) > 0 && len(trusted) == 0 {
 		return errors.New("every node that answered has an expired TLS certificate")
 	}
-	return errors.Join(status.CheckDisksAcceptWrites(), status.CheckZonesAcceptWrites(), status.CheckGroupsConfirmWrites())
+	if err := errors.Join(status.CheckDisksAcceptWrites(), status.CheckZonesAcceptWrites(), status.CheckGroupsConfirmWrites()); err != nil {
+		return err
+	}
+	blockedIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked })
+	if status.CheckDisksAcceptWrites(blockedIDs...) != nil || status.CheckZonesAcceptWrites(blockedIDs...) != nil {
+		return fmt.Errorf("too few disks or zones can take a large value, because %s cannot reach their peers over TCP", formatNodeList(blockedIDs))
+	}
+	return nil
 }
 
 func printNodeHealth(table io.Writer, status adminapi.ClusterStatus) {

@@ -25,3 +25,16 @@ func TestGroupWithoutAnActiveMemberInASecondZoneCannotServe(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondZoneWithoutPeerTCPCannotServe(t *testing.T) {
+	status := adminapi.ClusterStatus{NodeCount: 5}
+	for id, zone := range "aaabb" {
+		status.NodeHealth = append(status.NodeHealth, adminapi.NodeHealth{ID: wire.NodeID(id), Zone: string(zone), IsReachable: true, AreStreamsBlocked: id == 4})
+	}
+	if err := checkNodesCanServe(status); err != nil {
+		t.Errorf("with one usable node in zone b, checkNodesCanServe returned %v", err)
+	}
+	if status.NodeHealth[3].AreStreamsBlocked = true; checkNodesCanServe(status) == nil {
+		t.Error("checkNodesCanServe accepted a second zone without peer TCP")
+	}
+}

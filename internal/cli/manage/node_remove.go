@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,16 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-const maxDrainRounds = 5
+const (
+	maxDrainAttempts = 3
+	maxDrainRounds   = 5
+)
 
 func isActive(node adminapi.Node) bool { return !node.IsDraining }
-
-// getGroupSizeBound is exact below 64 nodes, and a lower bound above.
-func getGroupSizeBound(nodeCount int) int { return placement.GetGroupSize(nodeCount, 1) }
 
 func newNodeRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -65,14 +65,8 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkRemainingNodes(ctx, ids); err != nil {
-		return err
-	}
 	selection := adminapi.NodeSelection{IDs: ids, LostShards: s.lostShards}
-	if err := s.checkLostShards(ctx, selection); err != nil {
-		return err
-	}
-	settings, err := sendAction(ctx, s, adminapi.DrainNodes, selection)
+	settings, err := s.startDrain(ctx, selection)
 	if err != nil {
 		return err
 	}
@@ -128,36 +122,65 @@ func (s *session) checkLostShards(ctx context.Context, selection adminapi.NodeSe
 	return nil
 }
 
+// startDrain repeats its checks if the server refuses the drain, because the cluster may have changed since.
+func (s *session) startDrain(ctx context.Context, selection adminapi.NodeSelection) (adminapi.Settings, error) {
+	for attempt := 1; ; attempt++ {
+		if err := s.waitUntilDrainable(ctx, selection.IDs); err != nil {
+			return adminapi.Settings{}, err
+		}
+		if err := s.checkLostShards(ctx, selection); err != nil {
+			return adminapi.Settings{}, err
+		}
+		settings, err := sendAction(ctx, s, adminapi.DrainNodes, selection)
+		if attempt == maxDrainAttempts || !errors.Is(err, adminapi.ErrRefused) {
+			return settings, err
+		}
+	}
+}
+
+// waitUntilDrainable returns the error of checkRemainingNodes, and waits while only reserved stops prevent the drain of ids.
+func (s *session) waitUntilDrainable(ctx context.Context, ids []wire.NodeID) error {
+	status, err := s.checkRemainingNodes(ctx, ids)
+	if err != nil || status.CheckDrainWithReservedStops(ids) == nil {
+		return err
+	}
+	if err := s.waitUntil(ctx, func() (bool, string, error) {
+		health, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
+		status := adminapi.ClusterStatus{NodeHealth: health.Nodes}
+		if conflict := status.CheckDrainWithReservedStops(ids); conflict != nil && len(status.ListReservedStops(ids)) > 0 {
+			return false, conflict.Error(), err
+		}
+		return true, "no reserved stop prevents the drain", err
+	}); err != nil {
+		return err
+	}
+	_, err = s.checkRemainingNodes(ctx, ids)
+	return err
+}
+
 // checkRemainingNodes refuses a drain after which too few nodes would be up to store a value or form a group.
-func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) error {
+// The result has only NodeHealth.
+func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) (status adminapi.ClusterStatus, _ error) {
 	roster, err := s.getRosterWithNodes(ctx, ids)
 	if err != nil {
-		return err
+		return status, err
 	}
 	roster.Nodes = slices.DeleteFunc(roster.Nodes, func(node adminapi.Node) bool { return !isActive(node) || slices.Contains(ids, node.ID) })
-	nodeCount := len(roster.Nodes)
 	health, err := confirmBlockedStreams(ctx, func() (adminapi.ClusterHealth, error) { return callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth) })
 	if err != nil {
-		return err
+		return status, err
 	}
-	status := adminapi.ClusterStatus{NodeHealth: health.Nodes}
-	blockedIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked && nodeCount > 1 })
-	runningCount := len(slices.DeleteFunc(s.probeNodes(ctx, roster), func(node probedNode) bool {
-		return !node.isRunning || slices.Contains(blockedIDs, node.ID) || node.isOtherResponder && !status.HasReachableNode([]wire.NodeID{node.ID})
-	}))
-	requiredCount := max(placement.GetMajority(nodeCount), placement.GetMinGroupSize(getGroupSizeBound(nodeCount)))
-	if runningCount < requiredCount && len(blockedIDs) > 0 {
-		return notMetError{fmt.Errorf("%d of the %d nodes that would remain are usable, and %d must be: nodes %v cannot reach their peers over TCP",
-			runningCount, nodeCount, requiredCount, blockedIDs)}
+	status.NodeHealth = health.Nodes
+	var downIDs []wire.NodeID
+	for _, node := range s.probeNodes(ctx, roster) {
+		if !node.isRunning {
+			downIDs = append(downIDs, node.ID)
+		}
 	}
-	if runningCount < requiredCount {
-		return notMetError{fmt.Errorf(`%d of the %d nodes that would remain are running, and %d must be: see "shiftkv node list", and remove the nodes that are down too`,
-			runningCount, nodeCount, requiredCount)}
+	if obstacle := cmp.Or(status.MarkUnreachable(downIDs).CheckRemainingNodeCount(ids), status.CheckDrain(ids)); obstacle != nil {
+		return status, notMetError{obstacle}
 	}
-	if obstacle := status.CheckRemovalKeepsWrites(ids); obstacle != nil {
-		return notMetError{obstacle}
-	}
-	return nil
+	return status, nil
 }
 
 func (s *session) waitUntilDrained(ctx context.Context, settings adminapi.Settings) error {

@@ -142,6 +142,8 @@ func markUnreachableNodes(nodes []probedNode, health []adminapi.NodeHealth) []pr
 	}
 	for index, node := range nodes {
 		nodes[index].IsReady = node.IsReady && reports[node.ID].IsReachable && !reports[node.ID].AreStreamsBlocked
+		// health may be newer than the roster of nodes.
+		nodes[index].IsDraining = node.IsDraining || reports[node.ID].IsDraining
 		nodes[index].isRunning = node.isRunning || reports[node.ID].IsReachable
 	}
 	return nodes

@@ -3,7 +3,6 @@ package manage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -20,18 +19,11 @@ const (
 
 // checkWithReservedStops requires that check accepts ids, both alone and with the nodes whose stops are reserved.
 func checkWithReservedStops(status adminapi.ClusterStatus, ids []wire.NodeID, check func([]wire.NodeID) error) error {
-	reserved := status.ListReservedStops(ids)
-	if err := check(ids); err != nil || len(reserved) == 0 {
-		return err
-	}
-	if err := check(slices.Concat(ids, reserved)); err != nil {
-		return fmt.Errorf("the stop of nodes %s is approved, so they count as down until they restart or the approval expires: %w", formatNodeIDs(reserved), err)
-	}
-	return nil
+	return status.CheckWithReservedStops(ids, func(reserved []wire.NodeID) error { return check(slices.Concat(ids, reserved)) })
 }
 
 // approveStop checks the stop of ids, and reserves it for duration unless that is zero. It repeats the check if another
-// stop was reserved in between.
+// stop was reserved, or a drain started, in between.
 func (s *session) approveStop(ctx context.Context, ids []wire.NodeID, duration time.Duration) (obstacle, _ error) {
 	for range maxReservationAttempts {
 		stopVersion, checkObstacle, err := s.checkStop(ctx, ids)

@@ -14,7 +14,7 @@ const MaxStopReservation = 15 * time.Minute
 // ReserveStops sets NodeHealth.IsStopReserved.
 var ReserveStops = Action[StopReservationRequest, NodeSelection]{"node.reserve-stop", "/v1/nodes/reserve-stop"}
 
-// StopReservationRequest is refused if a stop was reserved after CheckedVersion.
+// StopReservationRequest is refused if a stop was reserved, or a drain started, after CheckedVersion.
 type StopReservationRequest struct {
 	IDs []wire.NodeID `json:"ids"`
 	// CheckedVersion is the ClusterHealth.StopVersion with which the caller has checked that the cluster can spare IDs.
@@ -29,4 +29,16 @@ func (request StopReservationRequest) String() string {
 // ListReservedStops returns the nodes outside ignored whose stop is reserved.
 func (status ClusterStatus) ListReservedStops(ignored []wire.NodeID) []wire.NodeID {
 	return status.SelectNodes(func(node NodeHealth) bool { return node.IsStopReserved && !slices.Contains(ignored, node.ID) })
+}
+
+// CheckWithReservedStops requires that check accepts both no node, and the nodes outside ignored whose stop is reserved.
+func (status ClusterStatus) CheckWithReservedStops(ignored []wire.NodeID, check func(reserved []wire.NodeID) error) error {
+	reserved := status.ListReservedStops(ignored)
+	if err := check(nil); err != nil || len(reserved) == 0 {
+		return err
+	}
+	if err := check(reserved); err != nil {
+		return fmt.Errorf("the stop of nodes %v is reserved, so they count as down until they restart or the reservation expires: %w", reserved, err)
+	}
+	return nil
 }

@@ -105,7 +105,7 @@ func (m *Maintainer) getPageCopies(page *wire.Page, pageHolders wire.Holders, re
 	holders := m.directory.Catalog.Roster.Holders
 	return wire.PageCopies{
 		Start: page.Start, Seed: page.Object.Seed, Revision: page.Revision, CountedVersion: holders.Version,
-		MinCopyCount: uint8(min(holders.CountCopies(pageHolders.GetNodes()), holders.GetMinCopyCount(records))),
+		MinCopyCount: uint8(min(holders.GetReportedCopyCount(pageHolders.GetNodes()), holders.GetMinCopyCount(records))),
 	}
 }
 

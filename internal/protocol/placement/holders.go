@@ -28,6 +28,10 @@ type HolderSet struct {
 	zones []uint16
 	// minOutsideCounts is indexed by zone.
 	minOutsideCounts []int
+	// leavingZones has the zone of each node that is being removed, or 0 if the set has no node in that zone.
+	leavingZones []uint16
+	// requiredCount is GetRequiredCopyCount for the set.
+	requiredCount int
 	// withAbsent is the set that also has the absent nodes.
 	withAbsent *HolderSet
 }
@@ -50,6 +54,12 @@ func NewHolderSet(nodes []wire.Node, absent []wire.NodeID, copyCount int, versio
 	set.TargetCount, set.minOutsideCounts = min(copyCount, nodeCount), []int{0}
 	for _, zoneSize := range zoneSizes[1:] {
 		set.minOutsideCounts = append(set.minOutsideCounts, GetMinCopiesOutsideZone(nodeCount, zoneSize, set.TargetCount))
+	}
+	set.requiredCount = GetRequiredCopyCount(nodeCount, copyCount)
+	for _, node := range nodes {
+		if zone := zoneNumbers[node.Zone]; node.IsDraining && node.PendingSteps&wire.StepJoin == 0 && !slices.Contains(set.leavingZones, zone) {
+			set.leavingZones = append(set.leavingZones, zone)
+		}
 	}
 	if set.withAbsent = set; len(absent) > 0 {
 		set.withAbsent = NewHolderSet(nodes, nil, copyCount, version)
@@ -115,12 +125,26 @@ func (s *HolderSet) CountCopies(holders []wire.NodeID) int {
 	return min(s.countOutsideZone(holders, 0), s.TargetCount-min(1, s.GetZoneDeficit(holders)))
 }
 
-// GetMinCopyCount returns the least CountCopies of the values of records, or TargetCount if none has a reference.
+// GetReportedCopyCount is CountCopies, but below the count that a removal requires if all copies in the set are in one
+// zone, and a node of another zone is being removed. That node may have the last copy outside the zone.
+func (s *HolderSet) GetReportedCopyCount(holders []wire.NodeID) int {
+	count := s.CountCopies(holders)
+	if len(s.leavingZones) == 0 || count == 0 {
+		return count
+	}
+	zone := s.getZone(holders[slices.IndexFunc(holders, s.HasNode)])
+	if s.minOutsideCounts[zone] > 0 && s.countOutsideZone(holders, zone) == 0 && slices.ContainsFunc(s.leavingZones, func(other uint16) bool { return other != zone }) {
+		return min(count, s.requiredCount-1)
+	}
+	return count
+}
+
+// GetMinCopyCount returns the least GetReportedCopyCount of the values of records, or TargetCount if none has a reference.
 func (s *HolderSet) GetMinCopyCount(records []wire.Record) int {
 	count := s.TargetCount
 	for _, record := range records {
 		if record.Value != nil {
-			count = min(count, s.CountCopies(record.Value.Holders.GetNodes()))
+			count = min(count, s.GetReportedCopyCount(record.Value.Holders.GetNodes()))
 		}
 	}
 	return count

@@ -11,11 +11,12 @@ import (
 
 // GetClusterHealth asks every node for its report, over the peer transport.
 func (s *Service) GetClusterHealth(ctx context.Context, _ wire.Token) (adminapi.ClusterHealth, error) {
-	nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
+	// The catalog comes first, so that the roster of the reports includes every drain up to its StopVersion.
+	catalog, err := s.GetCatalog(ctx, false)
 	if err != nil {
 		return adminapi.ClusterHealth{}, err
 	}
-	catalog, err := s.GetCatalog(ctx, false)
+	nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
 	if err != nil {
 		return adminapi.ClusterHealth{}, err
 	}

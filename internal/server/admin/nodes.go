@@ -271,8 +271,18 @@ func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection ad
 			return api.CatalogUpdate{}, err
 		}
 		update, err := planDrain(catalog, selection, now)
-		if err == nil {
-			settings = *update.Settings
+		if err != nil {
+			return update, err
+		}
+		if settings = *update.Settings; countActiveNodes(catalog.Nodes, selection.IDs) == countActiveNodes(catalog.Nodes, nil) {
+			return update, nil
+		}
+		// The update is conditional on catalog, so concurrent drains and reservations cannot all pass. It also raises
+		// Catalog.StopVersion, so that no check from before the drain can reserve a stop.
+		update.Stops = &catalog.Stops
+		health, err := s.GetClusterHealth(ctx, actor)
+		if obstacle := (adminapi.ClusterStatus{NodeHealth: health.Nodes}).CheckDrainWithReservedStops(selection.IDs); err == nil && obstacle != nil {
+			err = adminapi.ErrRefused.WithDetail("%v", obstacle)
 		}
 		return update, err
 	})

@@ -45,7 +45,9 @@ func hasZoneChange(catalog api.Catalog, update api.CatalogUpdate) bool {
 
 // checkReplacementZones refuses zones with which writes would need a node that is unusable, or one of replaced, which is active before it runs.
 func checkReplacementZones(health adminapi.ClusterHealth, update api.CatalogUpdate, replaced []wire.NodeID) error {
-	for _, status := range (adminapi.ClusterStatus{NodeHealth: slices.Clone(health.Nodes)}).ListWriteViews() {
+	current := adminapi.ClusterStatus{NodeHealth: slices.Clone(health.Nodes)}
+	afterStops := current.MarkUnreachable(current.ListReservedStops(nil))
+	for _, status := range slices.Concat(current.ListWriteViews(), afterStops.ListWriteViews()) {
 		acceptsWrites := status.CheckZonesAcceptWrites(replaced...) == nil
 		var oldZones, newZones []string
 		for _, node := range update.PutNodes {
@@ -55,7 +57,7 @@ func checkReplacementZones(health adminapi.ClusterHealth, update api.CatalogUpda
 			}
 		}
 		if acceptsWrites && status.CheckZonesAcceptWrites(replaced...) != nil {
-			return adminapi.ErrRefused.WithDetail("with the zones %q instead of %q, writes would need a node that is down, full or being replaced: "+
+			return adminapi.ErrRefused.WithDetail("with the zones %q instead of %q, writes would need a node that is down, full, reserved for a stop or being replaced: "+
 				"set the old zones in the roster file, and correct them once it is ready", newZones, oldZones)
 		}
 	}

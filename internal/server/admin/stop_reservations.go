@@ -40,7 +40,7 @@ func (s *Service) ReserveStops(ctx context.Context, actor wire.Token, request ad
 			return update, err
 		}
 		if catalog.StopVersion != request.CheckedVersion {
-			return update, adminapi.ErrRefused.WithDetail("a stop was reserved during the check: stop_version is %d, and checked_version is %d", catalog.StopVersion, request.CheckedVersion)
+			return update, adminapi.ErrRefused.WithDetail("a stop was reserved, or a drain started, during the check: stop_version is %d, and checked_version is %d", catalog.StopVersion, request.CheckedVersion)
 		}
 		nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
 		if err != nil {
