@@ -8,12 +8,16 @@
 
 **Fix.** The check requires that each data shard keeps an active member outside each critical zone. A shrunken group [rotates once that node returns](bug-half-of-group-in-one-zone.md).
 
-**Cost.** The loop waits up to 10 s there. If a group of full size has only one such member, it waits for a rotation that draws another.
+**A wait without end.** A group of full size may have only one such member, and the check then waited for a rotation that drew another. In the simulator, with 2 of 64 nodes outside the zone, 1 of 12 checks in successive epochs passed with 4 shards, and none with 32.
 
-**Open.** That wait may not end. In the simulator, with 2 of 64 nodes outside the zone, 1 of 12 checks in successive epochs passed with the default 4 shards. With 32 shards none did, also with 4 outside nodes.
-Two outside members in each group would avoid it, but can give them over 4 times their share. Draws could instead avoid a node that waits to stop, which needs a new catalog record. Neither was built.
-`TestStopOutsideALargeZoneIsApprovedWithManyShards` is expected to fail.
+If that is the only obstacle after 15 s, `--wait` now reserves the stop for one minute, and requests a rotation. It repeats both at most once a minute. A draw whose member outside the large zone is reserved adds the next outside candidate in its random order.
+That also protects the groups that rotate between an approval and its stop. The other members are drawn as before. An observer learns no more than from the stop itself, after which every group has one of the other outside nodes.
+
+Two outside members in every group were rejected, because that can give them over 4 times their share. A node that answers probes as busy would not help, because the other outside nodes are over their limit of groups, and so busy too.
+
+**Cost.** The loop waits up to 10 s for a shrunken group. Otherwise it waits 15 s and one rotation, and the node counts as down until its reservation expires, as one that was approved twice. The early reservation outlasts an interrupted command by up to a minute.
+With `--reserve 0`, the command changes nothing, so its wait can still be long.
 
 The first version also waited, without end, for a full node that was alone in its zone (`ok-to-stop-waits-for-full-zone`, from an independent test of the tools). The check now applies only while a second zone is usable.
 
-**Tests.** `TestStopMustLeaveEachGroupAMemberOutsideItsCriticalZone` and `TestFullNodeOfTheSecondZoneCanBeStopped`.
+**Tests.** `TestStopMustLeaveEachGroupAMemberOutsideItsCriticalZone`, `TestFullNodeOfTheSecondZoneCanBeStopped`, `TestStopOutsideALargeZoneIsApprovedWithManyShards`, `TestWaitingStopOfTheOnlyOutsideMemberIsReservedBeforeARotation` and `TestReservedMemberOutsideALargeZoneGetsASecondOne`.

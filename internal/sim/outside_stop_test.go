@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -17,6 +17,9 @@ func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 	f := startFixture(t, config)
 	outside := f.ListNodes()[:2]
 	f.setSmallZone(outside...)
+	// "ok-to-stop --wait" reserves the stop once the check below is its only obstacle.
+	stop := wire.StopReservation{Node: outside[0], ExpiresAt: wire.NewTimestamp(f.GetWallTime().Add(time.Minute))}
+	f.updateCatalog(api.CatalogUpdate{Stops: &wire.StopReservations{Reservations: []wire.StopReservation{stop}}})
 	f.SetLayoutFrozen(false)
 	var nodes []adminapi.NodeHealth
 	for index, id := range f.ListNodes() {
@@ -24,16 +27,19 @@ func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 			nodes[index].Zone = "b"
 		}
 	}
-	var obstacle error
-	for range checkCount {
-		f.RunFor(7 * time.Second)
+	checkStop := func() error {
 		status := adminapi.ClusterStatus{NodeHealth: nodes}
 		for shard, group := range f.GetNode(0).GetNodeStatus().Directory {
 			status.Shards = append(status.Shards, adminapi.ShardStatus{Shard: wire.ShardID(shard), IsAvailable: true, Members: group.Members, ActiveMembers: group.Members})
 		}
-		if obstacle = status.CheckGroupZonesCanSpare(outside[:1]); obstacle == nil {
-			break
-		}
+		return status.CheckGroupZonesCanSpare(outside[:1])
 	}
-	knownbug.ExpectFailure(t, "bug-ok-to-stop-ignores-group-zones", obstacle)
+	f.RunFor(7 * time.Second)
+	for range checkCount {
+		f.RunFor(7 * time.Second)
+		obstacle := checkStop()
+		f.require(obstacle == nil, "during the reservation, the check returned %v", obstacle)
+	}
+	f.RunFor(40 * time.Second)
+	f.require(checkStop() != nil, "every group still has node %d after the expiry of the reservation", outside[1])
 }

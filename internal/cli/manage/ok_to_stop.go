@@ -3,6 +3,7 @@ package manage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -27,7 +28,8 @@ The exit code is 0 if so, 2 if not, and 1 after an error. A member is not active
 from a restart, lags, or has no peer TCP.
 
 With --wait, an approval reserves the stop: in other checks, these nodes count as down until they are
-ready after a restart, or until --reserve has passed. Stop them within that time.`,
+ready after a restart, or until --reserve has passed. Stop them within that time. If a group needs
+them as its only members in a second zone, the wait reserves the stop early, and rotates the groups.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
@@ -47,8 +49,9 @@ ready after a restart, or until --reserve has passed. Stop them within that time
 		if _, err := s.getRosterWithNodes(ctx, ids); err != nil {
 			return err
 		}
+		var preparation stopPreparation
 		check := func() (bool, string, error) {
-			obstacle, err := s.approveStop(ctx, ids, *duration)
+			obstacle, err := s.approveStop(ctx, ids, *duration, &preparation)
 			if obstacle != nil {
 				return false, obstacle.Error(), err
 			}
@@ -71,6 +74,7 @@ ready after a restart, or until --reserve has passed. Stop them within that time
 }
 
 // checkStop returns the reason why the cluster cannot spare ids, given the stops that were reserved up to stopVersion.
+// It is adminapi.ErrNoOutsideMember only if there is no other.
 func (s *session) checkStop(ctx context.Context, ids []wire.NodeID) (stopVersion wire.Version, obstacle, _ error) {
 	roster, err := s.getRosterWithNodes(ctx, ids)
 	if err != nil {
@@ -84,12 +88,16 @@ func (s *session) checkStop(ctx context.Context, ids []wire.NodeID) (stopVersion
 		return 0, nil, notMetError{fmt.Errorf("not safe: %w", zoneErr)}
 	}
 	getProbedNodes := sync.OnceValue(func() []probedNode { return markUnreachableNodes(s.probeNodes(ctx, roster), status.NodeHealth) })
-	return status.StopVersion, checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error {
-		if obstacle := checkGroupsCanSpare(status, stopped); obstacle != nil {
-			return obstacle
+	var memberObstacle error
+	obstacle = checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error {
+		if groupObstacle := checkGroupsCanSpare(status, stopped); errors.Is(groupObstacle, adminapi.ErrNoOutsideMember) {
+			memberObstacle = cmp.Or(memberObstacle, groupObstacle)
+		} else if groupObstacle != nil {
+			return groupObstacle
 		}
 		return checkDownShare(getProbedNodes(), stopped)
-	}), nil
+	})
+	return status.StopVersion, cmp.Or(obstacle, memberObstacle), nil
 }
 
 // getRosterWithNodes returns the current roster, or an error if it lacks a node of ids.

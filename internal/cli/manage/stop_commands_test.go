@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -26,11 +27,16 @@ func runOKToStop(t *testing.T, status adminapi.ClusterStatus, staleRosterCount i
 // runWithStatus runs command against a server that reports status. The first staleRosterCount rosters give node 0
 // a public URL that does not answer.
 func runWithStatus(t *testing.T, command *cobra.Command, status adminapi.ClusterStatus, staleRosterCount int64, arguments ...string) error {
+	return runWithStatusSource(t, command, func(string) adminapi.ClusterStatus { return status }, staleRosterCount, arguments...)
+}
+
+// runWithStatusSource is runWithStatus with the result of getStatus, which receives the path of each request.
+func runWithStatusSource(t *testing.T, command *cobra.Command, getStatus func(path string) adminapi.ClusterStatus, staleRosterCount int64, arguments ...string) error {
 	var rosterCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var document any
-		switch request.URL.Path {
-		case publicapi.ReadinessPath, adminapi.TicketPath, adminapi.SettingsPath, adminapi.ReserveStops.Path:
+		switch status := getStatus(request.URL.Path); request.URL.Path {
+		case publicapi.ReadinessPath, adminapi.TicketPath, adminapi.SettingsPath, adminapi.ReserveStops.Path, adminapi.RequestMaintenance.Path:
 		case adminapi.StatusPath:
 			document = status
 		case adminapi.HealthPath:
@@ -89,4 +95,37 @@ func TestRemovalNeedsAGroupOfNodesWithPeerTCP(t *testing.T) {
 	if err := runWithStatus(t, newNodeRemoveCommand(), status, 0, "1"); err == nil || !strings.Contains(err.Error(), "nodes [0] cannot reach their peers over TCP") {
 		t.Errorf("got %v, expected a refusal that names the blocked node", err)
 	}
+}
+
+// Node 5 is the only member outside zone a, until a rotation that follows a reservation.
+func TestWaitingStopOfTheOnlyOutsideMemberIsReservedBeforeARotation(t *testing.T) {
+	t.Parallel()
+	var tests sync.WaitGroup
+	for _, test := range []struct {
+		flags          string
+		reachableCount int
+		isApproved     bool
+	}{{"--wait-timeout 50s", 8, true}, {"--wait-timeout 20s --reserve 0", 8, false}, {"--wait-timeout 20s", 7, false}} {
+		tests.Go(func() {
+			var isReserved, isRotated atomic.Bool
+			getStatus := func(path string) adminapi.ClusterStatus {
+				if path == adminapi.ReserveStops.Path {
+					isReserved.Store(true)
+				} else if path == adminapi.RequestMaintenance.Path {
+					isRotated.Store(isReserved.Load())
+				}
+				status, members := newStatusWithZones("aaaaabba", test.reachableCount), []wire.NodeID{0, 1, 2, 3, 5}
+				if isRotated.Load() {
+					members[0] = 6
+				}
+				status.Shards = []adminapi.ShardStatus{{Shard: 1, IsAvailable: true, Members: members, ActiveMembers: members}}
+				return status
+			}
+			err := runWithStatusSource(t, newOKToStopCommand(), getStatus, 0, strings.Fields("5 --wait "+test.flags)...)
+			if (err == nil) != test.isApproved || isReserved.Load() != test.isApproved {
+				t.Errorf("%+v: got %v, and isReserved is %t", test, err, isReserved.Load())
+			}
+		})
+	}
+	tests.Wait()
 }

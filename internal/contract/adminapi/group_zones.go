@@ -1,12 +1,16 @@
 package adminapi
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
+
+// ErrNoOutsideMember marks the error of CheckGroupZonesCanSpare.
+var ErrNoOutsideMember = errors.New("would have no active member outside zone")
 
 // CheckGroupsConfirmWrites returns an error if a data shard has no active member outside a critical zone. Usable nodes
 // in other zones do not help it before a rotation.
@@ -30,7 +34,7 @@ func (status ClusterStatus) checkOutsideMembersRemain(ids []wire.NodeID) error {
 	if shard, zone, exists := status.findCriticalZone(func(outside []wire.NodeID) bool {
 		return len(outside) > 0 && !slices.ContainsFunc(outside, func(member wire.NodeID) bool { return !slices.Contains(ids, member) })
 	}); exists {
-		return fmt.Errorf(`shard %d would have no active member outside zone %q, and refuse writes: wait for its next rotation or run "shiftkv rotate", and add nodes outside that zone if this persists`, shard, zone)
+		return fmt.Errorf(`shard %d %w %q, and refuse writes: "shiftkv node ok-to-stop --wait" has it draw another, unless --reserve is 0`, shard, ErrNoOutsideMember, zone)
 	}
 	return nil
 }

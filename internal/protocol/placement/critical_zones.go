@@ -52,8 +52,10 @@ func (s ZoneSizes) ListCriticalZones(memberZones []string) (zones []string) {
 }
 
 // PrioritizeOtherZones reorders nodes so that the first prefixLength have outsideProbeCount nodes outside each large zone, or all of them.
-func (s ZoneSizes) PrioritizeOtherZones(nodes []wire.NodeID, prefixLength int, getZone func(wire.NodeID) string) {
+// It prefers those whose stop is not reserved.
+func (s ZoneSizes) PrioritizeOtherZones(nodes []wire.NodeID, prefixLength int, getZone func(wire.NodeID) string, isStopReserved func(wire.NodeID) bool) {
 	for _, zone := range s.LargeZones {
+		moveIntoPrefix(nodes, prefixLength, min(outsideProbeCount, prefixLength/2), func(node wire.NodeID) bool { return getZone(node) != zone && !isStopReserved(node) })
 		moveIntoPrefix(nodes, prefixLength, min(outsideProbeCount, prefixLength/2), func(node wire.NodeID) bool { return getZone(node) != zone })
 	}
 }

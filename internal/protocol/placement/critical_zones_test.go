@@ -30,3 +30,24 @@ func TestBusyCandidateOutsideALargeZoneIsSelected(t *testing.T) {
 		t.Errorf("the members are %v", members)
 	}
 }
+
+func TestReservedMemberOutsideALargeZoneGetsASecondOne(t *testing.T) {
+	reserved, unreserved := Candidate{Member: wire.Member{Node: 8}, Zone: "b", IsStopReserved: true}, Candidate{Member: wire.Member{Node: 9}, Zone: "b", IsBusy: true}
+	for _, outside := range [][]Candidate{{reserved}, {reserved, unreserved}} {
+		for index := range 9 {
+			members, _ := SelectMembers(slices.Insert(slices.Repeat([]Candidate{{Zone: "a"}}, 8), index, outside...), 5, 1, 1, "a")
+			if len(members) != 5 || slices.ContainsFunc(outside, func(candidate Candidate) bool { return !slices.Contains(members, candidate.Member) }) {
+				t.Errorf("with %v at index %d, the members are %v", outside, index, members)
+			}
+		}
+	}
+}
+
+func TestFirstProbesIncludeAnUnreservedNodeOutsideALargeZone(t *testing.T) {
+	nodes := []wire.NodeID{0, 1, 2, 10, 11, 12, 13, 14, 15, 16, 3}
+	getZone := func(node wire.NodeID) string { return map[bool]string{true: "a", false: "b"}[node >= 10] }
+	ZoneSizes{LargeZones: []string{"a"}}.PrioritizeOtherZones(nodes, 7, getZone, func(node wire.NodeID) bool { return node < 3 })
+	if !slices.Contains(nodes[:7], 3) {
+		t.Errorf("the order is %v", nodes)
+	}
+}

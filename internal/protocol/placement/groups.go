@@ -13,12 +13,15 @@ type Candidate struct {
 	Zone   string
 	// IsBusy reports that the node has reached GetMembershipLimit, or is impaired.
 	IsBusy bool
+	// IsStopReserved reports that the node may be stopped soon.
+	IsStopReserved bool
 }
 
 // SelectMembers returns up to size candidates, in the order given, which must be random. It prefers those
 // that are not busy and that keep each host and zone near its even share. Those limits are soft: the
 // other candidates complete the group. preferredCount counts the members that met the limits.
-// At least one member is outside each of largeZones, if any candidate is.
+// At least one member is outside each of largeZones, if any candidate is. If its stop is reserved, a second one
+// without a reservation is added.
 func SelectMembers(candidates []Candidate, size, hostCount, zoneCount int, largeZones ...string) (members []wire.Member, preferredCount int) {
 	hostLimit := (size+hostCount-1)/hostCount + 1
 	zoneLimit := (size + zoneCount - 1) / zoneCount
@@ -35,6 +38,13 @@ func SelectMembers(candidates []Candidate, size, hostCount, zoneCount int, large
 		preferred = append(preferred, candidate)
 	}
 	ordered := slices.Concat(preferred, others)
+	for _, zone := range largeZones {
+		first := slices.IndexFunc(ordered, func(candidate Candidate) bool { return candidate.Zone != zone })
+		if unreserved := slices.IndexFunc(ordered, func(candidate Candidate) bool { return candidate.Zone != zone && !candidate.IsStopReserved }); unreserved > first {
+			required := []Candidate{ordered[first], ordered[unreserved]}
+			moveIntoPrefix(ordered, size, min(size, len(required)), func(candidate Candidate) bool { return slices.Contains(required, candidate) })
+		}
+	}
 	for _, zone := range largeZones {
 		moveIntoPrefix(ordered, size, 1, func(candidate Candidate) bool { return candidate.Zone != zone })
 	}

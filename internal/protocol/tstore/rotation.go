@@ -136,7 +136,7 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, probe wire.ProbeReques
 	roster := s.directory.Catalog.Roster
 	nodes := slices.Clone(roster.Order)
 	s.endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
-	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone)
+	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone, s.directory.Catalog.IsStopReserved)
 	var replies []*wire.ProbeReply
 	// exclusiveZones are the large zones outside which no node has accepted.
 	var exclusiveZones []string
@@ -145,7 +145,9 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, probe wire.ProbeReques
 		var candidates []placement.Candidate
 		for index, reply := range replies {
 			if node := roster.FindNode(nodes[index]); reply != nil {
-				candidates = append(candidates, placement.Candidate{Member: reply.Member, Host: node.Host, Zone: node.Zone, IsBusy: reply.IsBusy})
+				candidates = append(candidates, placement.Candidate{
+					Member: reply.Member, Host: node.Host, Zone: node.Zone, IsBusy: reply.IsBusy, IsStopReserved: s.directory.Catalog.IsStopReserved(node.ID),
+				})
 			}
 		}
 		candidates = placement.LimitZones(candidates, roster.GroupSize, roster.Nodes)
