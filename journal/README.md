@@ -364,7 +364,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A late duplicate of a part left its start for the next import | fixed | [late-part-revives-old-start](bug-late-part-revives-old-start.md) |
 | Long Unicode names made `offboard` time out | fixed | [long-names-block-offboard](bug-long-names-block-offboard.md) |
 | On a slow uplink, concurrent writes failed because of their own hedges | open, in whole or in part | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
-| An approved stop left a group no member in a second zone | open, in whole or in part | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
+| An approved stop left a group no member in a second zone | fixed | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
 | A probe that another node answered misled two safety checks | fixed | [probe-answered-by-other-node](bug-probe-answered-by-other-node.md) |
 | Behind a load balancer, probes kept two lost uploads until the timeout | open, in whole or in part | [probes-keep-lost-uploads](bug-probes-keep-lost-uploads.md) |
 | A rate-limited import uploaded its file 150 times | fixed | [rate-limited-import-resends-bodies](bug-rate-limited-import-resends-bodies.md) |
@@ -405,3 +405,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | The part of a new import succeeded as a duplicate | fixed | [late-part-succeeds-as-duplicate](bug-late-part-succeeds-as-duplicate.md) |
 | An import succeeded after a reset had discarded its keys | fixed | [import-succeeds-after-reset](bug-import-succeeds-after-reset.md) |
 | `import` refused the complete export of no keys | fixed | [empty-export-is-refused](bug-empty-export-is-refused.md) |
+| A removal left all copies of a value in one zone | fixed | [removal-leaves-copies-in-one-zone](bug-removal-leaves-copies-in-one-zone.md) |
+| Two concurrent removals drained the last running nodes of a zone | fixed | [concurrent-removals-stop-writes](bug-concurrent-removals-stop-writes.md) |
+| `node remove` ignored a reserved stop | fixed | [removal-ignores-reserved-stop](bug-removal-ignores-reserved-stop.md) |
+| Blocked TCP between zones was reported as healthy | fixed | [tcp-block-between-zones](bug-tcp-block-between-zones.md) |
