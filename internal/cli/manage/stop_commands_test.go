@@ -109,9 +109,10 @@ func TestWaitingStopOfTheOnlyOutsideMemberIsReservedBeforeARotation(t *testing.T
 		tests.Go(func() {
 			var isReserved, isRotated atomic.Bool
 			getStatus := func(path string) adminapi.ClusterStatus {
-				if path == adminapi.ReserveStops.Path {
+				switch path {
+				case adminapi.ReserveStops.Path:
 					isReserved.Store(true)
-				} else if path == adminapi.RequestMaintenance.Path {
+				case adminapi.RequestMaintenance.Path:
 					isRotated.Store(isReserved.Load())
 				}
 				status, members := newStatusWithZones("aaaaabba", test.reachableCount), []wire.NodeID{0, 1, 2, 3, 5}
