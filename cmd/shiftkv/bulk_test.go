@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -75,12 +74,10 @@ func (c *bulkCluster) requireRun(exitCode int, text string, arguments ...string)
 	return output
 }
 
-const emptyExport = "\r"
-
 func (c *bulkCluster) requireContent(expected map[string]string) {
 	c.Helper()
 	exported := slices.Sorted(strings.Lines(c.requireRun(0, "", "export")))
-	if !slices.Equal(exported, slices.Sorted(strings.Lines(cmp.Or(formatLines(c.T, expected), emptyExport)))) {
+	if !slices.Equal(exported, slices.Sorted(strings.Lines(formatLines(c.T, expected)))) {
 		c.Fatalf("expected %d keys, got %d lines that start with %.200q", len(expected), len(exported), exported[:min(len(exported), 5)])
 	}
 }
@@ -114,7 +111,7 @@ func TestImportListAndExport(t *testing.T) {
 	if rejected := cluster.readFile("rejected"); rejected != "{oops\n" {
 		t.Fatalf("the rejected lines are %q", rejected)
 	}
-	if exported := cluster.requireRun(0, "", "export", "--part", "2/2"); exported != emptyExport {
+	if exported := cluster.requireRun(0, "", "export", "--part", "2/2"); exported != "" {
 		t.Fatalf("part 1/2 imported keys of part 2/2: %.200q", exported)
 	}
 	cluster.requireRun(0, "Stored", "import", cluster.writeFile("valid", lines), "--part", "2/2")

@@ -20,9 +20,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Print every key and value as JSON Lines",
 		Long: `Print every key within the token's prefix, and its value, as JSON Lines, in no particular order.
 
-After a failure, the last line is not JSON, and "shiftkv import" refuses the output. An export of no keys
-is one carriage return, because a killed one can be empty. It is not a snapshot: each value was current at some
-time during the export.`,
+After a failure, the last line is not JSON, and "shiftkv import" refuses the output. It is not a snapshot:
+each value was current at some time during the export.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addBulkFlags(command)

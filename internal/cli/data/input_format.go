@@ -8,7 +8,8 @@ import (
 	"io"
 )
 
-var errEmptyInput = errors.New("the input is empty, as after an export that was killed before its first key; to import no keys, pass a blank line")
+var errEmptyInput = errors.New("the input is empty, as after an export that was killed before its first key; to import no keys, pass a blank line, " +
+	"as in: (shiftkv export && echo) | shiftkv import -")
 
 // compressionFormats is indexed by the first bytes of a file.
 var compressionFormats = map[string]struct{ name, command string }{

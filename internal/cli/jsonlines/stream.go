@@ -13,8 +13,6 @@ const (
 	lineSuffix     = "}\n"
 	// unfinishedPrefix starts the file of an export until it is complete and synced. It has another first byte than a line.
 	unfinishedPrefix = `!"key`
-	// emptyOutput tells a complete export of no keys from a killed one. It is JSON whitespace, and "wc -l" and "read" see no line in it.
-	emptyOutput = "\r"
 	// maxAtomicWriteSize is Linux's PIPE_BUF: a pipe takes such a write whole or not at all.
 	maxAtomicWriteSize = 4096
 )
@@ -95,9 +93,6 @@ func (stream *Stream) removeLastBytes(count int) {
 
 // Finish completes the output.
 func (stream *Stream) Finish() error {
-	if stream.withheld == nil {
-		stream.withheld = []byte(emptyOutput)
-	}
 	if _, err := stream.Output.Write(stream.withheld); err != nil || stream.markedFile == nil {
 		return err
 	}
