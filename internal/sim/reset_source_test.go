@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +51,25 @@ func (s resetScript) recordRestore(generation wire.Generation, deletesExtraKeys 
 	record.AdvancePhase(wire.RestoreOpening, deletesExtraKeys)
 	record.AdvancePhase(wire.RestoreEnded, deletesExtraKeys)
 	s.updateCatalog(api.CatalogUpdate{Restore: &record})
+}
+
+// A run advances only while the catalog has its ID.
+func TestResetStopsARestoreThatHasNotStoredEveryKey(t *testing.T) {
+	for phase, isStopped := range map[wire.RestorePhase]bool{wire.RestoreClosing: true, wire.RestoreImporting: true, wire.RestoreOpening: false} {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			s, _ := startDisjointGroups(t, 1)
+			generation, members := s.closeShard(), s.getMembers()
+			run := wire.Restore{MaxGeneration: generation, Generation: generation, RunID: "overwrite-id", Job: "job", Phase: phase}
+			s.updateCatalog(api.CatalogUpdate{Restore: &run})
+			s.Crash(members[:3]...)
+			s.removeNodesAndReset(members[:3])
+			catalog, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+			record := catalog.Restore
+			s.require(err == nil && (record.RunID != run.RunID) == isStopped, "the run ID is %q with error %v, and isStopped is %t", record.RunID, err, isStopped)
+			isRepeatable := strings.HasPrefix(record.RunID, run.RunID) && record.Generation == generation && record.Job == run.Job && record.Phase == phase
+			s.require(isRepeatable, "the record is %+v, expected the generation, job, phase and ID prefix of %+v", record, run)
+		})
+	}
 }
 
 func TestResetKeepsWritesAfterACompletedRestore(t *testing.T) {

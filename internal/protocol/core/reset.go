@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -9,6 +10,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
+
+// resetRunSuffix ends the ID of a restore of all shards that a reset has stopped.
+const resetRunSuffix = "-reset"
 
 // ResetShard implements api.Operations. The commit is conditional on the catalog that was checked, which
 // has every earlier reset, so no two groups ever share an epoch.
@@ -54,6 +58,10 @@ func (n *Node) commitReset(request api.ResetRequest, version wire.Version, sourc
 	restore := n.directory.Catalog.Restore
 	generation := max(request.MinGeneration, restore.MaxGeneration+1, n.directory.GetDescriptor(request.Shard).Group.Epoch.GetGeneration()+1)
 	restore.RaiseGeneration(generation, n.endpoint.GetTimestamp())
+	// The reset may discard keys that a running restore has stored, so that run must not reach wire.RestoreOpening.
+	if restore.RefusesWrites() {
+		restore.RunID = strings.TrimSuffix(restore.RunID, resetRunSuffix) + resetRunSuffix
+	}
 	n.store.DrawResetGroup(request.Shard, generation, source, func(descriptor *wire.Descriptor) {
 		if descriptor == nil {
 			done(0, api.ErrUnavailable)
