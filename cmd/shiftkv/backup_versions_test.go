@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // A reset prefers any state that has reached these counters to the backup.
@@ -37,4 +39,30 @@ func TestBackupVersionsCoverWritesDuringItsScan(t *testing.T) {
 			t.Errorf("shard %d has version %d, expected %d", shard, versions[shard], expected)
 		}
 	}
+}
+
+func TestBackupWithoutASecondZoneOmitsItsVersions(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithZones(t, "aab")
+	path := c.getPath("cluster.backup")
+	c.runCommand("put key value --endpoints", c.getURL(0))
+	c.nodes[2].stop(t)
+	c.waitForStatus(c.getURL(0)+"/v1/kv/key", http.StatusOK)
+	c.startCommand(c.token, "backup create --timeout 20s", path, "--endpoints", c.getURL(0)).requireExit(t, 0, "")
+	summary, err := backup.Read(strings.NewReader(c.readFile(path)), func(client.Entry) error { return nil })
+	if requireNoError(t, err); summary.KeyCount != 1 || summary.ShardVersions != nil {
+		t.Errorf("the backup has %d keys and the versions %v, expected 1 and none", summary.KeyCount, summary.ShardVersions)
+	}
+}
+
+func TestRepeatedPutWithoutAnIDSucceedsAfterABackup(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	requirePut(t, cluster.Nodes[0].URL, cluster.Token, "key", "value")
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+	var violation error
+	if status, _ := sendRequest(http.MethodPut, cluster.Nodes[0].URL+"/v1/kv/key", cluster.Token, "value"); status == http.StatusPreconditionRequired {
+		violation = fmt.Errorf("the repeated PUT got %d, expected 200", status)
+	}
+	knownbug.ExpectFailure(t, "bug-backup-refuses-repeated-put", violation)
 }

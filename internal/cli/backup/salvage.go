@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,7 +83,8 @@ func (job *restorer) dropLostPages(ctx context.Context) error {
 	return nil
 }
 
-// getShardVersions returns the version counter of each shard.
+// getShardVersions returns the version counter of each shard, or nil if a shard cannot commit, such as without its second
+// zone. A counter that this zone lacks would make a reset discard its state, which may have writes that the backup lacks.
 func getShardVersions(ctx context.Context, cluster bulk.Cluster) (map[int]uint64, error) {
 	var mutex sync.Mutex
 	versions := map[int]uint64{}
@@ -93,5 +95,8 @@ func getShardVersions(ctx context.Context, cluster bulk.Cluster) (map[int]uint64
 		versions[shard] = version
 		return err
 	})
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return nil, nil
+	}
 	return versions, err
 }

@@ -52,6 +52,9 @@ the same cluster that has at most twice as many keys.`,
 			if err != nil {
 				return fmt.Errorf("create backup: %w", err)
 			}
+			if summary.ShardVersions == nil {
+				fmt.Fprintln(command.ErrOrStderr(), `The backup lacks shard_versions, because a shard did not commit within --timeout. Keep an earlier one for "restore --shard".`)
+			}
 			return printResult(command, flags.isJSON, summary, "Saved %s.\n", describeBackup(summary))
 		})
 	}
