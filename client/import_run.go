@@ -178,22 +178,27 @@ func (client *Client) importInOwnRun(ctx context.Context, entries []Entry, optio
 	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(ImportCleanupTimeout, cancel) })()
-	if closeError := client.closeOwnRun(closeContext, run, &total, err == nil); closeError != nil && isOpen {
+	missingShardCount, closeError := client.closeOwnRun(closeContext, run, &total, err == nil)
+	if err == nil && missingShardCount != 0 {
+		err = fmt.Errorf("%d shards no longer have the run, as after a restore that has lost its keys: %w", missingShardCount, publicapi.ErrImportEnded)
+	}
+	if closeError != nil && isOpen {
 		err = errors.Join(err, fmt.Errorf("%w: %w", ErrImportUnsettled, closeError))
 	}
 	return total, err
 }
 
 // closeOwnRun corrects total with the shards' counts, which include the attempts whose response was lost. It takes
-// them from a suspension, because a repeated request to close the run would find none.
-func (client *Client) closeOwnRun(ctx context.Context, run *ImportRun, total *ImportResult, isComplete bool) error {
+// them from a suspension, because a repeated request to close the run would find none. missingShardCount counts
+// the shards that lacked the run before that.
+func (client *Client) closeOwnRun(ctx context.Context, run *ImportRun, total *ImportResult, isComplete bool) (missingShardCount int, _ error) {
 	status, err := client.SuspendImportRun(ctx, run)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	total.CreatedCount, total.OverwrittenCount = max(total.CreatedCount, status.CreatedCount), max(total.OverwrittenCount, status.OverwrittenCount)
 	if unreportedCount := status.StoredCount - total.StoredCount; isComplete && unreportedCount > 0 {
 		total.StoredCount, total.SkippedCount = status.StoredCount, total.SkippedCount-unreportedCount
 	}
-	return client.CloseImportRun(ctx, run, isComplete)
+	return len(run.Shards) - len(status.StartVersions), client.CloseImportRun(ctx, run, isComplete)
 }

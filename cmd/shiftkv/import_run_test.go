@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -270,6 +271,23 @@ func TestImportFailsIfAShardWithItsKeysWasReset(t *testing.T) {
 			importer.requireExit(t, 1, "shard 1 has been restored")
 			job.requireRun(1, "cannot be resumed safely", arguments...)
 		})
+	}
+}
+
+func TestLibraryImportFailsIfAShardHasLostItsRun(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	proxyURL := cluster.interceptRunAction(publicapi.RunSuspend, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		abort := request.Clone(request.Context())
+		abort.URL.RawQuery = strings.Replace(abort.URL.RawQuery, publicapi.RunSuspend, publicapi.RunAbort, 1)
+		node.ServeHTTP(httptest.NewRecorder(), abort)
+		node.ServeHTTP(writer, request)
+	})
+	importer, err := client.New(client.Config{Endpoints: []string{proxyURL}, Token: cluster.Token})
+	requireNoError(t, err)
+	defer importer.Close()
+	if _, err := importer.Import(t.Context(), []client.Entry{{Key: "key", Value: []byte("imported")}}, client.ImportOptions{}); !errors.Is(err, client.ErrWriteCancelled) {
+		t.Errorf("Import returned %v, expected ErrWriteCancelled", err)
 	}
 }
 
