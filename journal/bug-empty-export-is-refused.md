@@ -1,14 +1,14 @@
-# `import` refused the complete export of no keys
+# `import` refuses the complete export of no keys
 
-**Found by** an independent comparison of two releases. [The refusal of empty input](bug-failed-export-looks-complete.md) caused it.
+**Open. Found by** an independent comparison of two releases. [The refusal of empty input](bug-failed-export-looks-complete.md) caused it.
 
-**Symptom.** `export --prefix P | import -` exited with 1 if the prefix had no keys.
+**Symptom.** `export --prefix P | import -` exits with 1 if the prefix has no keys.
 
-**Cause.** A complete export of no keys and one that is killed before its first key both had 0 bytes.
+**Cause.** A complete export of no keys and one that is killed before its first key both have 0 bytes. A process can be killed before it writes, so only the success could be marked.
 
-**Fix.** The complete one prints a carriage return. A process can be killed before it writes, so only the success can be marked.
-A newline was rejected: `wc -l` would count one key, `while read` would run once, and concatenated exports would have a blank line.
+**Failed attempt.** The complete export printed a carriage return, in which `wc -l` and `read` see no line. That was undone, because it broke programs that parse each line as JSON, such as with Python's `json.loads`.
+Any other byte would too, and accepting 0 bytes would report success for a killed export.
 
-**Cost.** That output is no longer empty. A program that parses every line must skip a blank one, as `jq` does.
+**Workaround.** The error shows `(shiftkv export && echo) | shiftkv import -`, which adds a blank line only after a success.
 
-**Test.** `TestCompleteExportOfNoKeysIsImported`.
+**Test.** `TestCompleteExportOfNoKeysIsImported` is an expected failure.
