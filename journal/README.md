@@ -404,7 +404,10 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A part that was refused for an assumed start counted as complete | fixed | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
 | The part of a new import succeeded as a duplicate | fixed | [late-part-succeeds-as-duplicate](bug-late-part-succeeds-as-duplicate.md) |
 | An import succeeded after a reset had discarded its keys | fixed | [import-succeeds-after-reset](bug-import-succeeds-after-reset.md) |
-| `import` refused the complete export of no keys | fixed | [empty-export-is-refused](bug-empty-export-is-refused.md) |
+| `import` refuses the complete export of no keys | open | [empty-export-is-refused](bug-empty-export-is-refused.md) |
+| A restore recorded that it had stored every key after a reset had discarded some | fixed | [running-restore-misses-reset](bug-running-restore-misses-reset.md) |
+| No backup could be made while the second zone was down | fixed | [backup-fails-without-second-zone](bug-backup-fails-without-second-zone.md) |
+| After a backup, a repeated PUT without an ID gets 428 | open | [backup-refuses-repeated-put](bug-backup-refuses-repeated-put.md) |
 | A removal left all copies of a value in one zone | fixed | [removal-leaves-copies-in-one-zone](bug-removal-leaves-copies-in-one-zone.md) |
 | Two concurrent removals drained the last running nodes of a zone | fixed | [concurrent-removals-stop-writes](bug-concurrent-removals-stop-writes.md) |
 | `node remove` ignored a reserved stop | fixed | [removal-ignores-reserved-stop](bug-removal-ignores-reserved-stop.md) |

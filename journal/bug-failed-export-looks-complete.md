@@ -17,7 +17,7 @@ That costs a system call for each 4 KiB. `TestStreamIsMalformedAfterAKillAtAFull
 ## Empty output, and a power loss
 
 Both equal the complete export of fewer keys. A process can be killed before it writes anything, so `import` now refuses an input of 0 bytes (`TestExportThatIsKilledBeforeItsFirstKeyIsRefused`).
-That also refused the complete export of no keys, [which now prints whitespace](bug-empty-export-is-refused.md).
+That also [refuses the complete export of no keys](bug-empty-export-is-refused.md).
 
 In a regular file, the export writes `!` for its first byte, and corrects it after a sync at the end (`TestUnfinishedFileIsRefusedAfterACutAtTheEndOfALine`). That costs two syncs, and a reader of the growing file sees that byte.
 

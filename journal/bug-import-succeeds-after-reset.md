@@ -8,7 +8,8 @@
 
 **Fix.** If a shard lacks the run at the end, the command compares that shard's generation with the one of its start, and fails if they differ.
 Failing for every missing run was rejected, because an eviction loses no keys, and a repetition would overwrite later writes.
+The Go client's `Import` does fail for every missing run, because it lasts for only one call.
 
 **Cost.** Two commits in such a shard. A reset after that check loses keys like any other saved write.
 
-**Test.** `TestImportFailsIfAShardWithItsKeysWasReset`.
+**Tests.** `TestImportFailsIfAShardWithItsKeysWasReset` and `TestLibraryImportFailsIfAShardHasLostItsRun`.
