@@ -49,8 +49,9 @@ func (s *Server) getDemand(shard wire.ShardID) *demand {
 	return d
 }
 
-// countKeyDemand is CountDemand for the reads of one key.
-func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uint32) (isShardHot, isKeyHot bool) {
+// countKeyDemand is CountDemand for the reads of one key. Each of the slotWidth members of a slot receives only its share
+// of the shard's reads, so it multiplies them. Otherwise a wide slot would end the relaying that it serves.
+func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uint32, slotWidth uint8) (isShardHot, isKeyHot bool) {
 	const hotCount = uint32(hotKeyRate * tstore.SlotDuration / time.Second)
 	if !s.isConcentrated(1) {
 		return false, false
@@ -58,7 +59,9 @@ func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uin
 	counts := s.getDemand(shard).keyReadCounts
 	previousCount := counts[key]
 	counts[key] = min(previousCount+weight, hotCount)
-	return s.CountDemand(shard, counts[key]-previousCount), previousCount+weight > hotCount
+	memberCount := uint32(max(1, min(int(slotWidth), s.directory.Catalog.Roster.GroupSize)))
+	shardWeight := min(counts[key]*memberCount, hotCount) - min(previousCount*memberCount, hotCount)
+	return s.CountDemand(shard, shardWeight), previousCount+weight > hotCount
 }
 
 // CountDemand counts weight client reads that reach this member, and reports whether the shard is hot.

@@ -29,7 +29,7 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		s.answerShardCheck(caller, request.Group)
 		return
 	}
-	isHot, isKeyHot := s.countKeyDemand(shard, hash, request.Weight)
+	isHot, isKeyHot := s.countKeyDemand(shard, hash, request.Weight, request.SlotWidth)
 	slotWidth := s.computeSlotWidth(request)
 	// A saturated member completes no barrier in time, so a hint in its reply would not arrive.
 	if request.MayRedirect && s.isOverloaded(shard) {

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	mirrorIdleTimeout = 20 * time.Second
 	// mirrorFetchTimeout ends a fetch that has not advanced.
 	mirrorFetchTimeout = 8 * time.Second
+	// Every read replica fetches every entry, which in a large cluster exceeds the link of one member. With the square
+	// of n times syncWidthNodeCount nodes, n members share each slot of those fetches. Each runs its own barriers.
+	syncWidthNodeCount = 64
 )
 
 // mirror is a committed state of a shard that this node holds in memory without being a member: the
@@ -255,13 +259,15 @@ func (s *Store) PrepareReplica(shard wire.ShardID) bool {
 func (c *Client) SyncReplica(shard wire.ShardID, weight uint32, deadline time.Duration, done func(state *index.State, isHot bool)) {
 	m, address := c.store.useMirror(shard), c.store.directory.GetDescriptor(shard).Group
 	appliedIndex, applied := m.getAppliedIndex(address), m.getCheckpoint(address)
+	nodeCount := len(c.directory.Catalog.Roster.Order)
+	slotWidth := max(1, min(int(math.Sqrt(float64(nodeCount)/syncWidthNodeCount)), len(c.directory.GetMembers(shard))))
 	c.CallMember(MemberCall{
-		Shard: shard, Class: wire.ClassRead, Deadline: deadline,
+		Shard: shard, Class: wire.ClassRead, Deadline: deadline, SlotWidth: uint8(slotWidth),
 		BuildRequest: func(current wire.GroupAddress, _ bool) wire.Value {
 			if current != address || appliedIndex == 0 {
 				return nil
 			}
-			return &wire.FollowRequest{Group: address, Applied: applied, NeedsBarrier: true, Weight: weight}
+			return &wire.FollowRequest{Group: address, Applied: applied, NeedsBarrier: true, Weight: weight * uint32(slotWidth)}
 		},
 		Done: func(body wire.Value) {
 			reply, isReply := body.(*wire.FollowReply)

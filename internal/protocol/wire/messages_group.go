@@ -172,7 +172,7 @@ type FollowRequest struct {
 	// LogEnd is the last synced entry of an asker that is a member.
 	LogEnd       Position
 	NeedsBarrier bool
-	// Weight is the number of client reads that wait for the reply.
+	// Weight is the number of client reads that wait for the reply, times the number of members among which the sender chose.
 	Weight uint32
 }
 
