@@ -183,7 +183,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB88 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
 | KB89 | fixed for the rate: the documents say 36.6, which the harness already gated. The 10 s window and the uncounted heartbeats and gossip remain. | [hot-shard](hot-shard.md) |
 | KB90 | open; the cold start was not repeated | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
-| KB91 | shown not to occur at 256 simulated nodes; open from 1,024 | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
+| KB91 | shown not to occur at 256 simulated nodes; open above 1,024 | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
 | KB92 | fixed | [breaker-opened-by-blocked-key](bug-breaker-opened-by-blocked-key.md) |
 | KB93 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
 | KB94 | fixed (slow clocks, `fetchSendsOnce`); outcomes without a time limit are impossible in bounded memory | [old-write-id-outcome](bug-old-write-id-outcome.md) |
@@ -412,3 +412,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Two concurrent removals drained the last running nodes of a zone | fixed | [concurrent-removals-stop-writes](bug-concurrent-removals-stop-writes.md) |
 | `node remove` ignored a reserved stop | fixed | [removal-ignores-reserved-stop](bug-removal-ignores-reserved-stop.md) |
 | Blocked TCP between zones was reported as healthy | fixed | [tcp-block-between-zones](bug-tcp-block-between-zones.md) |
+| The syncs of a hot shard's replicas filled one member's link | fixed | [replica-syncs-fill-member-link](bug-replica-syncs-fill-member-link.md) |

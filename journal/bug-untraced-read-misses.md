@@ -10,5 +10,20 @@
 | `probing`, seed 77, `53dbfa5`, invalid | 47,228 | Those of A1 were all in the attack's first 12 s, with a host steal of up to 40%. |
 
 The last resembles KB80, which missed 6,619 reads within 12 s beside other work, and is probably [an overload](bug-overload-collapse.md). The first suggests that a hot shard stalls at some rotations.
-The simulator's rotations of [a hot shard](bug-hot-shard-outgrows-its-group.md) showed no such stall at that size. [The other runs](../docs/performance.md#format-5-under-attack) missed no read.
+[The other runs](../docs/performance.md#format-5-under-attack) missed no read.
 At `f5f1d7e`, `insider` with seed 41 and `probing` with seed 23 missed none either, with an A3 of 2.42 and 3.54.
+
+## The stall in the simulator
+
+With 256 nodes, 10% blocked, rolling crashes and epochs of 4 s, four seeds with syncs of up to 20 or 100 ms showed no stall. With syncs of up to 400 ms, the hot shard stalled for up to 1.5 s around rotations
+and elections, with over 20,000 hedges a second. No read missed. The real run's cause is thus probably a slow disk, but that is not shown. Traces gave three mechanisms:
+
+1. A replica's barrier waits for the writes of all keys, so one slow commit delays the whole batch.
+2. The writes that waited for a new leader arrive together. Above 128 entries, every key waits for them.
+3. Each replica then fetches those entries from the slot's member, and forwards its reads while it is behind.
+
+| Change | The hot shard's p99 with slow syncs |
+|---|---|
+| None, three runs | 305 to 447 ms |
+| A sync's reply lists the undecided keys, and the relay forwards only those. Not adopted: it changes the barrier, and the stalls remained. | 317 and 327 ms |
+| [Two members share the syncs](bug-replica-syncs-fill-member-link.md) | 256 and 307 ms, which two seeds do not distinguish from no change |
