@@ -90,9 +90,15 @@ func (sink metricSink) addSurvey(survey adminapi.ClusterStatus) {
 
 // computeTurnAge returns the time since this node's last turn to survey. Multiples of the golden ratio spread the turns
 // of any consecutive nodes evenly over the cycle, so some node has a result even while many are down.
+// Joining and draining nodes may all be down, so the active nodes have a cycle without them.
 func computeTurnAge(status api.NodeStatus) time.Duration {
-	cycle := (surveyInterval * time.Duration(max(1, len(status.Nodes)))).Milliseconds()
-	rank := slices.IndexFunc(status.Nodes, func(node wire.Node) bool { return node.ID == status.ID })
+	isSelf := func(node wire.Node) bool { return node.ID == status.ID }
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node wire.Node) bool { return node.IsDraining })
+	if !slices.ContainsFunc(nodes, isSelf) {
+		nodes = status.Nodes
+	}
+	cycle := (surveyInterval * time.Duration(max(1, len(nodes)))).Milliseconds()
+	rank := slices.IndexFunc(nodes, isSelf)
 	return time.Duration((int64(status.Time)+int64(float64(rank)*math.Phi*float64(cycle)))%cycle) * time.Millisecond
 }
 

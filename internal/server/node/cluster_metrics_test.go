@@ -60,31 +60,40 @@ func TestExposureAgeIsExportedOnlyIfEveryShardAnswers(t *testing.T) {
 	}
 }
 
+// requireSurveyInEveryScrape runs the first runningCount nodes of a roster whose nodes after activeCount are joining.
 // One scrape without the gauge resets the "for" of an alert.
+func requireSurveyInEveryScrape(t *testing.T, nodeCount, activeCount, runningCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		roster, registry := make([]wire.Node, nodeCount), prometheus.NewRegistry()
+		for index := range roster {
+			roster[index] = wire.Node{ID: wire.NodeID(index), IsDraining: index >= activeCount}
+		}
+		for _, node := range roster[:runningCount] {
+			backend := fakebackend.New()
+			backend.Status.ID, backend.Status.Nodes = node.ID, roster
+			labels := prometheus.Labels{"node": strconv.Itoa(int(node.ID))}
+			prometheus.WrapRegistererWith(labels, registry).MustRegister(&clusterCollector{service: &admin.Service{Backend: backend}})
+		}
+		for scrape := range 40 {
+			families, err := registry.Gather()
+			hasSurvey := false
+			for _, family := range families {
+				hasSurvey = hasSurvey || family.GetName() == "shiftkv_unavailable_shards"
+			}
+			if !hasSurvey || err != nil {
+				t.Fatalf("with %d of %d nodes running, scrape %d has no survey: %v", runningCount, nodeCount, scrape, err)
+			}
+			time.Sleep(15 * time.Second)
+		}
+	})
+}
+
 func TestSomeNodeAlwaysExportsASurvey(t *testing.T) {
 	for nodeCount := 13; nodeCount <= 40; nodeCount++ {
-		synctest.Test(t, func(t *testing.T) {
-			roster, registry := make([]wire.Node, nodeCount), prometheus.NewRegistry()
-			for index := range roster {
-				roster[index].ID = wire.NodeID(index)
-			}
-			for _, node := range roster[:nodeCount/2+1] {
-				backend := fakebackend.New()
-				backend.Status.ID, backend.Status.Nodes = node.ID, roster
-				labels := prometheus.Labels{"node": strconv.Itoa(int(node.ID))}
-				prometheus.WrapRegistererWith(labels, registry).MustRegister(&clusterCollector{service: &admin.Service{Backend: backend}})
-			}
-			for scrape := range 40 {
-				families, err := registry.Gather()
-				hasSurvey := false
-				for _, family := range families {
-					hasSurvey = hasSurvey || family.GetName() == "shiftkv_unavailable_shards"
-				}
-				if !hasSurvey || err != nil {
-					t.Fatalf("with half of %d nodes running, scrape %d has no survey: %v", nodeCount, scrape, err)
-				}
-				time.Sleep(15 * time.Second)
-			}
-		})
+		requireSurveyInEveryScrape(t, nodeCount, nodeCount, nodeCount/2+1)
 	}
+}
+
+func TestUnstartedNodesLeaveNoGapInTheSurveys(t *testing.T) {
+	requireSurveyInEveryScrape(t, 64, 3, 3)
 }
