@@ -168,10 +168,15 @@ func hasOutlivedImport(run *wire.ImportRun, command *wire.ImportCommand) bool {
 const maxDividedImportCount = MaxImportRunCount / 4
 
 // selectStartRecords marks, by index in table.Runs, the records that hold the start of each token's oldest divided imports.
-func selectStartRecords(table *wire.ImportTable) []bool {
+// With separatesAssumedRuns, it marks both a run that is assumed to have an input and one that has reported it.
+func selectStartRecords(table *wire.ImportTable, separatesAssumedRuns bool) []bool {
 	type importKey struct {
 		parts      wire.ImportParts
 		headDigest uint64
+	}
+	type recordKey struct {
+		importKey
+		isAssumed bool
 	}
 	var order []int
 	for index, run := range table.Runs {
@@ -185,24 +190,26 @@ func selectStartRecords(table *wire.ImportTable) []bool {
 		return cmp.Or(cmp.Compare(first.StartVersion, second.StartVersion), cmp.Compare(first.Run.ID.GetTimestamp(), second.Run.ID.GetTimestamp()))
 	})
 	isSelected, isRetained, importCounts := make([]bool, len(table.Runs)), map[importKey]bool{}, map[wire.TokenTag]int{}
+	hasRecord := map[recordKey]bool{}
 	for _, index := range order {
 		run := &table.Runs[index]
 		key := importKey{parts: run.Parts}
 		if run.Parts.InputDigest == 0 || run.IsInputAssumed {
 			key.headDigest = run.HeadDigest
 		}
-		_, isKnown := isRetained[key]
-		if !isKnown {
+		if _, isKnown := isRetained[key]; !isKnown {
 			importCounts[run.Token]++
 			isRetained[key] = importCounts[run.Token] <= maxDividedImportCount
 		}
-		isSelected[index] = isRetained[key] && (!isKnown || run.Run == wire.ImportRunID{})
+		record := recordKey{key, separatesAssumedRuns && run.IsInputAssumed}
+		isSelected[index] = isRetained[key] && (!hasRecord[record] || run.Run == wire.ImportRunID{})
+		hasRecord[record] = true
 	}
 	return isSelected
 }
 
 func hasStartRecord(table *wire.ImportTable, parts wire.ImportParts) bool {
-	for index, isSelected := range selectStartRecords(table) {
+	for index, isSelected := range selectStartRecords(table, false) {
 		if isSelected && table.Runs[index].Parts == parts {
 			return true
 		}

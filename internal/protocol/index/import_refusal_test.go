@@ -2,6 +2,7 @@ package index
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -98,5 +99,28 @@ func TestRunThatStartsAfterTheLastPrepareIsNoDuplicate(t *testing.T) {
 	f.changeRun(wire.StatusApplied, replacement)
 	if start := f.changeRun(wire.StatusApplied, late).Version; start != newStart {
 		t.Errorf("the reimport starts at version %d, expected %d", start, newStart)
+	}
+}
+
+func TestEvictionKeepsBothTheAssumedAndTheConfirmedStart(t *testing.T) {
+	for name, actions := range map[string][]wire.ImportAction{"killed": nil, "complete": {wire.ImportComplete}} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t)
+			f.deleteKey("a")
+			assumedStart := f.sendPartCommand(f.newRunID(), 1, wire.ImportOpen, 0)
+			f.deleteKey("b")
+			confirmedStart := f.state.Floors.Version
+			f.runPart(f.newCurrentPartCommand(2, wire.EarlierInputUnknown), wire.StatusApplied, actions...)
+			f.deleteKey("c")
+			for range MaxImportRunCount {
+				f.advanceTime(time.Minute)
+				f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), RefusesByConfirmedStart: true})
+			}
+			for earlierInput, expected := range map[wire.EarlierInput]wire.Version{wire.EarlierInputUnknown: assumedStart, wire.EarlierInputOther: confirmedStart} {
+				if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, earlierInput)).Version; start != expected {
+					t.Errorf("with EarlierInput %d, part 1 starts at version %d, expected %d", earlierInput, start, expected)
+				}
+			}
+		})
 	}
 }

@@ -175,7 +175,7 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 	if joinsParts && !hasStartRecord(table, command.Parts) {
 		return wire.Result{Status: wire.StatusFull}
 	}
-	if len(table.Runs) > MaxImportRunCount && !s.evictFinishedImport(table) && !s.evictRun(table, token) {
+	if len(table.Runs) > MaxImportRunCount && !s.evictFinishedImport(table) && !s.evictRun(table, command, token) {
 		return wire.Result{Status: wire.StatusFull}
 	}
 	return result
@@ -235,8 +235,8 @@ func (s *State) isIdle(run wire.ImportRun) bool {
 
 // evictRun removes the least recently renewed run of the token with the most runs. A token evicts its own only when idle.
 // The start of a divided import stays, because its next part could not detect the loss.
-func (s *State) evictRun(table *wire.ImportTable, token wire.TokenTag) (isEvicted bool) {
-	isStartRecord := selectStartRecords(table)
+func (s *State) evictRun(table *wire.ImportTable, command *wire.ImportCommand, token wire.TokenTag) (isEvicted bool) {
+	isStartRecord := selectStartRecords(table, command.RefusesByConfirmedStart)
 	runCounts, evictedIndex := map[wire.TokenTag]int{}, slices.Index(isStartRecord, false)
 	if evictedIndex < 0 {
 		return false

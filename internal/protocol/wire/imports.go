@@ -88,7 +88,8 @@ type ImportCommand struct {
 	ReimportID uint64
 	// HasRejectedLines, with RefusesPrepared, makes ImportComplete add the part to RejectedParts instead of CompleteParts.
 	HasRejectedLines bool
-	// RefusesByConfirmedStart makes a refusal final only if the run's ConfirmedVersion is outdated. It is false before format 6.
+	// RefusesByConfirmedStart makes a refusal final only if the run's ConfirmedVersion is outdated, and protects
+	// both that start and an assumed one from eviction. It is false before format 6.
 	RefusesByConfirmedStart bool
 	// RefusesLateRuns, with RefusesPrepared, makes the end of an import set EndedImportID. It is false before format 6.
 	RefusesLateRuns bool
