@@ -11,3 +11,8 @@
 **Cost.** A token's 65th unfinished divided import gets `shard-full`. Two to four tokens at that limit fill the table until their imports finish or expire.
 
 **Test.** `TestEvictionKeepsTheStartOfADividedImport`.
+
+## A stopped part
+
+An independent test of backups and imports found a variant. A part with an empty input and the other parts of its import shared one protected record, so a full table evicted the stopped part's earlier start.
+Its repetition then overwrote later writes. A shard now protects an assumed and a confirmed record for each import, which costs at most one more record for each (`TestEvictionKeepsBothTheAssumedAndTheConfirmedStart`).

@@ -1,6 +1,6 @@
 # The part of a new import succeeded as a duplicate
 
-**Found by** the simulator's race of divided imports, as a lead, and confirmed with real nodes.
+**Found by** the simulator's race of divided imports, as a lead, and by an independent test of backups and imports.
 
 **Symptom.** The last part of an import printed its result, and its `complete` request was delayed. A part of the next import started, and read until that request had arrived. It skipped the keys that had changed since the earlier import started, and exited with 0.
 It did not count for its own import, whose start then remained for a third one.

@@ -11,3 +11,8 @@
 **Cost.** After such a failure, a divided import of another file may need `--earlier-input`.
 
 **Test.** `TestPartWithAShortIncompleteInputKeepsItsStart`.
+
+## An unfinished export
+
+An independent test of backups and imports found the same loss for a part that read the file of a running export. Its first byte is `!` until the end, so the head digests differed.
+Such a head is no longer reported, at the same cost (`TestPartThatReadsAnUnfinishedExportKeepsItsStart`).

@@ -74,3 +74,27 @@ func TestPartWithAShortIncompleteInputKeepsItsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestPartThatReadsAnUnfinishedExportKeepsItsStart(t *testing.T) {
+	t.Parallel()
+	for name, hasCheckpoint := range map[string]bool{"checkpoint": true, "no checkpoint": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			job := dividedImport{bulkCluster: startBulkCluster(t, 3)}
+			lines := formatLines(t, paddingValues) + formatLines(t, job.getValues("imported"))
+			job.input = job.writeFile("input", "!"+lines[1:])
+			checkpointFlag := "--checkpoint="
+			if hasCheckpoint {
+				checkpointFlag += job.getPath("checkpoint")
+			}
+			job.requirePart(1, "an export that failed", "1/2", checkpointFlag)
+			job.putLaterValues()
+			job.writeFile("input", lines)
+			job.requirePart(0, "", "1/2", checkpointFlag, "--earlier-input=same")
+			job.requirePart(0, "", "2/2", "--earlier-input=same")
+			for key, expected := range job.getValues("later") {
+				requireValue(t, job.Nodes[0].URL, key, expected)
+			}
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 )
@@ -216,6 +217,10 @@ func (run *Run) ReportInputHead(ctx context.Context, input io.Reader) (io.Reader
 	head, err := io.ReadAll(io.LimitReader(input, headSize))
 	if err != nil {
 		return nil, err
+	}
+	if jsonlines.IsUnfinishedFile(head) {
+		// The reader refuses it, and the complete file will have another head.
+		return io.MultiReader(bytes.NewReader(head), input), nil
 	}
 	// The digest of a truncated head would differ from that of the same input. A newline in UTF-16 can end with a zero.
 	if len(head) < headSize && len(bytes.TrimRight(head, "}\n\x00")) == len(head) {

@@ -118,7 +118,7 @@ func (reader *Reader) Advance() error {
 		if len(reader.line) == 0 {
 			return io.EOF
 		}
-		if string(bytes.TrimSpace(reader.line)) == incompleteLine || bytes.HasPrefix(reader.line, []byte(unfinishedPrefix)) {
+		if string(bytes.TrimSpace(reader.line)) == incompleteLine || IsUnfinishedFile(reader.line) {
 			return fmt.Errorf("line %d: %w", reader.lineNumber, ErrIncomplete)
 		}
 		if reader.isLineTruncated || len(bytes.TrimSpace(reader.line)) > 0 {

@@ -1,6 +1,7 @@
 package jsonlines
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -19,6 +20,9 @@ const (
 
 // ErrIncomplete is the result of Reader.Advance at the line that Stream.Fail writes, or at unfinishedPrefix.
 var ErrIncomplete = errors.New("the input is the output of an export that failed")
+
+// IsUnfinishedFile reports whether head starts the file of an incomplete export, whose first byte may still change.
+func IsUnfinishedFile(head []byte) bool { return bytes.HasPrefix(head, []byte(unfinishedPrefix)) }
 
 // Stream withholds the end of its last line until Finish, so that the output of a killed process is malformed.
 // A power loss can cut a file anywhere, so in a regular file it also withholds the first byte.
