@@ -403,6 +403,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A part whose input failed within 4 KiB lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
 | A part that was refused for an assumed start counted as complete | fixed | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
 | The part of a new import succeeded as a duplicate | fixed | [late-part-succeeds-as-duplicate](bug-late-part-succeeds-as-duplicate.md) |
+| A full table evicted the start of a stopped part | fixed | [eviction-loses-import-start](bug-eviction-loses-import-start.md) |
+| A part that read an unfinished export lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
 | An import succeeded after a reset had discarded its keys | fixed | [import-succeeds-after-reset](bug-import-succeeds-after-reset.md) |
 | `import` refuses the complete export of no keys | open | [empty-export-is-refused](bug-empty-export-is-refused.md) |
 | A restore recorded that it had stored every key after a reset had discarded some | fixed | [running-restore-misses-reset](bug-running-restore-misses-reset.md) |
