@@ -12,3 +12,7 @@ A lower count at all times was rejected, because it would refuse stops and repla
 **Cost.** The removal waits until a remaining node outside the zone has the copies, or all of those are absent or draining. Meanwhile `status` shows that lower count, and `ok-to-stop` can refuse.
 
 **Tests.** `TestRemovalWaitsForACopyInASecondZone` and `TestCopiesInOneZoneCountLessWhileANodeOfAnotherIsRemoved`.
+
+**A returned node.** The same test removed the last copies of zone b while its other node had returned, but was still absent (`test4-admin-removal-during-absence`): 300 of 300 values were left in zone a. Objects need no copy in a zone whose nodes are all absent.
+A removal now waits, for up to an epoch, while only absent nodes make a second zone usable. The end of the absence then starts a count. Counting absent nodes in the rule above was rejected, because a lost zone could then not be removed in batches.
+`TestRemovalWaitsUntilTheSecondZoneIsNoLongerAbsent` shows it.

@@ -94,3 +94,15 @@ func TestRemovalWaitsForACopyInASecondZone(t *testing.T) {
 		f.require(err == nil && slices.Contains(f.listNodesWithValue(write), successor), "the removal returned %v, with copies on %v", err, f.listNodesWithValue(write))
 	})
 }
+
+func TestOnlyTheFirstOfAReplacementAndAReservationFromOneCheckPasses(t *testing.T) {
+	for firstIndex := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, newConfig())
+			actions := []func() error{func() error { return f.ReserveStop(0, 1, 0, time.Minute) }, func() error { return f.ReplaceNodeAtAddress(0, 2, 0) }}
+			err := actions[firstIndex]()
+			f.require(err == nil, "action %d returned %v", firstIndex, err)
+			f.requireRefusedAction(actions[1-firstIndex](), "during the check")
+		})
+	}
+}

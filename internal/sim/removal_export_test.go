@@ -26,3 +26,13 @@ func (c *Cluster) ReserveStop(via, id wire.NodeID, checkedVersion wire.Version, 
 	_, err := callAdmin(c, via, (*admin.Service).ReserveStops, request)
 	return err
 }
+
+// ReplaceNodeAtAddress performs adminapi.AddNodes on node via, with a new key for id. It must be called in a synctest bubble.
+func (c *Cluster) ReplaceNodeAtAddress(via, id wire.NodeID, checkedVersion wire.Version) error {
+	entry := createRosterEntry(id, c.Genesis.Nodes[id].Zone)
+	entry.PublicKeys[0][0]++
+	request := adminapi.AddNodesRequest{Nodes: admin.DescribeNodes([]wire.Node{entry}), Replaces: []wire.NodeID{id}, CheckedVersion: &checkedVersion}
+	request.Nodes[0].PublicURL = "http://" + entry.Address
+	_, err := callAdmin(c, via, (*admin.Service).AddNodes, request)
+	return err
+}

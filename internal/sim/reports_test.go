@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -89,4 +91,20 @@ func TestReportNamesTheNodesWhoseStreamsReachNoOtherZone(t *testing.T) {
 			f.require(node.Report != nil && node.Report.AreStreamsBlocked == slices.Contains(test.expected, node.ID), "%+v: node %d reported %+v", test, node.ID, node.Report)
 		}
 	}
+}
+
+func TestBlockOfStreamsBetweenTheHalvesOfOneZoneIsReported(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 6
+	f := startFixture(t, config)
+	dropMessages(f, func(sent message, ping *wire.PingRequest) bool {
+		return len(ping.Padding) > 0 && sent.from/3 != sent.to/3
+	})
+	nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
+	f.require(err == nil && !slices.ContainsFunc(nodes, func(node api.ReportedNode) bool { return node.Report == nil }), "got %+v and error %v", nodes, err)
+	var violation error
+	if !slices.ContainsFunc(nodes, func(node api.ReportedNode) bool { return node.Report.AreStreamsBlocked }) {
+		violation = errors.New("no node reports blocked streams")
+	}
+	knownbug.ExpectFailure(t, "bug-nodes-join-without-tcp", violation)
 }

@@ -3,16 +3,19 @@ package manage
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
@@ -43,5 +46,47 @@ func TestUnavailableAdminURLIsNoRemainingNode(t *testing.T) {
 		if err := command.ExecuteContext(t.Context()); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// Node 5 never learns the outcome of its removal. Node 1, which has the other administration URL, stops before it.
+func TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops(t *testing.T) {
+	var isRemoved atomic.Bool
+	public := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isRemoved.Load() {
+			_ = json.NewEncoder(writer).Encode(publicapi.NewEndpointList("", 2, []string{"http://" + request.Host})) // The client may have cancelled.
+		}
+	}))
+	defer public.Close()
+	startServer := func(id wire.NodeID) *httptest.Server {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == adminapi.RemoveNodes.Path {
+				isRemoved.Store(true)
+				_, _ = io.Copy(io.Discard, request.Body) // The server detects a cancellation only after the body.
+				<-request.Context().Done()
+				return
+			}
+			nodes := []adminapi.Node{{ID: 0, PublicURL: public.URL}, {ID: 5, PublicURL: public.URL + "/removed"}}
+			_ = json.NewEncoder(writer).Encode(adminapi.NodeStatus{ID: id, IsReady: true, CatalogVersion: 1, Nodes: nodes}) // The client may have cancelled.
+		}))
+		t.Cleanup(server.Close)
+		return server
+	}
+	removed, remaining := startServer(5), startServer(1)
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	if err := os.WriteFile(tokenPath, []byte(auth.NewSecret(strings.Repeat("0", 32))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	command := setRunner(new(cobra.Command), func(ctx context.Context, s *session, _ []string) error {
+		sendRemoval, err := s.newRemovalSender(ctx, []wire.NodeID{5})
+		if err != nil {
+			return err
+		}
+		remaining.Close()
+		return sendRemoval(ctx, adminapi.NodeSelection{IDs: []wire.NodeID{5}})
+	})
+	command.SetArgs([]string{"--admin-url", removed.URL + "," + remaining.URL, "--token-file", tokenPath, "--timeout", "20s"})
+	if err := command.ExecuteContext(t.Context()); err != nil {
+		t.Error(err)
 	}
 }

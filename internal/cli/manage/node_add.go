@@ -2,6 +2,7 @@ package manage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -174,10 +175,7 @@ at the address of an old one takes over that ID at once: use this when a node ha
 }
 
 func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesRequest, outputPath string, acceptsDataLoss bool) error {
-	if err := s.checkReplacement(ctx, request, acceptsDataLoss); err != nil {
-		return err
-	}
-	added, err := s.addNodes(ctx, request, outputPath)
+	added, err := s.startReplacement(ctx, request, outputPath, acceptsDataLoss)
 	if err != nil {
 		return err
 	}
@@ -203,8 +201,22 @@ func (s *session) replaceNodes(ctx context.Context, request adminapi.AddNodesReq
 	})
 }
 
-// checkReplacement bounds the nodes that are replaced at their own address, which lose their disks undrained.
-func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNodesRequest, acceptsDataLoss bool) error {
+// startReplacement adds the new nodes. It repeats its check after a refusal, because a stop may have been reserved since.
+func (s *session) startReplacement(ctx context.Context, request adminapi.AddNodesRequest, outputPath string, acceptsDataLoss bool) ([]wire.NodeID, error) {
+	for attempt := 1; ; attempt++ {
+		if err := s.checkReplacement(ctx, &request, acceptsDataLoss); err != nil {
+			return nil, err
+		}
+		added, err := s.addNodes(ctx, request, outputPath)
+		if attempt == maxReservationAttempts || request.CheckedVersion == nil || !errors.Is(err, adminapi.ErrRefused) {
+			return added, err
+		}
+	}
+}
+
+// checkReplacement bounds the nodes that are replaced at their own address, which lose their disks undrained. If there
+// are any, it sets request.CheckedVersion.
+func (s *session) checkReplacement(ctx context.Context, request *adminapi.AddNodesRequest, acceptsDataLoss bool) error {
 	roster, err := s.getRosterWithNodes(ctx, request.Replaces)
 	if err != nil {
 		return err
@@ -226,6 +238,8 @@ func (s *session) checkReplacement(ctx context.Context, request adminapi.AddNode
 		}
 	}
 	return s.waitUntilReplaceable(ctx, undrained, acceptsDataLoss, func() (adminapi.ClusterStatus, error) {
-		return callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
+		request.CheckedVersion = &status.StopVersion
+		return status, err
 	})
 }

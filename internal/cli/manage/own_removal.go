@@ -20,13 +20,21 @@ const maxConcurrentAdminProbes = 16
 // newRemovalSender returns the function that removes the drained nodes ids from the roster.
 func (s *session) newRemovalSender(ctx context.Context, ids []wire.NodeID) (func(context.Context, adminapi.NodeSelection) error, error) {
 	if isRemoved, err := s.isEveryAdminNodeIn(ctx, ids); err != nil || !isRemoved {
-		return func(ctx context.Context, selection adminapi.NodeSelection) error {
-			_, err := sendAction(ctx, s, adminapi.RemoveNodes, selection)
-			return err
-		}, err
+		return s.sendRemoval, err
 	}
 	_, err := s.planRemovalCheck(ctx, ids)
 	return s.sendOwnRemoval, err
+}
+
+// sendRemoval uses sendOwnRemoval if the remaining nodes of the administration URLs have stopped during the drain.
+func (s *session) sendRemoval(ctx context.Context, selection adminapi.NodeSelection) error {
+	if isRemoved, err := s.isEveryAdminNodeIn(ctx, selection.IDs); err != nil {
+		return err
+	} else if isRemoved {
+		return s.sendOwnRemoval(ctx, selection)
+	}
+	_, err := sendAction(ctx, s, adminapi.RemoveNodes, selection)
+	return err
 }
 
 // isEveryAdminNodeIn reports whether an administration URL answers, and ids has the node behind each that does.

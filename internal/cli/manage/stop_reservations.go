@@ -33,7 +33,7 @@ func checkWithReservedStops(status adminapi.ClusterStatus, ids []wire.NodeID, ch
 }
 
 // approveStop checks the stop of ids, and reserves it for duration unless that is zero. It repeats the check if another
-// stop was reserved, or a drain started, in between.
+// stop was reserved, or a node changed, in between.
 func (s *session) approveStop(ctx context.Context, ids []wire.NodeID, duration time.Duration, preparation *stopPreparation) (obstacle, _ error) {
 	for range maxReservationAttempts {
 		stopVersion, checkObstacle, err := s.checkStop(ctx, ids)

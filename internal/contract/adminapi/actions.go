@@ -141,6 +141,9 @@ type AddNodesRequest struct {
 	Nodes []Node `json:"nodes"`
 	// Replaces lists the nodes whose addresses may be reused. A node at such an address inherits its ID.
 	Replaces []wire.NodeID `json:"replaces"`
+	// CheckedVersion, unless nil, is the ClusterHealth.StopVersion with which the caller has checked that the cluster can
+	// spare the nodes at those addresses. Their replacement is refused at any other version.
+	CheckedVersion *wire.Version `json:"checked_version,string,omitempty"`
 }
 
 // NodeSelection lists nodes.

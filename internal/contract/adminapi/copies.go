@@ -126,7 +126,7 @@ func (status ClusterStatus) checkUnreachableShare() error {
 }
 
 // CheckRemainingHolders returns an error if the nodes that are not draining may lack copies that Shards list on them,
-// or the state of a shard.
+// copies in a second zone, or the state of a shard.
 func (status ClusterStatus) CheckRemainingHolders() error {
 	isIncluded := map[wire.ShardID]bool{}
 	for _, shard := range status.Shards {
@@ -138,6 +138,10 @@ func (status ClusterStatus) CheckRemainingHolders() error {
 		return !node.IsDraining && slices.ContainsFunc(node.RefillingShards, func(shard wire.ShardID) bool { return isIncluded[shard] })
 	}); len(ids) > 0 {
 		return newRefillingError(ids)
+	}
+	// Objects need no copy in a zone whose nodes are all absent, so their counts say nothing about it.
+	if status.CheckZonesAcceptWrites() == nil && status.CheckZonesAcceptWrites(status.AbsentNodes...) != nil {
+		return fmt.Errorf("a second zone may lack copies, because its usable nodes are among the absent nodes %v for up to an epoch after their return", status.AbsentNodes)
 	}
 	return status.checkUnreachableShare()
 }

@@ -14,7 +14,7 @@ const HealthPath = "/v1/nodes/health"
 type ClusterHealth struct {
 	// Nodes is sorted by ID.
 	Nodes []NodeHealth `json:"nodes"`
-	// StopVersion is the catalog version of the last ReserveStops or DrainNodes that Nodes includes.
+	// StopVersion is the catalog version of the last reservation, drain, replacement or zone change that Nodes includes.
 	StopVersion wire.Version `json:"stop_version,string"`
 }
 

@@ -14,7 +14,7 @@ const MaxStopReservation = 15 * time.Minute
 // ReserveStops sets NodeHealth.IsStopReserved.
 var ReserveStops = Action[StopReservationRequest, NodeSelection]{"node.reserve-stop", "/v1/nodes/reserve-stop"}
 
-// StopReservationRequest is refused if a stop was reserved, or a drain started, after CheckedVersion.
+// StopReservationRequest is refused unless CheckedVersion is the current ClusterHealth.StopVersion.
 type StopReservationRequest struct {
 	IDs []wire.NodeID `json:"ids"`
 	// CheckedVersion is the ClusterHealth.StopVersion with which the caller has checked that the cluster can spare IDs.

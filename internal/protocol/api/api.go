@@ -74,6 +74,8 @@ type Operations interface {
 	MeasureClusterTime(done func(wire.Timestamp, error))
 	// CollectNodeReports asks every node of the roster for its report. It needs no shard to be available.
 	CollectNodeReports(done func([]ReportedNode, error))
+	// CheckOwnStreams returns wire.NodeReport.AreStreamsBlocked for this node.
+	CheckOwnStreams(done func(areBlocked bool, err error))
 	// GetNodeStatus describes this node, without contacting any other.
 	GetNodeStatus() NodeStatus
 }

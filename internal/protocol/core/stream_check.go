@@ -18,6 +18,12 @@ const (
 // streamPing is too large for datagrams.
 var streamPing = &wire.PingRequest{Padding: make([]byte, env.MaxFragmentCount*env.FragmentSize)}
 
+// CheckOwnStreams implements api.Operations.
+func (n *Node) CheckOwnStreams(done func(bool, error)) {
+	report := new(wire.NodeReport)
+	n.reportStreams(report, func() { done(report.AreStreamsBlocked, nil) })
+}
+
 // reportStreams checks the streams to all peers, and separately those to other zones, which each write needs. A zone with
 // half of the nodes omits the second check, because it would fail on all of them for a fault of one node in a small zone.
 func (n *Node) reportStreams(report *wire.NodeReport, done func()) {

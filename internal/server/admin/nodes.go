@@ -108,10 +108,13 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		RecordRetiredKeys(catalog, &update)
 		err = cmp.Or(err, checkRetiredKeys(catalog, update.PutInitialKeys))
 		if replaced := listReplacedNodes(catalog, update); err == nil && len(replaced) > 0 {
+			// This raises Catalog.StopVersion, as in DrainNodes.
+			update.Stops = &catalog.Stops
 			health, err := s.GetClusterHealth(ctx, actor)
-			return update, cmp.Or(err, checkReplacementLimit(catalog, health, replaced), checkReplacementZones(health, update, replaced))
+			return update, cmp.Or(err, checkStopVersion(catalog, request.CheckedVersion), checkReplacementLimit(catalog, health, replaced), checkReplacementZones(health, update, replaced))
 		}
 		if err == nil && hasZoneChange(catalog, update) {
+			update.Stops = &catalog.Stops
 			health, err := s.GetClusterHealth(ctx, actor)
 			return update, cmp.Or(err, checkReplacementZones(health, update, nil))
 		}

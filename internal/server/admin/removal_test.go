@@ -64,3 +64,25 @@ func TestUnreachableHoldersOfALostPageCanBeRemoved(t *testing.T) {
 	status.Shards[0].Shard, status.Shards[0].Members = wire.SystemShard, nil
 	requireRefusal(t, planWithLostShard(wire.SystemShard), "shard 0 has not confirmed")
 }
+
+// Node 3 is drained. While node 4 is absent, the copies in zone a alone meet the target.
+func TestRemovalWaitsUntilTheSecondZoneIsNoLongerAbsent(t *testing.T) {
+	catalog := api.Catalog{Nodes: []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3, IsDraining: true}, {ID: 4}}, InitialKeys: slices.Values([]api.InitialKey{})}
+	status := adminapi.ClusterStatus{NodeCount: 5, InactiveNodeCount: 1, Shards: []adminapi.ShardStatus{{Shard: 1, IsAvailable: true, Copies: adminapi.CopySummary{MinCopyCount: 3}}}}
+	for id, zone := range "aaabb" {
+		status.NodeHealth = append(status.NodeHealth, adminapi.NodeHealth{ID: wire.NodeID(id), Zone: string(zone), IsDraining: id == 3, IsReachable: true})
+	}
+	planWithAbsence := func(id wire.NodeID) error {
+		status.AbsentNodes = []wire.NodeID{id}
+		_, err := planRemoval(catalog, status, adminapi.NodeSelection{IDs: []wire.NodeID{3}})
+		return err
+	}
+	requireRefusal(t, planWithAbsence(4), "a second zone may lack copies")
+	if err := planWithAbsence(0); err != nil {
+		t.Errorf("with an absent node in zone a: %v", err)
+	}
+	status.NodeHealth[3].IsReachable, status.NodeHealth[4].IsReachable = false, false
+	if err := planWithAbsence(4); err != nil {
+		t.Errorf("with zone b lost: %v", err)
+	}
+}

@@ -39,8 +39,8 @@ func (s *Service) ReserveStops(ctx context.Context, actor wire.Token, request ad
 		if _, err := planNodeChange(catalog, selection, func(*wire.Node) {}); err != nil {
 			return update, err
 		}
-		if catalog.StopVersion != request.CheckedVersion {
-			return update, adminapi.ErrRefused.WithDetail("a stop was reserved, or a drain started, during the check: stop_version is %d, and checked_version is %d", catalog.StopVersion, request.CheckedVersion)
+		if err := checkStopVersion(catalog, &request.CheckedVersion); err != nil {
+			return update, err
 		}
 		nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
 		if err != nil {
@@ -51,6 +51,14 @@ func (s *Service) ReserveStops(ctx context.Context, actor wire.Token, request ad
 		return update, err
 	})
 	return selection, err
+}
+
+// checkStopVersion refuses an action whose caller has checked the cluster at another stop version. It accepts nil.
+func checkStopVersion(catalog api.Catalog, checkedVersion *wire.Version) error {
+	if checkedVersion != nil && *checkedVersion != catalog.StopVersion {
+		return adminapi.ErrRefused.WithDetail("a stop was reserved, or a node changed, during the check: stop_version is %d, and checked_version is %d", catalog.StopVersion, *checkedVersion)
+	}
+	return nil
 }
 
 // planStopReservations adds request to the pending stops of record. A node with two approvals may be stopped twice, so no

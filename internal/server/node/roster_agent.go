@@ -96,10 +96,29 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
 		return updateErr
 	}
+	if step == wire.StepJoin {
+		if err := a.checkFirstJoin(ctx, status.ID); err != nil {
+			return errors.Join(updateErr, err)
+		}
+	}
 	if !sleepUntilDone(ctx, rand.N(contentionDelay*time.Duration(countNodesAtStep(status.Nodes, step)))) {
 		return nil
 	}
 	return errors.Join(updateErr, a.performStep(ctx, status.ID))
+}
+
+// checkFirstJoin keeps a new node without peer TCP from joining. It would raise the number of copies that a write
+// needs, and receive no large value.
+func (a *rosterAgent) checkFirstJoin(ctx context.Context, id wire.NodeID) error {
+	catalog, err := a.service.GetCatalog(ctx, false)
+	if err != nil || !slices.Contains(catalog.UnjoinedNodes, id) {
+		return err
+	}
+	areBlocked, err := api.Call(ctx, a.service.Backend, api.Operations.CheckOwnStreams)
+	if areBlocked {
+		return errors.New("this node does not join, because it reaches the active nodes over UDP but not over TCP")
+	}
+	return err
 }
 
 // performStep acts only on a linearizable catalog, and commits only if that catalog is still current.
