@@ -112,7 +112,7 @@ func (call *call) startDueAttempts() time.Duration {
 	client := call.client
 	client.mutex.Lock()
 	now, firstIndex := client.getTime(), len(call.attempts)
-	call.policy.RestartRound(call.download.getLastProgress())
+	call.policy.RestartRound(call.download.getLastProgress(client.linkSample))
 	for url, isDue := call.policy.StartAttempt(now); isDue; url, isDue = call.policy.StartAttempt(now) {
 		if client.counters.Attempts++; call.pendingCount > 0 {
 			client.counters.Hedges++
@@ -183,7 +183,12 @@ func (call *call) updatePolicy(attempt *reply, update func(now time.Duration)) {
 
 func (call *call) recordAnswer(answer *reply) {
 	call.answer = answer
-	call.updatePolicy(answer, func(now time.Duration) { call.policy.RecordAnswer(answer.index, now) })
+	call.updatePolicy(answer, func(now time.Duration) {
+		call.policy.RecordAnswer(answer.index, now)
+		if sample, isFound := call.download.getLinkSample(); isFound {
+			call.client.linkSample = sample
+		}
+	})
 }
 
 func (call *call) recordFailure(failure *reply) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -19,14 +18,26 @@ const (
 	maxSoloDuration = 300 * time.Millisecond
 	// A duplicate continues while it is minRateFactor times as fast as the download that has received the most.
 	minRateFactor = 2
+	// A link sample releases the hedges of downloads that it exceeds in rate by minSampleRateFactor.
+	minSampleRateFactor = 4
 )
 
 var errDuplicateDownload = errors.New("another attempt has received more of the same response")
 
 // download is the part of a response that one attempt has received.
 type download struct {
-	size                  int
-	startedAt, receivedAt time.Duration
+	// number counts the downloads of a call from 1.
+	number, size                       int
+	requestedAt, startedAt, receivedAt time.Duration
+	// The client's downloadedSize at startedAt and at receivedAt.
+	initialTotal, latestTotal int64
+}
+
+// isFarSlower reports whether received has lasted maxSoloDuration at a fraction of the rate of sample.
+func (received download) isFarSlower(sample download) bool {
+	duration := received.receivedAt - received.startedAt
+	return duration >= maxSoloDuration &&
+		float64(sample.size)*float64(duration) > minSampleRateFactor*float64(received.size)*float64(sample.receivedAt-sample.requestedAt)
 }
 
 func (received download) isMuchFaster(other download, now time.Duration) bool {
@@ -36,21 +47,61 @@ func (received download) isMuchFaster(other download, now time.Duration) bool {
 // downloadProgress describes the large responses of a call.
 type downloadProgress struct {
 	mutex sync.Mutex
-	count int
 	// leading has received the most.
-	leading download
-	// isLinkIdle is set once a probe has shown that the client's link does not limit the download.
-	isLinkIdle atomic.Bool
+	first, newest, leading download
+	// idleNumber is the number of the newest download when a probe last showed that the client's link is not the limit.
+	idleNumber int
 }
 
 // getLastProgress returns the time to which large responses postpone the start of a round, or zero.
-func (progress *downloadProgress) getLastProgress() time.Duration {
+func (progress *downloadProgress) getLastProgress(linkSample download) time.Duration {
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
-	if progress.count == 1 && (progress.leading.size > maxDuplicateSize || progress.isLinkIdle.Load()) {
-		return min(progress.leading.receivedAt, progress.leading.startedAt+maxSoloDuration)
+	newest, leading := progress.newest, progress.leading
+	isBelowSample := newest.startedAt < linkSample.receivedAt+linkProbeInterval && newest.isFarSlower(linkSample) && leading.isFarSlower(linkSample)
+	if newest.number == 1 && leading.size > maxDuplicateSize || newest.number == progress.idleNumber || isBelowSample {
+		return min(leading.receivedAt, newest.startedAt+maxSoloDuration)
 	}
-	return progress.leading.receivedAt
+	return leading.receivedAt
+}
+
+// getLinkSample returns the duplicate that has answered the call after a probe showed an idle link. Other calls rely only on
+// that, because a probe alone also passes a full link that has fair queuing or a short queue.
+func (progress *downloadProgress) getLinkSample() (sample download, isFound bool) {
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	return progress.leading, progress.idleNumber > 0 && progress.leading.number > progress.idleNumber
+}
+
+// getProbeTarget returns the number of the newest download, and whether it is a duplicate that awaits a probe. Such a one has
+// raised the client's total rate by half of its own, which it cannot do on a full link.
+func (progress *downloadProgress) getProbeTarget() (number int, hasRaisedRate bool) {
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	first, newest := progress.first, progress.newest
+	duration := newest.receivedAt - newest.startedAt
+	if newest.number == 1 || newest.number == progress.idleNumber || duration < maxSoloDuration && newest.size <= maxDuplicateSize {
+		return newest.number, false
+	}
+	earlierSize, laterSize := newest.initialTotal-first.initialTotal, newest.latestTotal-newest.initialTotal-int64(newest.size/2)
+	// Without an earlier rate to compare with, the probe decides alone, as it does for a first download of up to maxDuplicateSize.
+	earlierDuration := newest.startedAt - first.startedAt
+	if earlierDuration < maxSoloDuration {
+		return newest.number, progress.leading.size <= maxDuplicateSize
+	}
+	return newest.number, float64(laterSize)*float64(earlierDuration) > float64(earlierSize)*float64(duration)
+}
+
+func (progress *downloadProgress) hasFoundIdleLink() bool {
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	return progress.idleNumber > 0
+}
+
+func (progress *downloadProgress) recordIdleLink(number int) {
+	progress.mutex.Lock()
+	defer progress.mutex.Unlock()
+	progress.idleNumber = max(progress.idleNumber, number)
 }
 
 func (progress *downloadProgress) getLeadingSize() int {
@@ -59,15 +110,21 @@ func (progress *downloadProgress) getLeadingSize() int {
 	return progress.leading.size
 }
 
-// recordProgress reports whether received should continue.
-func (progress *downloadProgress) recordProgress(received download, isNew bool) bool {
+// recordProgress numbers received if it is new, and reports whether it should continue.
+func (progress *downloadProgress) recordProgress(received *download) bool {
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
-	if isNew {
-		progress.count++
+	if received.number == 0 {
+		received.number = progress.newest.number + 1
+	}
+	if received.number == 1 {
+		progress.first = *received
+	}
+	if received.number >= progress.newest.number {
+		progress.newest = *received
 	}
 	if received.size > progress.leading.size || received.receivedAt-progress.leading.receivedAt > maxProgressAge {
-		progress.leading = received
+		progress.leading = *received
 		return true
 	}
 	return received.size <= maxDuplicateSize || received.isMuchFaster(progress.leading, received.receivedAt)
@@ -75,10 +132,9 @@ func (progress *downloadProgress) recordProgress(received download, isNew bool) 
 
 // downloadReader reads the response of one attempt, and keeps duplicates from sharing a slow link.
 type downloadReader struct {
-	source      io.Reader
-	call        *call
-	url         string
-	requestedAt time.Duration
+	source io.Reader
+	call   *call
+	url    string
 	download
 }
 
@@ -88,10 +144,11 @@ func (reader *downloadReader) Read(buffer []byte) (int, error) {
 	if reader.size += size; reader.size < largeResponseSize || size == 0 {
 		return size, err
 	}
-	if reader.receivedAt = reader.call.client.getTime(); isNew {
-		reader.startedAt = reader.receivedAt
+	client := reader.call.client
+	if reader.receivedAt, reader.latestTotal = client.getTime(), client.downloadedSize.Add(int64(size)); isNew {
+		reader.startedAt, reader.initialTotal = reader.receivedAt, reader.latestTotal
 	}
-	if !reader.call.download.recordProgress(reader.download, isNew) {
+	if !reader.call.download.recordProgress(&reader.download) {
 		return 0, errDuplicateDownload
 	}
 	reader.reviewLink()

@@ -79,7 +79,7 @@ func (endpoint *endpoint) send(call *call, reply *reply, timeout time.Duration) 
 	stopAbort := reply.closeOnAbort(connection)
 	if err = connection.SetDeadline(startedAt.Add(timeout)); err == nil {
 		attempt := endpoint.pending.addAttempt(call, reply, connection)
-		err = exchangeMessages(&downloadReader{source: connection, call: call, url: endpoint.url, requestedAt: requestedAt}, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
+		err = exchangeMessages(&downloadReader{source: connection, call: call, url: endpoint.url, download: download{requestedAt: requestedAt}}, connection, httpRequest, httpResponse, cmp.Or(reply.request.maxResponseSize, maxResponseSize))
 		endpoint.pending.removeAttempt(attempt, err == nil)
 	}
 	if !stopAbort() || err != nil || httpRequest.ConnectionClose() || httpResponse.ConnectionClose() || httpResponse.StatusCode() == fasthttp.StatusSwitchingProtocols {

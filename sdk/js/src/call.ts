@@ -1,5 +1,6 @@
 import { Attempt, type CompletedAttempt } from "./attempt.js";
 import { createRequestId } from "./binding.js";
+import { DownloadProgress, LINK_PROBE_INTERVAL_MS, MAX_DUPLICATE_SIZE, type Download } from "./download.js";
 import { ShiftKVError } from "./errors.js";
 import { CallPolicy, MIN_UPLOAD_SIZE, PROBE_TIMEOUT_MS, type PlannedAttempt } from "./hedging/call-policy.js";
 import type { TrafficClass } from "./hedging/traffic-class.js";
@@ -10,16 +11,10 @@ import type { CallOptions } from "./types.js";
 const DEFAULT_TIMEOUT_MS = { read: 5000, write: 15_000 };
 /** A response is large from this many bytes on, which the body in its first full packet exceeds. */
 const LARGE_RESPONSE_SIZE = 800;
-// Beyond this many bytes, a download is aborted if another has received as much within MAX_PROGRESS_AGE_MS.
-const MAX_DUPLICATE_SIZE = 32 << 10;
-const MAX_PROGRESS_AGE_MS = 100;
-/** A call's only download postpones hedges for this long. A second one shows whether the node or the link is slow. */
-const MAX_SOLO_DURATION_MS = 300;
-/** A duplicate continues while it is this many times as fast as the download that has received the most. */
-const MIN_RATE_FACTOR = 2;
-// A download causes a probe after LINK_PROBE_DELAY_MS. A client sends at most one in LINK_PROBE_INTERVAL_MS.
+/** A download causes a probe after this long. */
 const LINK_PROBE_DELAY_MS = 600;
-const LINK_PROBE_INTERVAL_MS = 1000;
+/** A probe may be this early if an earlier one of its call has caused a duplicate that is slow too. */
+const MAX_LINK_PROBE_ADVANCE_MS = 600;
 const FULL_PACKET_SIZE = 1400;
 /** Up to this much of the time before a download counts as distance, which delays the probe too. */
 const MAX_DISTANCE_DELAY_MS = 300;
@@ -40,11 +35,8 @@ export class Call {
   private readonly signal: AbortSignal | undefined;
   private lastFailure: CompletedAttempt | undefined;
   private readonly trafficClass: TrafficClass;
-  /** Describes the attempt that has received the most. */
-  download = { size: 0, startedAt: 0, receivedAt: 0 };
-  private readonly downloadStarts = new Map<Attempt, number>();
-  /** Set once a probe has shown that the client's link does not limit the download. */
-  private isLinkIdle = false;
+  readonly download = new DownloadProgress();
+  private readonly downloads = new Map<Attempt, Download>();
   private readonly probes: Attempt[] = [];
   private resumeWaiter: (() => void) | undefined;
   private readonly notifyWaiter = () => this.resumeWaiter?.();
@@ -97,6 +89,7 @@ export class Call {
       if (now >= until || this.signal?.aborted || this.transport.isClosed) {
         return undefined;
       }
+      this.policy?.restartRound(this.download.getLastProgress(this.transport.linkSample));
       for (let plan; (plan = this.policy?.startAttempt(now));) {
         plan.requestId = createRequestId();
         this.startAttempt(new Attempt(plan, this.request));
@@ -116,6 +109,7 @@ export class Call {
     this.pendingAttempts.forEach((attempt) => (attempt.hasLost = true));
     if (this.policy?.attempts.includes(plan)) {
       this.policy.recordAnswer(plan, performance.now());
+      this.transport.linkSample = this.download.getLinkSample() ?? this.transport.linkSample;
     }
   }
 
@@ -169,41 +163,47 @@ export class Call {
     if (size < LARGE_RESPONSE_SIZE) {
       return;
     }
-    const now = performance.now();
-    const startedAt = this.downloadStarts.get(attempt) ?? now;
-    this.downloadStarts.set(attempt, startedAt);
-    const isMuchFaster =
-      size * (now - this.download.startedAt) > MIN_RATE_FACTOR * this.download.size * (now - startedAt);
-    if (size > this.download.size || now - this.download.receivedAt > MAX_PROGRESS_AGE_MS) {
-      this.download = { size, startedAt, receivedAt: now };
-      const needsComparison = this.downloadStarts.size === 1 && (size > MAX_DUPLICATE_SIZE || this.isLinkIdle);
-      this.policy?.restartRound(needsComparison ? Math.min(now, startedAt + MAX_SOLO_DURATION_MS) : now);
-    } else if (size > MAX_DUPLICATE_SIZE && !isMuchFaster) {
+    const [now, previous] = [performance.now(), this.downloads.get(attempt)];
+    const latestTotal = (this.transport.downloadedSize += size - (previous?.size ?? 0));
+    const { number = this.downloads.size + 1, startedAt = now, initialTotal = latestTotal } = previous ?? {};
+    const requestedAt = attempt.plan.startedAt;
+    const received = { number, size, requestedAt, startedAt, receivedAt: now, initialTotal, latestTotal };
+    this.downloads.set(attempt, received);
+    if (!this.download.recordProgress(received)) {
       attempt.abortRequest();
+    } else if (this.policy && now - startedAt >= LINK_PROBE_DELAY_MS) {
+      this.reviewLink(attempt.plan.node, received);
     }
-    if (
-      this.policy &&
-      size <= MAX_DUPLICATE_SIZE &&
-      now >= Math.max(startedAt + LINK_PROBE_DELAY_MS, this.transport.nextLinkProbeAt)
-    ) {
-      this.transport.nextLinkProbeAt = now + LINK_PROBE_INTERVAL_MS;
-      const packetDuration = ((now - startedAt) * FULL_PACKET_SIZE) / size;
-      const distanceDelay = Math.min(
-        Math.max(startedAt - attempt.plan.startedAt - packetDuration, 0),
-        MAX_DISTANCE_DELAY_MS,
-      );
-      void this.probeLink(attempt.plan.node, now + distanceDelay + packetDuration / 2);
+  }
+
+  private reviewLink(slowNode: string, { size, requestedAt, startedAt, receivedAt: now }: Download): void {
+    const [transport, { number }, hasRaisedRate] = [
+      this.transport,
+      this.download.newest,
+      this.download.hasRaisedRate(),
+    ];
+    const advance = hasRaisedRate && this.download.hasFoundIdleLink() ? MAX_LINK_PROBE_ADVANCE_MS : 0;
+    if ((size > MAX_DUPLICATE_SIZE && !hasRaisedRate) || now < transport.nextLinkProbeAt - advance) {
+      return;
     }
+    transport.nextLinkProbeAt = Math.max(now, transport.nextLinkProbeAt) + LINK_PROBE_INTERVAL_MS;
+    const packetDuration = ((now - startedAt) * FULL_PACKET_SIZE) / size;
+    const distanceDelay = Math.min(Math.max(startedAt - requestedAt - packetDuration, 0), MAX_DISTANCE_DELAY_MS);
+    void this.probeLink(slowNode, now + distanceDelay + packetDuration / 2).then((isTimely) => {
+      if (isTimely && (number === 1 || hasRaisedRate)) {
+        this.download.recordIdleLink(number);
+      }
+    });
   }
 
   /**
    * A duplicate of a response of up to MAX_DUPLICATE_SIZE bytes would fill a slow link before it can be compared. A
    * probe of another node comes first: on a full link, its response waits behind the download's packets.
    */
-  private async probeLink(slowNode: string, deadline: number): Promise<void> {
+  private async probeLink(slowNode: string, deadline: number): Promise<boolean> {
     const node = this.transport.selector.drawNode(performance.now(), (node) => node !== slowNode) ?? slowNode;
     const { status } = await this.sendProbe(node, "/livez");
-    this.isLinkIdle ||= status === 200 && performance.now() < deadline;
+    return status === 200 && performance.now() < deadline;
   }
 
   /** Keeps duplicates of a large body from sharing a slow link. */

@@ -1,5 +1,6 @@
 import { checkRequestId, ClusterBinding, createRequestId } from "./binding.js";
 import { discoverClusterId } from "./discovery.js";
+import { EMPTY_DOWNLOAD } from "./download.js";
 import { prependParameter } from "./encoding.js";
 import { parseRoster, type Roster } from "./endpoint-list.js";
 import type { PlannedAttempt } from "./hedging/call-policy.js";
@@ -30,6 +31,10 @@ export class Transport {
   onCall: (() => void) | undefined;
   isClosed = false;
   nextLinkProbeAt = 0;
+  /** The latest download that has shown a rate which the link can carry. */
+  linkSample = EMPTY_DOWNLOAD;
+  /** Counts the bytes of all large responses. */
+  downloadedSize = 0;
   readonly counters = { reads: 0, writes: 0, attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
   readonly closeListeners = new Set<() => void>();

@@ -104,6 +104,55 @@ test("a download that takes 3.7 s of a slow link is not duplicated", async (t) =
   assert.ok(await runUntilSettled(client.get("key", { timeoutMs: 3800 })));
 });
 
+for (const [name, readCount, slowCount, lostProbeCount, packetCount, packetDurationMs, timeoutMs] of [
+  ["concurrent reads hedge around slow downloads", 8, 8, 0, 21, 175, 2000],
+  ["a read of 29 KB hedges around two slow downloads", 1, 2, 0, 21, 175, 2000],
+  ["a read of 100 KB hedges around two slow downloads", 1, 2, 0, 72, 175, 2000],
+  ["a read of 1 MiB hedges around two slow downloads", 1, 2, 0, 748, 8, 2000],
+  ["a read hedges around three slow downloads", 1, 3, 0, 72, 175, 4000],
+  ["a read hedges in time after a lost probe of the link", 1, 1, 1, 21, 175, 2000],
+] as const) {
+  test(name, async (t) => {
+    let [downloadCount, probeCount] = [0, 0];
+    const respond = (request: SentRequest) => {
+      if (request.method === "HEAD") {
+        return ++probeCount <= lostProbeCount ? undefined : new Response();
+      }
+      return sendPackets(
+        request,
+        ++downloadCount <= slowCount ? createLink(packetDurationMs) : async () => {},
+        packetCount,
+      );
+    };
+    const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
+    const reads = Array.from({ length: readCount }, () => client.get("key", { timeoutMs }));
+    const results = await runUntilSettled(Promise.allSettled(reads));
+    const failureCount = results.filter(({ status }) => status === "rejected").length;
+    if (lostProbeCount > 0) {
+      expectFailure(t, "bug-lost-link-probe-delays-read", failureCount > 0);
+    }
+    assert.equal(failureCount, 0);
+  });
+}
+
+// With fair queuing, every probe is answered at once, although the link is full.
+for (const [readCount, packetCount, maxHedgeCount, packetDurationMs] of [
+  [1, 43, 1, 88],
+  [1, 748, 1, 11],
+  [16, 18, 4, 11],
+] as const) {
+  test(`fair queuing causes few duplicates of ${readCount} reads of ${packetCount} packets`, async (t) => {
+    const link = createLink(packetDurationMs);
+    const respond = (request: SentRequest) =>
+      request.method === "HEAD" ? new Response() : sendPackets(request, link, packetCount);
+    const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
+    await runUntilSettled(
+      Promise.all(Array.from({ length: readCount }, () => client.get("key", { timeoutMs: 10_000 }))),
+    );
+    assert.ok(client.getCounters().hedges <= maxHedgeCount, `${client.getCounters().hedges} hedges`);
+  });
+}
+
 for (const [urlCount, writeCount, size] of [
   [10, 12, 60_000],
   [10, 12, 66_000],

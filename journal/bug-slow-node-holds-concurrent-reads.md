@@ -1,0 +1,15 @@
+# A slow node held concurrent reads for 4 s
+
+Fixed. An independent test of the clients found it: `test4-clients-slow-node-holds-concurrent-reads`.
+
+**Symptom.** `GetMany` for 128 keys of 1,000 bytes took 4.2 s in 15 of 160 new clients, when 1 of 10 nodes sent 64 kbit/s on each connection.
+
+**Cause.** A client sends [one probe a second](bug-slow-node-holds-medium-read.md), and only the call that had sent it used the result.
+
+**Fix.** Once that call's duplicate has answered, the client's other downloads hedge if they have under a quarter of its rate. The slowest of 160 calls takes 1.2 s.
+The probe's own result is not shared: with fair queuing, it passes a full link, and every call would hedge.
+
+**Cost.** On a slow link of the client with a FIFO queue (64 to 1,000 kbit/s, 1 to 20 reads), no difference exceeded the variation between runs.
+The JavaScript client now evaluates progress when a round ends, as the Go client does, so it hedges up to 280 ms earlier after a probe. With fair queuing at 128 kbit/s, two reads of 25,000 bytes took 4.9 s instead of 4.1 s, as in Go.
+
+**Tests.** `TestConcurrentReadsHedgeAroundSlowDownloads`, `TestFairQueuingCausesFewDuplicates`, and `sdk/js/test/shared-link.test.ts`.
