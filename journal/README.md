@@ -415,3 +415,6 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `node remove` ignored a reserved stop | fixed | [removal-ignores-reserved-stop](bug-removal-ignores-reserved-stop.md) |
 | Blocked TCP between zones was reported as healthy | fixed | [tcp-block-between-zones](bug-tcp-block-between-zones.md) |
 | The syncs of a hot shard's replicas filled one member's link | fixed | [replica-syncs-fill-member-link](bug-replica-syncs-fill-member-link.md) |
+| A replacement and an approved stop together took two of three nodes | fixed | [replacement-races-stop-approval](bug-replacement-races-stop-approval.md) |
+| New nodes without TCP to the old ones joined | open, in whole or in part | [nodes-join-without-tcp](bug-nodes-join-without-tcp.md) |
+| Unstarted nodes left gaps in the survey gauges | fixed | [joining-nodes-silence-survey](bug-joining-nodes-silence-survey.md) |
