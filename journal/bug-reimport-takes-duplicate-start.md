@@ -19,3 +19,8 @@ More seeds gave two further causes of that symptom:
 **Cost.** None.
 
 **Tests.** `TestDuplicateOfAPreparedImportLendsNoStartToAReimport`, `TestCompletedImportLendsNoStartToAReimport` and `TestLaterWritesWinOverDividedImports`.
+
+## A stopped part of the reimport
+
+A randomized test with real nodes found the reverse. A part with `--reimport` stopped while reading, and a delayed `prepare` of the earlier import assumed its input. Ending that import closed the run, so its repetition overwrote later writes.
+The end of an import now leaves out each reading run whose `--reimport` names it (`TestStoppedReimportKeepsItsStartAfterADelayedCommandOfTheEarlierImport`).

@@ -99,8 +99,7 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	} else if command.Action == wire.ImportComplete || isStartOutdated(table, &shared, command) {
 		shared.CompleteParts = appendUnique(shared.CompleteParts, command.PartNumber)
 	}
-	if len(shared.CompleteParts) < int(parts.Count) {
-		table.Runs = append(table.Runs, shared)
+	if table.Runs = append(table.Runs, shared); len(shared.CompleteParts) < int(parts.Count) {
 		return
 	}
 	for index := range table.Runs {
@@ -131,6 +130,13 @@ func findSharedRecord(table *wire.ImportTable, parts wire.ImportParts) int {
 
 // endDividedImport makes the next part with command.Parts start a new import.
 func (s *State) endDividedImport(table *wire.ImportTable, command *wire.ImportCommand) {
+	// A run that replaces this import keeps its start for the next, also if a delayed command has assumed its input.
+	importIDs := listImportIDs(table, command.Parts)
+	for index := range table.Runs {
+		if run := &table.Runs[index]; command.RefusesLateRuns && run.Parts == command.Parts && run.IsInputAssumed && slices.Contains(importIDs, run.ReimportID) {
+			run.Parts.InputDigest, run.IsInputAssumed = 0, false
+		}
+	}
 	if index := findSharedRecord(table, command.Parts); index >= 0 {
 		table.Runs = slices.Delete(table.Runs, index, index+1)
 	}

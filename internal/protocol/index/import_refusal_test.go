@@ -124,3 +124,30 @@ func TestEvictionKeepsBothTheAssumedAndTheConfirmedStart(t *testing.T) {
 		})
 	}
 }
+
+func TestStoppedReimportKeepsItsStartAfterADelayedCommandOfTheEarlierImport(t *testing.T) {
+	for _, action := range []wire.ImportAction{wire.ImportPrepare, wire.ImportComplete} {
+		f := newImportFixture(t)
+		f.deleteKey("a")
+		f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
+		delayed, stopped := f.newCurrentPartCommand(2, wire.EarlierInputUnknown), f.newRunID()
+		f.runPart(delayed, wire.StatusApplied, wire.ImportPrepare)
+		repetition := f.newCurrentPartCommand(1, wire.EarlierInputUnknown)
+		repetition.Action, repetition.ReimportID = wire.ImportEndPrepared, getImportID(f.state.imports, delayed.Parts)
+		f.deleteKey("b")
+		expected := f.sendPartCommand(stopped, 1, wire.ImportOpen, 0)
+		f.sendPartCommand(stopped, 1, wire.ImportAbandon, 0)
+		f.deleteKey("c")
+		delayed.Action = action
+		f.changeRun(wire.StatusApplied, delayed)
+		f.changeRun(wire.StatusApplied, repetition)
+		f.advanceTime(minEvictionAge)
+		if start := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportComplete); start != expected {
+			t.Errorf("after action %d, the repetition starts at version %d, expected %d", action, start, expected)
+		}
+		f.runPart(f.newCurrentPartCommand(2, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportComplete)
+		if findRun(f.state.imports, stopped.ID) != nil {
+			t.Errorf("after action %d, the stopped run outlasts its import", action)
+		}
+	}
+}

@@ -91,7 +91,8 @@ type ImportCommand struct {
 	// RefusesByConfirmedStart makes a refusal final only if the run's ConfirmedVersion is outdated, and protects
 	// both that start and an assumed one from eviction. It is false before format 6.
 	RefusesByConfirmedStart bool
-	// RefusesLateRuns, with RefusesPrepared, makes the end of an import set EndedImportID. It is false before format 6.
+	// RefusesLateRuns, with RefusesPrepared, makes the end of an import set EndedImportID. In every shard, that end then
+	// leaves out the runs whose ReimportID names the import. It is false before format 6.
 	RefusesLateRuns bool
 }
 
