@@ -1,9 +1,11 @@
 package index
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -150,4 +152,44 @@ func TestStoppedReimportKeepsItsStartAfterADelayedCommandOfTheEarlierImport(t *t
 			t.Errorf("after action %d, the stopped run outlasts its import", action)
 		}
 	}
+}
+
+func TestPartThatStopsBeforeADelayedCompletionKeepsItsStart(t *testing.T) {
+	f := newImportFixture(t)
+	f.deleteKey("a")
+	f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
+	delayed, stopped := f.newCurrentPartCommand(2, wire.EarlierInputUnknown), f.newCurrentPartCommand(1, wire.EarlierInputUnknown)
+	f.runPart(delayed, wire.StatusApplied, wire.ImportPrepare)
+	f.deleteKey("b")
+	stopped.Parts.InputDigest = 0
+	expected := f.changeRun(wire.StatusApplied, stopped).Version
+	f.deleteKey("c")
+	delayed.Action = wire.ImportComplete
+	f.changeRun(wire.StatusApplied, delayed)
+	var violation error
+	if start := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied); start != expected {
+		violation = fmt.Errorf("the repetition starts at version %d, and the stopped part at %d", start, expected)
+	}
+	knownbug.ExpectFailure(t, "bug-delayed-completion-drops-start", violation)
+}
+
+func TestPartWhoseRunWasEvictedEndsItsImport(t *testing.T) {
+	f := newImportFixture(t)
+	f.deleteKey("a")
+	f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportComplete)
+	evicted := f.newCurrentPartCommand(2, wire.EarlierInputUnknown)
+	f.runPart(evicted, wire.StatusApplied)
+	for range MaxImportRunCount {
+		f.advanceTime(time.Minute)
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), RefusesByConfirmedStart: true})
+	}
+	for _, evicted.Action = range []wire.ImportAction{wire.ImportSuspend, wire.ImportPrepare, wire.ImportComplete} {
+		f.changeRun(wire.StatusApplied, evicted)
+	}
+	f.deleteKey("b")
+	var violation error
+	if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Floors.Version {
+		violation = fmt.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
+	}
+	knownbug.ExpectFailure(t, "bug-evicted-part-is-not-counted", violation)
 }
