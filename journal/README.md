@@ -385,6 +385,10 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A few seeds fail the coverage check because they store no object | fixed (a false alarm of the simulator) | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
 | On saturated processors, settlements kept repeating their copies | fixed | [settlement-repeats-every-copy](bug-settlement-repeats-every-copy.md) |
 | A slow node held a read of up to 32 KiB | fixed | [slow-node-holds-medium-read](bug-slow-node-holds-medium-read.md) |
+| A slow node held concurrent reads for 4 s | fixed | [slow-node-holds-concurrent-reads](bug-slow-node-holds-concurrent-reads.md) |
+| A read failed if its hedge reached a second slow node | fixed | [second-slow-node-ends-hedging](bug-second-slow-node-ends-hedging.md) |
+| A lost probe delays the hedge of a slow download | open, in whole or in part | [lost-link-probe-delays-read](bug-lost-link-probe-delays-read.md) |
+| Hedges of concurrent calls fill the client's slow link | open, in whole or in part | [own-hedges-fill-slow-link](bug-own-hedges-fill-slow-link.md) |
 | A periodic gap in the survey gauges kept alerts pending | fixed | [survey-gap-silences-alerts](bug-survey-gap-silences-alerts.md) |
 | An interrupted part took the start of its import with it | fixed | [terminated-reading-part-loses-start](bug-terminated-reading-part-loses-start.md) |
 | A restore that could not print its result was repeated | fixed | [unprinted-result-repeats-restore](bug-unprinted-result-repeats-restore.md) |
