@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -40,6 +41,42 @@ func TestRotationsWithoutOneNodeKeepWritesThroughAnOldDisk(t *testing.T) {
 				f.requireValueOnAllNodes(write)
 				f.rotate(1)
 				f.waitUntil("an established group", func() bool { return f.getDescriptor().IsEstablished })
+			})
+		}
+	}
+}
+
+// The node misses two rotations, so it has no state of the predecessor. Its restart starts the next rotation, whose
+// pre-copy requests arrive during the install. Either transfer takes longer than the interval of those requests.
+func TestRetainedMemberFetchesLargeStateDuringPrecopy(t *testing.T) {
+	for _, nodeCount := range []int{3, 5, 6} {
+		for _, isPredecessorServed := range []bool{true, false} {
+			t.Run(fmt.Sprintf("nodeCount=%d isPredecessorServed=%t", nodeCount, isPredecessorServed), func(t *testing.T) {
+				config := newLargeStateConfig(t, nodeCount, 150_000, 0)
+				config.NodeCount = nodeCount
+				f := startFixture(t, config)
+				node := f.getFollowers()[0]
+				f.Crash(node)
+				f.rotate(2)
+				write, descriptor := f.saveVia(f.getLeader(), f.NewPut(0, inlineSize)), f.getDescriptor()
+				f.require(descriptor.FindMember(node) >= 0 && !descriptor.IsEstablished, "descriptor = %+v, expected member %d and no IsEstablished", descriptor, node)
+				dropMessages(f, func(_ message, request *wire.StateRequest) bool {
+					return !isPredecessorServed && request.Group == descriptor.Predecessor
+				})
+				firstPieces := recordMessages(f, func(sent message, reply *wire.StateReply) bool {
+					return sent.to == node && reply.Header != nil && reply.Header.Shard == dataShard && reply.Header.Epoch <= descriptor.Group.Epoch
+				})
+				f.SetLayoutFrozen(false)
+				f.Restart(node)
+				hasRotated := f.RunUntil(func() bool { return f.getEpoch() > descriptor.Group.Epoch+1 }, 20*time.Second)
+				transferCount := len(firstPieces.messages)
+				f.require(hasRotated && transferCount <= 3, "hasRotated = %t after %d transfers, expected two rotations and at most 3 transfers", hasRotated, transferCount)
+				f.freezeLayout()
+				f.saveVia(node, f.NewPut(1, inlineSize))
+				f.RunFor(time.Second)
+				descriptor = f.getDescriptor()
+				f.require(descriptor.FindMember(node) >= 0 && descriptor.IsEstablished, "descriptor = %+v, expected member %d and IsEstablished", descriptor, node)
+				f.requireValueOnAllNodes(write)
 			})
 		}
 	}

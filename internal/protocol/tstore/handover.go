@@ -156,10 +156,19 @@ func (g *group) startInstall(source wire.NodeID) {
 		g.installResetState()
 		return
 	}
-	if g.raft.snapshotTransfer.isRunning() {
+	// The install shares the mirror with a pre-copy. Both are repeated, so neither may cancel an advancing fetch of the other.
+	if goal, isAdvancing := g.store.getAdvancingGoal(g.address.Shard); g.raft.snapshotTransfer.isRunning() || isAdvancing && goal.group.Epoch >= g.address.Epoch {
 		return
 	}
 	g.store.fetchInitialState(g.descriptor, source, func(state *index.State) { g.installState(state.Clone()) })
+}
+
+// isInstallAdvancing reports that this node is a member of the group at address, has no state of it, and is receiving
+// the state of its predecessor.
+func (s *Store) isInstallAdvancing(address wire.GroupAddress) bool {
+	g := s.findGroup(address)
+	goal, isAdvancing := s.getAdvancingGoal(address.Shard)
+	return g != nil && g.state == nil && isAdvancing && goal.successor != nil && goal.successor.Group == address
 }
 
 func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
@@ -171,6 +180,8 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 		caller.Reply(s.getRedirect(request.Group.Shard))
 	case g != nil && g.state != nil:
 		caller.Reply(&wire.Acknowledgement{})
+	case s.isInstallAdvancing(request.Group):
+		caller.Refuse(wire.RefusalInProgress)
 	default:
 		goal, done := fetchGoal{group: request.Group, minIndex: request.MinIndex}, func(*index.State) { caller.Reply(&wire.Acknowledgement{}) }
 		// The request that started the fetch receives the acknowledgement.

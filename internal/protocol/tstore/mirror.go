@@ -60,6 +60,14 @@ func (s *Store) isFetchAdvancing(shard wire.ShardID) bool {
 	return m != nil && (m.transfer.isReceiving() || m.entryRace.IsRunning() && m.hasAdvanced)
 }
 
+// getAdvancingGoal returns the goal of the mirror of shard, if isFetchAdvancing is true for it.
+func (s *Store) getAdvancingGoal(shard wire.ShardID) (goal fetchGoal, isAdvancing bool) {
+	if !s.isFetchAdvancing(shard) {
+		return fetchGoal{}, false
+	}
+	return s.mirrors[shard].goal, true
+}
+
 func (s *Store) useMirror(shard wire.ShardID) *mirror {
 	m := s.mirrors[shard]
 	if m == nil {
