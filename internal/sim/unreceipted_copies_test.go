@@ -119,3 +119,44 @@ func TestLateReferenceIsFoundWhateverItsDelay(t *testing.T) {
 		})
 	}
 }
+
+// A write has stored its copies and waits for its lookup. Meanwhile, the leader rejects another proposal of the same
+// coordinator without appending it. The reference must still commit the receipts that the rejected proposal carried.
+func TestReceiptsOfARejectedProposalAreCommittedWithTheirReference(t *testing.T) {
+	for _, isRelayed := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRelayed=%t", isRelayed), func(t *testing.T) {
+			config := newCopiesConfig(10)
+			if isRelayed {
+				config.Tuning.LargeGroupSize, config.Tuning.FreshValueSize = 1, inlineSize
+			}
+			f := startFixture(t, config)
+			f.RunFor(verificationTimeout)
+			holder, via, leader := f.getNonMembers()[0], f.getNonMembers()[1], f.getLeader()
+			rollBackDisk := f.saveDisks(holder)
+			lookups := dropMessages(f, func(sent message, _ *wire.ReadReply) bool { return sent.to == via })
+			write := f.NewPut(0, objectSize).RequireAbsence()
+			attempt := f.startAttempt(via, write)
+			f.waitForMessage("the reply to the lookup", lookups)
+
+			// The rejected write stores no copy, whose receipts would replace the earlier ones.
+			puts := dropMessages(f, func(sent message, _ *wire.PutRequest) bool { return sent.from == via })
+			rejections := recordMessages(f, func(sent message, result *wire.Result) bool {
+				return sent.to == via && result.Status == wire.StatusDiskFull
+			})
+			f.setSpaceLevel(env.SpaceLow, []wire.NodeID{leader})
+			f.startAttempt(via, f.NewPut(1, inlineSize))
+			f.waitForMessage("a result with StatusDiskFull", rejections)
+			f.RunFor(10 * time.Millisecond)
+			f.setSpaceLevel(env.SpaceSufficient, []wire.NodeID{leader})
+			f.releaseMessages(lookups)
+			_, err := attempt.wait(f)
+			f.require(err == nil, "the write returned %v", err)
+			f.Restart(via)
+			f.removeRules(puts)
+
+			rollBackDisk()
+			f.RunFor(2 * time.Minute)
+			f.requireListedCopies([]*sim.Write{write}, 10)
+		})
+	}
+}

@@ -72,7 +72,7 @@ func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, 
 	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, Receipts: receipts, Nonce: command.Nonce}
 	proposeDirectly := func() {
 		c.groups.Propose(shard, class, command, deadline, func(result wire.Result, err error) {
-			if err == nil {
+			if err == nil && result.Status.ImpliesCommit() {
 				onCommitted()
 			}
 			done(result, err)
@@ -90,7 +90,9 @@ func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, 
 		race.Call(tried[round], &attempt, func(reply wire.Value) {
 			race.Finish()
 			if result, isResult := reply.(*wire.Result); isResult {
-				onCommitted()
+				if result.Status.ImpliesCommit() {
+					onCommitted()
+				}
 				done(*result, nil)
 			} else if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalInlineBudget {
 				done(wire.Result{}, errInlineBudget)

@@ -261,7 +261,9 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 			switch reply := body.(type) {
 			case *wire.Result:
 				race.Finish()
-				onCommitted()
+				if reply.Status.ImpliesCommit() {
+					onCommitted()
+				}
 				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
 				done(*reply, nil)
 			case *wire.Refusal:

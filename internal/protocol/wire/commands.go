@@ -197,6 +197,12 @@ const (
 	StatusAssumedStartOutdated
 )
 
+// ImpliesCommit reports that a proposal with this status has committed its receipts. A member can send the other
+// statuses without appending the command.
+func (s Status) ImpliesCommit() bool {
+	return s != StatusDiskFull && s != StatusRestoring && s != StatusMalformed
+}
+
 // Result is the result of a command. Version is set for an applied write or catalog change.
 type Result struct {
 	Status  Status
