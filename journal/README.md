@@ -425,3 +425,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A replacement and an approved stop together took two of three nodes | fixed | [replacement-races-stop-approval](bug-replacement-races-stop-approval.md) |
 | New nodes without TCP to the old ones joined | open, in whole or in part | [nodes-join-without-tcp](bug-nodes-join-without-tcp.md) |
 | Unstarted nodes left gaps in the survey gauges | fixed | [joining-nodes-silence-survey](bug-joining-nodes-silence-survey.md) |
+| A member that was down during two rotations never got the state | fixed | [install-and-precopy-cancel-each-other](bug-install-and-precopy-cancel-each-other.md) |
+| A rejected proposal dropped the receipts of other writes | fixed | [rejected-proposal-drops-receipts](bug-rejected-proposal-drops-receipts.md) |
