@@ -118,7 +118,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB23 | fixed, except for a power loss during `export >>` | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
 | KB25 | votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
-| KB26 | fixed; open for slewed clocks, and for the exposure age after an outage | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
+| KB26 | fixed; open for slewed clocks | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |

@@ -121,3 +121,14 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 | The cache of names in a review, whose commit had no test | `TestReviewNormalizesARepeatedIssuerOnce` |
 | JavaScript: halving the retry budget, and the signal in a refusal without a request ID | A new test in `read.test.ts` |
 | JavaScript: reviews of uploads from 16 KiB on | The case of 128 kbit/s with an endpoint list in `shared-link.test.ts` |
+
+# Review of the tests that changed after cc7fc4f
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `runFaultPhase` (internal/sim/seed.go) | As strict on coverage and safety; a longer time limit for one class of seeds | The pass condition is the same expression. The new branch runs only where the old code failed (180 s, no flush, no object on any disk), so only for large-budget seeds, and at most once. It restores the base fault rate, and ends at the first relocation (seed 7295: 203 s in all). With the relocation counter disabled, or with an added size that stays fresh, seed 7295 fails at 360 s. Seeds 7295, 8902, 9068 and 10036 pass. The check for objects sees only the disks at 180 s, so a run whose objects had all been collected would get the second phase too. |
+| `TestMemoryBudgetsFitInTheMemoryLimit` | Stricter | It keeps the limit of a half, and adds the sum and limit of 744e0c8 as an ordinary assertion, with the current `ComputeResultLimit`. Passes. |
+| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Stricter | The earlier assertion is unchanged, and an expected failure follows it. That shows (56,995 ms after the cutoff). |
+| `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` | As strict | Only the setup was extracted. `TestSmallWriteHasAKnownOutcomeWhileTheSmallZoneIsFull` has the loop and expected failure of 744e0c8 unchanged. Both pass. |
+| `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads` | Stricter | The five cases are unchanged, and one is added. Passes. |
+| JS `shared-link.test.ts`, 2000 reads | As strict (read, not run) | `expectFailure` makes the same `assert.ok` and `t.todo` calls in the same order. |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
@@ -43,6 +44,10 @@ func startFastClockFixture(t *testing.T) *fixture {
 }
 
 func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
+	synctest.Test(t, checkExposureAfterAClockStepDuringAnOutage)
+}
+
+func checkExposureAfterAClockStepDuringAnOutage(t *testing.T) {
 	f := startFastClockFixture(t)
 	f.require(f.readCurrentCatalog().Settings.IsRelocationPaused, "relocation is not paused")
 	f.putKeys(1, objectSize)
@@ -58,12 +63,9 @@ func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	status := f.getStatus()
 	f.require(status.OldestPlacementAt < cutoff || status.OldestEpoch <= status.OutageEpoch, "the value counts as placed after the cutoff: %+v", status)
-	// The exposure age uses OldestPlacementAt without OutageEpoch.
-	var violation error
-	if status.OldestPlacementAt >= cutoff {
-		violation = fmt.Errorf("OldestPlacementAt is %d ms after the cutoff", status.OldestPlacementAt-cutoff)
-	}
-	knownbug.ExpectFailure(t, "bug-unobserved-clock-step", violation)
+	survey, err := f.GetClusterStatus(0)
+	f.require(err == nil && survey.UnavailableShardCount == 0, "GetClusterStatus returned %+v, %v", survey, err)
+	f.require(survey.Shards[status.Shard].HasUncertainTimes() && survey.UncertainShardCount > 0, "the exposure age is not flagged as a lower bound: %+v", survey)
 }
 
 func TestPlacementIsExposedAfterClockStepsInARow(t *testing.T) {

@@ -78,3 +78,62 @@ func TestRelocationAfterAnOutageMovesOnlyItsPrefixAndOnlyOnce(t *testing.T) {
 		f.require(f.getEntry(0).PlacedAt == first, "key 0 has moved again")
 	})
 }
+
+func (f *fixture) requireNoUncertainTimes() {
+	f.t.Helper()
+	status := f.getStatus()
+	f.require(status.OldestEpoch > status.OutageEpoch, "epoch %d remains after the outage in epoch %d", status.OldestEpoch, status.OutageEpoch)
+}
+
+func TestRelocationAfterAnOutageCompletesWhileRotationIsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startClockFixture(t)
+		writes := f.putKeys(40, objectSize)
+		f.restartAll()
+		f.SetLayoutFrozen(false)
+		f.pollUntil("the rotation after the outage", func() bool { status := f.getStatus(); return status.Epoch > status.OutageEpoch })
+		f.RunFor(10 * time.Second)
+		f.Crash(3, 4)
+		epoch := f.getStatus().Epoch
+		settings := f.runRelocation(adminapi.MaintenanceRequest{})
+		f.require(settings.ClockStepVersion == settings.RelocationVersion, "the request has assumed no step: %+v", settings)
+		f.require(f.getStatus().Epoch == epoch, "the group of epoch %d has rotated", epoch)
+		f.requireNoUncertainTimes()
+		f.requireValues(writes)
+	})
+}
+
+func TestRelocationAfterAnOutageMovesValuesWithACutoffOfZeroOrLess(t *testing.T) {
+	for _, seconds := range []int64{0, -1} {
+		synctest.Test(t, func(t *testing.T) {
+			f, writes, _ := startOutageFixture(t)
+			f.requireMovedValues(writes, func() {
+				f.runRelocation(adminapi.MaintenanceRequest{Cutoff: time.Unix(seconds, 0)})
+				f.requireNoUncertainTimes()
+			})
+		})
+	}
+}
+
+func TestMeasuredClockStepNeitherEndsNorRepeatsARelocationAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _, cutoff := startOutageFixture(t)
+		commitStep := func() {
+			version := f.readCurrentCatalog().Settings.ClockStepVersion
+			f.stepClocks(-5*time.Second, f.ListNodes()...)
+			f.RunFor(2 * time.Minute)
+			f.require(f.readCurrentCatalog().Settings.ClockStepVersion > version, "no step was committed after version %d", version)
+		}
+		f.requestMaintenance(adminapi.MaintenanceRequest{Relocate: true, Cutoff: cutoff, Pause: new(true)})
+		commitStep()
+		f.require(f.getStatus().PendingRelocationCount > 0, "no page of the paused relocation is pending")
+		f.requestMaintenance(adminapi.MaintenanceRequest{Pause: new(false)})
+		f.pollUntil("the relocation", func() bool { return f.getStatus().PendingRelocationCount == 0 })
+		f.requireNoUncertainTimes()
+
+		f.RunFor(time.Minute) // A placement time that the step puts in the future would count as old.
+		placedAt := f.getEntry(0).PlacedAt
+		commitStep()
+		f.require(f.getEntry(0).PlacedAt == placedAt, "key 0 has moved again")
+	})
+}

@@ -70,7 +70,7 @@ There is one such request at a time: a later one replaces the prefix of an earli
 being relocated, the prefix moves first, and the rest follows.
 
 If a shard is unavailable, or has placements from before an outage, their times may be wrong. Every group then
-rotates, and all data of the prefix moves, whatever the cutoff is.`,
+rotates, and the data of the prefix from before an outage moves, whatever the cutoff is.`,
 	}
 	request := adminapi.MaintenanceRequest{Relocate: true}
 	command.Flags().StringVar(&request.Prefix, "prefix", "", "relocate only the keys that start with this")
@@ -88,7 +88,7 @@ rotates, and all data of the prefix moves, whatever the cutoff is.`,
 		}
 		s.reportf("Requested the relocation of what was placed before %s.%s", formatCutoff(settings.RelocateBefore), describePause(settings))
 		if settings.RelocationVersion != 0 && settings.RelocationVersion == settings.ClockStepVersion {
-			s.reportf("The clocks may have been set back during an outage of a shard, so every group rotates, and later placements move too.")
+			s.reportf("The clocks may have been set back during an outage of a shard, so every group rotates, and placements from before an outage move too.")
 		}
 		if !*isWaiting {
 			return nil

@@ -17,6 +17,9 @@ func (n *Node) commitClockStep() {
 		return
 	}
 	settings, version := n.directory.Catalog.Settings, n.directory.Catalog.Version
+	if settings.RelocationVersion != 0 && settings.RelocationVersion == settings.ClockStepVersion {
+		settings.RelocationVersion = version + 1 // The equality keeps the placements from before an outage selected.
+	}
 	settings.ClockLead, settings.ClockStepVersion, settings.RotationVersion = lead, version+1, version+1
 	settings.RotateBefore = n.endpoint.GetTimestamp().Add(wire.MaxClockSkew)
 	// A cutoff from before the step would suspend its relocation until the cluster time reaches it again.

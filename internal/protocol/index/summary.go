@@ -25,7 +25,7 @@ type Range struct {
 	OldestPlacedAt wire.Timestamp
 	// PrecedesRelayout means that OldestEpoch is below PlacementBounds.RelayoutEpoch.
 	PrecedesRelayout bool
-	// PrecedesClockStep means that OldestEpoch is below PlacementBounds.ClockStepEpoch.
+	// PrecedesClockStep means that OldestEpoch is below PlacementBounds.ClockStepEpoch, and at most its OutageEpoch.
 	PrecedesClockStep bool
 }
 
@@ -65,7 +65,7 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 	})
 	for index := range ranges {
 		ranges[index].PrecedesRelayout = ranges[index].OldestEpoch < bounds.RelayoutEpoch
-		ranges[index].PrecedesClockStep = ranges[index].OldestEpoch < bounds.ClockStepEpoch
+		ranges[index].PrecedesClockStep = ranges[index].OldestEpoch < min(bounds.ClockStepEpoch, bounds.OutageEpoch+1)
 	}
 	return ranges
 }

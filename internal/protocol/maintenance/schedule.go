@@ -107,7 +107,11 @@ func (m *Maintainer) getRecentBudget(state *index.State) int {
 // getIdleRanges returns the ranges that no rewrite is using.
 func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Duration) []index.Range {
 	maps.DeleteFunc(s.busyUntil, func(_ wire.Seed, until time.Duration) bool { return now >= until })
-	ranges := state.GetCorrectedRanges(m.directory.GetOrderedBounds(m.directory.GetDescriptor(state.Shard).Order))
+	descriptor := m.directory.GetDescriptor(state.Shard)
+	bounds := m.directory.GetOrderedBounds(descriptor.Order)
+	recovery, _ := descriptor.FindRecoveryBefore(descriptor.Group.Epoch)
+	bounds.OutageEpoch = recovery.Epoch
+	ranges := state.GetCorrectedRanges(bounds)
 	return slices.DeleteFunc(ranges, func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
 }
 

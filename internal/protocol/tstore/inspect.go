@@ -40,6 +40,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		g, settings := s.findGroup(request.Group), s.directory.Catalog.Settings
 		// Every current placement may precede a request for which the group has yet to rotate.
 		bounds := s.directory.GetOrderedBounds(g.descriptor.Order.AddRequests(settings, g.address.Epoch+1))
+		bounds.OutageEpoch = g.getOutageEpoch()
 		drawnAt := bounds.Correct(g.descriptor.DrawnAt)
 		status := &wire.ShardStatus{
 			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: drawnAt,
@@ -58,7 +59,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		if g.address.Epoch >= bounds.RelayoutEpoch {
 			status.RelayoutVersion = settings.RelayoutVersion
 		}
-		status.OldestEpoch, status.OutageEpoch = g.address.Epoch, g.getOutageEpoch()
+		status.OldestEpoch, status.OutageEpoch = g.address.Epoch, bounds.OutageEpoch
 		for _, summary := range state.GetCorrectedRanges(bounds) {
 			status.OldestEpoch = min(status.OldestEpoch, summary.OldestEpoch)
 			if summary.PrecedesRelayout {

@@ -129,7 +129,7 @@ type Settings struct {
 	RelayoutVersion Version
 	RelayoutCutoff  Timestamp
 	// ClockLead is the sum of the backward steps of the cluster time. ClockStepVersion is the RotationVersion of the last.
-	// If it equals RelocationVersion, that request has assumed a step of unknown size, and moves every earlier epoch.
+	// If it equals RelocationVersion, that request has assumed a step of unknown size, and moves what precedes an outage.
 	ClockLead        time.Duration
 	ClockStepVersion Version
 }

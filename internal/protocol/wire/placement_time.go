@@ -14,6 +14,8 @@ type PlacementBounds struct {
 	// The times of the epochs before ClockStepEpoch may be too late by up to ClockLead.
 	ClockStepEpoch Epoch
 	ClockLead      time.Duration
+	// The times of the epochs up to OutageEpoch may be too late by any amount.
+	OutageEpoch Epoch
 	// The objects of the epochs before RelayoutEpoch must move, whatever their times are.
 	RelayoutEpoch Epoch
 }

@@ -100,17 +100,20 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 	if err := CheckMaintenancePrefixes(request); err != nil {
 		return adminapi.Settings{}, publicapi.ErrMalformedRequest.WithDetail("%v", err)
 	}
-	assumesClockStep, err := s.needsAssumedClockStep(ctx, actor, request)
+	surveyStartedAt := time.Now()
+	status, err := s.surveyForRelocation(ctx, actor, request)
 	if err != nil {
 		return adminapi.Settings{}, err
 	}
+	// The clocks may have been set back during an outage. An unavailable shard may have placements from before one too.
+	assumesClockStep := status.UncertainShardCount+status.UnavailableShardCount > 0
 	var settings wire.Settings
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, _ error) {
 		if settings = catalog.Settings; request.Rotate || request.Relocate {
 			now, err := s.MeasureClusterTime(ctx)
 			planned := request
 			if err == nil && request.Relocate && request.Prefix != "" {
-				planned, err = s.keepPendingRelocation(ctx, actor, settings, request, now)
+				planned = keepPendingRelocation(settings, request, status, now.Add(-time.Since(surveyStartedAt)))
 			}
 			if err == nil {
 				settings, err = planCutoffs(settings, planned, now, catalog.Version+1)
@@ -121,6 +124,7 @@ func (s *Service) RequestMaintenance(ctx context.Context, actor wire.Token, requ
 			if assumesClockStep {
 				settings = *requestRotation(settings, now, catalog.Version+1)
 				settings.ClockStepVersion = settings.RelocationVersion
+				settings.RelocateBefore = max(settings.RelocateBefore, 1) // A rewrite with zero is a flush, which moves no value.
 			}
 		}
 		if request.Pause != nil {
@@ -139,40 +143,38 @@ func isRelayout(request adminapi.MaintenanceRequest) bool {
 	return request.Rotate && request.Relocate && request.Prefix == "" && request.Cutoff.IsZero()
 }
 
-// needsAssumedClockStep reports whether request would select objects by placement times that may precede an outage,
-// in which the clocks may have been set back. An unavailable shard may have such times too.
-func (s *Service) needsAssumedClockStep(ctx context.Context, actor wire.Token, request adminapi.MaintenanceRequest) (bool, error) {
+// surveyForRelocation returns the status of the cluster if request selects objects by their placement times, or else an empty one.
+func (s *Service) surveyForRelocation(ctx context.Context, actor wire.Token, request adminapi.MaintenanceRequest) (adminapi.ClusterStatus, error) {
 	if !request.Relocate || isRelayout(request) {
-		return false, nil
+		return adminapi.ClusterStatus{}, nil
 	}
 	if err := CheckClusterScope(actor); err != nil {
-		return false, err
+		return adminapi.ClusterStatus{}, err
 	}
-	status, err := s.GetClusterStatus(ctx, actor)
-	return status.UncertainShardCount+status.UnavailableShardCount > 0, err
+	return s.GetClusterStatus(ctx, actor)
 }
 
 // keepPendingRelocation makes the prefix of request the first of an incomplete relocation of all data, which it would
 // otherwise cancel. After one relocation period, the periodic scan has completed it on an unavailable shard too.
-func (s *Service) keepPendingRelocation(
-	ctx context.Context, actor wire.Token, settings wire.Settings, request adminapi.MaintenanceRequest, now wire.Timestamp,
-) (adminapi.MaintenanceRequest, error) {
+// status is from a survey that started at surveyedAt, so it may precede settings.
+func keepPendingRelocation(
+	settings wire.Settings, request adminapi.MaintenanceRequest, status adminapi.ClusterStatus, surveyedAt wire.Timestamp,
+) adminapi.MaintenanceRequest {
 	if settings.RelocateBefore == 0 || settings.RelocatePrefix != "" {
-		return request, nil
+		return request
 	}
-	status, err := s.GetClusterStatus(ctx, actor)
 	if slices.ContainsFunc(status.Shards, func(shard adminapi.ShardStatus) bool {
 		if !shard.IsAvailable {
-			return now < settings.RelocateBefore.Add(settings.RelocationPeriod)
+			return surveyedAt < settings.RelocateBefore.Add(settings.RelocationPeriod)
 		}
 		// OldestPlacementAt includes the group, which a relocation does not move.
-		return now < settings.RelocateBefore || shard.PendingRelocationCount > 0 ||
+		return surveyedAt < settings.RelocateBefore || shard.SettingsVersion < settings.RelocationVersion || shard.PendingRelocationCount > 0 ||
 			!shard.IsPlacedSince(settings.RelocateBefore.ToTime()) && !shard.OldestPlacementAt.Equal(shard.GroupDrawnAt)
 	}) {
 		prefixes := slices.Concat(request.FirstPrefixes, []string{request.Prefix}, settings.FirstPrefixes.GetPrefixes())
 		request.Prefix, request.FirstPrefixes = "", prefixes[:min(len(prefixes), adminapi.MaxFirstPrefixes)]
 	}
-	return request, err
+	return request
 }
 
 // planCutoffs raises the cutoffs that request selects. It lowers only what correctCutoffs does.
