@@ -19,6 +19,7 @@ That costs a rotation, more data than the cutoff selects, and up to 8 s for the 
 | Symptom | Cause | Fix |
 |---|---|---|
 | `--wait` never ended while rotation was stalled, although the data had moved. | Every epoch before the requested rotation was selected. | Only epochs up to the outage are selected. |
+| With `--cutoff`, it still did, and nothing moved. | The scheduler and the workers learned of the step only from the rotation. | Both select those epochs at once. Changing only the scheduler rewrote the pages without moving their values (`TestRelocationWithAnEarlyCutoffCompletesWhileRotationIsStalled`). |
 | A cutoff of 1970 or earlier rewrote pages without end. | `RelocateBefore` stayed zero, which means a flush. | It is at least 1. |
 | A measured step during the relocation let `--wait` end early. | It ended the equality of the two versions. | The step raises both. Until the next request, such a step also moves the prefix's data from before a later outage. |
 | With `--prefix` and an unavailable shard, the request could take 16 of its 20 s. | It surveyed twice. | It surveys once. A survey that precedes the last request counts that request as incomplete. |

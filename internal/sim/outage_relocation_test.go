@@ -86,6 +86,14 @@ func (f *fixture) requireNoUncertainTimes() {
 }
 
 func TestRelocationAfterAnOutageCompletesWhileRotationIsStalled(t *testing.T) {
+	checkRelocationWithStalledRotation(t, adminapi.MaintenanceRequest{})
+}
+
+func TestRelocationWithAnEarlyCutoffCompletesWhileRotationIsStalled(t *testing.T) {
+	checkRelocationWithStalledRotation(t, adminapi.MaintenanceRequest{Cutoff: time.Unix(1, 0)})
+}
+
+func checkRelocationWithStalledRotation(t *testing.T, request adminapi.MaintenanceRequest) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startClockFixture(t)
 		writes := f.putKeys(40, objectSize)
@@ -95,7 +103,7 @@ func TestRelocationAfterAnOutageCompletesWhileRotationIsStalled(t *testing.T) {
 		f.RunFor(10 * time.Second)
 		f.Crash(3, 4)
 		epoch := f.getStatus().Epoch
-		settings := f.runRelocation(adminapi.MaintenanceRequest{})
+		settings := f.runRelocation(request)
 		f.require(settings.ClockStepVersion == settings.RelocationVersion, "the request has assumed no step: %+v", settings)
 		f.require(f.getStatus().Epoch == epoch, "the group of epoch %d has rotated", epoch)
 		f.requireNoUncertainTimes()

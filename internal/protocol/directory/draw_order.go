@@ -9,6 +9,16 @@ func (d *Directory) GetOrderedBounds(order wire.DrawOrder) wire.PlacementBounds 
 	return bounds
 }
 
+// GetPendingStepEpoch returns the first epoch after the shard's last outage while descriptor has yet to rotate for a
+// clock step, and otherwise zero. It is at most the epoch of descriptor, so earlier objects can move before that rotation.
+func (d *Directory) GetPendingStepEpoch(descriptor *wire.Descriptor) wire.Epoch {
+	recovery, _ := descriptor.FindRecoveryBefore(descriptor.Group.Epoch)
+	if recovery.Epoch == 0 || descriptor.Order.RotationVersion >= d.Catalog.Settings.ClockStepVersion {
+		return 0
+	}
+	return recovery.Epoch + 1
+}
+
 // HasMissedClockStep reports whether the catalog has a step that may follow this node's last measurement.
 func (d *Directory) HasMissedClockStep() bool {
 	return d.Catalog.Settings.ClockStepVersion != d.MeasuredStepVersion

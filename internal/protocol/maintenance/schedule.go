@@ -112,6 +112,11 @@ func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Dur
 	recovery, _ := descriptor.FindRecoveryBefore(descriptor.Group.Epoch)
 	bounds.OutageEpoch = recovery.Epoch
 	ranges := state.GetCorrectedRanges(bounds)
+	if stepEpoch := m.directory.GetPendingStepEpoch(descriptor); stepEpoch != 0 {
+		for position := range ranges {
+			ranges[position].PrecedesClockStep = ranges[position].OldestEpoch < stepEpoch
+		}
+	}
 	return slices.DeleteFunc(ranges, func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
 }
 

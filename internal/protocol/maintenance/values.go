@@ -81,9 +81,9 @@ func (r *rewrite) isOffRoots(record *wire.Record) bool {
 func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComplete bool)) {
 	bounds := r.maintainer.directory.GetPlacementBounds()
 	var minEpoch wire.Epoch
-	if order := r.maintainer.directory.GetDescriptor(r.view.Shard).Order; placedBefore != 0 {
+	if descriptor := r.maintainer.directory.GetDescriptor(r.view.Shard); placedBefore != 0 {
 		// The placement times of earlier epochs do not prove that a value may stay.
-		minEpoch = max(order.RelayoutEpoch, order.ClockStepEpoch)
+		minEpoch = max(descriptor.Order.RelayoutEpoch, descriptor.Order.ClockStepEpoch, r.maintainer.directory.GetPendingStepEpoch(descriptor))
 	}
 	batches := selectBatches(r.records, func(record *wire.Record) bool {
 		return record.Value != nil && (record.Value.Epoch < minEpoch || bounds.Correct(record.Value.PlacedAt) < placedBefore || r.isOffRoots(record))
