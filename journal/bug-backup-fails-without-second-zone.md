@@ -8,6 +8,6 @@
 
 **Fix.** After that timeout, the backup omits `shard_versions`, and says so. Recording an unconfirmed counter was rejected: a reset would then discard the other zone's state, which may have writes that the backup lacks.
 
-**Cost.** Such a backup takes `--timeout` longer. `restore --shard` and `salvage` refuse it where its time cannot show which state is newer.
+**Cost.** Such a backup takes `--timeout` longer. `restore --shard` and `salvage` refuse it where its time cannot show which state is newer, so it [replaces no earlier backup](bug-backup-replaces-usable-fallback.md).
 
 **Test.** `TestBackupWithoutASecondZoneOmitsItsVersions`.

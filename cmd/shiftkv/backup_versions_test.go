@@ -66,3 +66,23 @@ func TestRepeatedPutWithoutAnIDSucceedsAfterABackup(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "bug-backup-refuses-repeated-put", violation)
 }
+
+func TestBackupWithoutVersionsKeepsTheEarlierBackup(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithZones(t, "aab")
+	path := c.getPath("cluster.backup")
+	c.runCommand("put first value --endpoints", c.getURL(0))
+	c.runCommand("backup create", path, "--endpoints", c.getURL(0))
+	expectedContent := c.readFile(path)
+	c.runCommand("put second value --endpoints", c.getURL(0))
+	c.nodes[2].stop(t)
+	c.waitForStatus(c.getURL(0)+"/v1/kv/first", http.StatusOK)
+	c.waitForStatus(c.getURL(0)+"/v1/kv/second", http.StatusOK)
+	for _, flag := range []string{"--overwrite=false", "--overwrite"} {
+		c.startCommand(c.token, "backup create --timeout 20s", flag, path, "--endpoints", c.getURL(0)).requireExit(t, 1, path+".unversioned")
+		if c.readFile(path) != expectedContent {
+			t.Fatalf("%s: the earlier backup was replaced", flag)
+		}
+		requireContains(t, c.runCommand("backup verify", path+".unversioned"), "intact: 2 keys")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -74,10 +75,38 @@ func Create(ctx context.Context, cluster bulk.Cluster, path string, mayReplaceAn
 	if err := checkReplacement(path, initial, output.summary, mayReplaceAny); err != nil {
 		return Summary{}, err
 	}
+	if output.summary.ShardVersions == nil {
+		// A salvage or a shard restore may accept only the earlier backup, so mayReplaceAny does not apply.
+		if earlier, err := readPreviousSummary(path, output.summary.ClusterID); err == nil && !earlier.StartedAt.IsZero() {
+			return Summary{}, saveUnversionedBackup(file.File, path, output.summary, mayReplaceAny)
+		}
+	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return Summary{}, err
 	}
 	return output.summary, config.SyncParentDirectory(path)
+}
+
+// saveUnversionedBackup renames file to path with the suffix ".unversioned". It always returns an error, because path is unchanged.
+func saveUnversionedBackup(file *os.File, path string, summary Summary, mayReplaceAny bool) error {
+	refusal := fmt.Errorf("refusing to replace %q with a backup that lacks shard_versions, because a shard did not commit within --timeout: "+
+		`"salvage --fallback" and "restore --shard" may accept only the earlier backup`, path)
+	outputPath := path + ".unversioned"
+	unlock, err := lockReplacement(outputPath)
+	if err == nil {
+		defer unlock()
+		err = errors.Join(checkReplacement(outputPath, Summary{}, summary, mayReplaceAny), file.Sync())
+	}
+	if err == nil {
+		err = os.Rename(file.Name(), outputPath)
+	}
+	if err == nil {
+		err = config.SyncParentDirectory(outputPath)
+	}
+	if err != nil {
+		return fmt.Errorf("%w. Saving the new backup as %q failed: %w", refusal, outputPath, err)
+	}
+	return fmt.Errorf("%w. The new backup is complete, and is saved as %q", refusal, outputPath)
 }
 
 func checkTokenPrefix(cluster bulk.Cluster) error {

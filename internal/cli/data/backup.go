@@ -35,7 +35,8 @@ func newBackupCreateCommand() *cobra.Command {
 
 The backup has every write that was acknowledged before it started, or a newer one of the same key. It is
 not a snapshot across keys. FILE appears only when it is complete, and may replace an earlier backup of
-the same cluster that has at most twice as many keys.`,
+the same cluster that has at most twice as many keys. If a shard cannot commit for --timeout, an earlier
+backup in FILE stays, the new one is saved as FILE.unversioned, and the exit code is 1.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addBulkFlags(command)
