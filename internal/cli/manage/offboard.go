@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
@@ -85,7 +86,11 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 		return err
 	}
 	s.reportf("Step 3 of 4: replace the node keys")
-	replacedCount, err := s.replaceKeys(ctx, nil)
+	selectedIDs, err := s.listNodeIDs(ctx)
+	if err != nil {
+		return err
+	}
+	replacedCount, err := s.replaceKeys(ctx, selectedIDs)
 	if err != nil && !errors.Is(err, errOldKeys) {
 		return err
 	}
@@ -102,9 +107,22 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	if err = s.finishRevocation(ctx, revocation); err == nil {
 		err = s.waitUntilHidden(ctx, getRelocationCutoff(settings))
 	}
+	if err == nil {
+		err = s.checkNoNodesAdded(ctx, selectedIDs)
+	}
 	if err := errors.Join(err, incomplete); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(s.output, "Nothing is where it was at %s.\n", formatCutoff(cutoff))
 	return err
+}
+
+// checkNoNodesAdded fails if the roster has a node outside selectedIDs, whose key may predate the offboarding.
+func (s *session) checkNoNodesAdded(ctx context.Context, selectedIDs []wire.NodeID) error {
+	addedIDs, err := s.listNodeIDs(ctx, selectedIDs...)
+	if err != nil || len(addedIDs) == 0 {
+		return err
+	}
+	return notMetError{fmt.Errorf(`the offboarding is not complete: nodes %s were added during it, and it has not replaced their keys. Run "shiftkv offboard --no-tokens"`,
+		formatNodeIDs(addedIDs))}
 }

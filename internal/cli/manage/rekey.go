@@ -27,6 +27,9 @@ The exit code is 2 if a node did not replace its key. It does so once it runs an
 	}
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
 		ids, err := parseNodeIDs(arguments)
+		if err == nil && len(ids) == 0 {
+			ids, err = s.listNodeIDs(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -45,15 +48,16 @@ func checkKeysReplaced(pending []wire.NodeID) error {
 		errOldKeys, formatNodeIDs(pending))}
 }
 
-// replaceKeys selects every node if ids is empty.
-func (s *session) replaceKeys(ctx context.Context, ids []wire.NodeID) (replacedCount int, _ error) {
-	if len(ids) == 0 {
-		roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-		if err != nil {
-			return 0, err
-		}
-		ids = selectIDs(roster, func(adminapi.Node) bool { return true })
+// listNodeIDs returns the IDs of the current roster, without excludedIDs.
+func (s *session) listNodeIDs(ctx context.Context, excludedIDs ...wire.NodeID) ([]wire.NodeID, error) {
+	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+	if err != nil {
+		return nil, err
 	}
+	return selectIDs(roster, func(node adminapi.Node) bool { return !slices.Contains(excludedIDs, node.ID) }), nil
+}
+
+func (s *session) replaceKeys(ctx context.Context, ids []wire.NodeID) (replacedCount int, _ error) {
 	if _, err := sendAction(ctx, s, adminapi.ReplaceNodeKeys, adminapi.NodeSelection{IDs: ids}); err != nil {
 		return 0, err
 	}
