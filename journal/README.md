@@ -416,6 +416,9 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | `import` refuses the complete export of no keys | open | [empty-export-is-refused](bug-empty-export-is-refused.md) |
 | A restore recorded that it had stored every key after a reset had discarded some | fixed | [running-restore-misses-reset](bug-running-restore-misses-reset.md) |
 | No backup could be made while the second zone was down | fixed | [backup-fails-without-second-zone](bug-backup-fails-without-second-zone.md) |
+| A backup without `shard_versions` replaced the only usable fallback | fixed | [backup-replaces-usable-fallback](bug-backup-replaces-usable-fallback.md) |
+| `offboard` succeeded although an added node had its old key | fixed | [offboard-misses-added-node](bug-offboard-misses-added-node.md) |
+| A removed checkpoint returned after a power loss | fixed | [checkpoint-survives-removal](bug-checkpoint-survives-removal.md) |
 | After a backup, a repeated PUT without an ID gets 428 | open | [backup-refuses-repeated-put](bug-backup-refuses-repeated-put.md) |
 | A removal left all copies of a value in one zone | fixed | [removal-leaves-copies-in-one-zone](bug-removal-leaves-copies-in-one-zone.md) |
 | Two concurrent removals drained the last running nodes of a zone | fixed | [concurrent-removals-stop-writes](bug-concurrent-removals-stop-writes.md) |

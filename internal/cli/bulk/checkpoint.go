@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/jorvik-press/shiftkv/client"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 const checkpointInterval = time.Second
@@ -118,6 +119,9 @@ func (checkpoint *Checkpoint) saveState() error {
 	if err == nil {
 		err = renameio.WriteFile(checkpoint.path, append(content, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(checkpoint.path)))
 	}
+	if err == nil {
+		err = config.SyncParentDirectory(checkpoint.path)
+	}
 	if err != nil {
 		return fmt.Errorf("save the checkpoint: %w", err)
 	}
@@ -130,5 +134,5 @@ func (checkpoint *Checkpoint) finish(importError error) error {
 	if importError != nil || checkpoint.path == "" {
 		return errors.Join(importError, checkpoint.saveState())
 	}
-	return os.Remove(checkpoint.path)
+	return config.RemoveFile(checkpoint.path)
 }

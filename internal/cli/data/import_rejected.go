@@ -9,6 +9,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 // maxReportedLines limits the rejected lines whose reason is printed.
@@ -59,7 +60,10 @@ func (rejected *rejectedLines) saveFile() error {
 	if rejected.file == nil {
 		return nil
 	}
-	return rejected.file.CloseAtomicallyReplace()
+	if err := rejected.file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return config.SyncParentDirectory(rejected.path)
 }
 
 // discardFile has no effect after saveFile.

@@ -162,7 +162,7 @@ func (s *session) runTokenCreate(ctx context.Context, options tokenCreateOptions
 	if err != nil {
 		return err
 	}
-	return os.Remove(checkpointPath)
+	return config.RemoveFile(checkpointPath)
 }
 
 // redirectOutput runs write with a new private file as the output of the session.

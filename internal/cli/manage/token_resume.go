@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -58,7 +57,7 @@ func (s *session) resumeTokenCreation(ctx context.Context, specifications []admi
 	if err := replaceJSONLines(outputPath, tokens...); err != nil {
 		return err
 	}
-	err := os.Remove(outputPath + tokenCheckpointSuffix)
+	err := config.RemoveFile(outputPath + tokenCheckpointSuffix)
 	if revokedCount := len(secrets) - len(tokens); err == nil && revokedCount > 0 {
 		return fmt.Errorf("%d of %d tokens were revoked after an earlier attempt, and %s has all others: to replace them, use a new --file with only their rows",
 			revokedCount, len(secrets), outputPath)

@@ -24,6 +24,14 @@ func CreateFile(path string, content []byte, mode fs.FileMode) error {
 	return SyncParentDirectory(path)
 }
 
+// RemoveFile durably removes the file at path.
+func RemoveFile(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return SyncParentDirectory(path)
+}
+
 // SyncParentDirectory makes the directory entry of path durable.
 func SyncParentDirectory(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
