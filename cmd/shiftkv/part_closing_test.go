@@ -239,10 +239,11 @@ func TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused(t *testing.
 	requireNoError(t, err)
 	requireNoError(t, pipe.Close())
 	late.requireExit(t, 1, "--reimport")
-	for range 2 {
+	job.requirePart(1, "--reimport", "2/2")
+	for _, flags := range [][]string{{job.getReimportFlag()}, nil, nil} {
 		job.putLaterValues()
-		job.requirePart(0, "", "1/2")
-		job.requirePart(0, "", "2/2")
+		job.requirePart(0, "", "1/2", flags...)
+		job.requirePart(0, "", "2/2", flags...)
 		for key, expected := range job.getValues("imported") {
 			requireValue(t, job.Nodes[0].URL, key, expected)
 		}

@@ -79,6 +79,9 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	if joinEndedImport(&closed, parts.InputDigest); parts.InputDigest == 0 || hasOutlivedImport(&closed, command) {
 		return
 	}
+	if index := findSharedRecord(table, parts); index >= 0 && hasCompletedAllParts(table.Runs[index]) {
+		return
+	}
 	shared := wire.ImportRun{
 		StartVersion: closed.StartVersion, ConfirmedVersion: closed.ConfirmedVersion, RenewedAt: s.Floors.WriteIDTime, Token: closed.Token, HeadDigest: closed.HeadDigest,
 	}
@@ -99,21 +102,30 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	} else if command.Action == wire.ImportComplete || isStartOutdated(table, &shared, command) {
 		shared.CompleteParts = appendUnique(shared.CompleteParts, command.PartNumber)
 	}
-	if table.Runs = append(table.Runs, shared); len(shared.CompleteParts) < int(parts.Count) {
+	if table.Runs = append(table.Runs, shared); !hasCompletedAllParts(shared) {
 		return
 	}
+	hasLateRun := false
 	for index := range table.Runs {
 		run := &table.Runs[index]
 		isLaterImport := slices.Contains(shared.ImportIDs, run.ReimportID)
 		if command.RecomputesStart && run.Parts == parts && run.IsInputAssumed && run.EndedInputDigest == 0 && !isLaterImport {
 			// Without an EndedStartVersion, run may have started after the last part reported its success.
 			if command.RefusesLateRuns && command.RefusesPrepared && run.EndedStartVersion == 0 {
-				run.EndedImportID = cmp.Or(shared.ImportIDs...)
+				run.EndedImportID, hasLateRun = cmp.Or(shared.ImportIDs...), true
 			}
 			run.EndedInputDigest, run.EndedStartVersion = parts.InputDigest, shared.StartVersion
 		}
 	}
 	s.endDividedImport(table, command)
+	// The repetition of a late run may also be either a duplicate or a new import, so this record refuses every part.
+	if hasLateRun && slices.Contains(shared.PreparedParts, command.PartNumber) {
+		table.Runs = append(table.Runs, shared)
+	}
+}
+
+func hasCompletedAllParts(shared wire.ImportRun) bool {
+	return len(shared.CompleteParts) >= max(1, int(shared.Parts.Count))
 }
 
 func appendUnique[T comparable](values []T, value T) []T {
@@ -132,6 +144,7 @@ func findSharedRecord(table *wire.ImportTable, parts wire.ImportParts) int {
 func (s *State) endDividedImport(table *wire.ImportTable, command *wire.ImportCommand) {
 	// A run that replaces this import keeps its start for the next, also if a delayed command has assumed its input.
 	importIDs := listImportIDs(table, command.Parts)
+	endEvictedParts(table, command, importIDs)
 	for index := range table.Runs {
 		if run := &table.Runs[index]; command.RefusesLateRuns && run.Parts == command.Parts && run.IsInputAssumed && slices.Contains(importIDs, run.ReimportID) {
 			run.Parts.InputDigest, run.IsInputAssumed = 0, false

@@ -52,7 +52,7 @@ func coversIncompleteParts(shared wire.ImportRun, partNumbers []uint16) bool {
 
 // isImportFinished reports whether every data shard has ended the import of shared, which only refuses repetitions.
 func isImportFinished(shared wire.ImportRun) bool {
-	return len(shared.RejectedParts) > 0 && coversIncompleteParts(shared, nil)
+	return hasCompletedAllParts(shared) || len(shared.RejectedParts) > 0 && coversIncompleteParts(shared, nil)
 }
 
 // evictFinishedImport removes the oldest record of a finished import.
@@ -88,12 +88,15 @@ func getImportID(table *wire.ImportTable, parts wire.ImportParts) uint64 {
 // listReadingParts returns the runs that may still report the input of command, and that have outlived no import.
 func listReadingParts(table *wire.ImportTable, command *wire.ImportCommand) (runs []*wire.ImportRun) {
 	for index := range table.Runs {
-		run := &table.Runs[index]
-		if (run.IsInputAssumed || run.Parts.InputDigest == 0) && run.EndedInputDigest == 0 && mayHaveEqualInput(run, command.Parts, command.HeadDigest) {
+		if run := &table.Runs[index]; isReadingPart(run, command) {
 			runs = append(runs, run)
 		}
 	}
 	return runs
+}
+
+func isReadingPart(run *wire.ImportRun, command *wire.ImportCommand) bool {
+	return (run.IsInputAssumed || run.Parts.InputDigest == 0) && run.EndedInputDigest == 0 && mayHaveEqualInput(run, command.Parts, command.HeadDigest)
 }
 
 // endPreparedImport leaves in the ended import the duplicates that started before its last part was prepared. Only

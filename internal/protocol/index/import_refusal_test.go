@@ -1,11 +1,9 @@
 package index
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -154,23 +152,65 @@ func TestStoppedReimportKeepsItsStartAfterADelayedCommandOfTheEarlierImport(t *t
 	}
 }
 
-func TestPartThatStopsBeforeADelayedCompletionKeepsItsStart(t *testing.T) {
-	f := newImportFixture(t)
-	f.deleteKey("a")
-	f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
-	delayed, stopped := f.newCurrentPartCommand(2, wire.EarlierInputUnknown), f.newCurrentPartCommand(1, wire.EarlierInputUnknown)
-	f.runPart(delayed, wire.StatusApplied, wire.ImportPrepare)
-	f.deleteKey("b")
-	stopped.Parts.InputDigest = 0
-	expected := f.changeRun(wire.StatusApplied, stopped).Version
-	f.deleteKey("c")
-	delayed.Action = wire.ImportComplete
-	f.changeRun(wire.StatusApplied, delayed)
-	var violation error
-	if start := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied); start != expected {
-		violation = fmt.Errorf("the repetition starts at version %d, and the stopped part at %d", start, expected)
+func TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion(t *testing.T) {
+	for name, actions := range map[string][]wire.ImportAction{"killed": {wire.ImportOpen}, "abandoned": {wire.ImportOpen, wire.ImportAbandon}} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t)
+			newCommand := func(number uint16) wire.ImportCommand {
+				command := f.newCurrentPartCommand(number, wire.EarlierInputUnknown)
+				command.RefusesPrepared = true
+				return command
+			}
+			f.deleteKey("a")
+			f.runPart(newCommand(1), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
+			delayed, duplicate, stopped := newCommand(2), newCommand(2), newCommand(1)
+			f.runPart(duplicate, wire.StatusApplied)
+			f.runPart(delayed, wire.StatusApplied, wire.ImportPrepare)
+			importID := getImportID(f.state.imports, delayed.Parts)
+			f.deleteKey("b")
+			stopped.Parts.InputDigest = 0
+			for _, stopped.Action = range actions {
+				f.changeRun(wire.StatusApplied, stopped)
+			}
+			f.deleteKey("c")
+			delayed.Action, duplicate.Action = wire.ImportComplete, wire.ImportComplete
+			f.changeRun(wire.StatusApplied, delayed)
+			f.changeRun(wire.StatusApplied, duplicate)
+			f.transferState()
+			for _, number := range []uint16{1, 2} {
+				refused := newCommand(number)
+				if id := f.runPart(refused, wire.StatusImportUnconfirmed); uint64(id) != importID {
+					t.Errorf("the refusal of part %d has the import ID %d, expected %d", number, id, importID)
+				}
+				f.sendPartCommand(refused.Run, number, wire.ImportAbort, 0)
+			}
+			replacement := newCommand(1)
+			replacement.Action, replacement.ReimportID = wire.ImportEndPrepared, importID
+			f.changeRun(wire.StatusApplied, replacement)
+			for _, key := range []string{"d", "e"} {
+				expected := f.state.Floors.Version
+				for _, number := range []uint16{1, 2} {
+					if start := f.runPart(newCommand(number), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete); start != expected {
+						t.Errorf("part %d starts at version %d, expected %d", number, start, expected)
+					}
+					f.deleteKey(key)
+				}
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "bug-delayed-completion-drops-start", violation)
+}
+
+// evictPartRun opens other runs until the shard has evicted that of command.
+func (f *importFixture) evictPartRun(command wire.ImportCommand) {
+	f.Helper()
+	for range MaxImportRunCount {
+		f.advanceTime(time.Minute)
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), RefusesByConfirmedStart: true})
+	}
+	if findRun(f.state.imports, command.Run.ID) != nil {
+		f.Fatalf("the run of part %d was not evicted", command.PartNumber)
+	}
+	f.transferState()
 }
 
 func TestPartWhoseRunWasEvictedEndsItsImport(t *testing.T) {
@@ -179,17 +219,40 @@ func TestPartWhoseRunWasEvictedEndsItsImport(t *testing.T) {
 	f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportComplete)
 	evicted := f.newCurrentPartCommand(2, wire.EarlierInputUnknown)
 	f.runPart(evicted, wire.StatusApplied)
-	for range MaxImportRunCount {
-		f.advanceTime(time.Minute)
-		f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), RefusesByConfirmedStart: true})
-	}
+	f.evictPartRun(evicted)
 	for _, evicted.Action = range []wire.ImportAction{wire.ImportSuspend, wire.ImportPrepare, wire.ImportComplete} {
 		f.changeRun(wire.StatusApplied, evicted)
 	}
 	f.deleteKey("b")
-	var violation error
 	if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Floors.Version {
-		violation = fmt.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
+		t.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
 	}
-	knownbug.ExpectFailure(t, "bug-evicted-part-is-not-counted", violation)
+}
+
+func TestEvictedDuplicateDoesNotCountForTheNextImport(t *testing.T) {
+	for name, inputDigest := range map[string]uint64{"joined": 7, "reading": 0} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t)
+			f.deleteKey("a")
+			f.sendPartCommand(f.newRunID(), 1, wire.ImportOpen, 0)
+			f.deleteKey("b")
+			f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputOther), wire.StatusApplied, wire.ImportComplete)
+			evicted := f.newCurrentPartCommand(2, wire.EarlierInputOther)
+			evicted.Parts.InputDigest = inputDigest
+			f.runPart(evicted, wire.StatusApplied)
+			f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputOther), wire.StatusApplied, wire.ImportComplete)
+			f.evictPartRun(evicted)
+			f.runPart(f.newCurrentPartCommand(2, wire.EarlierInputOther), wire.StatusApplied, wire.ImportComplete)
+			f.deleteKey("c")
+			expected := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputOther), wire.StatusApplied, wire.ImportComplete)
+			evicted.Parts.InputDigest = 7
+			for _, evicted.Action = range []wire.ImportAction{wire.ImportPrepare, wire.ImportComplete} {
+				f.changeRun(wire.StatusApplied, evicted)
+			}
+			f.deleteKey("d")
+			if start := f.runPart(f.newCurrentPartCommand(2, wire.EarlierInputOther), wire.StatusApplied); start != expected {
+				t.Errorf("part 2 starts at version %d, expected %d", start, expected)
+			}
+		})
+	}
 }

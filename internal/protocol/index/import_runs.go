@@ -24,7 +24,7 @@ func (s *State) copyImportTable() *wire.ImportTable {
 		return &wire.ImportTable{MinStartVersion: s.Floors.Version, UpdatedAt: s.Floors.WriteIDTime}
 	}
 	table := *s.imports
-	table.Runs = slices.Clone(table.Runs)
+	table.Runs, table.EvictedParts = slices.Clone(table.Runs), slices.Clone(table.EvictedParts)
 	return &table
 }
 
@@ -88,11 +88,13 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	case command.Action == wire.ImportOpen:
 		result = s.openRun(table, command, token)
 	case command.Action == wire.ImportPrepare:
-		result.Status = s.preparePart(table, run, command)
+		result.Status = s.preparePart(table, cmp.Or(run, findEvictedPart(table, command.Run)), command)
 	case command.Action == wire.ImportEndPrepared:
 		s.endPreparedImport(table, command)
 	case command.Action == wire.ImportRecordSkip:
 		result.Status = recordSkip(table, command)
+	case run == nil && command.Action != wire.ImportSuspend && findEvictedPart(table, command.Run) != nil:
+		s.closeEvictedPart(table, command)
 	case run == nil, run.IsComplete && command.Action == wire.ImportSuspend:
 		return result
 	case command.PrecedesReset:
@@ -255,7 +257,9 @@ func (s *State) evictRun(table *wire.ImportTable, command *wire.ImportCommand, t
 	case evicted.Run == wire.ImportRunID{}:
 		table.Runs = slices.Delete(table.Runs, evictedIndex, evictedIndex+1)
 	default:
-		s.closeRun(table, evicted.Run.ID)
+		if s.closeRun(table, evicted.Run.ID); command.RefusesByConfirmedStart {
+			recordEvictedPart(table, evicted)
+		}
 	}
 	return true
 }
@@ -290,13 +294,18 @@ func (s *State) applyFloorsToImports() {
 	for index := range table.Runs {
 		table.Runs[index].RenewedAt += lag
 	}
+	for index := range table.EvictedParts {
+		table.EvictedParts[index].RenewedAt += lag
+	}
+	isExpired := func(run wire.ImportRun) bool { return run.RenewedAt.Add(ImportRunTimeout) < s.Floors.WriteIDTime }
 	// The result of its ID keeps an expired run from being created again.
 	for _, run := range slices.Clone(table.Runs) {
-		if run.RenewedAt.Add(ImportRunTimeout) < s.Floors.WriteIDTime {
+		if isExpired(run) {
 			s.closeRun(table, run.Run.ID)
 		}
 	}
-	table.Runs = slices.DeleteFunc(table.Runs, func(run wire.ImportRun) bool { return run.RenewedAt.Add(ImportRunTimeout) < s.Floors.WriteIDTime })
+	table.Runs = slices.DeleteFunc(table.Runs, isExpired)
+	deleteEvictedParts(table, isExpired)
 	for index := range table.Runs {
 		table.Runs[index].IsSuspended = table.Runs[index].IsSuspended || s.IsRestoring()
 	}

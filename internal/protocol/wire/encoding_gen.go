@@ -5240,8 +5240,8 @@ func (z *ImportRunID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
 		o, err = z.Runs[za0001].MarshalMsg(o)
@@ -5255,6 +5255,14 @@ func (z *ImportTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
 	o = msgp.AppendInt64(o, int64(z.UpdatedAt))
 	o = msgp.AppendUint64(o, uint64(z.MaxStartVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EvictedParts)))
+	for za0002 := range z.EvictedParts {
+		o, err = z.EvictedParts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedParts", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -5348,6 +5356,27 @@ func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EvictedParts")
+			return
+		}
+		if cap(z.EvictedParts) >= int(zb0008) {
+			z.EvictedParts = (z.EvictedParts)[:zb0008]
+		} else {
+			z.EvictedParts = make([]ImportRun, zb0008)
+		}
+		for za0002 := range z.EvictedParts {
+			bts, err = z.EvictedParts[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EvictedParts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5366,7 +5395,10 @@ func (z *ImportTable) Msgsize() (s int) {
 	for za0001 := range z.Runs {
 		s += z.Runs[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.EvictedParts {
+		s += z.EvictedParts[za0002].Msgsize()
+	}
 	return
 }
 

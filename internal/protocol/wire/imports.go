@@ -89,10 +89,10 @@ type ImportCommand struct {
 	// HasRejectedLines, with RefusesPrepared, makes ImportComplete add the part to RejectedParts instead of CompleteParts.
 	HasRejectedLines bool
 	// RefusesByConfirmedStart makes a refusal final only if the run's ConfirmedVersion is outdated, and protects
-	// both that start and an assumed one from eviction. It is false before format 6.
+	// both that start and an assumed one from eviction, which then adds to EvictedParts. It is false before format 6.
 	RefusesByConfirmedStart bool
-	// RefusesLateRuns, with RefusesPrepared, makes the end of an import set EndedImportID. In every shard, that end then
-	// leaves out the runs whose ReimportID names the import. It is false before format 6.
+	// RefusesLateRuns, with RefusesPrepared, makes the end of an import set EndedImportID, and then keep its record.
+	// In every shard, that end leaves out the runs whose ReimportID names the import. It is false before format 6.
 	RefusesLateRuns bool
 }
 
@@ -161,4 +161,6 @@ type ImportTable struct {
 	UpdatedAt Timestamp
 	// MaxStartVersion is at least the start version of every run, also of a closed one or of one that MaxVersion may open.
 	MaxStartVersion Version
+	// EvictedParts lists the evicted runs that may still complete a part, in the order of their eviction.
+	EvictedParts []ImportRun
 }
