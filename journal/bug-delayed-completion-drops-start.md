@@ -1,14 +1,16 @@
-# A delayed completion drops the start of the next import's part
+# A delayed completion let the repetition of a late part overwrite writes
 
-**Open. Found by** a randomized test with real nodes and replayed requests.
+**Found by** a randomized test with real nodes and replayed requests, and in two more forms by an independent test of divided imports.
 
-**Symptom.** The last part of an import prints its result, but its `complete` request is delayed. A part of the next import of that file starts, and stops or is still reading when the request arrives.
-The other parts, and its repetition, overwrite the writes between its start and theirs.
+**Symptom.** All parts of an import were prepared, and the last `complete` request was delayed. Another part started meanwhile, and stopped or was [refused](bug-late-part-succeeds-as-duplicate.md).
+After that request, its repetition succeeded without a flag, and overwrote the writes since it first started.
+If another part had succeeded, running all with `--reimport` left an unfinished import, whose start the next one took.
 
-**Cause.** That run may be a duplicate, so it is [refused](bug-late-part-succeeds-as-duplicate.md) once it reports its input, and shares its start with no later part.
-Without the delayed request, the other parts would be refused too, and `--reimport` would overwrite the same writes.
+**Cause.** Only that run was refused. The completion deleted the record that had refused every part.
 
-**Options.** None has been tried. The next import could assume that start, as it does for a run with `--reimport`. Only the system shard knows whether a run started after the last `prepare`,
-so the data shards would also assume the starts of some duplicates.
+**Fix.** The system shard keeps that record if a run started after the last `prepare`, or was refused. Every part is then refused until `--reimport`, as without the delayed request.
+Lending that run's start to the next import was rejected, because only the system shard knows that it is no duplicate.
 
-**Test.** `TestPartThatStopsBeforeADelayedCompletionKeepsItsStart` is an expected failure.
+**Cost.** The next import of that file needs `--reimport`, which overwrites the writes before it. So it does after a late part of another file that had not reported its first 4 KiB. One more stored field, in format version 6.
+
+**Tests.** `TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion` and `TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused`.

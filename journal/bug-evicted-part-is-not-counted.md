@@ -1,13 +1,16 @@
-# A part whose run was evicted succeeds without ending its import
+# A part whose run was evicted succeeded without ending its import
 
-**Open. Found by** a randomized test with real nodes, whose shards had 256 runs. It lost two writes once, and its trace suggests this cause.
+**Found by** a randomized test with real nodes, whose shards had 256 runs. It lost two writes once. The cause was inferred from its trace, and shown in a unit test.
 
-**Symptom.** A shard evicts the run of a part that has no more keys for it. The part succeeds, but that shard does not count it, and keeps the import's start.
-In the next import of that file, one part takes the old start and skips keys. It ends the import in that shard, so another part overwrites later writes.
+**Symptom.** A shard evicted the run of a part. The part succeeded, or was refused permanently, but that shard did not count it, and kept the import's start.
+In the next import of that file, one part took the old start and skipped keys. It ended the import in that shard, so another part overwrote later writes.
 
-**Cause.** `prepare` and `complete` succeed for an unknown run, so that they can be repeated, and record nothing.
+**Cause.** `prepare` and `complete` succeed for an unknown run, so that they can be repeated, and recorded nothing.
 
-**Options.** None has been tried. Counting the part of an unknown run would let a delayed request count for a later import.
-Protecting every joined run from eviction would let the parts of one token fill the table.
+**Fix.** A shard keeps the evicted runs of parts in a second list, where they accept only `prepare` and closing. The end of their import keeps them from counting for the next.
+With only that, the randomized test lost writes twice: the command took an eviction for a final refusal, and its repetition started a new import. So a suspension also reports an evicted run, and the part stays in its import.
+Counting every unknown run was rejected, because a delayed request would count for a later import. Never evicting a part would let killed parts fill the table for 72 hours.
 
-**Test.** `TestPartWhoseRunWasEvictedEndsItsImport` is an expected failure.
+**Cost.** An evicted run's checkpoint is still refused, which ends that part. One more stored field, in format version 6. The list has at most 1,024 runs, so a part is still not counted if that many others are evicted before it closes its run.
+
+**Tests.** `TestPartWhoseRunWasEvictedEndsItsImport`, `TestPartThatFailsForAnEvictionKeepsItsStart` and `TestEvictedDuplicateDoesNotCountForTheNextImport`.

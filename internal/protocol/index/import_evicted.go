@@ -35,13 +35,17 @@ func deleteEvictedParts(table *wire.ImportTable, isDeleted func(wire.ImportRun) 
 	}
 }
 
-// closeEvictedPart requires that findEvictedPart finds command.Run.
-func (s *State) closeEvictedPart(table *wire.ImportTable, command *wire.ImportCommand) {
-	closed := *findEvictedPart(table, command.Run)
-	deleteEvictedParts(table, func(run wire.ImportRun) bool { return run.Run == closed.Run })
-	if command.Action == wire.ImportComplete && !command.PrecedesReset {
-		s.recordClosedPart(table, closed, command)
+// applyToEvictedPart suspends or closes command.Run, which findEvictedPart must find. The result has its start version,
+// because a client takes a missing one for a final refusal, after which a repetition could start a new import.
+func (s *State) applyToEvictedPart(table *wire.ImportTable, command *wire.ImportCommand) wire.Result {
+	evicted := *findEvictedPart(table, command.Run)
+	if command.Action != wire.ImportSuspend || command.PrecedesReset || s.isPartOutdated(evicted, command) {
+		deleteEvictedParts(table, func(run wire.ImportRun) bool { return run.Run == evicted.Run })
+		if !command.PrecedesReset && (command.Action == wire.ImportComplete || command.Action == wire.ImportSuspend) {
+			s.recordClosedPart(table, evicted, command)
+		}
 	}
+	return newRunResult(&evicted)
 }
 
 // endEvictedParts keeps the evicted runs of the import of command.Parts, which has importIDs, from counting for the next.

@@ -90,6 +90,7 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	if index := findSharedRecord(table, parts); index >= 0 {
 		shared.CompleteParts, shared.PreparedParts = slices.Clone(table.Runs[index].CompleteParts), slices.Clone(table.Runs[index].PreparedParts)
 		shared.RejectedParts, shared.ImportIDs = slices.Clone(table.Runs[index].RejectedParts), slices.Clone(table.Runs[index].ImportIDs)
+		shared.HasRefusedRun = table.Runs[index].HasRefusedRun
 		table.Runs = slices.Delete(table.Runs, index, index+1)
 	}
 	if command.Action == wire.ImportPrepare {
@@ -105,7 +106,7 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 	if table.Runs = append(table.Runs, shared); !hasCompletedAllParts(shared) {
 		return
 	}
-	hasLateRun := false
+	hasLateRun := shared.HasRefusedRun
 	for index := range table.Runs {
 		run := &table.Runs[index]
 		isLaterImport := slices.Contains(shared.ImportIDs, run.ReimportID)

@@ -44,6 +44,14 @@ func isOutsidePreparedImport(table *wire.ImportTable, run wire.ImportRun, comman
 	return command.RefusesPrepared && isImportPrepared(table, command.Parts) && !hasJoinedParts(&run, command.Parts) && !hasOutlivedImport(&run, command)
 }
 
+// recordRefusedRun sets HasRefusedRun if the import of parts is prepared, because the refused run may be closed before that import ends.
+func (s *State) recordRefusedRun(parts wire.ImportParts) {
+	if table := s.copyImportTable(); isImportPrepared(table, parts) {
+		table.Runs[findSharedRecord(table, parts)].HasRefusedRun = true
+		s.storeImportTable(table)
+	}
+}
+
 func coversIncompleteParts(shared wire.ImportRun, partNumbers []uint16) bool {
 	numbers := slices.Concat(partNumbers, shared.CompleteParts, shared.RejectedParts)
 	slices.Sort(numbers)

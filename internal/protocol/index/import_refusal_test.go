@@ -153,7 +153,9 @@ func TestStoppedReimportKeepsItsStartAfterADelayedCommandOfTheEarlierImport(t *t
 }
 
 func TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion(t *testing.T) {
-	for name, actions := range map[string][]wire.ImportAction{"killed": {wire.ImportOpen}, "abandoned": {wire.ImportOpen, wire.ImportAbandon}} {
+	for name, actions := range map[string][]wire.ImportAction{
+		"killed": {wire.ImportOpen}, "abandoned": {wire.ImportOpen, wire.ImportAbandon}, "refused": nil,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newImportFixture(t)
 			newCommand := func(number uint16) wire.ImportCommand {
@@ -171,6 +173,10 @@ func TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion(t *testing.T) {
 			stopped.Parts.InputDigest = 0
 			for _, stopped.Action = range actions {
 				f.changeRun(wire.StatusApplied, stopped)
+			}
+			if refused := newCommand(1); actions == nil {
+				f.runPart(refused, wire.StatusImportUnconfirmed)
+				f.sendPartCommand(refused.Run, 1, wire.ImportAbort, 0)
 			}
 			f.deleteKey("c")
 			delayed.Action, duplicate.Action = wire.ImportComplete, wire.ImportComplete
@@ -226,6 +232,25 @@ func TestPartWhoseRunWasEvictedEndsItsImport(t *testing.T) {
 	f.deleteKey("b")
 	if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Floors.Version {
 		t.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
+	}
+}
+
+func TestPartThatFailsForAnEvictionKeepsItsStart(t *testing.T) {
+	f := newImportFixture(t)
+	f.deleteKey("a")
+	expected := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportComplete)
+	evicted := f.newCurrentPartCommand(2, wire.EarlierInputUnknown)
+	f.runPart(evicted, wire.StatusApplied)
+	f.evictPartRun(evicted)
+	// A client completes a failed part if its second suspension gets no start version.
+	for _, evicted.Action = range []wire.ImportAction{wire.ImportSuspend, wire.ImportSuspend, wire.ImportAbort} {
+		if start := f.changeRun(wire.StatusApplied, evicted).Version; start != expected {
+			t.Errorf("action %d gets the start version %d, expected %d", evicted.Action, start, expected)
+		}
+	}
+	f.deleteKey("b")
+	if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(2, wire.EarlierInputUnknown)).Version; start != expected {
+		t.Errorf("the repetition starts at version %d, expected %d", start, expected)
 	}
 }
 

@@ -86,15 +86,17 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 	case command.Action == wire.ImportOpen && command.PrecedesReset:
 		return wire.Result{Status: wire.StatusImportOutdated}
 	case command.Action == wire.ImportOpen:
-		result = s.openRun(table, command, token)
+		if result = s.openRun(table, command, token); result.Status == wire.StatusImportUnconfirmed && command.RefusesLateRuns {
+			s.recordRefusedRun(command.Parts)
+		}
 	case command.Action == wire.ImportPrepare:
 		result.Status = s.preparePart(table, cmp.Or(run, findEvictedPart(table, command.Run)), command)
 	case command.Action == wire.ImportEndPrepared:
 		s.endPreparedImport(table, command)
 	case command.Action == wire.ImportRecordSkip:
 		result.Status = recordSkip(table, command)
-	case run == nil && command.Action != wire.ImportSuspend && findEvictedPart(table, command.Run) != nil:
-		s.closeEvictedPart(table, command)
+	case run == nil && findEvictedPart(table, command.Run) != nil:
+		result = s.applyToEvictedPart(table, command)
 	case run == nil, run.IsComplete && command.Action == wire.ImportSuspend:
 		return result
 	case command.PrecedesReset:

@@ -146,6 +146,8 @@ type ImportRun struct {
 	RejectedParts []uint16
 	// EndedImportID, unless zero, names the import of EndedInputDigest, whose parts were all prepared before this run started.
 	EndedImportID uint64
+	// HasRefusedRun means that the prepared import of this shared record has refused a run.
+	HasRefusedRun bool
 }
 
 // ImportTable exists while a shard retains tombstones for imports.
