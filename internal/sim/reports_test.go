@@ -30,15 +30,30 @@ func TestOneNodeCollectsReportsWhileNoShardIsAvailable(t *testing.T) {
 
 func TestReportNamesTheNodeWhoseStreamsAreBlocked(t *testing.T) {
 	const blocked = 3
+	for _, isInbound := range []bool{true, false} {
+		f := startFixture(t, newConfig())
+		f.Network.IsStreamBlocked = func(from, to wire.NodeID) bool { return isInbound && to == blocked || !isInbound && from == blocked }
+		nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
+		f.require(err == nil && len(nodes) == f.Config.NodeCount, "got %d nodes and error %v", len(nodes), err)
+		for _, node := range nodes {
+			f.require(node.Report != nil && node.Report.AreStreamsBlocked == (node.ID == blocked), "isInbound=%t: node %d reported %+v", isInbound, node.ID, node.Report)
+		}
+	}
+}
+
+// Streams open, but no large message arrives before the check's timeout.
+func TestSlowTransfersDoNotCountAsBlockedStreams(t *testing.T) {
 	f := startFixture(t, newConfig())
-	dropMessages(f, func(sent message, body wire.Value) bool {
-		return sent.to == blocked && len(wire.AppendValue(nil, body)) > env.MaxFragmentCount*env.FragmentSize
+	dropMessages(f, func(_ message, body wire.Value) bool {
+		return len(wire.AppendValue(nil, body)) > env.MaxFragmentCount*env.FragmentSize
 	})
 	nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
 	f.require(err == nil && len(nodes) == f.Config.NodeCount, "got %d nodes and error %v", len(nodes), err)
 	for _, node := range nodes {
-		f.require(node.Report != nil && node.Report.AreStreamsBlocked == (node.ID == blocked), "node %d reported %+v", node.ID, node.Report)
+		f.require(node.Report != nil && !node.Report.AreStreamsBlocked, "node %d reported %+v", node.ID, node.Report)
 	}
+	areBlocked, err := runCall(f, 0, api.Operations.CheckOwnStreams)
+	f.require(err == nil && !areBlocked, "CheckOwnStreams returned %t and error %v", areBlocked, err)
 }
 
 // Each datagram ping takes at least 300 ms, so the round trips of a new stream exceed the check's timeout.

@@ -53,6 +53,9 @@ type Network interface {
 	// duplicated, but it arrives whole and from an authenticated sender. Neither the caller nor the network
 	// modifies payload afterwards, so one slice may be sent to many nodes.
 	Send(to wire.NodeID, payload []byte)
+	// ProbeStream runs onOpen at most once, after a new stream to another node has completed its handshakes. That
+	// stream carries no message, so the result depends neither on the bandwidth nor on queued messages.
+	ProbeStream(to wire.NodeID, onOpen func())
 	// SetRoster replaces the set of peers. Traffic from other nodes, addresses or keys is dropped.
 	SetRoster(nodes []wire.Node)
 }

@@ -66,7 +66,9 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
 	Handle(e, func(caller Caller, request *wire.PingRequest) {
-		if len(request.Padding) > 0 {
+		if len(request.Padding) == 1 {
+			e.Network.ProbeStream(caller.Node, func() { caller.Reply(request) })
+		} else if len(request.Padding) > 0 {
 			caller.Reply(request)
 		} else {
 			caller.Reply(&wire.Acknowledgement{})

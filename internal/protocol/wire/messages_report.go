@@ -25,7 +25,7 @@ type NodeReport struct {
 	HasNewDisk bool
 	// RefillingShards has the data shards in which the node may lack a listed copy.
 	RefillingShards []ShardID
-	// AreStreamsBlocked means that peers answered the node's datagrams, but no message that needs a stream.
+	// AreStreamsBlocked means that peers answered the node's datagrams, but that streams to or from them completed no handshake.
 	AreStreamsBlocked bool
 	// Incarnation identifies the process.
 	Incarnation Incarnation

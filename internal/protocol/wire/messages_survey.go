@@ -2,7 +2,8 @@ package wire
 
 //msgp:tuple PingRequest DemandRequest Demand OverloadRequest OverloadReply
 
-// PingRequest asks for an immediate Acknowledgement. One with Padding is its own reply.
+// PingRequest asks for an immediate Acknowledgement. One with Padding is its own reply. With
+// one byte of Padding, that reply waits until the receiver has opened a stream to the sender.
 type PingRequest struct {
 	Padding []byte
 }

@@ -15,6 +15,8 @@ import (
 type batchedNetwork struct {
 	env.Network
 	held []heldMessage
+	// runOnLoop is called from other goroutines.
+	runOnLoop func(task func())
 }
 
 type heldMessage struct {
@@ -25,6 +27,11 @@ type heldMessage struct {
 // Send implements env.Network.
 func (n *batchedNetwork) Send(to wire.NodeID, payload []byte) {
 	n.held = append(n.held, heldMessage{to, payload})
+}
+
+// ProbeStream implements env.Network.
+func (n *batchedNetwork) ProbeStream(to wire.NodeID, onOpen func()) {
+	n.Network.ProbeStream(to, func() { n.runOnLoop(onOpen) })
 }
 
 func (n *batchedNetwork) releaseMessages() {

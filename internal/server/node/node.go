@@ -114,6 +114,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		loaded.moves.resetAddresses = func() { n.loop.Run(network.resetAddresses) }
 		loaded.moves.redrawAddresses = func() { n.loop.Run(func() { network.redrawAddresses(loaded.addresses, n.transport.HasSession) }) }
 	}
+	n.network.runOnLoop = func(task func()) { n.loop.Run(task) }
 	n.network.Network, configuration.PeerAddresses = network, loaded.addresses
 	if err := n.startCore(configuration, loaded); err != nil {
 		return err

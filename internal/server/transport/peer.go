@@ -34,6 +34,8 @@ type peer struct {
 
 	outbound    *outboundStream
 	connections []*streamConnection
+	// probes are the running probes, oldest first.
+	probes []*streamProbe
 }
 
 func (p *peer) findSession(id sessionID) *session {

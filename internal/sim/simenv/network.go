@@ -56,6 +56,8 @@ type Network struct {
 	Conditions NetworkConditions
 	// Filter, unless nil, decides on each message before the partitions and the conditions do.
 	Filter Filter
+	// IsStreamBlocked, unless nil, selects the links on which ProbeStream fails.
+	IsStreamBlocked func(from, to wire.NodeID) bool
 	// Describe, unless nil, formats a payload for the trace.
 	Describe func(payload []byte) string
 	Counters NetworkCounters

@@ -78,6 +78,17 @@ func (p *Process) Send(to wire.NodeID, payload []byte) {
 	}
 }
 
+// ProbeStream implements env.Network.
+func (p *Process) ProbeStream(to wire.NodeID, onOpen func()) {
+	const handshakeRoundTripCount = 4
+	network, from := p.world.Network, p.machine.ID
+	if !p.hasPeer(to) || p.world.machines[to].process == nil || network.blockCounts[link{from, to}]+network.blockCounts[link{to, from}] > 0 ||
+		network.IsStreamBlocked != nil && network.IsStreamBlocked(from, to) {
+		return
+	}
+	p.RunAfter(2*handshakeRoundTripCount*network.Conditions.Latency.Draw(p.world.Random), onOpen)
+}
+
 // SetRoster implements env.Network.
 func (p *Process) SetRoster(nodes []wire.Node) {
 	p.peers = make([]bool, len(p.world.machines))
