@@ -8,7 +8,7 @@
 
 **Fix.** Before its first join, a node checks its streams to the active nodes. While they are blocked it stays joining, logs why, and is listed by `status`. A cancelled drain needs no such check, because small writes may need that node.
 
-**Cost.** One ping of 82 KB for each attempt. A node whose link needs over 1 s for it does not join.
+**Cost.** One [check](bug-slow-link-counts-as-blocked-tcp.md) of up to 4 s for each attempt.
 
 **Open.** A block that later divides the nodes of [one zone](bug-tcp-block-between-zones.md) is not reported. Requiring streams to most of a sample of peers was rejected without being built: it multiplies the traffic of each report,
 and in a small cluster it marks healthy nodes for the faults of others, which prevents the removal of those.

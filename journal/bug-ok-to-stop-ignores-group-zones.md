@@ -16,7 +16,8 @@ That also protects the groups that rotate between an approval and its stop. The 
 Two outside members in every group were rejected, because that can give them over 4 times their share. A node that answers probes as busy would not help, because the other outside nodes are over their limit of groups, and so busy too.
 
 **Cost.** The loop waits up to 10 s for a shrunken group. Otherwise it waits 15 s and one rotation, and the node counts as down until its reservation expires, as one that was approved twice. The early reservation outlasts an interrupted command by up to a minute.
-With `--reserve 0`, the command changes nothing, so its wait can still be long.
+
+**Open.** With `--reserve 0`, the command changes nothing, so its wait may still never end. `TestUnreservedStopOutsideALargeZoneIsApprovedWithManyShards` is expected to fail.
 
 The first version also waited, without end, for a full node that was alone in its zone (`ok-to-stop-waits-for-full-zone`, from an independent test of the tools). The check now applies only while a second zone is usable.
 

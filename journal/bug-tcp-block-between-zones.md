@@ -9,6 +9,6 @@
 **Fix.** A node also needs a stream to the zone with half of the nodes, or without such a zone to any other. `status --check` exits with 2 if the nodes with peer TCP cannot take a write.
 The nodes of that large zone make no second check. A fault of a small zone's only node would otherwise mark them all, and prevent its removal.
 
-**Cost.** One more ping of 82 KB for each such node and report. While the other zones are down, a report takes 1 s. A link between zones that needs over 1 s for that ping counts as blocked.
+**Cost.** One more [check](bug-slow-link-counts-as-blocked-tcp.md) for each such node and report. While the other zones are down, a report takes 1 s.
 
 **Tests.** `TestReportNamesTheNodesWhoseStreamsReachNoOtherZone` and `TestSecondZoneWithoutPeerTCPCannotServe`.

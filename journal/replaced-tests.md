@@ -132,3 +132,5 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 | `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` | As strict | Only the setup was extracted. `TestSmallWriteHasAKnownOutcomeWhileTheSmallZoneIsFull` has the loop and expected failure of 744e0c8 unchanged. Both pass. |
 | `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads` | Stricter | The five cases are unchanged, and one is added. Passes. |
 | JS `shared-link.test.ts`, 2000 reads | As strict (read, not run) | `expectFailure` makes the same `assert.ok` and `t.todo` calls in the same order. |
+| TestSomeNodeAlwaysExportsASurvey (246bf21) | as strict | Its body moved to requireSurveyInEveryScrape. Same sizes (13 to 40), running count (nodeCount/2+1), 40 scrapes 15 s apart and assertion; activeCount = nodeCount marks no node as draining. |
+| 1cd9bfb, 669a5fb | no existing test changed | Their diffs of *_test.go files only add lines (imports, helpers, new tests). |

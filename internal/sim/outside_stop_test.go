@@ -6,20 +6,22 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
-	const checkCount = 5
+// startWithTwoOutsideNodes returns a cluster of 64 nodes with two outside the large zone, and the check for a stop of the first.
+func startWithTwoOutsideNodes(t *testing.T, isReserved bool) (_ *fixture, checkStop func() error) {
 	config := newConfig()
 	config.NodeCount, config.ShardCount, config.Tuning.GroupSize, config.Settings.EpochDuration = 64, 32, 0, 5*time.Second
 	f := startFixture(t, config)
 	outside := f.ListNodes()[:2]
 	f.setSmallZone(outside...)
-	// "ok-to-stop --wait" reserves the stop once the check below is its only obstacle.
-	stop := wire.StopReservation{Node: outside[0], ExpiresAt: wire.NewTimestamp(f.GetWallTime().Add(time.Minute))}
-	f.updateCatalog(api.CatalogUpdate{Stops: &wire.StopReservations{Reservations: []wire.StopReservation{stop}}})
+	if isReserved {
+		stop := wire.StopReservation{Node: outside[0], ExpiresAt: wire.NewTimestamp(f.GetWallTime().Add(time.Minute))}
+		f.updateCatalog(api.CatalogUpdate{Stops: &wire.StopReservations{Reservations: []wire.StopReservation{stop}}})
+	}
 	f.SetLayoutFrozen(false)
 	var nodes []adminapi.NodeHealth
 	for index, id := range f.ListNodes() {
@@ -27,13 +29,19 @@ func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 			nodes[index].Zone = "b"
 		}
 	}
-	checkStop := func() error {
+	return f, func() error {
 		status := adminapi.ClusterStatus{NodeHealth: nodes}
 		for shard, group := range f.GetNode(0).GetNodeStatus().Directory {
 			status.Shards = append(status.Shards, adminapi.ShardStatus{Shard: wire.ShardID(shard), IsAvailable: true, Members: group.Members, ActiveMembers: group.Members})
 		}
 		return status.CheckGroupZonesCanSpare(outside[:1])
 	}
+}
+
+// "ok-to-stop --wait" reserves the stop once checkStop is its only obstacle.
+func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
+	const checkCount = 5
+	f, checkStop := startWithTwoOutsideNodes(t, true)
 	f.RunFor(7 * time.Second)
 	for range checkCount {
 		f.RunFor(7 * time.Second)
@@ -41,5 +49,19 @@ func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 		f.require(obstacle == nil, "during the reservation, the check returned %v", obstacle)
 	}
 	f.RunFor(40 * time.Second)
-	f.require(checkStop() != nil, "every group still has node %d after the expiry of the reservation", outside[1])
+	f.require(checkStop() != nil, "every group still has the second outside node after the expiry of the reservation")
+}
+
+// "ok-to-stop --wait --reserve 0" reserves nothing.
+func TestUnreservedStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
+	const checkCount = 5
+	f, checkStop := startWithTwoOutsideNodes(t, false)
+	var obstacle error
+	for range checkCount {
+		f.RunFor(7 * time.Second)
+		if obstacle = checkStop(); obstacle == nil {
+			break
+		}
+	}
+	knownbug.ExpectFailure(t, "bug-ok-to-stop-ignores-group-zones", obstacle)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 func TestOneNodeCollectsReportsWhileNoShardIsAvailable(t *testing.T) {
@@ -54,6 +55,24 @@ func TestSlowTransfersDoNotCountAsBlockedStreams(t *testing.T) {
 	}
 	areBlocked, err := runCall(f, 0, api.Operations.CheckOwnStreams)
 	f.require(err == nil && !areBlocked, "CheckOwnStreams returned %t and error %v", areBlocked, err)
+}
+
+func TestBlockOfStreamsIsReportedOnADistantLink(t *testing.T) {
+	const blocked = 3
+	f := startFixture(t, newConfig())
+	f.Network.Conditions.Latency = simenv.Latency{Min: 70 * time.Millisecond, Max: 75 * time.Millisecond}
+	f.Network.IsStreamBlocked = func(_, to wire.NodeID) bool { return to == blocked }
+	for _, id := range []wire.NodeID{0, blocked} {
+		areBlocked, err := runCall(f, id, api.Operations.CheckOwnStreams)
+		f.require(err == nil && areBlocked == (id == blocked), "CheckOwnStreams of node %d returned %t and error %v", id, areBlocked, err)
+	}
+	nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
+	f.require(err == nil && nodes[blocked].Report != nil, "got %+v and error %v", nodes, err)
+	var violation error
+	if !nodes[blocked].Report.AreStreamsBlocked {
+		violation = errors.New("the blocked node reports no blocked streams")
+	}
+	knownbug.ExpectFailure(t, "bug-slow-link-counts-as-blocked-tcp", violation)
 }
 
 // Each datagram ping takes at least 300 ms, so the round trips of a new stream exceed the check's timeout.
