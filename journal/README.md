@@ -364,7 +364,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A late duplicate of a part left its start for the next import | fixed | [late-part-revives-old-start](bug-late-part-revives-old-start.md) |
 | Long Unicode names made `offboard` time out | fixed | [long-names-block-offboard](bug-long-names-block-offboard.md) |
 | On a slow uplink, concurrent writes failed because of their own hedges | open, in whole or in part | [medium-upload-hedges-starve-writes](bug-medium-upload-hedges-starve-writes.md) |
-| An approved stop left a group no member in a second zone | fixed | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
+| An approved stop left a group no member in a second zone | open, in whole or in part | [ok-to-stop-ignores-group-zones](bug-ok-to-stop-ignores-group-zones.md) |
 | A probe that another node answered misled two safety checks | fixed | [probe-answered-by-other-node](bug-probe-answered-by-other-node.md) |
 | Behind a load balancer, probes kept two lost uploads until the timeout | open, in whole or in part | [probes-keep-lost-uploads](bug-probes-keep-lost-uploads.md) |
 | A rate-limited import uploaded its file 150 times | fixed | [rate-limited-import-resends-bodies](bug-rate-limited-import-resends-bodies.md) |
@@ -430,3 +430,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Unstarted nodes left gaps in the survey gauges | fixed | [joining-nodes-silence-survey](bug-joining-nodes-silence-survey.md) |
 | A member that was down during two rotations never got the state | fixed | [install-and-precopy-cancel-each-other](bug-install-and-precopy-cancel-each-other.md) |
 | A rejected proposal dropped the receipts of other writes | fixed | [rejected-proposal-drops-receipts](bug-rejected-proposal-drops-receipts.md) |
+| A slow or distant link counted as blocked TCP | open, in whole or in part | [slow-link-counts-as-blocked-tcp](bug-slow-link-counts-as-blocked-tcp.md) |
+| A distant member counts as inactive | open, in whole or in part | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |

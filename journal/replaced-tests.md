@@ -134,3 +134,8 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 | JS `shared-link.test.ts`, 2000 reads | As strict (read, not run) | `expectFailure` makes the same `assert.ok` and `t.todo` calls in the same order. |
 | TestSomeNodeAlwaysExportsASurvey (246bf21) | as strict | Its body moved to requireSurveyInEveryScrape. Same sizes (13 to 40), running count (nodeCount/2+1), 40 scrapes 15 s apart and assertion; activeCount = nodeCount marks no node as draining. |
 | 1cd9bfb, 669a5fb | no existing test changed | Their diffs of *_test.go files only add lines (imports, helpers, new tests). |
+| TestPartThatARestoreRefusesBeforeItsFirstBytesKeepsTheStart (36412ba) | As strict for lost writes; weaker for recovery, by design | The refusals and requireContent(expected) are unchanged. It no longer requires that the next import works without a flag; the changelog records that cost. The added pass checks only exit codes. On real nodes (import_scenarios.py --only slow_part) that pass keeps later writes. |
+| TestPartsShareTheirStartAfterARefusalForAnAssumedStart (36412ba) | Stricter | An expected failure became assertions, for 3 ways to stop, and it also checks the next import's start. TestRefusalOfFormatFiveCountsForAnAssumedStart keeps the old flags. |
+| TestPageEncodingMatchesGoldenBytes (36412ba) | As strict | It only adds version 6 with the same body. |
+| TestStopOutsideALargeZoneIsApprovedWithManyShards (197172a) | Stricter for --wait; no longer covers --wait --reserve 0 | Same 64 nodes, 32 shards and epoch. It requires 5 of 5 checks instead of 1, but commits the reservation itself. The wait with --reserve 0 can still be endless, and has no expected failure. The command was confirmed on 40 real nodes. |
+| runWithStatus (helper, 197172a) | As strict | It returns the same status, and also accepts the maintenance path. |
