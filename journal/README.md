@@ -410,8 +410,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A full table evicted the start of a stopped part | fixed | [eviction-loses-import-start](bug-eviction-loses-import-start.md) |
 | A part that read an unfinished export lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
 | The end of an import dropped the start of a stopped reimport | fixed | [reimport-takes-duplicate-start](bug-reimport-takes-duplicate-start.md) |
-| A delayed completion drops the start of the next import's part | open | [delayed-completion-drops-start](bug-delayed-completion-drops-start.md) |
-| A part whose run was evicted succeeds without ending its import | open | [evicted-part-is-not-counted](bug-evicted-part-is-not-counted.md) |
+| A delayed completion let the repetition of a late part overwrite writes | fixed | [delayed-completion-drops-start](bug-delayed-completion-drops-start.md) |
+| A part whose run was evicted succeeded without ending its import | fixed | [evicted-part-is-not-counted](bug-evicted-part-is-not-counted.md) |
 | An import succeeded after a reset had discarded its keys | fixed | [import-succeeds-after-reset](bug-import-succeeds-after-reset.md) |
 | `import` refuses the complete export of no keys | open | [empty-export-is-refused](bug-empty-export-is-refused.md) |
 | A restore recorded that it had stored every key after a reset had discarded some | fixed | [running-restore-misses-reset](bug-running-restore-misses-reset.md) |
