@@ -86,7 +86,7 @@ The reviewers wrote none of the changes. The first two tables come from reading 
 |---|---|---|
 | `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` | **Weaker** on the outcome, otherwise stricter | It allows `unknown`, because a duplicate of a refused proposal may commit. It requires a quick `disk-full` that resolves as `failed`. The earlier assertion is again an expected failure, `TestSmallWriteHasAKnownOutcomeWhileTheSmallZoneIsFull`. |
 | `TestMemoryBudgetsFitInTheMemoryLimit` | A tighter limit, but **weaker** on the cache | It assumes that the cache shrinks. Real nodes peaked at 116 of 128 MiB. The earlier sum, with a full cache, is asserted again, and passes. |
-| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Weaker, with reason | Its group really was new. It now stores a value, and accepts "cannot tell". The earlier assertion is again an expected failure, for that value. |
+| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Weaker, with reason | Its group really was new. It now stores a value, and accepts "cannot tell". |
 | `TestPartsThatAreRepeatedAfterAnInterruptionKeepLaterWrites` | Changed contract | It is stricter on the data, and needs a flag to complete. |
 | Assumed starts and the lost response of the last part | Stricter | The latter injects an error instead of a timeout. |
 | `TestStartGenerationValidatesFloors` | As strict, for a wider limit | |
@@ -128,7 +128,7 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 |---|---|---|
 | `runFaultPhase` (internal/sim/seed.go) | As strict on coverage and safety; a longer time limit for one class of seeds | The pass condition is the same expression. The new branch runs only where the old code failed (180 s, no flush, no object on any disk), so only for large-budget seeds, and at most once. It restores the base fault rate, and ends at the first relocation (seed 7295: 203 s in all). With the relocation counter disabled, or with an added size that stays fresh, seed 7295 fails at 360 s. Seeds 7295, 8902, 9068 and 10036 pass. The check for objects sees only the disks at 180 s, so a run whose objects had all been collected would get the second phase too. |
 | `TestMemoryBudgetsFitInTheMemoryLimit` | Stricter | It keeps the limit of a half, and adds the sum and limit of 744e0c8 as an ordinary assertion, with the current `ComputeResultLimit`. Passes. |
-| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Stricter | The earlier assertion is unchanged, and an expected failure follows it. That shows (56,995 ms after the cutoff). |
+| `TestPlacementIsExposedAfterAClockStepDuringAnOutage` | Stricter than at cc7fc4f | Its assertion is unchanged. It also requires that the age is flagged as a lower bound, and fails if `HasUncertainTimes` returns false. `OldestPlacementAt` itself stays too late, because the step is unknowable. |
 | `TestSmallWriteFailsAtOnceWhileTheSmallZoneIsFull` | As strict | Only the setup was extracted. `TestSmallWriteHasAKnownOutcomeWhileTheSmallZoneIsFull` has the loop and expected failure of 744e0c8 unchanged. Both pass. |
 | `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads` | Stricter | The five cases are unchanged, and one is added. Passes. |
 | JS `shared-link.test.ts`, 2000 reads | As strict (read, not run) | `expectFailure` makes the same `assert.ok` and `t.todo` calls in the same order. |
