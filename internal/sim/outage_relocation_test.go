@@ -1,11 +1,14 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
@@ -109,6 +112,49 @@ func checkRelocationWithStalledRotation(t *testing.T, request adminapi.Maintenan
 		f.requireNoUncertainTimes()
 		f.requireValues(writes)
 	})
+}
+
+func TestRelocationAfterAnOutageNeverNeedsARotation(t *testing.T) {
+	for name, stallRotationAfterOutage := range map[string]func(*fixture){
+		"no rotation since the outage": func(f *fixture) {
+			probes := dropMessages(f, func(message, *wire.ProbeRequest) bool { return true })
+			f.Crash(f.ListNodes()...)
+			f.Restart(f.ListNodes()...)
+			f.RunFor(10 * time.Second)
+			f.Crash(3, 4)
+			f.removeRules(probes)
+			status := f.getStatus()
+			f.require(status.Epoch == status.OutageEpoch, "epoch %d follows the outage in epoch %d", status.Epoch, status.OutageEpoch)
+		},
+		"measured step": func(f *fixture) {
+			f.RunFor(time.Minute)
+			f.stepClocks(-5*time.Second, f.ListNodes()...)
+			f.RunFor(2 * time.Minute)
+			f.require(f.readCurrentCatalog().Settings.ClockStepVersion != 0, "no step was committed")
+			f.restartAll()
+			f.SetLayoutFrozen(false)
+			f.pollUntil("the rotation after the outage", func() bool { status := f.getStatus(); return status.Epoch > status.OutageEpoch })
+			f.RunFor(10 * time.Second)
+			f.Crash(3, 4)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := startClockFixture(t)
+				f.putKeys(40, objectSize)
+				stallRotationAfterOutage(f)
+				f.requestMaintenance(adminapi.MaintenanceRequest{Relocate: true, Pause: new(false)})
+				f.RunFor(3 * time.Minute)
+				var violation error
+				if status := f.getStatus(); status.PendingRelocationCount > 0 {
+					violation = fmt.Errorf("%d pages are pending in epoch %d, after an outage in epoch %d", status.PendingRelocationCount, status.Epoch, status.OutageEpoch)
+				}
+				knownbug.ExpectFailure(t, "bug-unobserved-clock-step", violation)
+				f.Restart(3, 4)
+				f.pollUntil("the relocation with all nodes", func() bool { return f.getStatus().PendingRelocationCount == 0 })
+			})
+		})
+	}
 }
 
 func TestRelocationAfterAnOutageMovesValuesWithACutoffOfZeroOrLess(t *testing.T) {

@@ -11,11 +11,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
@@ -49,8 +51,21 @@ func TestUnavailableAdminURLIsNoRemainingNode(t *testing.T) {
 	}
 }
 
-// Node 5 never learns the outcome of its removal. Node 1, which has the other administration URL, stops before it.
 func TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops(t *testing.T) {
+	if err := runOwnRemoval(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOwnRemovalIsConfirmedIfTheRemainingAdminNodeStopsDuringTheRequest(t *testing.T) {
+	knownbug.ExpectFailure(t, "bug-removal-through-own-node", runOwnRemoval(t, true))
+}
+
+// runOwnRemoval returns the result of removing node 5, which never learns the outcome. Node 1 has the other administration
+// URL. It stops before the request, or with stopsDuringRequest when that arrives.
+func runOwnRemoval(t *testing.T, stopsDuringRequest bool) error {
+	commandContext, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	var isRemoved atomic.Bool
 	public := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isRemoved.Load() {
@@ -60,8 +75,13 @@ func TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops(t *testing.T) {
 	defer public.Close()
 	startServer := func(id wire.NodeID) *httptest.Server {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if id == 1 && isRemoved.Load() {
+				panic(http.ErrAbortHandler)
+			}
 			if request.URL.Path == adminapi.RemoveNodes.Path {
-				isRemoved.Store(true)
+				if !isRemoved.Swap(true) && stopsDuringRequest {
+					time.AfterFunc(3*time.Second, cancel) // This replaces the wait for --timeout.
+				}
 				_, _ = io.Copy(io.Discard, request.Body) // The server detects a cancellation only after the body.
 				<-request.Context().Done()
 				return
@@ -82,11 +102,15 @@ func TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		remaining.Close()
+		if !stopsDuringRequest {
+			remaining.Close()
+		}
 		return sendRemoval(ctx, adminapi.NodeSelection{IDs: []wire.NodeID{5}})
 	})
 	command.SetArgs([]string{"--admin-url", removed.URL + "," + remaining.URL, "--token-file", tokenPath, "--timeout", "20s"})
-	if err := command.ExecuteContext(t.Context()); err != nil {
-		t.Error(err)
+	err := command.ExecuteContext(commandContext)
+	if !isRemoved.Load() {
+		t.Fatalf("the command sent no removal, and returned %v", err)
 	}
+	return err
 }

@@ -1,9 +1,11 @@
 package index
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -67,6 +69,22 @@ func TestRefusalOfFormatFiveCountsForAnAssumedStart(t *testing.T) {
 	if runs := f.state.imports.Runs; len(runs) != 0 {
 		t.Errorf("the table has the runs %+v, expected none", runs)
 	}
+}
+
+func TestPartsShareTheirStartAfterARefusalOfFormatFive(t *testing.T) {
+	f := newImportFixture(t)
+	f.abandonPartAndRestore()
+	expected := f.state.Floors.Version
+	refused := f.newPartCommand(1, 7)
+	refused.RecomputesStart = true
+	f.runPart(refused, wire.StatusImportOutdated, wire.ImportSuspend)
+	f.runPart(f.newCurrentPartCommand(2, wire.EarlierInputOther), wire.StatusApplied, wire.ImportComplete)
+	f.deleteKey("a")
+	var violation error
+	if start := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputOther), wire.StatusApplied); start != expected {
+		violation = fmt.Errorf("part 1 starts at version %d, expected %d", start, expected)
+	}
+	knownbug.ExpectFailure(t, "bug-unconfirmed-refusal-ends-import", violation)
 }
 
 func TestRunThatStartsAfterTheLastPrepareIsNoDuplicate(t *testing.T) {
@@ -233,6 +251,34 @@ func TestPartWhoseRunWasEvictedEndsItsImport(t *testing.T) {
 	if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Floors.Version {
 		t.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
 	}
+}
+
+func TestEvictedPartEndsItsImportAfterManyMoreEvictions(t *testing.T) {
+	checkNextStart := func(evictionCount int) error {
+		f := newImportFixture(t)
+		f.deleteKey("a")
+		f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied, wire.ImportComplete)
+		evicted := f.newCurrentPartCommand(2, wire.EarlierInputUnknown)
+		f.runPart(evicted, wire.StatusApplied)
+		for range MaxImportRunCount + evictionCount {
+			f.advanceTime(time.Minute)
+			unrelated := f.newCurrentPartCommand(1, wire.EarlierInputOther)
+			unrelated.Parts = wire.ImportParts{Count: 3, InputDigest: 9}
+			f.changeRun(wire.StatusApplied, unrelated)
+		}
+		for _, evicted.Action = range []wire.ImportAction{wire.ImportSuspend, wire.ImportPrepare, wire.ImportComplete} {
+			f.changeRun(wire.StatusApplied, evicted)
+		}
+		f.deleteKey("b")
+		if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Floors.Version {
+			return fmt.Errorf("after %d evictions, the next import starts at version %d, expected %d", evictionCount, start, f.state.Floors.Version)
+		}
+		return nil
+	}
+	if err := checkNextStart(maxEvictedPartCount - 10); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "bug-evicted-part-is-not-counted", checkNextStart(maxEvictedPartCount))
 }
 
 func TestPartThatFailsForAnEvictionKeepsItsStart(t *testing.T) {
