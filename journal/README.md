@@ -17,7 +17,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | access/partial_rekey_locks_out_node | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | access/prefix_relocation_stalls_offboard | fixed | [prefix-cancels-relocation](bug-prefix-cancels-relocation.md) |
 | access/remove_during_refill_loses_values (and the waitForCopies leads) | fixed | [removal-counts-unverified-copies](bug-removal-counts-unverified-copies.md) |
-| access/remove_through_own_node_fails | fixed | [removal-through-own-node](bug-removal-through-own-node.md) |
+| access/remove_through_own_node_fails | fixed; open if the remaining node of `--admin-url` stops during the last request | [removal-through-own-node](bug-removal-through-own-node.md) |
 | access/removed_key_is_accepted_after_offboard | fixed | [removed-key-accepted](bug-removed-key-accepted.md) |
 | access/replace_refused_after_restart | fixed | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
 | access/restore_is_not_audited | fixed | [restore-not-audited](bug-restore-not-audited.md) |
@@ -118,7 +118,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB23 | fixed, except for a power loss during `export >>` | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
 | KB25 | votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
-| KB26 | fixed; open for slewed clocks | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
+| KB26 | fixed; open for slewed clocks, and for a relocation that waits for a rotation | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
@@ -405,19 +405,19 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A resumed token file activated secrets that a second operator had read | fixed | [second-operator-knows-secrets](bug-second-operator-knows-secrets.md) |
 | A failed part joined an import that had refused it | fixed | [abort-joins-prepared-import](bug-abort-joins-prepared-import.md) |
 | A part whose input failed within 4 KiB lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
-| A part that was refused for an assumed start counted as complete | fixed | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
+| A part that was refused for an assumed start counted as complete | fixed; open for a refusal from before the upgrade | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
 | The part of a new import succeeded as a duplicate | fixed | [late-part-succeeds-as-duplicate](bug-late-part-succeeds-as-duplicate.md) |
 | A full table evicted the start of a stopped part | fixed | [eviction-loses-import-start](bug-eviction-loses-import-start.md) |
 | A part that read an unfinished export lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
 | The end of an import dropped the start of a stopped reimport | fixed | [reimport-takes-duplicate-start](bug-reimport-takes-duplicate-start.md) |
 | A delayed completion let the repetition of a late part overwrite writes | fixed | [delayed-completion-drops-start](bug-delayed-completion-drops-start.md) |
-| A part whose run was evicted succeeded without ending its import | fixed | [evicted-part-is-not-counted](bug-evicted-part-is-not-counted.md) |
+| A part whose run was evicted succeeded without ending its import | fixed; open after 1,024 more evictions | [evicted-part-is-not-counted](bug-evicted-part-is-not-counted.md) |
 | An import succeeded after a reset had discarded its keys | fixed | [import-succeeds-after-reset](bug-import-succeeds-after-reset.md) |
 | `import` refuses the complete export of no keys | open | [empty-export-is-refused](bug-empty-export-is-refused.md) |
 | A restore recorded that it had stored every key after a reset had discarded some | fixed | [running-restore-misses-reset](bug-running-restore-misses-reset.md) |
 | No backup could be made while the second zone was down | fixed | [backup-fails-without-second-zone](bug-backup-fails-without-second-zone.md) |
 | A backup without `shard_versions` replaced the only usable fallback | fixed | [backup-replaces-usable-fallback](bug-backup-replaces-usable-fallback.md) |
-| `offboard` succeeded although an added node had its old key | fixed | [offboard-misses-added-node](bug-offboard-misses-added-node.md) |
+| `offboard` succeeded although an added node had its old key | fixed; open for a node that is added afterwards | [offboard-misses-added-node](bug-offboard-misses-added-node.md) |
 | A removed checkpoint returned after a power loss | fixed | [checkpoint-survives-removal](bug-checkpoint-survives-removal.md) |
 | After a backup, a repeated PUT without an ID gets 428 | open | [backup-refuses-repeated-put](bug-backup-refuses-repeated-put.md) |
 | A removal left all copies of a value in one zone | fixed | [removal-leaves-copies-in-one-zone](bug-removal-leaves-copies-in-one-zone.md) |

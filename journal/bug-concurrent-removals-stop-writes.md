@@ -1,6 +1,6 @@
 # Two concurrent removals drained the last running nodes of a zone
 
-**Found by** an independent test of the operator's commands: `test4-admin-concurrent-removals-stop-writes`.
+**Found by** an independent test of the operator's commands.
 
 **Symptom.** One of the three nodes of zone b was down. The removals of the other two started 0.5 s apart. Both nodes drained, and every write failed until a drain was cancelled.
 

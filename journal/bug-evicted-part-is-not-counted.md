@@ -11,6 +11,8 @@ In the next import of that file, one part took the old start and skipped keys. I
 With only that, the randomized test lost writes twice: the command took an eviction for a final refusal, and its repetition started a new import. So a suspension also reports an evicted run, and the part stays in its import.
 Counting every unknown run was rejected, because a delayed request would count for a later import. Never evicting a part would let killed parts fill the table for 72 hours.
 
-**Cost.** An evicted run's checkpoint is still refused, which ends that part. One more stored field, in format version 6. The list has at most 1,024 runs, so a part is still not counted if that many others are evicted before it closes its run.
+**Cost.** One more stored field, in format version 6. An evicted run's checkpoint is still refused, which ends that part. That is [a documented limit](../docs/backup.md), and the error says that a new import overwrites earlier writes.
+
+**Open.** The list has at most 1,024 runs, so a part is still not counted if that many other parts are evicted before it closes its run. `TestEvictedPartEndsItsImportAfterManyMoreEvictions` is the expected failure.
 
 **Tests.** `TestPartWhoseRunWasEvictedEndsItsImport`, `TestPartThatFailsForAnEvictionKeepsItsStart` and `TestEvictedDuplicateDoesNotCountForTheNextImport`.

@@ -1,6 +1,6 @@
 # A lost probe delays the hedge of a slow download
 
-Open. An independent test of the clients found it, in the control of `test4-clients-second-slow-node-ends-hedging`.
+Open. An independent test of the clients found it, in the control run for [two slow nodes](bug-second-slow-node-ends-hedging.md).
 
 **Symptom.** With one slow and one blocked endpoint of 20, 4 of 2,000 reads took 2.05 to 3.7 s.
 

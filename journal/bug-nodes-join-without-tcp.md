@@ -1,6 +1,6 @@
 # New nodes without TCP to the old ones joined, and ended large writes
 
-**Found by** an independent test of the operator's commands: `test4-admin-nodes-join-without-tcp`.
+**Found by** an independent test of the operator's commands.
 
 **Symptom.** Three nodes joined three others through a firewall that passed only UDP. Every write of 200 KB then failed, while `node add --wait` and `status --check` exited with 0.
 

@@ -1,6 +1,6 @@
 # Hedges of concurrent calls fill the client's slow link
 
-Open. An independent test of the clients found it: `test4-clients-own-hedges-fail-batch-on-slow-link`.
+Open. An independent test of the clients found it.
 
 **Symptom.** No node has a fault. At 2 Mbit/s, `GetMany` for 128 keys of 5,000 bytes needs 2.7 s, but made over 30 attempts and timed out in 12 of 16 trials.
 At 128 kbit/s, up to 5 of 30 concurrent writes of 3,000 bytes ended as `unknown`.

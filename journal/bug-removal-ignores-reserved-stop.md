@@ -1,6 +1,6 @@
 # `node remove` ignored a reserved stop
 
-**Found by** an independent test of the operator's commands: `test4-admin-removal-ignores-reserved-stop`.
+**Found by** an independent test of the operator's commands.
 
 **Symptom.** With zones a, a, a, b and b, the stop of one node of b was approved, and the other was removed. The approved stop then ended all writes. With 9 nodes, it left no majority.
 

@@ -1,6 +1,6 @@
 # A removal left all copies of a value in one zone
 
-**Found by** an independent test of the operator's commands: `test4-admin-removal-leaves-copies-in-one-zone`.
+**Found by** an independent test of the operator's commands.
 
 **Symptom.** While a node of zone a was unusable, `node remove` removed a node of zone b before a new one there had the copies. 1,005 of 8,000 values then had all their copies in zone a, and a salvage after its loss was incomplete.
 
@@ -13,6 +13,6 @@ A lower count at all times was rejected, because it would refuse stops and repla
 
 **Tests.** `TestRemovalWaitsForACopyInASecondZone` and `TestCopiesInOneZoneCountLessWhileANodeOfAnotherIsRemoved`.
 
-**A returned node.** The same test removed the last copies of zone b while its other node had returned, but was still absent (`test4-admin-removal-during-absence`): 300 of 300 values were left in zone a. Objects need no copy in a zone whose nodes are all absent.
+**A returned node.** The same test removed the last copies of zone b while its other node had returned, but was still absent: 300 of 300 values were left in zone a. Objects need no copy in a zone whose nodes are all absent.
 A removal now waits, for up to an epoch, while only absent nodes make a second zone usable. The end of the absence then starts a count. Counting absent nodes in the rule above was rejected, because a lost zone could then not be removed in batches.
 `TestRemovalWaitsUntilTheSecondZoneIsNoLongerAbsent` shows it.

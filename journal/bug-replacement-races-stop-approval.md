@@ -1,6 +1,6 @@
 # A replacement and an approved stop together took two of three nodes
 
-**Found by** an independent test of the operator's commands: `test4-admin-replacement-races-stop-approval`.
+**Found by** an independent test of the operator's commands.
 
 **Symptom.** `node replace` at the same address and `ok-to-stop --wait` started together, and both passed. After the stop, reads and writes failed.
 

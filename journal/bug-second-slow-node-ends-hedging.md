@@ -1,6 +1,6 @@
 # A read failed if its hedge reached a second slow node
 
-Fixed. An independent test of the clients found it: `test4-clients-second-slow-node-ends-hedging`.
+Fixed. An independent test of the clients found it.
 
 **Symptom.** With 2 of 20 endpoints at 64 kbit/s, 14 of 2,000 reads of 100,000 bytes timed out after 2 attempts.
 

@@ -1,6 +1,6 @@
 # A slow node held concurrent reads for 4 s
 
-Fixed. An independent test of the clients found it: `test4-clients-slow-node-holds-concurrent-reads`.
+Fixed. An independent test of the clients found it.
 
 **Symptom.** `GetMany` for 128 keys of 1,000 bytes took 4.2 s in 15 of 160 new clients, when 1 of 10 nodes sent 64 kbit/s on each connection.
 

@@ -1,6 +1,6 @@
 # Blocked TCP between zones was reported as healthy
 
-**Found by** an independent test of the operator's commands: `test4-admin-tcp-block-between-zones`.
+**Found by** an independent test of the operator's commands.
 
 **Symptom.** A firewall dropped peer TCP between two zones. Every write of 200 KB failed, but `status --check` and `ok-to-stop` exited with 0.
 

@@ -24,7 +24,7 @@ That costs a rotation, more data than the cutoff selects, and up to 8 s for the 
 | A measured step during the relocation let `--wait` end early. | It ended the equality of the two versions. | The step raises both. Until the next request, such a step also moves the prefix's data from before a later outage. |
 | With `--prefix` and an unavailable shard, the request could take 16 of its 20 s. | It surveyed twice. | It surveys once. A survey that precedes the last request counts that request as incomplete. |
 
-`--wait` still needs a rotation if the group has had none since its outage, because its epoch cannot separate new placements from old ones.
+**Open.** `--wait` still needs a rotation if the group has had none since its outage, because its epoch cannot separate new placements from old ones.
 It also does after any measured step: the settings do not show whether the group was drawn after that one, so `ClockLead` applies to its epoch.
 
 **Fix for the exposure age.** No upper bound is known, so `status` says "at least", `--max-exposure-age` warns, and `uncertain_shard_count` and `shiftkv_uncertain_shards` are positive. The gauge of the age stays, because its alert is right for a lower bound, and would otherwise be silent for a day after each upgrade.
@@ -40,4 +40,4 @@ It also does after any measured step: the settings do not show whether the group
 While a slew lasts, a node has the same readings as with a fast oscillator. Counting it only at its end would leave the answer wrong until then, and a majority of oscillators fails for virtual machines on one host.
 
 **Tests.** `TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved`, `TestPlacementIsExposedAfterAClockStepDuringAnOutage`, `TestPlacementIsExposedAfterClockStepsInARow`, `TestRelocationMovesValuesFromBeforeAClockStepDuringAnOutage`, `TestRelocationAfterAnOutageMovesOnlyItsPrefixAndOnlyOnce`, `TestRelocationWithACutoffMovesPlacementsFromBeforeAnOutage`, `TestExposureAgeIsALowerBoundAfterAnOutage`. For the regressions: `TestRelocationAfterAnOutageCompletesWhileRotationIsStalled`, `TestRelocationAfterAnOutageMovesValuesWithACutoffOfZeroOrLess`, `TestMeasuredClockStepNeitherEndsNorRepeatsARelocationAfterAnOutage`, `TestPrefixRequestSurveysOnceAndKeepsARelocationThatTheSurveyLacks`.
-Only the simulator had wrong clocks. The second test expected a failure for the placement time after an outage, which is unknowable. It now requires that the age is flagged as a lower bound. Expected failure: `TestPlacementIsExposedAfterTheClocksWereSlewed`.
+Only the simulator had wrong clocks. The second test expected a failure for the placement time after an outage, which is unknowable. It now requires that the age is flagged as a lower bound. Expected failures: `TestPlacementIsExposedAfterTheClocksWereSlewed` and `TestRelocationAfterAnOutageNeverNeedsARotation`.

@@ -137,5 +137,8 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 | TestPartThatARestoreRefusesBeforeItsFirstBytesKeepsTheStart (36412ba) | As strict for lost writes; weaker for recovery, by design | The refusals and requireContent(expected) are unchanged. It no longer requires that the next import works without a flag; the changelog records that cost. The added pass checks only exit codes. On real nodes (import_scenarios.py --only slow_part) that pass keeps later writes. |
 | TestPartsShareTheirStartAfterARefusalForAnAssumedStart (36412ba) | Stricter | An expected failure became assertions, for 3 ways to stop, and it also checks the next import's start. TestRefusalOfFormatFiveCountsForAnAssumedStart keeps the old flags. |
 | TestPageEncodingMatchesGoldenBytes (36412ba) | As strict | It only adds version 6 with the same body. |
-| TestStopOutsideALargeZoneIsApprovedWithManyShards (197172a) | Stricter for --wait; no longer covers --wait --reserve 0 | Same 64 nodes, 32 shards and epoch. It requires 5 of 5 checks instead of 1, but commits the reservation itself. The wait with --reserve 0 can still be endless, and has no expected failure. The command was confirmed on 40 real nodes. |
-| runWithStatus (helper, 197172a) | As strict | It returns the same status, and also accepts the maintenance path. |
+| TestStopOutsideALargeZoneIsApprovedWithManyShards (197172a) | Stricter for --wait; no longer covers --wait --reserve 0 | Same 64 nodes, 32 shards and epoch. It requires 5 of 5 checks instead of 1, but commits the reservation itself. The wait with --reserve 0 can still be endless, which `TestUnreservedStopOutsideALargeZoneIsApprovedWithManyShards` shows. The command was confirmed on 40 real nodes. |
+| runWithStatus (197172a) | As strict | It returns the same status, and also accepts the maintenance path. |
+| `TestPartThatStopsBeforeADelayedCompletionKeepsItsStart` (8f3fd41) | Changed contract (read, not run) | The expected failure asked for the stopped part's start. `TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion` asserts a refusal of every part, which also overwrites nothing, and the starts of two later imports. |
+| `TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused` (8f3fd41) | As strict on values (read, not run) | It adds a refusal and a pass with `--reimport`, and keeps both passes without a flag. |
+| `TestReportNamesTheNodeWhoseStreamsAreBlocked` (dfcd681) | Same assertion for both directions; **weaker** on the fault (read, not run) | It blocks handshakes instead of large messages. A link that passes only handshakes is [no longer reported](bug-slow-link-counts-as-blocked-tcp.md). |
