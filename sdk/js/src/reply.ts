@@ -26,16 +26,31 @@ export interface Reply {
   error?: ShiftKVError | undefined;
 }
 
-async function readBody(response: Response, onProgress: (size: number) => void): Promise<Uint8Array> {
+async function readBody(
+  response: Response,
+  signal: AbortSignal,
+  onProgress: (size: number) => void,
+): Promise<Uint8Array> {
   const reader = response.body?.getReader?.();
   if (!reader) {
     return new Uint8Array(await response.arrayBuffer());
+  }
+  // With `redirect: "error"`, Node.js ignores `signal` once a garbage collection has followed the response's headers.
+  const cancelBody = () => void reader.cancel().catch(() => {});
+  signal.addEventListener("abort", cancelBody);
+  if (signal.aborted) {
+    cancelBody();
   }
   const chunks: [Uint8Array, number][] = [];
   let size = 0;
   for (let chunk; (chunk = (await reader.read()).value);) {
     chunks.push([chunk, size]);
     onProgress((size += chunk.length));
+  }
+  signal.removeEventListener("abort", cancelBody);
+  if (signal.aborted) {
+    // A canceled body ends like a complete one.
+    throw signal.reason;
   }
   const body = new Uint8Array(size);
   chunks.forEach(([chunk, offset]) => body.set(chunk, offset));
@@ -46,10 +61,11 @@ async function readBody(response: Response, onProgress: (size: number) => void):
 export async function decodeResponse(
   response: Response,
   method: string,
+  signal: AbortSignal,
   onProgress: (size: number) => void,
 ): Promise<Reply> {
   const { status, headers } = response;
-  const body = await readBody(response, onProgress);
+  const body = await readBody(response, signal, onProgress);
   const valueSize = parseInteger(headers.get("Shiftkv-Size"));
   if (valueSize !== undefined && valueSize !== body.length && method !== "HEAD" && status !== 304) {
     throw new Error(`the response has ${body.length} bytes, but its Shiftkv-Size is ${valueSize}`);

@@ -135,7 +135,7 @@ export class Transport {
         referrerPolicy: "no-referrer",
         signal: controller.signal,
       });
-      const reply = await decodeResponse(response, request.method, onProgress);
+      const reply = await decodeResponse(response, request.method, controller.signal, onProgress);
       return checkRequestId(reply, response.headers, requestId);
     } catch (cause) {
       return decodeNetworkError(cause);
