@@ -89,12 +89,10 @@ type Client struct {
 	counters     Counters
 	refreshAt    time.Duration
 	refreshTimer *time.Timer
-	// The next probe of the link is due at nextLinkProbeAt.
+	// No download causes a probe before nextLinkProbeAt.
 	nextLinkProbeAt time.Duration
 	// linkSample is the latest download that has shown a rate which the link can carry.
 	linkSample download
-	// downloadedSize counts the bytes of all large responses, and needs no mutex.
-	downloadedSize atomic.Int64
 }
 
 // New opens no connection and starts no goroutine. With an EndpointList, its cost does not depend on the number of nodes.

@@ -29,8 +29,6 @@ type download struct {
 	// number counts the downloads of a call from 1.
 	number, size                       int
 	requestedAt, startedAt, receivedAt time.Duration
-	// The client's downloadedSize at startedAt and at receivedAt.
-	initialTotal, latestTotal int64
 }
 
 // isFarSlower reports whether received has lasted maxSoloDuration at a fraction of the rate of sample.
@@ -48,9 +46,9 @@ func (received download) isMuchFaster(other download, now time.Duration) bool {
 type downloadProgress struct {
 	mutex sync.Mutex
 	// leading has received the most.
-	first, newest, leading download
-	// idleNumber is the number of the newest download when a probe last showed that the client's link is not the limit.
-	idleNumber int
+	newest, leading download
+	// isLinkIdle is set once a probe has shown that the client's link does not limit the call's only download.
+	isLinkIdle bool
 }
 
 // getLastProgress returns the time to which large responses postpone the start of a round, or zero.
@@ -59,7 +57,7 @@ func (progress *downloadProgress) getLastProgress(linkSample download) time.Dura
 	defer progress.mutex.Unlock()
 	newest, leading := progress.newest, progress.leading
 	isBelowSample := newest.startedAt < linkSample.receivedAt+linkProbeInterval && newest.isFarSlower(linkSample) && leading.isFarSlower(linkSample)
-	if newest.number == 1 && leading.size > maxDuplicateSize || newest.number == progress.idleNumber || isBelowSample {
+	if newest.number == 1 && (leading.size > maxDuplicateSize || progress.isLinkIdle) || isBelowSample {
 		return min(leading.receivedAt, newest.startedAt+maxSoloDuration)
 	}
 	return leading.receivedAt
@@ -70,38 +68,13 @@ func (progress *downloadProgress) getLastProgress(linkSample download) time.Dura
 func (progress *downloadProgress) getLinkSample() (sample download, isFound bool) {
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
-	return progress.leading, progress.idleNumber > 0 && progress.leading.number > progress.idleNumber
+	return progress.leading, progress.isLinkIdle && progress.leading.number > 1
 }
 
-// getProbeTarget returns the number of the newest download, and whether it is a duplicate that awaits a probe. Such a one has
-// raised the client's total rate by half of its own, which it cannot do on a full link.
-func (progress *downloadProgress) getProbeTarget() (number int, hasRaisedRate bool) {
+func (progress *downloadProgress) recordIdleLink() {
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
-	first, newest := progress.first, progress.newest
-	duration := newest.receivedAt - newest.startedAt
-	if newest.number == 1 || newest.number == progress.idleNumber || duration < maxSoloDuration && newest.size <= maxDuplicateSize {
-		return newest.number, false
-	}
-	earlierSize, laterSize := newest.initialTotal-first.initialTotal, newest.latestTotal-newest.initialTotal-int64(newest.size/2)
-	// Without an earlier rate to compare with, the probe decides alone, as it does for a first download of up to maxDuplicateSize.
-	earlierDuration := newest.startedAt - first.startedAt
-	if earlierDuration < maxSoloDuration {
-		return newest.number, progress.leading.size <= maxDuplicateSize
-	}
-	return newest.number, float64(laterSize)*float64(earlierDuration) > float64(earlierSize)*float64(duration)
-}
-
-func (progress *downloadProgress) hasFoundIdleLink() bool {
-	progress.mutex.Lock()
-	defer progress.mutex.Unlock()
-	return progress.idleNumber > 0
-}
-
-func (progress *downloadProgress) recordIdleLink(number int) {
-	progress.mutex.Lock()
-	defer progress.mutex.Unlock()
-	progress.idleNumber = max(progress.idleNumber, number)
+	progress.isLinkIdle = progress.isLinkIdle || progress.newest.number == 1
 }
 
 func (progress *downloadProgress) getLeadingSize() int {
@@ -116,9 +89,6 @@ func (progress *downloadProgress) recordProgress(received *download) bool {
 	defer progress.mutex.Unlock()
 	if received.number == 0 {
 		received.number = progress.newest.number + 1
-	}
-	if received.number == 1 {
-		progress.first = *received
 	}
 	if received.number >= progress.newest.number {
 		progress.newest = *received
@@ -144,9 +114,8 @@ func (reader *downloadReader) Read(buffer []byte) (int, error) {
 	if reader.size += size; reader.size < largeResponseSize || size == 0 {
 		return size, err
 	}
-	client := reader.call.client
-	if reader.receivedAt, reader.latestTotal = client.getTime(), client.downloadedSize.Add(int64(size)); isNew {
-		reader.startedAt, reader.initialTotal = reader.receivedAt, reader.latestTotal
+	if reader.receivedAt = reader.call.client.getTime(); isNew {
+		reader.startedAt = reader.receivedAt
 	}
 	if !reader.call.download.recordProgress(&reader.download) {
 		return 0, errDuplicateDownload

@@ -49,13 +49,29 @@ func TestReadHedgesAroundSeveralSlowDownloads(t *testing.T) {
 		{2, 748, 8 * millisecond, 2 * time.Second},
 		{3, 72, 175 * millisecond, 4 * time.Second},
 	} {
+		var violation error
 		synctest.Test(t, func(t *testing.T) {
 			network := startNetworkWithSlowDownloads(t, test.slowCount, 0, test.packetCount, test.packetDuration)
 			if network.readTimeout = test.timeout; len(network.runReads(1, 0)) != 1 {
-				t.Errorf("%+v: the read got no answer, with %+v", test, network.client.GetCounters())
+				violation = fmt.Errorf("%+v: the read got no answer, with %+v", test, network.client.GetCounters())
 			}
 		})
+		t.Run(fmt.Sprintf("%d downloads of %d packets", test.slowCount, test.packetCount), func(t *testing.T) {
+			knownbug.ExpectFailure(t, "bug-second-slow-node-ends-hedging", violation)
+		})
 	}
+}
+
+// Each download is slow, and each duplicate raises the client's total rate. More hedges would only add to the nodes' load.
+func TestSaturatedNodesCauseOneDuplicate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startNetworkWithSlowDownloads(t, 100, 0, 72, 50*millisecond)
+		network.readTimeout = 5 * time.Second
+		answerCount := len(network.runReads(1, 0))
+		if counters := network.client.GetCounters(); answerCount != 1 || counters.Hedges > 1 {
+			t.Errorf("%d of 1 reads were answered, with %+v, expected at most 1 hedge", answerCount, counters)
+		}
+	})
 }
 
 func TestReadHedgesInTimeAfterALostLinkProbe(t *testing.T) {

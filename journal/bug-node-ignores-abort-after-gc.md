@@ -1,6 +1,6 @@
 # Node.js kept downloading after an abort
 
-Fixed. An independent check of the clients found it: `check4-clients-node-ignores-abort-after-gc`.
+Fixed. An independent check of the clients found it.
 
 **Symptom.** In Node.js 20.20.2, a download continued after a timeout, an abort or `close()`. Programs exited up to 39 s late, and aborted duplicates filled a slow link.
 

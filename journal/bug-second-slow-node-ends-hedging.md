@@ -1,15 +1,14 @@
-# A read failed if its hedge reached a second slow node
+# A read fails if its hedge reaches a second slow node
 
-Fixed. An independent test of the clients found it.
+Open. An independent test of the clients found it: `test4-clients-second-slow-node-ends-hedging`.
 
 **Symptom.** With 2 of 20 endpoints at 64 kbit/s, 14 of 2,000 reads of 100,000 bytes timed out after 2 attempts.
 
-**Cause.** From a call's second download on, every packet postponed hedges, whatever a probe had shown.
+**Cause.** From a call's second download on, every packet postpones hedges, whatever a probe has shown.
 
-**Fix.** A duplicate that has raised the client's total rate causes another probe, and a prompt answer allows the next hedge. On a full link the total rate stays the same, also with fair queuing. The slowest of 2,000 reads takes 1.9 s.
+**Failed attempts.** To one call, two slow nodes look the same as a cluster whose nodes are all saturated.
 
-**Cost.** A download beyond 32 KiB can cause probes, within the client's average of one a second.
+- A duplicate that had raised the client's total rate caused another probe, and a prompt answer allowed the next hedge. The slowest of 2,000 reads took 1.9 s. But [saturated nodes got up to 2.4 times the attempts, and more reads failed](bug-saturated-nodes-get-more-hedges.md). An attack saturates nodes, so that was worse than this bug, and it was undone in both clients.
+- With at most one such hedge, saturated nodes still failed 25 of 412 Go reads, against 3 of 360 with none.
 
-**Limits.** The rates cannot be compared, and hedges stay postponed, if the duplicate stops within 300 ms and 32 KiB, or if it starts within 300 ms of a download that passes 32 KiB before a probe.
-
-**Tests.** `TestReadHedgesAroundSeveralSlowDownloads`, `TestFairQueuingCausesFewDuplicates`, and `sdk/js/test/shared-link.test.ts`.
+**Tests.** `TestReadHedgesAroundSeveralSlowDownloads` and four cases in `sdk/js/test/shared-link.test.ts` are expected to fail.

@@ -10,6 +10,5 @@ Fixed. An independent test of the clients found it.
 The probe's own result is not shared: with fair queuing, it passes a full link, and every call would hedge.
 
 **Cost.** On a slow link of the client with a FIFO queue (64 to 1,000 kbit/s, 1 to 20 reads), no difference exceeded the variation between runs.
-The JavaScript client now evaluates progress when a round ends, as the Go client does, so it hedges up to 280 ms earlier after a probe. With fair queuing at 128 kbit/s, two reads of 25,000 bytes took 4.9 s instead of 4.1 s, as in Go.
 
 **Tests.** `TestConcurrentReadsHedgeAroundSlowDownloads`, `TestFairQueuingCausesFewDuplicates`, and `sdk/js/test/shared-link.test.ts`.

@@ -13,8 +13,6 @@ const DEFAULT_TIMEOUT_MS = { read: 5000, write: 15_000 };
 const LARGE_RESPONSE_SIZE = 800;
 /** A download causes a probe after this long. */
 const LINK_PROBE_DELAY_MS = 600;
-/** A probe may be this early if an earlier one of its call has caused a duplicate that is slow too. */
-const MAX_LINK_PROBE_ADVANCE_MS = 600;
 const FULL_PACKET_SIZE = 1400;
 /** Up to this much of the time before a download counts as distance, which delays the probe too. */
 const MAX_DISTANCE_DELAY_MS = 300;
@@ -89,7 +87,6 @@ export class Call {
       if (now >= until || this.signal?.aborted || this.transport.isClosed) {
         return undefined;
       }
-      this.policy?.restartRound(this.download.getLastProgress(this.transport.linkSample));
       for (let plan; (plan = this.policy?.startAttempt(now));) {
         plan.requestId = createRequestId();
         this.startAttempt(new Attempt(plan, this.request));
@@ -163,47 +160,39 @@ export class Call {
     if (size < LARGE_RESPONSE_SIZE) {
       return;
     }
-    const [now, previous] = [performance.now(), this.downloads.get(attempt)];
-    const latestTotal = (this.transport.downloadedSize += size - (previous?.size ?? 0));
-    const { number = this.downloads.size + 1, startedAt = now, initialTotal = latestTotal } = previous ?? {};
-    const requestedAt = attempt.plan.startedAt;
-    const received = { number, size, requestedAt, startedAt, receivedAt: now, initialTotal, latestTotal };
+    const now = performance.now();
+    const { number = this.downloads.size + 1, startedAt = now } = this.downloads.get(attempt) ?? {};
+    const received = { number, size, requestedAt: attempt.plan.startedAt, startedAt, receivedAt: now };
     this.downloads.set(attempt, received);
     if (!this.download.recordProgress(received)) {
       attempt.abortRequest();
     } else if (this.policy && now - startedAt >= LINK_PROBE_DELAY_MS) {
       this.reviewLink(attempt.plan.node, received);
     }
+    // A probe also passes a full link with fair queuing, so the hedge that it allows starts a round after this packet.
+    this.policy?.restartRound(this.download.getLastProgress(this.transport.linkSample));
   }
 
   private reviewLink(slowNode: string, { size, requestedAt, startedAt, receivedAt: now }: Download): void {
-    const [transport, { number }, hasRaisedRate] = [
-      this.transport,
-      this.download.newest,
-      this.download.hasRaisedRate(),
-    ];
-    const advance = hasRaisedRate && this.download.hasFoundIdleLink() ? MAX_LINK_PROBE_ADVANCE_MS : 0;
-    if ((size > MAX_DUPLICATE_SIZE && !hasRaisedRate) || now < transport.nextLinkProbeAt - advance) {
+    if (size > MAX_DUPLICATE_SIZE || now < this.transport.nextLinkProbeAt) {
       return;
     }
-    transport.nextLinkProbeAt = Math.max(now, transport.nextLinkProbeAt) + LINK_PROBE_INTERVAL_MS;
+    this.transport.nextLinkProbeAt = now + LINK_PROBE_INTERVAL_MS;
     const packetDuration = ((now - startedAt) * FULL_PACKET_SIZE) / size;
     const distanceDelay = Math.min(Math.max(startedAt - requestedAt - packetDuration, 0), MAX_DISTANCE_DELAY_MS);
-    void this.probeLink(slowNode, now + distanceDelay + packetDuration / 2).then((isTimely) => {
-      if (isTimely && (number === 1 || hasRaisedRate)) {
-        this.download.recordIdleLink(number);
-      }
-    });
+    void this.probeLink(slowNode, now + distanceDelay + packetDuration / 2);
   }
 
   /**
    * A duplicate of a response of up to MAX_DUPLICATE_SIZE bytes would fill a slow link before it can be compared. A
    * probe of another node comes first: on a full link, its response waits behind the download's packets.
    */
-  private async probeLink(slowNode: string, deadline: number): Promise<boolean> {
+  private async probeLink(slowNode: string, deadline: number): Promise<void> {
     const node = this.transport.selector.drawNode(performance.now(), (node) => node !== slowNode) ?? slowNode;
     const { status } = await this.sendProbe(node, "/livez");
-    return status === 200 && performance.now() < deadline;
+    if (status === 200 && performance.now() < deadline) {
+      this.download.recordIdleLink();
+    }
   }
 
   /** Keeps duplicates of a large body from sharing a slow link. */

@@ -7,7 +7,7 @@ const MAX_SOLO_DURATION_MS = 300;
 const MIN_RATE_FACTOR = 2;
 /** A link sample releases the hedges of downloads that it exceeds in rate by this factor. */
 const MIN_SAMPLE_RATE_FACTOR = 4;
-/** A client sends on average at most one probe of its link in this time. */
+/** A client sends at most one probe of its link in this time. */
 export const LINK_PROBE_INTERVAL_MS = 1000;
 
 /** The part of a response that one attempt has received. */
@@ -18,9 +18,6 @@ export interface Download {
   readonly requestedAt: number;
   readonly startedAt: number;
   readonly receivedAt: number;
-  // The client's `downloadedSize` at `startedAt` and at `receivedAt`.
-  readonly initialTotal: number;
-  readonly latestTotal: number;
 }
 
 export const EMPTY_DOWNLOAD: Download = {
@@ -29,8 +26,6 @@ export const EMPTY_DOWNLOAD: Download = {
   requestedAt: 0,
   startedAt: 0,
   receivedAt: 0,
-  initialTotal: 0,
-  latestTotal: 0,
 };
 
 /** Whether a download has lasted MAX_SOLO_DURATION_MS at a fraction of the rate of `sample`. */
@@ -44,19 +39,15 @@ function isFarSlower({ size, startedAt, receivedAt }: Download, sample: Download
 
 /** Describes the large responses of a call. */
 export class DownloadProgress {
-  private first = EMPTY_DOWNLOAD;
-  newest = EMPTY_DOWNLOAD;
+  private newest = EMPTY_DOWNLOAD;
   /** Has received the most. */
   leading = EMPTY_DOWNLOAD;
-  /** The number of the newest download when a probe last showed that the client's link is not the limit. */
-  private idleNumber = 0;
+  /** Set once a probe has shown that the client's link does not limit the call's only download. */
+  private isLinkIdle = false;
 
   /** Returns whether `received` should continue. */
   recordProgress(received: Download): boolean {
     const [{ number, size, startedAt, receivedAt: now }, leading] = [received, this.leading];
-    if (number === 1) {
-      this.first = received;
-    }
     if (number >= this.newest.number) {
       this.newest = received;
     }
@@ -68,12 +59,8 @@ export class DownloadProgress {
     return size <= MAX_DUPLICATE_SIZE || isMuchFaster;
   }
 
-  hasFoundIdleLink(): boolean {
-    return this.idleNumber > 0;
-  }
-
-  recordIdleLink(number: number): void {
-    this.idleNumber = Math.max(this.idleNumber, number);
+  recordIdleLink(): void {
+    this.isLinkIdle ||= this.newest.number === 1;
   }
 
   /** Returns the time to which large responses postpone the start of a round, or zero. */
@@ -83,8 +70,8 @@ export class DownloadProgress {
       newest.startedAt < linkSample.receivedAt + LINK_PROBE_INTERVAL_MS &&
       isFarSlower(newest, linkSample) &&
       isFarSlower(leading, linkSample);
-    const needsComparison = newest.number === 1 && leading.size > MAX_DUPLICATE_SIZE;
-    return needsComparison || newest.number === this.idleNumber || isBelowSample
+    const needsComparison = newest.number === 1 && (leading.size > MAX_DUPLICATE_SIZE || this.isLinkIdle);
+    return needsComparison || isBelowSample
       ? Math.min(leading.receivedAt, newest.startedAt + MAX_SOLO_DURATION_MS)
       : leading.receivedAt;
   }
@@ -94,24 +81,6 @@ export class DownloadProgress {
    * because a probe alone also passes a full link that has fair queuing or a short queue.
    */
   getLinkSample(): Download | undefined {
-    return this.idleNumber > 0 && this.leading.number > this.idleNumber ? this.leading : undefined;
-  }
-
-  /**
-   * Whether the newest download is a duplicate that awaits a probe. Such a one has raised the client's total rate by
-   * half of its own, which it cannot do on a full link.
-   */
-  hasRaisedRate(): boolean {
-    const { number, size, startedAt, receivedAt, initialTotal, latestTotal } = this.newest;
-    const duration = receivedAt - startedAt;
-    if (number === 1 || number === this.idleNumber || (duration < MAX_SOLO_DURATION_MS && size <= MAX_DUPLICATE_SIZE)) {
-      return false;
-    }
-    const [earlierSize, laterSize] = [initialTotal - this.first.initialTotal, latestTotal - initialTotal - size / 2];
-    // Without an earlier rate to compare with, the probe decides alone, as it does for a small first download.
-    const earlierDuration = startedAt - this.first.startedAt;
-    return earlierDuration < MAX_SOLO_DURATION_MS
-      ? this.leading.size <= MAX_DUPLICATE_SIZE
-      : laterSize * earlierDuration > earlierSize * duration;
+    return this.isLinkIdle && this.leading.number > 1 ? this.leading : undefined;
   }
 }

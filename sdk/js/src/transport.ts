@@ -33,8 +33,6 @@ export class Transport {
   nextLinkProbeAt = 0;
   /** The latest download that has shown a rate which the link can carry. */
   linkSample = EMPTY_DOWNLOAD;
-  /** Counts the bytes of all large responses. */
-  downloadedSize = 0;
   readonly counters = { reads: 0, writes: 0, attempts: 0, hedges: 0, retries: 0 };
   /** Called by `close`. Every call and every attempt in progress has one entry. */
   readonly closeListeners = new Set<() => void>();

@@ -130,10 +130,32 @@ for (const [name, readCount, slowCount, lostProbeCount, packetCount, packetDurat
     const failureCount = results.filter(({ status }) => status === "rejected").length;
     if (lostProbeCount > 0) {
       expectFailure(t, "bug-lost-link-probe-delays-read", failureCount > 0);
+    } else if (slowCount > readCount) {
+      expectFailure(t, "bug-second-slow-node-ends-hedging", failureCount > 0);
     }
     assert.equal(failureCount, 0);
   });
 }
+
+test("saturated nodes cause one duplicate of a download", async (t) => {
+  const respond = (request: SentRequest) =>
+    request.method === "HEAD" ? new Response() : sendPackets(request, createLink(50), 72);
+  const { client, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
+  await runUntilSettled(client.get("key"));
+  assert.equal(client.getCounters().hedges, 1);
+});
+
+test("a probe of a link with fair queuing allows a hedge only one round after the last packet", async (t) => {
+  const link = createLink(88);
+  const respond = (request: SentRequest) =>
+    request.method === "HEAD" ? new Response() : sendPackets(request, link, 18);
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, respond, { endpoints: listEndpoints(10) });
+  await runUntilSettled(Promise.all([client.get("a"), client.get("b")]));
+  const probe = requests.find(({ method }) => method === "HEAD")!;
+  const hedge = requests.find(({ url }) => url.searchParams.get("attempt") === "hedge")!;
+  // A packet causes the probe, and the first round of a new client lasts 280 ms.
+  assert.ok(hedge.time - probe.time >= 280, `the hedge started ${hedge.time - probe.time} ms after the probe`);
+});
 
 // With fair queuing, every probe is answered at once, although the link is full.
 for (const [readCount, packetCount, maxHedgeCount, packetDurationMs] of [
