@@ -386,7 +386,10 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | On saturated processors, settlements kept repeating their copies | fixed | [settlement-repeats-every-copy](bug-settlement-repeats-every-copy.md) |
 | A slow node held a read of up to 32 KiB | fixed | [slow-node-holds-medium-read](bug-slow-node-holds-medium-read.md) |
 | A slow node held concurrent reads for 4 s | fixed | [slow-node-holds-concurrent-reads](bug-slow-node-holds-concurrent-reads.md) |
-| A read failed if its hedge reached a second slow node | fixed | [second-slow-node-ends-hedging](bug-second-slow-node-ends-hedging.md) |
+| A read fails if its hedge reaches a second slow node | open, in whole or in part | [second-slow-node-ends-hedging](bug-second-slow-node-ends-hedging.md) |
+| Saturated nodes got more hedges | fixed | [saturated-nodes-get-more-hedges](bug-saturated-nodes-get-more-hedges.md) |
+| The JavaScript client hedged too early after a probe | fixed | [js-hedges-early-after-probe](bug-js-hedges-early-after-probe.md) |
+| Node.js kept downloading after an abort | fixed | [node-ignores-abort-after-gc](bug-node-ignores-abort-after-gc.md) |
 | A lost probe delays the hedge of a slow download | open, in whole or in part | [lost-link-probe-delays-read](bug-lost-link-probe-delays-read.md) |
 | Hedges of concurrent calls fill the client's slow link | open, in whole or in part | [own-hedges-fill-slow-link](bug-own-hedges-fill-slow-link.md) |
 | A periodic gap in the survey gauges kept alerts pending | fixed | [survey-gap-silences-alerts](bug-survey-gap-silences-alerts.md) |

@@ -1,6 +1,6 @@
 # A read fails if its hedge reaches a second slow node
 
-Open. An independent test of the clients found it: `test4-clients-second-slow-node-ends-hedging`.
+Open. An independent test of the clients found it.
 
 **Symptom.** With 2 of 20 endpoints at 64 kbit/s, 14 of 2,000 reads of 100,000 bytes timed out after 2 attempts.
 
