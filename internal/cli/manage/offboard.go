@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
@@ -96,6 +96,16 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	}
 	// A key or a decision that changes from now on is too late for this cutoff.
 	incomplete := errors.Join(err, checkDecisionsMade(review))
+	rekeyedRoster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+	if err != nil {
+		return errors.Join(err, incomplete)
+	}
+	var selectedKeys []string
+	for _, node := range rekeyedRoster.Nodes {
+		if slices.Contains(selectedIDs, node.ID) {
+			selectedKeys = append(selectedKeys, node.PublicKeys...)
+		}
+	}
 	if replacedCount > 0 {
 		if settings, err = sendAction(ctx, s, adminapi.RequestMaintenance, options.relayout); err != nil {
 			return errors.Join(err, incomplete)
@@ -108,7 +118,7 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 		err = s.waitUntilHidden(ctx, getRelocationCutoff(settings))
 	}
 	if err == nil {
-		err = s.checkNoNodesAdded(ctx, selectedIDs)
+		err = s.checkNoNodesAdded(ctx, selectedKeys)
 	}
 	if err := errors.Join(err, incomplete); err != nil {
 		return err
@@ -117,12 +127,19 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	return err
 }
 
-// checkNoNodesAdded fails if the roster has a node outside selectedIDs, whose key may predate the offboarding.
-func (s *session) checkNoNodesAdded(ctx context.Context, selectedIDs []wire.NodeID) error {
-	addedIDs, err := s.listNodeIDs(ctx, selectedIDs...)
-	if err != nil || len(addedIDs) == 0 {
+// checkNoNodesAdded fails if the roster has a node with none of selectedKeys, whose key may predate the offboarding.
+// IDs do not suffice, because a new node at the address of an old one takes over its ID.
+func (s *session) checkNoNodesAdded(ctx context.Context, selectedKeys []string) error {
+	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
+	if err != nil {
 		return err
 	}
-	return notMetError{fmt.Errorf(`the offboarding is not complete: nodes %s were added during it, and it has not replaced their keys. Run "shiftkv offboard --no-tokens"`,
+	addedIDs := selectIDs(roster, func(node adminapi.Node) bool {
+		return !slices.ContainsFunc(node.PublicKeys, func(key string) bool { return slices.Contains(selectedKeys, key) })
+	})
+	if len(addedIDs) == 0 {
+		return nil
+	}
+	return notMetError{fmt.Errorf(`the offboarding is not complete: nodes %s were added or rekeyed during it, so their keys may predate it. Run "shiftkv offboard --no-tokens"`,
 		formatNodeIDs(addedIDs))}
 }

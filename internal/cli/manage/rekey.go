@@ -48,13 +48,13 @@ func checkKeysReplaced(pending []wire.NodeID) error {
 		errOldKeys, formatNodeIDs(pending))}
 }
 
-// listNodeIDs returns the IDs of the current roster, without excludedIDs.
-func (s *session) listNodeIDs(ctx context.Context, excludedIDs ...wire.NodeID) ([]wire.NodeID, error) {
+// listNodeIDs returns the IDs of the current roster.
+func (s *session) listNodeIDs(ctx context.Context) ([]wire.NodeID, error) {
 	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
 	if err != nil {
 		return nil, err
 	}
-	return selectIDs(roster, func(node adminapi.Node) bool { return !slices.Contains(excludedIDs, node.ID) }), nil
+	return selectIDs(roster, func(adminapi.Node) bool { return true }), nil
 }
 
 func (s *session) replaceKeys(ctx context.Context, ids []wire.NodeID) (replacedCount int, _ error) {
