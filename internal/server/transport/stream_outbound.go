@@ -118,7 +118,7 @@ func (t *Transport) openStream(stream *outboundStream) (*streamConnection, error
 		if err != nil {
 			return nil, err
 		}
-		connection, err := t.dialStream(setup, stream.peer, s)
+		connection, err := t.dialStream(setup, stream.peer, s, tls.Client)
 		if err == nil || attemptCount == maxDialAttemptCount {
 			return connection, err
 		}
@@ -126,7 +126,7 @@ func (t *Transport) openStream(stream *outboundStream) (*streamConnection, error
 }
 
 // dialStream closes the socket of a failed attempt when setup is cancelled.
-func (t *Transport) dialStream(setup context.Context, p *peer, s *session) (*streamConnection, error) {
+func (t *Transport) dialStream(setup context.Context, p *peer, s *session, newClient func(net.Conn, *tls.Config) *tls.Conn) (*streamConnection, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: deferPortSelection}
 	if local := t.GetAddress().Addr(); !local.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: local.AsSlice(), Zone: local.Zone()}
@@ -139,7 +139,7 @@ func (t *Transport) dialStream(setup context.Context, p *peer, s *session) (*str
 	if _, err := socket.Write(encodeStreamPreamble(t.nodeID, s.id)); err != nil {
 		return nil, err
 	}
-	connection, err := t.authenticateStream(socket, p, s, tls.Client)
+	connection, err := t.authenticateStream(socket, p, s, newClient)
 	if err == nil {
 		stopClosing()
 	}

@@ -2,7 +2,10 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"slices"
+	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -31,10 +34,17 @@ func (t *Transport) ProbeStream(to wire.NodeID, onOpen func()) {
 	newest.callbacks = append(newest.callbacks, onOpen)
 }
 
+// newPaddedClient adds 9 KiB of ALPN names, which the listener ignores, to the ClientHello. That exceeds a jumbo frame,
+// so the handshake fails on a path that drops full-size segments. It fits the initial congestion window.
+func newPaddedClient(socket net.Conn, configuration *tls.Config) *tls.Conn {
+	configuration.NextProtos = slices.Repeat([]string{strings.Repeat("0", 255)}, 36)
+	return tls.Client(socket, configuration)
+}
+
 func (t *Transport) runProbe(p *peer, s *session, probe *streamProbe) {
 	setup, cancelSetup := context.WithTimeout(t.lifetime, streamSetupTimeout)
 	defer cancelSetup()
-	connection, err := t.dialStream(setup, p, s)
+	connection, err := t.dialStream(setup, p, s, newPaddedClient)
 	t.mutex.Lock()
 	p.probes = slices.DeleteFunc(p.probes, func(other *streamProbe) bool { return other == probe })
 	t.mutex.Unlock()

@@ -1,0 +1,13 @@
+# A path that dropped full-size TCP segments counted as healthy
+
+**Found by** an independent check of [the fix for slow links](bug-slow-link-counts-as-blocked-tcp.md), which caused it. No release has it.
+
+**Symptom.** With an MTU of 9,000, the path to one node dropped packets above 8,950 bytes. Each write of 200 kB got 503, and `status --check` exited with 0.
+
+**Cause.** The check sent only handshakes, which fill no jumbo frame.
+
+**Fix.** Its TLS ClientHello has 9 KiB of ALPN names, which the listener ignores. That fits the initial congestion window, and changes no format.
+
+**Cost.** 9 KiB more in each direction for each check.
+
+**Test.** `TestStreamProbeNeedsAFullSizeSegment`.
