@@ -421,6 +421,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | No backup could be made while the second zone was down | fixed | [backup-fails-without-second-zone](bug-backup-fails-without-second-zone.md) |
 | A backup without `shard_versions` replaced the only usable fallback | fixed | [backup-replaces-usable-fallback](bug-backup-replaces-usable-fallback.md) |
 | `offboard` succeeded although an added node had its old key | fixed; open for a node that is added afterwards | [offboard-misses-added-node](bug-offboard-misses-added-node.md) |
+| `offboard` succeeds although a replacement node has its old key | open, in whole or in part | [offboard-misses-replaced-node](bug-offboard-misses-replaced-node.md) |
 | A removed checkpoint returned after a power loss | fixed | [checkpoint-survives-removal](bug-checkpoint-survives-removal.md) |
 | After a backup, a repeated PUT without an ID gets 428 | open | [backup-refuses-repeated-put](bug-backup-refuses-repeated-put.md) |
 | A removal left all copies of a value in one zone | fixed | [removal-leaves-copies-in-one-zone](bug-removal-leaves-copies-in-one-zone.md) |
@@ -434,4 +435,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A member that was down during two rotations never got the state | fixed | [install-and-precopy-cancel-each-other](bug-install-and-precopy-cancel-each-other.md) |
 | A rejected proposal dropped the receipts of other writes | fixed | [rejected-proposal-drops-receipts](bug-rejected-proposal-drops-receipts.md) |
 | A slow or distant link counted as blocked TCP | open, in whole or in part | [slow-link-counts-as-blocked-tcp](bug-slow-link-counts-as-blocked-tcp.md) |
+| A path that dropped full-size TCP segments counted as healthy | fixed | [large-packets-dropped](bug-large-packets-dropped.md) |
 | A distant member counts as inactive | open, in whole or in part | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |

@@ -10,7 +10,7 @@
 It reports a block only if datagrams were answered for 8 round trips while one direction completed no handshake. The check before a first join runs for 4 s instead of 1 s. The same `status --check` sends about 0.25 MB.
 An open stream is no evidence, because it outlasts a new firewall rule, and its queue can be long.
 
-**Cost.** Two TLS handshakes for each check. A fault that passes handshakes but no data is not reported.
+**Cost.** Two TLS handshakes for each check. A fault that passes handshakes, which [now have 9 KiB of padding](bug-large-packets-dropped.md), but no data is not reported.
 
 **Open.** Above about 100 ms, 8 round trips exceed the 1 s of a report, so it misses a real block. That limit was about 170 ms. A longer timeout would delay each report while a zone is down.
 

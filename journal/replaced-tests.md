@@ -142,3 +142,7 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 | `TestPartThatStopsBeforeADelayedCompletionKeepsItsStart` (8f3fd41) | Changed contract (read, not run) | The expected failure asked for the stopped part's start. `TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion` asserts a refusal of every part, which also overwrites nothing, and the starts of two later imports. |
 | `TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused` (8f3fd41) | As strict on values (read, not run) | It adds a refusal and a pass with `--reimport`, and keeps both passes without a flag. |
 | `TestReportNamesTheNodeWhoseStreamsAreBlocked` (dfcd681) | Same assertion for both directions; **weaker** on the fault (read, not run) | It blocks handshakes instead of large messages. A link that passes only handshakes is [no longer reported](bug-slow-link-counts-as-blocked-tcp.md). |
+| TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion (8f3fd41, cc9a091; replaces TestPartThatStopsBeforeADelayedCompletionKeepsItsStart) | As strict for lost writes; requires a refusal instead of a shared start, by design | The old test was an expected failure. The new one keeps its schedule, adds abandoned and refused runs and a state transfer, asserts the import ID for both parts, and checks the starts of two later imports. It models only the system shard, and no late run of another file. Real nodes agree: 5 scenarios after a refusal pass. |
+| TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused (8f3fd41) | As strict for values; weaker for recovery, by design | The late part's refusal is unchanged, a second refusal is added, and values are checked in 3 imports instead of 2. The first of them now needs --reimport, which docs/backup.md says. |
+| TestPartWhoseRunWasEvictedEndsItsImport (8f3fd41) | Stricter | The same commands and comparison. The expected failure became an assertion, and the test also verifies the eviction and a state transfer. |
+| TestReportNamesTheNodeWhoseStreamsAreBlocked (dfcd681) | Stricter for direction; weaker for the fault | The assertion is the same, now for both directions. Its old fault (large messages are dropped) must now NOT be reported, by TestSlowTransfersDoNotCountAsBlockedStreams. On real nodes, cc7fc4f reports a path that drops packets above 8,950 bytes, and cf50990 does not. [Padding the probe](bug-large-packets-dropped.md) fixed that. |
