@@ -114,6 +114,8 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 			// Without an EndedStartVersion, run may have started after the last part reported its success.
 			if command.RefusesLateRuns && command.RefusesPrepared && run.EndedStartVersion == 0 {
 				run.EndedImportID, hasLateRun = cmp.Or(shared.ImportIDs...), true
+				// endDividedImport closes an abandoned run, whose input therefore stays unknown.
+				shared.HasRefusedRun = shared.HasRefusedRun || run.IsAbandoned
 			}
 			run.EndedInputDigest, run.EndedStartVersion = parts.InputDigest, shared.StartVersion
 		}

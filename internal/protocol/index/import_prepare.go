@@ -52,6 +52,33 @@ func (s *State) recordRefusedRun(parts wire.ImportParts) {
 	}
 }
 
+// findLateRunRecord returns the index in table.Runs of the completed import that refuses run as late, or -1.
+func findLateRunRecord(table *wire.ImportTable, run *wire.ImportRun) int {
+	parts := run.Parts
+	parts.InputDigest = run.EndedInputDigest
+	index := findSharedRecord(table, parts)
+	if run.EndedImportID == 0 || index < 0 || getImportID(table, parts) != run.EndedImportID || !hasCompletedAllParts(table.Runs[index]) {
+		return -1
+	}
+	return index
+}
+
+// releaseLateRun clears run.EndedImportID if command reports another input. It deletes the record of the completed import,
+// unless that has refused a run or has another late run. Pointers into table.Runs become invalid.
+func releaseLateRun(table *wire.ImportTable, run *wire.ImportRun, command *wire.ImportCommand) {
+	importID, index := run.EndedImportID, findLateRunRecord(table, run)
+	if index < 0 {
+		return
+	}
+	if digest := command.Parts.InputDigest; mayHaveEqualHead(&table.Runs[index], command.HeadDigest) && (digest == 0 || digest == run.EndedInputDigest) {
+		return
+	}
+	run.EndedImportID = 0
+	if !table.Runs[index].HasRefusedRun && !slices.ContainsFunc(table.Runs, func(other wire.ImportRun) bool { return other.EndedImportID == importID }) {
+		table.Runs = slices.Delete(table.Runs, index, index+1)
+	}
+}
+
 func coversIncompleteParts(shared wire.ImportRun, partNumbers []uint16) bool {
 	numbers := slices.Concat(partNumbers, shared.CompleteParts, shared.RejectedParts)
 	slices.Sort(numbers)

@@ -156,6 +156,8 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 			run.Parts.InputDigest, run.IsInputAssumed, run.IsImportOver = 0, false, false
 		}
 	}
+	releaseLateRun(table, run, command)
+	run = findRun(table, command.Run.ID)
 	if run.EndedImportID != 0 && run.EndedInputDigest == command.Parts.InputDigest {
 		return wire.Result{Status: wire.StatusImportUnconfirmed, Version: wire.Version(run.EndedImportID)}
 	}
@@ -228,6 +230,10 @@ func (s *State) closeRun(table *wire.ImportTable, id wire.WriteID) {
 	}
 	if _, isSettled := s.findResult(scopeWriteID(id, "")); !isSettled {
 		s.recordResult(wire.WriteRecord{ID: scopeWriteID(id, ""), Status: wire.StatusCancelled, Version: run.StartVersion})
+	}
+	// A late run that closes without reporting another input may be repeated, so no other run releases its record.
+	if index := findLateRunRecord(table, run); index >= 0 {
+		table.Runs[index].HasRefusedRun = true
 	}
 	table.RetainedUntil = max(table.RetainedUntil, id.GetTimestamp())
 	table.Runs = slices.DeleteFunc(table.Runs, func(run wire.ImportRun) bool { return run.Run.ID == id })
