@@ -11,6 +11,6 @@ If another part had succeeded, running all with `--reimport` left an unfinished 
 **Fix.** The system shard keeps that record if a run started after the last `prepare`, or was refused. Every part is then refused until `--reimport`, as without the delayed request.
 Lending that run's start to the next import was rejected, because only the system shard knows that it is no duplicate.
 
-**Cost.** The next import of that file needs `--reimport`, which overwrites the writes before it. So it does after a late part of another file that had not reported its first 4 KiB. One more stored field, in format version 6.
+**Cost.** The next import of that file needs `--reimport`, which overwrites the writes before it. So it does after [a late part of another file](bug-unrelated-import-blocks-next-import.md) that stops before its first 4 KiB. One more stored field, in format version 6.
 
 **Tests.** `TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion` and `TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused`.

@@ -1,14 +1,14 @@
 package index
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func TestLatePartOfAnotherFileDoesNotBlockTheNextImport(t *testing.T) {
+// checkImportAfterUnrelatedLatePart requires the status expected for the next import of a file, after a part of another
+// file has started before the last completion. With hasAbortedRun, a run of unknown input starts then too, and is aborted.
+func checkImportAfterUnrelatedLatePart(t *testing.T, hasAbortedRun bool, expected wire.Status) {
 	f := newImportFixture(t)
 	newCommand := func(number uint16, digest uint64) wire.ImportCommand {
 		command := f.newCurrentPartCommand(number, wire.EarlierInputUnknown)
@@ -18,19 +18,29 @@ func TestLatePartOfAnotherFileDoesNotBlockTheNextImport(t *testing.T) {
 	const inputDigest, otherDigest = 7, 8
 	f.deleteKey("a")
 	f.runPart(newCommand(1, inputDigest), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
-	last, unrelated := newCommand(2, inputDigest), newCommand(1, 0)
+	last, unrelated, aborted := newCommand(2, inputDigest), newCommand(1, 0), newCommand(1, 0)
 	f.runPart(last, wire.StatusApplied, wire.ImportPrepare)
 	f.changeRun(wire.StatusApplied, unrelated)
+	if hasAbortedRun {
+		f.changeRun(wire.StatusApplied, aborted)
+	}
 	last.Action = wire.ImportComplete
 	f.changeRun(wire.StatusApplied, last)
+	if hasAbortedRun {
+		aborted.Action = wire.ImportAbort
+		f.changeRun(wire.StatusApplied, aborted)
+	}
 	unrelated.Parts.InputDigest, unrelated.HeadDigest = otherDigest, otherDigest
 	f.runPart(unrelated, wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
 	f.runPart(newCommand(2, otherDigest), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete)
 
-	next := newCommand(1, inputDigest)
-	var violation error
-	if status := f.state.Apply(wire.Entry{Command: wire.EncodeCommand(&wire.Command{Import: &next, Token: 1})}).Result.Status; status != wire.StatusApplied {
-		violation = fmt.Errorf("the next import has the status %v, expected %v", status, wire.StatusApplied)
-	}
-	knownbug.ExpectFailure(t, "bug-unrelated-import-blocks-next-import", violation)
+	f.changeRun(expected, newCommand(1, inputDigest))
+}
+
+func TestLatePartOfAnotherFileDoesNotBlockTheNextImport(t *testing.T) {
+	checkImportAfterUnrelatedLatePart(t, false, wire.StatusApplied)
+}
+
+func TestLatePartOfAnotherFileKeepsTheRefusalOfAnAbortedRun(t *testing.T) {
+	checkImportAfterUnrelatedLatePart(t, true, wire.StatusImportUnconfirmed)
 }
