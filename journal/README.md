@@ -437,3 +437,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A slow or distant link counted as blocked TCP | open, in whole or in part | [slow-link-counts-as-blocked-tcp](bug-slow-link-counts-as-blocked-tcp.md) |
 | A path that dropped full-size TCP segments counted as healthy | fixed | [large-packets-dropped](bug-large-packets-dropped.md) |
 | A distant member counts as inactive | open, in whole or in part | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |
+| A part of another file made the next import of a file need `--reimport` | fixed | [unrelated-import-blocks-next-import](bug-unrelated-import-blocks-next-import.md) |
