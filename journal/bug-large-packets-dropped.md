@@ -8,6 +8,9 @@
 
 **Fix.** Its TLS ClientHello has 9 KiB of ALPN names, which the listener ignores. That fits the initial congestion window, and changes no format.
 
-**Cost.** 9 KiB more in each direction for each check.
+The first version padded every probe. With 12 nodes and 10 Mbit/s between three zones, an independent test then saw 4 to 5 MB for each check, and false reports in 2 of 8.
+Only a socket with an MSS above 1,460 is padded now, which gave 0.6 MB and none in 4.
 
-**Test.** `TestStreamProbeNeedsAFullSizeSegment`.
+**Cost.** With jumbo frames, 9 KiB more in each direction for each check. On such a link of 10 Mbit/s, that can probably still cause false reports; it was not measured.
+
+**Tests.** `TestStreamProbeNeedsAFullSizeSegment` and `TestStreamProbeIsPaddedOnlyAboveTheStandardSegmentSize`.

@@ -146,3 +146,8 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 | TestPartThatStartsBetweenTheLastResultAndItsCompletionIsRefused (8f3fd41) | As strict for values; weaker for recovery, by design | The late part's refusal is unchanged, a second refusal is added, and values are checked in 3 imports instead of 2. The first of them now needs --reimport, which docs/backup.md says. |
 | TestPartWhoseRunWasEvictedEndsItsImport (8f3fd41) | Stricter | The same commands and comparison. The expected failure became an assertion, and the test also verifies the eviction and a state transfer. |
 | TestReportNamesTheNodeWhoseStreamsAreBlocked (dfcd681) | Stricter for direction; weaker for the fault | The assertion is the same, now for both directions. Its old fault (large messages are dropped) must now NOT be reported, by TestSlowTransfersDoNotCountAsBlockedStreams. On real nodes, cc7fc4f reports a path that drops packets above 8,950 bytes, and cf50990 does not. [Padding the probe](bug-large-packets-dropped.md) fixed that. |
+| TestReadHedgesAroundSeveralSlowDownloads | Weaker by design: an expected failure again, after an undone fix (steps 3 and 6) | Same 4 cases, timeouts and check. Each must show the violation, and all 4 do. README.md lists it. cc7fc4f has no such test. |
+| Its 4 cases in sdk/js/test/shared-link.test.ts | The same | `slowCount > readCount` selects only those 4. The assertion remains, and the case of 8 concurrent reads stays an ordinary test. |
+| TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops | As strict, slightly stricter | With stopsDuringRequest=false, the order of Close, the timeout of 20 s and the required nil error are unchanged. It also requires that the removal was sent. Passes. |
+| TestRelocationAfterAnOutageCompletesWhileRotationIsStalled | As strict | Only extracted into a helper, with the same empty request and assertions. Passes, as does the variant with a cutoff. |
+| TestLatePartOfAnotherFileDoesNotBlockTheNextImport | Stricter | Same commands. The expected failure became a required StatusApplied. The added run is only allocated unless hasAbortedRun. Passes. |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"syscall"
@@ -207,4 +208,19 @@ func deferPortSelection(_, _ string, connection syscall.RawConn) error {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 	})
 	return errors.Join(controlErr, optionErr)
+}
+
+// getMaxSegmentSize returns math.MaxInt if the MSS of socket is unknown.
+func getMaxSegmentSize(socket net.Conn) int {
+	size := math.MaxInt
+	if connection, isSystemSocket := socket.(syscall.Conn); isSystemSocket {
+		if raw, err := connection.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				if value, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG); err == nil {
+					size = value
+				}
+			})
+		}
+	}
+	return size
 }

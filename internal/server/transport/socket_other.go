@@ -2,7 +2,11 @@
 
 package transport
 
-import "syscall"
+import (
+	"math"
+	"net"
+	"syscall"
+)
 
 // deferPortSelection does nothing, since only Linux has IP_BIND_ADDRESS_NO_PORT.
 func deferPortSelection(string, string, syscall.RawConn) error { return nil }
@@ -32,3 +36,6 @@ func (s *datagramSocket) readBatches(handle func([]addressedDatagram)) error {
 
 // openUnresponsiveConnection does nothing, so unresponsive peers share the main socket.
 func (*datagramSocket) openUnresponsiveConnection() error { return nil }
+
+// getMaxSegmentSize returns math.MaxInt if the MSS of socket is unknown.
+func getMaxSegmentSize(net.Conn) int { return math.MaxInt }

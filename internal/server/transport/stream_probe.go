@@ -37,7 +37,11 @@ func (t *Transport) ProbeStream(to wire.NodeID, onOpen func()) {
 // newPaddedClient adds 9 KiB of ALPN names, which the listener ignores, to the ClientHello. That exceeds a jumbo frame,
 // so the handshake fails on a path that drops full-size segments. It fits the initial congestion window.
 func newPaddedClient(socket net.Conn, configuration *tls.Config) *tls.Conn {
-	configuration.NextProtos = slices.Repeat([]string{strings.Repeat("0", 255)}, 36)
+	// The ClientHello fills a segment of this size without padding, which would only load slow links.
+	const standardSegmentSize = 1460
+	if getMaxSegmentSize(socket) > standardSegmentSize {
+		configuration.NextProtos = slices.Repeat([]string{strings.Repeat("0", 255)}, 36)
+	}
 	return tls.Client(socket, configuration)
 }
 
