@@ -24,5 +24,8 @@ each restart would stop every real cluster of one. Comparing inode numbers would
 For the same reason, a single active node that restarts waits for added nodes that have not started (`tools-joining-node-blocks-recovery`):
 its disk equals a snapshot from just before they joined. That is an explicit error, which their start or `node recover-without` ends.
 
+An independent check of histories found the same wait with three active nodes and three unstarted ones, directly after the growth from one node.
+It needs groups that still have only the first node: after a rotation, the three serve. 744e0c8 has it too, and no fix was tried.
+
 **Tests.** `TestFirstNodeFromBeforeGrowthDoesNotServeAlone` in `cmd/shiftkv`, and `TestOnlyAuthenticBeaconsAreReported`.
-`TestIsolatedFirstNodeFromBeforeGrowthServesNoOldValue` and `TestSingleActiveNodeServesAfterARestartWhileAnAddedNodeIsUnstarted` are the expected failures of what remains.
+`TestIsolatedFirstNodeFromBeforeGrowthServesNoOldValue`, `TestSingleActiveNodeServesAfterARestartWhileAnAddedNodeIsUnstarted` and `TestGrownClusterServesAfterARestartWhileAddedNodesAreUnstarted` are the expected failures of what remains.

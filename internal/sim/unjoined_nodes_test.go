@@ -105,3 +105,37 @@ func TestSingleActiveNodeServesAfterARestartWhileAnAddedNodeIsUnstarted(t *testi
 	f.RunFor(recoveryTimeout)
 	f.requireValue(0, 0, write)
 }
+
+// The layout is frozen, so each group still has only node 0.
+func TestGrownClusterServesAfterARestartWhileAddedNodesAreUnstarted(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 6
+	f := newFixture(t, config)
+	nodes := slices.Clone(f.Genesis.Nodes)
+	for _, node := range f.ListNodes() {
+		f.GetMachine(node).CrashKeepingWrites(0)
+	}
+	f.Genesis.Nodes = f.Genesis.Nodes[:1]
+	f.Restart(0)
+	f.RunFor(recoveryTimeout)
+	f.SetLayoutFrozen(true)
+	f.Genesis.LaterNodes, f.Genesis.LaterVersion = nodes[:3], f.updateCatalog(api.CatalogUpdate{PutNodes: nodes[1:3]})
+	f.Restart(1, 2)
+	f.RunFor(recoveryTimeout)
+	var addition api.CatalogUpdate
+	for _, added := range nodes[3:] {
+		added.IsDraining, added.PendingSteps = true, wire.StepJoin
+		addition.PutNodes, addition.AwaitFirstJoins = append(addition.PutNodes, added), append(addition.AwaitFirstJoins, added.ID)
+		addition.PutInitialKeys = append(addition.PutInitialKeys, api.InitialKey{Key: added.PublicKeys[0], Node: added.ID})
+	}
+	f.Genesis.LaterNodes, f.Genesis.LaterVersion = slices.Concat(nodes[:3], addition.PutNodes), f.updateCatalog(addition)
+	write := f.saveVia(0, f.NewPut(0, inlineSize))
+	f.require(len(f.getStatus().Members) == 1, "the group has rotated")
+	f.Restart(0, 1, 2)
+	f.RunFor(recoveryTimeout)
+	_, err := f.Get(0, 0)
+	knownbug.ExpectFailure(t, "bug-first-node-serves-alone", err)
+	f.Restart(3, 4, 5)
+	f.RunFor(recoveryTimeout)
+	f.requireValue(0, 0, write)
+}
