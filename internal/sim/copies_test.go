@@ -79,7 +79,7 @@ func TestOldDiskIsRefilledBeforeTheNodeReportsItsCopies(t *testing.T) {
 				writes = append(writes, f.save(f.NewPut(history.KeyIndex(len(writes)), objectSize)))
 			}
 			node := excludeNodes(f.getEntry(10).ValueHolders, f.getLeader())[0]
-			// New receipts and a crash before the refill must not hide the loss.
+			// New copy sequences and a crash before the refill must not hide the loss.
 			f.RestoreDiskImage(node, images[node])
 			f.Restart(node)
 			copy(writes, f.putKeys(10, objectSize))

@@ -52,7 +52,7 @@ func (o *operator) requireListedCopies() {
 			o.Restart(id)
 		}
 	}
-	// A holder finds a reference that has committed after its rollback only when it next compares its receipt.
+	// A holder finds a reference that has committed after its rollback only when it next compares its copy sequence.
 	o.waitForRepairs()
 	o.auditShards(false, o.concatenateCopies)
 	if len(o.activeNodes) >= 3 && o.damageIdleNode() {

@@ -10,7 +10,7 @@ import (
 )
 
 // No sync of the slow nodes ends before the power loss, so no reference may list them.
-func TestSettlementListsOnlySyncedCopies(t *testing.T) {
+func TestValueOffloadListsOnlySyncedCopies(t *testing.T) {
 	config := newConfig()
 	config.Tuning.LargeGroupSize, config.Tuning.FreshBudget = 1, 4*objectSize
 	f := startFixture(t, config)
@@ -26,8 +26,8 @@ func TestSettlementListsOnlySyncedCopies(t *testing.T) {
 	f.requireListedCopies(writes[:12], config.Tuning.CopyCount)
 }
 
-// The coordinator makes no other proposal, so only its relay can commit the receipt that exposes the old disk.
-func TestRelayedWriteCommitsItsReceipts(t *testing.T) {
+// The coordinator makes no other proposal, so only its relay can commit the copy sequence that exposes the old disk.
+func TestRelayedWriteCommitsItsCopySequences(t *testing.T) {
 	config := newConfig()
 	config.Tuning.LargeGroupSize, config.Tuning.CopyCount = 1, config.NodeCount
 	f := startFixture(t, config)

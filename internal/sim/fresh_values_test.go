@@ -48,7 +48,7 @@ func TestSettledAndRelocatedValuesLieOnTheRootsOfTheirKeys(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	writes := f.putKeys(31, 1<<10)
 	f.RunFor(3 * time.Second)
-	f.require(f.GetCounters().Relocations == 0, "a relocation preceded the check of the settlement")
+	f.require(f.GetCounters().Relocations == 0, "a relocation preceded the check of the value offload")
 	for key := range history.KeyIndex(11) {
 		f.require(f.isOnRoots(key), "the value of key %d has not settled on its roots", key)
 	}
@@ -103,7 +103,7 @@ func requireMergedWritesDuringStall(f *fixture) {
 	f.t.Logf("%d writes caused %d commands", load.writeCount, len(nonces))
 }
 
-// At the higher rate, flushes and settlements store the same values concurrently.
+// At the higher rate, flushes and value offloads store the same values concurrently.
 func TestFreshValuesSettleInBatchesAndLeaveNoGarbage(t *testing.T) {
 	for rate, maxSyncsPerWrite := range map[float64]int{40: 5, 600: 2} {
 		f := startLargeGroupFixture(t)

@@ -9,7 +9,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
-// The reference commits between the first and the second scheduled comparison of the holder's receipts.
+// The reference commits between the first and the second scheduled comparison of the holder's copy sequences.
 func TestReportCoversAReferenceThatCommitsAfterTheHoldersRollback(t *testing.T) {
 	f := startFixture(t, newCopiesConfig(10))
 	f.RunFor(verificationTimeout)

@@ -38,15 +38,15 @@ func startWithTwoOutsideNodes(t *testing.T, isReserved bool) (_ *fixture, checkS
 	}
 }
 
-// "ok-to-stop --wait" reserves the stop once checkStop is its only obstacle.
+// "ok-to-stop --wait" reserves the stop once checkStop is its only error.
 func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 	const checkCount = 5
 	f, checkStop := startWithTwoOutsideNodes(t, true)
 	f.RunFor(7 * time.Second)
 	for range checkCount {
 		f.RunFor(7 * time.Second)
-		obstacle := checkStop()
-		f.require(obstacle == nil, "during the reservation, the check returned %v", obstacle)
+		checkError := checkStop()
+		f.require(checkError == nil, "during the reservation, the check returned %v", checkError)
 	}
 	f.RunFor(40 * time.Second)
 	f.require(checkStop() != nil, "every group still has the second outside node after the expiry of the reservation")
@@ -56,12 +56,12 @@ func TestStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 func TestUnreservedStopOutsideALargeZoneIsApprovedWithManyShards(t *testing.T) {
 	const checkCount = 5
 	f, checkStop := startWithTwoOutsideNodes(t, false)
-	var obstacle error
+	var checkError error
 	for range checkCount {
 		f.RunFor(7 * time.Second)
-		if obstacle = checkStop(); obstacle == nil {
+		if checkError = checkStop(); checkError == nil {
 			break
 		}
 	}
-	knownbug.ExpectFailure(t, "bug-ok-to-stop-ignores-group-zones", obstacle)
+	knownbug.ExpectFailure(t, "bug-ok-to-stop-ignores-group-zones", checkError)
 }

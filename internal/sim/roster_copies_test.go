@@ -66,15 +66,15 @@ func TestRelocationThatWasPlacedBeforeADrainIsRejected(t *testing.T) {
 	f.require(status == wire.StatusCatalogOutdated, "the swap returned %v", status)
 }
 
-func TestSettlementThatWasPlacedBeforeADrainStoresNothing(t *testing.T) {
+func TestValueOffloadThatWasPlacedBeforeADrainStoresNothing(t *testing.T) {
 	f := startLargeGroupFixture(t)
 	write := f.save(f.NewPut(0, 1<<10))
 	record, oldVersion := f.getView().Records[0], f.updateCatalog(api.CatalogUpdate{EndAbsences: []wire.NodeID{0}})
 	drained := f.getNonMembers()[0]
 	record.Inline, record.Value = nil, &wire.Reference{Epoch: f.getEpoch(), Holders: wire.NewHolders([]wire.NodeID{drained})}
 	f.drainWithFloor(drained)
-	status := f.propose(wire.Command{Settlement: &wire.Settlement{ID: write.Request.ID, Records: []wire.Record{record}, CatalogVersion: oldVersion}})
-	f.require(status == wire.StatusApplied, "the settlement returned %v", status)
+	status := f.propose(wire.Command{ValueOffload: &wire.ValueOffload{ID: write.Request.ID, Records: []wire.Record{record}, CatalogVersion: oldVersion}})
+	f.require(status == wire.StatusApplied, "the value offload returned %v", status)
 	f.requireValue(f.getLeader(), 0, write)
 }
 

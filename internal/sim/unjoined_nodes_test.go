@@ -8,7 +8,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/fence"
+	"github.com/jorvik-press/shiftkv/internal/protocol/lease"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -45,7 +45,7 @@ func TestUnstartedNodesDoNotCountForTheLease(t *testing.T) {
 	s, system, _, _ := startWithUnstartedNodes(t)
 	s.saveValue("key", []byte("v"))
 	s.Crash(system...)
-	s.RunFor(2 * fence.LeaseDuration)
+	s.RunFor(2 * lease.LeaseDuration)
 	s.requireValue("key", []byte("v"))
 }
 

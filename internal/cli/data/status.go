@@ -111,7 +111,7 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{status.CheckCopies(), checkWarning}
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
-	case status.DescribeRotationObstacle() != "":
+	case status.DescribeRotationError() != "":
 		return exitError{errors.New("no group can complete a handover"), checkWarning}
 	case status.CheckReachableCopies() != nil:
 		return exitError{status.CheckReachableCopies(), checkWarning}
@@ -140,8 +140,8 @@ func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards
 	if status.IsRelocationPaused {
 		fmt.Fprintln(table, "Relocation:\tpaused")
 	}
-	if obstacle := status.DescribeRotationObstacle(); obstacle != "" {
-		fmt.Fprintf(table, "Rotation:\t%s\n", obstacle)
+	if checkError := status.DescribeRotationError(); checkError != "" {
+		fmt.Fprintf(table, "Rotation:\t%s\n", checkError)
 	}
 	printShardCountCost(table, status)
 	if showsAllShards || degradedCount+status.UnavailableShardCount > 0 {

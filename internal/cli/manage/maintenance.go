@@ -53,8 +53,8 @@ func (s *session) waitUntilRotated(ctx context.Context, settings adminapi.Settin
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		state, err := s.getExposure(ctx, cutoff)
 		progress := fmt.Sprintf("%d of %d groups have rotated", state.RotatedShardCount, state.ShardCount)
-		if state.RotatedShardCount < state.ShardCount && state.rotationObstacle != "" {
-			progress += ". " + state.rotationObstacle
+		if state.RotatedShardCount < state.ShardCount && state.rotationError != "" {
+			progress += ". " + state.rotationError
 		}
 		return state.RotatedShardCount == state.ShardCount, progress, err
 	})
@@ -123,8 +123,8 @@ func (s *session) waitForRelocation(ctx context.Context, settings adminapi.Setti
 		if isCountStale {
 			progress += " A shard has yet to learn of the request."
 		}
-		if state.PendingPageCount > 0 && state.rotationObstacle != "" && state.settings.RelocationVersion == state.settings.ClockStepVersion {
-			progress += " " + state.rotationObstacle
+		if state.PendingPageCount > 0 && state.rotationError != "" && state.settings.RelocationVersion == state.settings.ClockStepVersion {
+			progress += " " + state.rotationError
 		}
 		return !isCountStale && state.PendingPageCount+state.UnavailableShardCount == 0, progress, err
 	})
@@ -144,9 +144,9 @@ type exposure struct {
 	// PendingPageCount counts the pages of the latest "relocation start".
 	PendingPageCount int `json:"pending_page_count"`
 
-	settings         adminapi.Settings
-	shards           []adminapi.ShardStatus
-	rotationObstacle string
+	settings      adminapi.Settings
+	shards        []adminapi.ShardStatus
+	rotationError string
 	// clockLead is how far the cluster time is ahead of the clock of Cutoff.
 	clockLead time.Duration
 }
@@ -177,7 +177,7 @@ func (s *session) getExposure(ctx context.Context, cutoff layoutCutoff) (exposur
 				state.RotatedShardCount++
 			}
 		}
-		state.rotationObstacle = status.DescribeRotationObstacle()
+		state.rotationError = status.DescribeRotationError()
 		state.IsExposed = state.HiddenShardCount < state.ShardCount
 		return state, nil
 	})

@@ -177,8 +177,8 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) (s
 			downIDs = append(downIDs, node.ID)
 		}
 	}
-	if obstacle := cmp.Or(status.MarkUnreachable(downIDs).CheckRemainingNodeCount(ids), status.CheckDrain(ids)); obstacle != nil {
-		return status, notMetError{obstacle}
+	if checkError := cmp.Or(status.MarkUnreachable(downIDs).CheckRemainingNodeCount(ids), status.CheckDrain(ids)); checkError != nil {
+		return status, notMetError{checkError}
 	}
 	return status, nil
 }
@@ -197,8 +197,8 @@ func (s *session) waitUntilDrained(ctx context.Context, settings adminapi.Settin
 	}
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
-		if obstacle := status.OmitLostShards(s.lostShards).CheckRemainingHolders(); obstacle != nil {
-			return false, obstacle.Error(), err
+		if checkError := status.OmitLostShards(s.lostShards).CheckRemainingHolders(); checkError != nil {
+			return false, checkError.Error(), err
 		}
 		return true, "the remaining nodes have verified their copies", err
 	})

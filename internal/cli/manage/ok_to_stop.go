@@ -51,9 +51,9 @@ them as its only members in a second zone, the wait reserves the stop early, and
 		}
 		var preparation stopPreparation
 		check := func() (bool, string, error) {
-			obstacle, err := s.approveStop(ctx, ids, *duration, &preparation)
-			if obstacle != nil {
-				return false, obstacle.Error(), err
+			checkError, err := s.approveStop(ctx, ids, *duration, &preparation)
+			if checkError != nil {
+				return false, checkError.Error(), err
 			}
 			if *duration == 0 {
 				return true, fmt.Sprintf("it is safe to stop nodes %s now, but that is not reserved", formatNodeIDs(ids)), err
@@ -75,7 +75,7 @@ them as its only members in a second zone, the wait reserves the stop early, and
 
 // checkStop returns the reason why the cluster cannot spare ids, given the stops that were reserved up to stopVersion.
 // It is adminapi.ErrNoOutsideMember only if there is no other.
-func (s *session) checkStop(ctx context.Context, ids []wire.NodeID) (stopVersion wire.Version, obstacle, _ error) {
+func (s *session) checkStop(ctx context.Context, ids []wire.NodeID) (stopVersion wire.Version, checkError, _ error) {
 	roster, err := s.getRosterWithNodes(ctx, ids)
 	if err != nil {
 		return 0, nil, err
@@ -88,16 +88,16 @@ func (s *session) checkStop(ctx context.Context, ids []wire.NodeID) (stopVersion
 		return 0, nil, notMetError{fmt.Errorf("not safe: %w", zoneErr)}
 	}
 	getProbedNodes := sync.OnceValue(func() []probedNode { return markUnreachableNodes(s.probeNodes(ctx, roster), status.NodeHealth) })
-	var memberObstacle error
-	obstacle = checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error {
-		if groupObstacle := checkGroupsCanSpare(status, stopped); errors.Is(groupObstacle, adminapi.ErrNoOutsideMember) {
-			memberObstacle = cmp.Or(memberObstacle, groupObstacle)
-		} else if groupObstacle != nil {
-			return groupObstacle
+	var memberError error
+	checkError = checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error {
+		if groupError := checkGroupsCanSpare(status, stopped); errors.Is(groupError, adminapi.ErrNoOutsideMember) {
+			memberError = cmp.Or(memberError, groupError)
+		} else if groupError != nil {
+			return groupError
 		}
 		return checkDownShare(getProbedNodes(), stopped)
 	})
-	return status.StopVersion, cmp.Or(obstacle, memberObstacle), nil
+	return status.StopVersion, cmp.Or(checkError, memberError), nil
 }
 
 // getRosterWithNodes returns the current roster, or an error if it lacks a node of ids.
@@ -127,7 +127,7 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 			return fmt.Errorf("shard %d would have %d of %d members active, and needs %d", shard.Shard, len(remaining), len(shard.Members), requiredCount)
 		}
 	}
-	// The copy counts follow the quorums, because they vary with each write, and would hide a lasting obstacle.
+	// The copy counts follow the quorums, because they vary with each write, and would hide a lasting error.
 	return cmp.Or(status.CheckCopies(ids...), status.CheckDisksCanSpare(ids), status.CheckZonesCanSpare(ids), status.CheckGroupZonesCanSpare(ids))
 }
 

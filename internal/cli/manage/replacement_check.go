@@ -23,8 +23,8 @@ func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, a
 		if err != nil {
 			return false, "", err
 		}
-		obstacle := checkGroupsCanSpare(status, ids)
-		if obstacle == nil {
+		checkError := checkGroupsCanSpare(status, ids)
+		if checkError == nil {
 			if conflict := checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error { return checkGroupsCanSpare(status, stopped) }); conflict != nil {
 				return false, conflict.Error(), nil
 			}
@@ -32,18 +32,18 @@ func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, a
 		}
 		isWaivable := !status.HasReachableNode(ids) && checkGroupsCanSpare(omitCopyCounts(status), ids) == nil
 		if isWaivable && acceptsDataLoss {
-			return true, fmt.Sprintf("%v: restore a backup if keys stay unavailable", obstacle), nil
+			return true, fmt.Sprintf("%v: restore a backup if keys stay unavailable", checkError), nil
 		}
 		if count := status.SummarizeCopies().UncountedPageCount; count != lastUncountedCount {
 			lastUncountedCount, progressedAt = count, time.Now()
 		}
-		if errors.Is(obstacle, adminapi.ErrCopiesUncounted) && time.Since(progressedAt) < copyCountStallTimeout {
-			return false, obstacle.Error(), nil
+		if errors.Is(checkError, adminapi.ErrCopiesUncounted) && time.Since(progressedAt) < copyCountStallTimeout {
+			return false, checkError.Error(), nil
 		}
 		if isWaivable {
-			obstacle = fmt.Errorf("%w. These nodes may have the last copies: bring them back, or pass --accept-data-loss if their disks are lost", obstacle)
+			checkError = fmt.Errorf("%w. These nodes may have the last copies: bring them back, or pass --accept-data-loss if their disks are lost", checkError)
 		}
-		return false, "", notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", formatNodeIDs(ids), obstacle)}
+		return false, "", notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", formatNodeIDs(ids), checkError)}
 	})
 }
 

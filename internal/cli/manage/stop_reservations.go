@@ -34,22 +34,22 @@ func checkWithReservedStops(status adminapi.ClusterStatus, ids []wire.NodeID, ch
 
 // approveStop checks the stop of ids, and reserves it for duration unless that is zero. It repeats the check if another
 // stop was reserved, or a node changed, in between.
-func (s *session) approveStop(ctx context.Context, ids []wire.NodeID, duration time.Duration, preparation *stopPreparation) (obstacle, _ error) {
+func (s *session) approveStop(ctx context.Context, ids []wire.NodeID, duration time.Duration, preparation *stopPreparation) (checkError, _ error) {
 	for range maxReservationAttempts {
-		stopVersion, checkObstacle, err := s.checkStop(ctx, ids)
-		if duration != 0 && errors.Is(checkObstacle, adminapi.ErrNoOutsideMember) {
-			return checkObstacle, s.prepareStop(ctx, ids, stopVersion, preparation)
+		stopVersion, stopError, err := s.checkStop(ctx, ids)
+		if duration != 0 && errors.Is(stopError, adminapi.ErrNoOutsideMember) {
+			return stopError, s.prepareStop(ctx, ids, stopVersion, preparation)
 		}
-		if checkObstacle != nil || err != nil || duration == 0 {
-			return checkObstacle, err
+		if stopError != nil || err != nil || duration == 0 {
+			return stopError, err
 		}
 		_, err = sendAction(ctx, s, adminapi.ReserveStops, adminapi.StopReservationRequest{IDs: ids, CheckedVersion: stopVersion, DurationMilliseconds: duration.Milliseconds()})
 		if !errors.Is(err, adminapi.ErrRefused) {
 			return nil, err
 		}
-		obstacle = err
+		checkError = err
 	}
-	return obstacle, nil
+	return checkError, nil
 }
 
 // prepareStop reserves the stop of ids before its approval, and requests a rotation. Each new group then gets a member

@@ -86,8 +86,8 @@ func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterSta
 	return status
 }
 
-// DescribeRotationObstacle returns a hint if too few nodes are active to form a new group, and otherwise "".
-func (status ClusterStatus) DescribeRotationObstacle() string {
+// DescribeRotationError returns a hint if too few nodes are active to form a new group, and otherwise "".
+func (status ClusterStatus) DescribeRotationError() string {
 	inactive := map[wire.NodeID]bool{}
 	for _, shard := range status.Shards {
 		for _, member := range shard.Members {

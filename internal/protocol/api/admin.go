@@ -31,8 +31,8 @@ type Catalog struct {
 
 // CatalogHistory is what a Catalog records of earlier updates. Any goroutine may use it.
 type CatalogHistory interface {
-	// GetHorizonVersion returns the version up to which revoked tokens and holders are forgotten, or zero.
-	GetHorizonVersion() wire.Version
+	// GetCompactionVersion returns the version up to which revoked tokens and holders are forgotten, or zero.
+	GetCompactionVersion() wire.Version
 	// VisitRevokedTokens iterates over the hashes of all tokens that were revoked after it.
 	// Each comes with its entry of CatalogUpdate.TombstoneLineages, or "".
 	VisitRevokedTokens(yield func(wire.Digest, string) bool)

@@ -67,9 +67,9 @@ func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string, tried []w
 // proposeThroughRelay is tstore.Client.Propose for a write. It hedges to a second relay, and proposes directly after a
 // refusal or if neither answers. done receives errInlineBudget if the value must go to the p-store first.
 func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
-	receipts, onCommitted := c.objects.GetReceipts(shard)
-	command.Nonce, command.Receipts = c.groups.DrawNonce(), receipts
-	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, Receipts: receipts, Nonce: command.Nonce}
+	copySequences, onCommitted := c.objects.GetCopySequences(shard)
+	command.Nonce, command.CopySequences = c.groups.DrawNonce(), copySequences
+	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, CopySequences: copySequences, Nonce: command.Nonce}
 	proposeDirectly := func() {
 		c.groups.Propose(shard, class, command, deadline, func(result wire.Result, err error) {
 			if err == nil && result.Status.ImpliesCommit() {
@@ -147,14 +147,14 @@ func getValuePriority(request *wire.RelayWriteRequest) wire.Version {
 
 // mergeWrites returns a command with the value of writes[0] only.
 func mergeWrites(writes []relayedWrite) wire.Command {
-	command := wire.Command{Write: &writes[0].Write, Token: writes[0].Token, Receipts: slices.Clone(writes[0].Receipts)}
+	command := wire.Command{Write: &writes[0].Write, Token: writes[0].Token, CopySequences: slices.Clone(writes[0].CopySequences)}
 	if len(writes) == 1 {
 		command.Nonce = writes[0].Nonce
 	}
 	for _, other := range writes[1:] {
 		merged := wire.MergedWrite{Write: other.Write, Token: other.Token}
 		merged.Write.Record.Key, merged.Write.Record.Inline = "", nil
-		command.Merged, command.Receipts = append(command.Merged, merged), append(command.Receipts, other.Receipts...)
+		command.Merged, command.CopySequences = append(command.Merged, merged), append(command.CopySequences, other.CopySequences...)
 	}
 	return command
 }

@@ -26,22 +26,22 @@ var layers = [][]string{
 	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
 	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv"},
 	{"directory", "storage", "auth"},
-	{"pstore", "tstore", "fence"},
+	{"pstore", "tstore", "lease"},
 	{"readserver"},
 	{"coordinator", "maintenance"},
 	{"core"},
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "pstore", "tstore", "fence", "readserver", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
 	"readserver": protocolPackages, "coordinator": protocolPackages, "maintenance": protocolPackages,
 	"core":    {"node", "sim", "lab/pregenerate"},
-	"node":    {"cli", "lab", "cmd"},
-	"cli":     {"cli", "lab", "cmd"},
+	"node":    {"cli", "lab", "cmd", "integration"},
+	"cli":     {"cli", "lab", "cmd", "integration"},
 	"sim":     {"sim"},
 	"lab":     {"lab", "sim", "cmd/shiftkv-lab"},
 	"httpapi": {"httpapi", "node"},

@@ -10,8 +10,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/coordinator"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/fence"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/lease"
 	"github.com/jorvik-press/shiftkv/internal/protocol/maintenance"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/readserver"
@@ -70,7 +70,7 @@ type Node struct {
 	hasNewDisk bool
 	isReady    bool
 	contact    peerContact
-	lease      *fence.Lease
+	lease      *lease.Lease
 	// fences is indexed by reset group.
 	fences             map[wire.GroupAddress]*shardFence
 	getGenerationStart func(wire.Generation) wire.Version
@@ -119,10 +119,10 @@ func New(environment env.Env, config Config) (*Node, error) {
 		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
 		FreshBudget: cmp.Or(tuning.FreshBudget, index.DefaultFreshBudget),
 	})
-	groups.GetReceipts = objects.GetReceipts
+	groups.GetCopySequences = objects.GetCopySequences
 	readServer.OnPagedRead = n.maintainer.CountPagedRead
 	n.fences, n.getGenerationStart = map[wire.GroupAddress]*shardFence{}, config.Genesis.GetGenerationStart
-	n.lease = fence.NewLease(endpoint, shards.Catalog, fence.Hooks{
+	n.lease = lease.NewLease(endpoint, shards.Catalog, lease.Hooks{
 		HasNewDisk:     func() bool { return n.hasNewDisk },
 		RefreshCatalog: n.RefreshCatalog, IsSystemLeader: func() bool { return store.GetLedState(wire.SystemShard) != nil },
 	})

@@ -19,7 +19,7 @@ const (
 )
 
 // startReadinessCheck reads from the shards in turn, each until it answers from a group that was drawn at
-// random and has verified this node's receipt, and then waits for the node's own recovery.
+// random and has verified this node's copy sequence, and then waits for the node's own recovery.
 func (n *Node) startReadinessCheck() {
 	clock, shardCount := n.endpoint.Clock, n.directory.GetShardCount()+1
 	deadline, first, hasAnswer := clock.Now()+readinessTimeout, n.endpoint.Random.IntN(shardCount), false

@@ -10,11 +10,11 @@ import (
 // refilledKey is on a node's first disk, and on a later one once it has been refilled.
 const refilledKey = "refilled"
 
-// firstReceiptFormat is the first wire.FormatVersion whose copies have receipts.
-const firstReceiptFormat = 2
+// firstCopySequenceFormat is the first wire.FormatVersion whose copies have copy sequences.
+const firstCopySequenceFormat = 2
 
-// startRefill verifies the node's copies, and restores those that the disk lacks. Receipts reveal an old image. A
-// disk refills every shard if it is new, or may lack copies of format version 1, which have no receipts.
+// startRefill verifies the node's copies, and restores those that the disk lacks. CopySequences reveal an old image. A
+// disk refills every shard if it is new, or may lack copies of format version 1, which have no copy sequences.
 func (n *Node) startRefill(genesis *wire.Genesis) error {
 	markerFormat := 0
 	err := n.endpoint.Disk.Scan([]byte(refilledKey), func(_, value []byte) error {
@@ -28,7 +28,7 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 	switch isFormat1Cluster := genesis.FirstVersion == 0; {
 	case err != nil:
 		return err
-	case markerFormat >= firstReceiptFormat:
+	case markerFormat >= firstCopySequenceFormat:
 	case markerFormat == 0 && !n.hasNewDisk && !isFormat1Cluster:
 		n.markRefilled()
 	default:
@@ -56,7 +56,7 @@ func (n *Node) reportRefill(report *wire.NodeReport, done func()) {
 	done()
 }
 
-// refreshRefillReport repeats reportRefill after a new comparison of the receipts.
+// refreshRefillReport repeats reportRefill after a new comparison of the copy sequences.
 func (n *Node) refreshRefillReport(report *wire.NodeReport, done func()) {
 	n.maintainer.RefreshVerification(func() { n.reportRefill(report, done) })
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/fence"
+	"github.com/jorvik-press/shiftkv/internal/protocol/lease"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -38,7 +38,7 @@ func (n *Node) prepareReset(request api.ResetRequest, done func(wire.Generation,
 			return
 		}
 		version := n.directory.Catalog.Version
-		n.lease.StopRenewals(n.directory.GetDescriptor(request.Shard).CatalogVersion, func(_ fence.Confirmations, err error) {
+		n.lease.StopRenewals(n.directory.GetDescriptor(request.Shard).CatalogVersion, func(_ lease.Confirmations, err error) {
 			if err != nil {
 				done(0, err)
 				return
@@ -85,7 +85,7 @@ func (n *Node) commitReset(request api.ResetRequest, version wire.Version, sourc
 
 // shardFence is the progress of FenceShard for one reset group.
 type shardFence struct {
-	confirmations fence.Confirmations
+	confirmations lease.Confirmations
 	expiresAt     time.Duration
 	isComplete    bool
 }
@@ -101,11 +101,11 @@ func (n *Node) FenceShard(shard wire.ShardID, done func(time.Duration, error)) {
 		lead := n.getMaxWriteIDLead()
 		switch progress, now := n.fences[reset.Group], n.endpoint.Clock.Now(); {
 		case progress == nil:
-			n.lease.StopRenewals(reset.CatalogVersion, func(confirmations fence.Confirmations, err error) {
+			n.lease.StopRenewals(reset.CatalogVersion, func(confirmations lease.Confirmations, err error) {
 				if err == nil {
-					n.fences[reset.Group] = &shardFence{confirmations: confirmations, expiresAt: n.endpoint.Clock.Now() + fence.Delay}
+					n.fences[reset.Group] = &shardFence{confirmations: confirmations, expiresAt: n.endpoint.Clock.Now() + lease.ExpiryDelay}
 				}
-				done(fence.Delay+lead, err)
+				done(lease.ExpiryDelay+lead, err)
 			})
 		case progress.isComplete || now < progress.expiresAt:
 			done(max(0, progress.expiresAt+lead-now), nil)

@@ -40,7 +40,7 @@ const maxEpochDuration = 365 * 24 * time.Hour
 // a new node and the reset of a shard each need a record, and the audit log takes up to 6.5 MiB.
 const reservedCatalogSize = 7 << 20
 
-// Catalog is this node's copy of the system shard, as of Version. Tombstones are kept up to an index.Horizon, so any node can
+// Catalog is this node's copy of the system shard, as of Version. Tombstones are kept up to an index.TombstoneCompaction, so any node can
 // give any other the records after a version. Only the catalog changes its exported fields.
 type Catalog struct {
 	Version  wire.Version
@@ -224,10 +224,10 @@ func (c *Catalog) Merge(view *wire.View) {
 	if view.Version <= c.Version {
 		return
 	}
-	horizon := findHorizon(view)
-	mutations := c.dropTombstones(horizon)
+	compaction := findTombstoneCompaction(view)
+	mutations := c.dropTombstones(compaction)
 	isRosterUnchanged := c.Version >= c.laterVersion
-	if view.Version.ReplacesCatalog(c.Version) || c.Version < horizon.Version {
+	if view.Version.ReplacesCatalog(c.Version) || c.Version < compaction.Version {
 		c.records.Clear()
 		isRosterUnchanged = false
 		mutations = []env.Mutation{{Kind: env.MutationDeleteRange, Key: []byte(catalogDiskPrefix), End: []byte{catalogDiskPrefix[0] + 1}}}
@@ -248,7 +248,7 @@ func (c *Catalog) Merge(view *wire.View) {
 
 func (c *Catalog) getChanges(afterVersion wire.Version) *wire.View {
 	view := &wire.View{Version: c.Version}
-	if afterVersion < (catalogHistory{&c.records}).GetHorizonVersion() {
+	if afterVersion < (catalogHistory{&c.records}).GetCompactionVersion() {
 		afterVersion = 0
 	}
 	c.records.Scan(func(_ string, record wire.Record) bool {

@@ -88,7 +88,7 @@ func GetSubjectKeys(subjects []string) (keys []string) {
 	return keys
 }
 
-func (history catalogHistory) GetHorizonVersion() wire.Version {
-	record, _ := history.records.Get(index.HorizonKey)
-	return index.DecodeHorizon(&record).Version
+func (history catalogHistory) GetCompactionVersion() wire.Version {
+	record, _ := history.records.Get(index.TombstoneCompactionKey)
+	return index.DecodeTombstoneCompaction(&record).Version
 }

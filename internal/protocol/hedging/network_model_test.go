@@ -22,7 +22,7 @@ const (
 	floodInterval = 10 * millisecond
 )
 
-// These constants mirror those of the coordinator.
+// These constants non-voting replica those of the coordinator.
 const (
 	maxHedgeQueueDelay   = 10 * millisecond
 	minReadLimit         = 3

@@ -41,15 +41,15 @@ func (s *State) Apply(entry wire.Entry) Effect {
 	}
 	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.Len(), s.recentSize
 	s.resultLimit = int(command.ResultLimit)
-	s.storeReceipts(command.Receipts...)
+	s.storeCopySequences(command.CopySequences...)
 	s.applyPageCopies(command.PageCopies)
 	switch {
 	case command.Write != nil:
 		s.applyWrites(command, &effect)
 		s.findUnstoredValues(command, &effect)
 		return effect
-	case command.Settlement != nil:
-		effect.Result = s.applySettlement(command.Settlement, &effect)
+	case command.ValueOffload != nil:
+		effect.Result = s.applyValueOffload(command.ValueOffload, &effect)
 	case command.Cancel != nil:
 		effect.Result = s.applyCancel(command.Cancel, command.Token)
 	case command.Swap != nil:
@@ -82,7 +82,7 @@ func applyIDScope(id wire.WriteID, key string, scope uint64) wire.WriteID {
 }
 
 // findResult returns the result of an ID that has one or has expired.
-func (s *State) findResult(id wire.WriteID) (recorded wire.WriteRecord, isSettled bool) {
+func (s *State) findResult(id wire.WriteID) (recorded wire.WriteRecord, hasResult bool) {
 	if id.GetTimestamp() < s.Floors.WriteIDTime {
 		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
 	}
@@ -104,7 +104,7 @@ func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Resul
 	if cancel.IsIDOld {
 		id = getLateResultID(id)
 	}
-	if recorded, isSettled := s.findWriteResult(cancel.ID, cancel.Key, cancel.IDScope); isSettled {
+	if recorded, hasResult := s.findWriteResult(cancel.ID, cancel.Key, cancel.IDScope); hasResult {
 		return getResult(recorded)
 	}
 	if !s.hasRoomForResult(token) || cancel.IsIDOld && !s.hasRoomForLateResult() {
@@ -115,7 +115,7 @@ func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Resul
 }
 
 func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
-	if recorded, isSettled := s.findResult(change.ID); isSettled {
+	if recorded, hasResult := s.findResult(change.ID); hasResult {
 		return getResult(recorded)
 	}
 	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version || !s.hasTokens(change.RequiredTokens) ||
@@ -177,7 +177,7 @@ func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effe
 	}
 	swapID := scopeWriteID(swap.ImportID, string(swap.NewPages[0].Object.Seed[:]))
 	for _, id := range []wire.WriteID{swapID, scopeWriteID(swap.ImportID, "")} {
-		if recorded, isSettled := s.findResult(id); isSettled {
+		if recorded, hasResult := s.findResult(id); hasResult {
 			return recorded.Status
 		}
 	}

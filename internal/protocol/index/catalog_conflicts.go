@@ -38,8 +38,8 @@ func (s *State) exceedsSizeLimit(change *wire.CatalogChange) bool {
 	}
 	addedSize := 0
 	for _, record := range change.Records {
-		if horizon := DecodeHorizon(&record); horizon.Version != 0 {
-			for _, dropped := range s.selectDroppedRecords(horizon) {
+		if compaction := DecodeTombstoneCompaction(&record); compaction.Version != 0 {
+			for _, dropped := range s.selectDroppedRecords(compaction) {
 				addedSize -= GetRecordSize(dropped)
 			}
 			continue

@@ -6,37 +6,37 @@ import (
 )
 
 // conflictSequenceGap exceeds the sequences that a holder issues between two comparisons of its disk with a shard.
-const conflictSequenceGap = wire.ReceiptStep << 24
+const conflictSequenceGap = wire.CopySequenceStep << 24
 
-// isConflicting reports that receipt is from another process than the committed sequence, and does not follow it. The
+// isConflicting reports that copy sequence is from another process than the committed sequence, and does not follow it. The
 // running one of the two processes may then have started from a disk that lacks a copy of the other.
-func isConflicting(receipt wire.Receipt, committed uint64) bool {
-	return receipt.FirstSequence != 0 && receipt.Sequence%wire.ReceiptStep != committed%wire.ReceiptStep &&
-		receipt.FirstSequence/wire.ReceiptStep <= committed/wire.ReceiptStep
+func isConflicting(copySequence wire.CopySequence, committed uint64) bool {
+	return copySequence.FirstSequence != 0 && copySequence.Sequence%wire.CopySequenceStep != committed%wire.CopySequenceStep &&
+		copySequence.FirstSequence/wire.CopySequenceStep <= committed/wire.CopySequenceStep
 }
 
-// storeReceipts runs whatever the result of a command is, because a receipt is a fact about a disk.
-func (s *State) storeReceipts(receipts ...wire.Receipt) {
-	for index, receipt := range receipts {
-		previous := s.GetReceiptSequence(receipt.Node)
-		if isConflicting(receipt, previous) {
+// storeCopySequences runs whatever the result of a command is, because a copy sequence is a fact about a disk.
+func (s *State) storeCopySequences(copySequences ...wire.CopySequence) {
+	for index, copySequence := range copySequences {
+		previous := s.GetCommittedCopySequence(copySequence.Node)
+		if isConflicting(copySequence, previous) {
 			// The holder then finds its disk behind, and refills the shard.
-			receipt.Sequence = max(previous, receipt.Sequence)/wire.ReceiptStep*wire.ReceiptStep + conflictSequenceGap + receipt.Sequence%wire.ReceiptStep
+			copySequence.Sequence = max(previous, copySequence.Sequence)/wire.CopySequenceStep*wire.CopySequenceStep + conflictSequenceGap + copySequence.Sequence%wire.CopySequenceStep
 		}
-		if receipt.Sequence > previous {
-			s.receipts = append(s.receipts, make([]uint64, max(0, int(receipt.Node)+1-len(s.receipts)))...)
-			s.receipts[receipt.Node] = receipt.Sequence
-			s.itemHashSum += (receipt.Sequence - previous) * s.hashItem(&receipts[index].Node)
+		if copySequence.Sequence > previous {
+			s.copySequences = append(s.copySequences, make([]uint64, max(0, int(copySequence.Node)+1-len(s.copySequences)))...)
+			s.copySequences[copySequence.Node] = copySequence.Sequence
+			s.itemHashSum += (copySequence.Sequence - previous) * s.hashItem(&copySequences[index].Node)
 		}
 	}
 }
 
-// GetReceiptSequence returns the sequence of the newest committed receipt of node, or zero.
-func (s *State) GetReceiptSequence(node wire.NodeID) uint64 {
-	if int(node) >= len(s.receipts) {
+// GetCommittedCopySequence returns the sequence of the newest committed copy sequence of node, or zero.
+func (s *State) GetCommittedCopySequence(node wire.NodeID) uint64 {
+	if int(node) >= len(s.copySequences) {
 		return 0
 	}
-	return s.receipts[node]
+	return s.copySequences[node]
 }
 
 // applyPageCopies ignores the updates of rows that have changed.

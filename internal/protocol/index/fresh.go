@@ -34,14 +34,14 @@ func (s *State) GetOldestFreshRecords(size int) (oldest []wire.Record) {
 	return oldest
 }
 
-// applySettlement records its result, because a duplicate could not tell a reference that it never stored, which is
+// applyValueOffload records its result, because a duplicate could not tell a reference that it never stored, which is
 // garbage, from one that has since moved to a page.
-func (s *State) applySettlement(settlement *wire.Settlement, effect *Effect) wire.Result {
-	if recorded, isRecorded := s.findResult(settlement.ID); isRecorded {
+func (s *State) applyValueOffload(offload *wire.ValueOffload, effect *Effect) wire.Result {
+	if recorded, isRecorded := s.findResult(offload.ID); isRecorded {
 		return getResult(recorded)
 	}
-	hasCurrentRoster := settlement.CatalogVersion == 0 || settlement.CatalogVersion >= s.Floors.CatalogVersion
-	for _, record := range settlement.Records {
+	hasCurrentRoster := offload.CatalogVersion == 0 || offload.CatalogVersion >= s.Floors.CatalogVersion
+	for _, record := range offload.Records {
 		current := s.FindRecent(record.Key)
 		if hasCurrentRoster && current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {
 			s.storeRecord(&record)
@@ -49,5 +49,5 @@ func (s *State) applySettlement(settlement *wire.Settlement, effect *Effect) wir
 			effect.addSuperseded(&record)
 		}
 	}
-	return s.recordResult(wire.WriteRecord{ID: settlement.ID})
+	return s.recordResult(wire.WriteRecord{ID: offload.ID})
 }

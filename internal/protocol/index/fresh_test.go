@@ -7,11 +7,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func TestSettlementSupersedesExactlyTheUnreferencedValues(t *testing.T) {
+func TestValueOffloadSupersedesExactlyTheUnreferencedValues(t *testing.T) {
 	const size = DefaultInlineValueSize + 1
 	settle := func(seed byte) *wire.Command {
 		record := wire.Record{Key: "a", Version: 2, Value: &wire.Reference{Seed: wire.Seed{seed}, Epoch: wire.Epoch(seed)}}
-		return &wire.Command{Settlement: &wire.Settlement{ID: wire.WriteID{14: seed}, Records: []wire.Record{record}}}
+		return &wire.Command{ValueOffload: &wire.ValueOffload{ID: wire.WriteID{14: seed}, Records: []wire.Record{record}}}
 	}
 	flush := func(freshVersions ...wire.Version) *wire.Command {
 		pages := []wire.Page{{RecordCount: 1, OldestEpoch: 2}}

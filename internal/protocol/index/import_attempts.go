@@ -40,7 +40,7 @@ func (s *State) addAttemptCounts(swap *wire.Swap) {
 
 // cancelAttempts cancels previousIDs and moves their counts to the attempt id, so that exactly one response has them.
 func (s *State) cancelAttempts(id wire.WriteID, previousIDs []wire.WriteID, token wire.TokenTag) (result wire.Result) {
-	if recorded, isSettled := s.findResult(scopeWriteID(id, "")); isSettled {
+	if recorded, hasResult := s.findResult(scopeWriteID(id, "")); hasResult {
 		return wire.Result{Status: recorded.Status}
 	}
 	var movedCounts uint64

@@ -189,10 +189,10 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 
 // createRun appends a run to table, unless its ID has a result. So a delayed command cannot create a closed run again.
 func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, token wire.TokenTag) wire.Status {
-	switch recorded, isSettled := s.findResult(scopeWriteID(command.Run.ID, "")); {
+	switch recorded, hasResult := s.findResult(scopeWriteID(command.Run.ID, "")); {
 	case command.Run.Fence == 0 && recorded.Status == wire.StatusIDExpired:
 		return wire.StatusIDExpired
-	case command.Run.Fence != 0 || isSettled || s.hasLaterAttempt(command):
+	case command.Run.Fence != 0 || hasResult || s.hasLaterAttempt(command):
 		return wire.StatusImportEnded
 	case !s.hasRoomForResult(token):
 		return wire.StatusFull
@@ -228,7 +228,7 @@ func (s *State) closeRun(table *wire.ImportTable, id wire.WriteID) {
 	if run == nil {
 		return
 	}
-	if _, isSettled := s.findResult(scopeWriteID(id, "")); !isSettled {
+	if _, hasResult := s.findResult(scopeWriteID(id, "")); !hasResult {
 		s.recordResult(wire.WriteRecord{ID: scopeWriteID(id, ""), Status: wire.StatusCancelled, Version: run.StartVersion})
 	}
 	// A late run that closes without reporting another input may be repeated, so no other run releases its record.

@@ -82,9 +82,9 @@ func (c *itemCoder) codeResult(result, previous *wire.WriteRecord) {
 	codeInteger(c, &result.Version, previous.Version)
 }
 
-func (c *itemCoder) codeReceipt(receipt, previous *wire.Receipt) {
-	codeInteger(c, &receipt.Node, previous.Node)
-	codeInteger(c, &receipt.Sequence, previous.Sequence)
+func (c *itemCoder) codeCopySequence(copySequence, previous *wire.CopySequence) {
+	codeInteger(c, &copySequence.Node, previous.Node)
+	codeInteger(c, &copySequence.Sequence, previous.Sequence)
 }
 
 // codeVarint returns value, or the decoded value.

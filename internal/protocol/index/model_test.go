@@ -92,9 +92,9 @@ func (r *modelRun) applyWrite(write *wire.Write, isCancelled bool) {
 	previousVersion := r.state.Floors.Version
 	result := applyCommand(r.state, command)
 	r.statusCounts[result.Status]++
-	expected, isSettled := r.results[write.ID]
+	expected, hasResult := r.results[write.ID]
 	switch {
-	case isSettled:
+	case hasResult:
 	case isCancelled:
 		expected.Status = wire.StatusCancelled
 	case result.Status == wire.StatusOutdated && !write.Condition.IsUnconditional():

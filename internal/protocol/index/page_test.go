@@ -79,7 +79,7 @@ func TestShortestSeparatorSortsBetweenItsKeys(t *testing.T) {
 
 func TestPageEncodingMatchesGoldenBytes(t *testing.T) {
 	const body = "0002" + "00000014" + "0000001c" + "95a16101c2c40178c0" + "95a16202c2c400c0"
-	goldenByVersion := map[int]string{1: "01" + body, 2: "02" + body, 3: "03" + body, 4: "04" + body, 5: "05" + body, 6: "06" + body}
+	goldenByVersion := map[int]string{1: "01" + body, 2: "02" + body, 3: "03" + body, 4: "04" + body, 5: "05" + body, 6: "06" + body, 7: "07" + body}
 	page := EncodePage([]wire.Record{{Key: "a", Version: 1, Inline: []byte("x")}, {Key: "b", Version: 2}})
 	if actual := fmt.Sprintf("%x", []byte(page)); actual != goldenByVersion[wire.FormatVersion] {
 		t.Errorf("page = %s, expected %s: a change requires a new wire.FormatVersion", actual, goldenByVersion[wire.FormatVersion])

@@ -20,7 +20,7 @@ const (
 	kindPage itemKind = iota
 	kindRecord
 	kindResult
-	kindReceipt
+	kindCopySequence
 	kindTombstone
 	kindCount
 )
@@ -97,8 +97,8 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 			return hasRoom
 		})
 	default:
-		for encodeItem := newRunEncoder(e, e.codeReceipt); cursor.node < len(s.receipts); cursor.node++ {
-			if sequence := s.receipts[cursor.node]; sequence > 0 && !encodeItem(wire.Receipt{Node: wire.NodeID(cursor.node), Sequence: sequence}) {
+		for encodeItem := newRunEncoder(e, e.codeCopySequence); cursor.node < len(s.copySequences); cursor.node++ {
+			if sequence := s.copySequences[cursor.node]; sequence > 0 && !encodeItem(wire.CopySequence{Node: wire.NodeID(cursor.node), Sequence: sequence}) {
 				return false
 			}
 		}
@@ -131,8 +131,8 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeTombstone(&record) })
 		case kindResult:
 			decodeRun(c, count, c.codeResult, s.newResultLoader())
-		case kindReceipt:
-			decodeRun(c, count, c.codeReceipt, func(receipt wire.Receipt) { s.storeReceipts(receipt) })
+		case kindCopySequence:
+			decodeRun(c, count, c.codeCopySequence, func(copySequence wire.CopySequence) { s.storeCopySequences(copySequence) })
 		default:
 			return errMalformedPiece
 		}

@@ -25,7 +25,7 @@ func drawState(itemCount int) *State {
 	random := rand.New(rand.NewSource(1))
 	snapshot := &wire.State{
 		Pages: drawItems[wire.Page](random, itemCount), Recent: drawItems[wire.Record](random, itemCount),
-		Results: drawItems[wire.WriteRecord](random, itemCount), Receipts: drawItems[uint64](random, itemCount),
+		Results: drawItems[wire.WriteRecord](random, itemCount), CopySequences: drawItems[uint64](random, itemCount),
 	}
 	snapshot.Pages[0].Start = ""
 	return newState(snapshot)

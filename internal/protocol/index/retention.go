@@ -36,10 +36,10 @@ func getResultID(write *wire.Write) wire.WriteID {
 }
 
 // findWriteResult is findResult for the write of key with id. It also finds a result of format 2, which had no scope.
-func (s *State) findWriteResult(id wire.WriteID, key string, scope uint64) (recorded wire.WriteRecord, isSettled bool) {
+func (s *State) findWriteResult(id wire.WriteID, key string, scope uint64) (recorded wire.WriteRecord, hasResult bool) {
 	scoped := applyIDScope(id, key, scope)
 	for _, resultID := range [...]wire.WriteID{scoped, getLateResultID(scoped)} {
-		if recorded, isSettled = s.results.Get(wire.WriteRecord{ID: resultID}); isSettled {
+		if recorded, hasResult = s.results.Get(wire.WriteRecord{ID: resultID}); hasResult {
 			return s.expireRestoredResult(recorded), true
 		}
 	}

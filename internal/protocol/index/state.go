@@ -27,14 +27,14 @@ type State struct {
 	// TermEnds has the last entry of up to maxTermEndCount terms before that of Applied. It is replaced, never modified.
 	TermEnds []wire.Position
 
-	pages       *btree.Map[string, *wire.Page]
-	recent      *btree.Map[string, *wire.Record]
-	results     *btree.BTreeG[wire.WriteRecord]
-	recentSize  int
-	freshSize   int
-	resultQuota quota
-	recentQuota quota
-	receipts    []uint64
+	pages         *btree.Map[string, *wire.Page]
+	recent        *btree.Map[string, *wire.Record]
+	results       *btree.BTreeG[wire.WriteRecord]
+	recentSize    int
+	freshSize     int
+	resultQuota   quota
+	recentQuota   quota
+	copySequences []uint64
 	// resultLimit is the ResultLimit of the command that is being applied. It is not part of a snapshot.
 	resultLimit int
 	// imports is immutable. While it is not nil, tombstones gets every deletion.
@@ -42,7 +42,7 @@ type State struct {
 	tombstones    *btree.Map[string, *wire.Record]
 	tombstoneSize int
 	salvage       *wire.Salvage
-	// itemHashSum is the sum of hashItem over pages, recent, results, receipts, imports and tombstones.
+	// itemHashSum is the sum of hashItem over pages, recent, results, copy sequences, imports and tombstones.
 	itemHashSum    uint64
 	encodingBuffer []byte
 }
@@ -105,8 +105,8 @@ func newState(snapshot *wire.State) *State {
 	for _, result := range snapshot.Results {
 		loadResult(result)
 	}
-	for node, sequence := range snapshot.Receipts {
-		state.storeReceipts(wire.Receipt{Node: wire.NodeID(node), Sequence: sequence})
+	for node, sequence := range snapshot.CopySequences {
+		state.storeCopySequences(wire.CopySequence{Node: wire.NodeID(node), Sequence: sequence})
 	}
 	return state
 }
@@ -143,7 +143,7 @@ func (s *State) GetSnapshot() *wire.State {
 	for _, record := range s.tombstones.Values() {
 		snapshot.Tombstones = append(snapshot.Tombstones, *record)
 	}
-	snapshot.Receipts = slices.Clone(s.receipts)
+	snapshot.CopySequences = slices.Clone(s.copySequences)
 	return snapshot
 }
 
@@ -152,7 +152,7 @@ func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer = nil
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
-	clone.receipts, clone.tombstones = slices.Clone(s.receipts), s.tombstones.Copy()
+	clone.copySequences, clone.tombstones = slices.Clone(s.copySequences), s.tombstones.Copy()
 	return &clone
 }
 
@@ -249,7 +249,7 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
 	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, CatalogFloor: s.Floors.CatalogVersion, IsRestoring: s.IsRestoring(), Salvage: s.salvage}
-	if s.Shard == wire.SystemShard && (view.Version.ReplacesCatalog(afterVersion) || afterVersion < DecodeHorizon(s.FindRecent(HorizonKey)).Version) {
+	if s.Shard == wire.SystemShard && (view.Version.ReplacesCatalog(afterVersion) || afterVersion < DecodeTombstoneCompaction(s.FindRecent(TombstoneCompactionKey)).Version) {
 		afterVersion = 0
 	}
 	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)

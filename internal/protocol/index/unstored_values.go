@@ -14,7 +14,7 @@ func (s *State) findUnstoredValues(command *wire.Command, effect *Effect) {
 		if value == nil || slices.Contains(effect.Superseded, value) {
 			return
 		}
-		if recent := s.FindRecent(key); (recent == nil || !RefersTo(recent, value)) && s.IsWriteSettled(write.ID, key, write.IDScope) {
+		if recent := s.FindRecent(key); (recent == nil || !RefersTo(recent, value)) && s.HasWriteResult(write.ID, key, write.IDScope) {
 			effect.Unstored = append(effect.Unstored, wire.Record{Key: key, Value: value})
 		}
 	}
@@ -29,10 +29,10 @@ func RefersTo(record *wire.Record, value *wire.Reference) bool {
 	return record.Value != nil && record.Value.Seed == value.Seed
 }
 
-// IsWriteSettled reports that id has a result or has expired, so that no later entry stores a write of key under it.
-func (s *State) IsWriteSettled(id wire.WriteID, key string, scope uint64) bool {
-	_, isSettled := s.findWriteResult(id, key, scope)
-	return isSettled
+// HasWriteResult reports that id has a result or has expired, so that no later entry stores a write of key under it.
+func (s *State) HasWriteResult(id wire.WriteID, key string, scope uint64) bool {
+	_, hasResult := s.findWriteResult(id, key, scope)
+	return hasResult
 }
 
 // GetAdmissionStatus returns the recorded result or the rejection that write would get, or else wire.StatusApplied.

@@ -37,8 +37,8 @@ type schedule struct {
 	relocationCount int
 	flushQueue      []index.Range
 	nextFlushPlanAt time.Duration
-	// nextSettlementAt is the maximum duration while a settlement is running.
-	nextSettlementAt time.Duration
+	// nextValueOffloadAt is the maximum duration while a value offload is running.
+	nextValueOffloadAt time.Duration
 	// scanCredit and priorityCredit count the relocations that the rate limits allow now.
 	scanCredit     float64
 	priorityCredit float64
@@ -79,7 +79,7 @@ func (m *Maintainer) Schedule(state *index.State) {
 		m.scheduleRelocations(s, state)
 	}
 	m.scheduleRepairs(s, state)
-	m.scheduleSettlement(s, state)
+	m.scheduleValueOffload(s, state)
 }
 
 func (m *Maintainer) scheduleIfLeader(shard wire.ShardID) {

@@ -8,7 +8,7 @@ import (
 )
 
 // maxScrubbedCopyCount is the largest copy count at which a starting node checks the digest of each of its copies.
-// That reads the whole index, so a larger cluster relies on receipts and on the disk's checksums.
+// That reads the whole index, so a larger cluster relies on copy sequences and on the disk's checksums.
 const maxScrubbedCopyCount = 7
 
 // refillDamagedShards is the damage handler of the disk.

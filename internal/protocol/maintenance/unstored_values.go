@@ -32,7 +32,7 @@ func (m *Maintainer) deleteUnlessCurrent(state *index.State, key string, value *
 func (m *Maintainer) handleReleaseValue(caller rpc.Caller, request *wire.ReleaseValueRequest) {
 	undecided := &wire.Result{Status: wire.StatusOutdated}
 	m.store.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
-		if !state.IsWriteSettled(request.ID, request.Key, request.IDScope) {
+		if !state.HasWriteResult(request.ID, request.Key, request.IDScope) {
 			caller.Reply(undecided)
 			return
 		}

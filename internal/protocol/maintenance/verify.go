@@ -14,7 +14,7 @@ import (
 const (
 	verifyParallelism = 8
 	verifyRetryDelay  = 200 * time.Millisecond
-	// reverifyDelay lets every rewrite commit that has a receipt of the previous process.
+	// reverifyDelay lets every rewrite commit that has a copy sequence of the previous process.
 	reverifyDelay = relocateTimeout
 	// maxVerifyInterval is the interval of later comparisons. A random delay of up to the same length is added.
 	maxVerifyInterval = 5 * time.Minute
@@ -24,7 +24,7 @@ const (
 	refreshTimeout = 250 * time.Millisecond
 )
 
-// StartVerification compares this node's disk with its receipt in every shard, now, after reverifyDelay
+// StartVerification compares this node's disk with its copy sequence in every shard, now, after reverifyDelay
 // and periodically, and refills the shards in which the disk is behind.
 func (m *Maintainer) StartVerification() {
 	m.scrubCounts = map[wire.ShardID]int{}
@@ -39,7 +39,7 @@ func (m *Maintainer) StartVerification() {
 }
 
 // RefreshVerification repeats the comparison in each shard that is between its first and its second one, because a
-// receipt of the previous process may have committed since. A shard that does not answer within refreshTimeout keeps
+// copy sequence of the previous process may have committed since. A shard that does not answer within refreshTimeout keeps
 // its last result, as do all shards if calls exceed the rate of reverifyJitterPerNode.
 func (m *Maintainer) RefreshVerification(done func()) {
 	var shards []wire.ShardID
@@ -72,7 +72,7 @@ func (m *Maintainer) RefreshVerification(done func()) {
 	}, func(error) { finishRefresh() })
 }
 
-// schedulePeriodicVerification finds the receipts of earlier processes that commit late, since no delay bounds a proposal.
+// schedulePeriodicVerification finds the copy sequences of earlier processes that commit late, since no delay bounds a proposal.
 func (m *Maintainer) schedulePeriodicVerification(shard wire.ShardID, interval time.Duration) {
 	m.endpoint.Clock.RunAfter(interval+m.endpoint.DrawDuration(interval), func() {
 		m.verifyShard(shard, func(bool) { m.schedulePeriodicVerification(shard, min(2*interval, maxVerifyInterval)) })
@@ -80,7 +80,7 @@ func (m *Maintainer) schedulePeriodicVerification(shard wire.ShardID, interval t
 }
 
 // finishVerification repeats the refill of the key ranges that a rewrite may have changed after their refill. The
-// receipts of that rewrite may be below the committed one, so they reveal nothing.
+// copy sequences of that rewrite may be below the committed one, so they reveal nothing.
 func (m *Maintainer) finishVerification(shard wire.ShardID) {
 	m.objects.FinishVerification(shard)
 	m.repeatEarlyRanges(shard)
@@ -143,7 +143,7 @@ func (m *Maintainer) verifyShard(shard wire.ShardID, done func(isAnswered bool))
 	})
 }
 
-// IsVerified reports whether this process has compared its disk with its receipt in shard.
+// IsVerified reports whether this process has compared its disk with its copy sequence in shard.
 func (m *Maintainer) IsVerified(shard wire.ShardID) bool { return m.objects.IsVerified(shard) }
 
 // ListRefillingShards returns the data shards whose copies this process has not yet verified or refilled.
@@ -172,7 +172,7 @@ func (m *Maintainer) getInventory(shard wire.ShardID, start string, pageCount ui
 
 func (m *Maintainer) handleInventory(caller rpc.Caller, request *wire.InventoryRequest) {
 	m.store.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
-		reply := &wire.InventoryReply{Sequence: state.GetReceiptSequence(caller.Node)}
+		reply := &wire.InventoryReply{Sequence: state.GetCommittedCopySequence(caller.Node)}
 		if request.PageCount > 0 {
 			view := state.GetView(request.Start, int(request.PageCount), 0)
 			reply.Held, reply.End = pstore.ListHeldRecords(view.Records, caller.Node), view.End

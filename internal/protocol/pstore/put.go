@@ -241,7 +241,7 @@ func (p *put) sendRequest(to *target, request wire.Value) {
 		}
 		wasExpected := to.isExpected
 		to.isExpected = false
-		if isSynced := p.store.recordReceipt(p.request.Object.Shard, to.node, reply); isSynced && !to.isSynced {
+		if isSynced := p.store.recordCopySequence(p.request.Object.Shard, to.node, reply); isSynced && !to.isSynced {
 			to.isSynced = true
 			p.syncedCount++
 			p.lowerSyncDeadline()

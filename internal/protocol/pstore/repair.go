@@ -29,7 +29,7 @@ func (s *Store) AddCopies(operation Operation, reference *wire.Reference, candid
 			}
 			asked, pendingCount = append(asked, node), pendingCount+1
 			race.Call(node, request, func(reply wire.Value) {
-				if s.recordReceipt(operation.Shard, node, reply) {
+				if s.recordCopySequence(operation.Shard, node, reply) {
 					holders = append(holders, node)
 				}
 				if pendingCount--; pendingCount == 0 {

@@ -164,12 +164,12 @@ func TestRepeatedLookupsUseTheCacheAndFetchNoPage(t *testing.T) {
 	}
 }
 
-func TestReceiptRevealsAnImageThatLacksOneCopy(t *testing.T) {
+func TestCopySequenceRevealsAnImageThatLacksOneCopy(t *testing.T) {
 	for _, isOld := range []bool{false, true} {
 		c := newTestCluster(t, "aaa")
 		image := c.GetMachine(1).Disk.SaveImage()
 		_, firstErr := c.putValue("first")
-		receipts, _ := c.stores[0].GetReceipts(testShard)
+		copySequences, _ := c.stores[0].GetCopySequences(testShard)
 		if c.GetMachine(1).Crash(); isOld {
 			c.GetMachine(1).Disk.RestoreImage(image)
 		}
@@ -178,23 +178,23 @@ func TestReceiptRevealsAnImageThatLacksOneCopy(t *testing.T) {
 		if err := errors.Join(firstErr, secondErr); err != nil || slices.Contains(second.Holders.GetNodes(), 1) {
 			t.Fatalf("got %+v and %v, expected no copy on the unverified node", second, err)
 		}
-		c.runOperation(1, func(s *Store, _ Operation) { s.VerifySequence(testShard, receipts[1].Sequence) })
+		c.runOperation(1, func(s *Store, _ Operation) { s.VerifySequence(testShard, copySequences[1].Sequence) })
 		if needsRefill := c.restartNode(1).NeedsRefill(testShard); needsRefill != isOld {
 			t.Errorf("NeedsRefill = %t after a further restart, expected %t", needsRefill, isOld)
 		}
 	}
 }
 
-func TestCommitOfOlderReceiptsKeepsNewerOnes(t *testing.T) {
+func TestCommitOfOlderCopySequencesKeepsNewerOnes(t *testing.T) {
 	s := newTestCluster(t, "a").stores[0]
-	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 5 * wire.ReceiptStep})
-	s.recordReceipt(testShard, 1, &wire.PutReply{Sequence: 7 * wire.ReceiptStep})
-	_, onCommitted := s.GetReceipts(testShard)
-	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 6 * wire.ReceiptStep})
-	s.recordReceipt(testShard, 2, &wire.PutReply{Sequence: 4 * wire.ReceiptStep})
+	s.recordCopySequence(testShard, 2, &wire.PutReply{Sequence: 5 * wire.CopySequenceStep})
+	s.recordCopySequence(testShard, 1, &wire.PutReply{Sequence: 7 * wire.CopySequenceStep})
+	_, onCommitted := s.GetCopySequences(testShard)
+	s.recordCopySequence(testShard, 2, &wire.PutReply{Sequence: 6 * wire.CopySequenceStep})
+	s.recordCopySequence(testShard, 2, &wire.PutReply{Sequence: 4 * wire.CopySequenceStep})
 	onCommitted()
-	if receipts, _ := s.GetReceipts(testShard); !slices.Equal(receipts, []wire.Receipt{{Node: 2, Sequence: 6 * wire.ReceiptStep}}) {
-		t.Fatalf("got %v, expected only sequence 6 of node 2", receipts)
+	if copySequences, _ := s.GetCopySequences(testShard); !slices.Equal(copySequences, []wire.CopySequence{{Node: 2, Sequence: 6 * wire.CopySequenceStep}}) {
+		t.Fatalf("got %v, expected only sequence 6 of node 2", copySequences)
 	}
 }
 

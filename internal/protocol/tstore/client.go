@@ -26,8 +26,8 @@ const (
 
 // Client sends requests to a shard's current group, from any node. It follows redirects and hedges.
 type Client struct {
-	// GetReceipts returns the receipts that a proposal must carry. By default it returns none.
-	GetReceipts func(wire.ShardID) (receipts []wire.Receipt, onCommitted func())
+	// GetCopySequences returns the copy sequences that a proposal must carry. By default it returns none.
+	GetCopySequences func(wire.ShardID) (copySequences []wire.CopySequence, onCommitted func())
 
 	store     *Store
 	endpoint  *rpc.Endpoint
@@ -56,8 +56,8 @@ type leaderHint struct {
 // NewClient returns a client on the node of store.
 func NewClient(store *Store) *Client {
 	return &Client{
-		GetReceipts: func(wire.ShardID) ([]wire.Receipt, func()) { return nil, func() {} },
-		store:       store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
+		GetCopySequences: func(wire.ShardID) ([]wire.CopySequence, func()) { return nil, func() {} },
+		store:            store, endpoint: store.endpoint, directory: store.directory, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]shardBreakers, store.directory.GetShardCount()+1),
 		regionRelays:    make([]regionRelays, store.directory.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: minReadHedgeDelay, Maximum: 600 * time.Millisecond, DeviationCount: 4},
@@ -242,14 +242,14 @@ func (c *Client) DrawNonce() uint64 { return c.endpoint.Random.Uint64() | 1 }
 
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
 // After ErrUnavailable the command may still commit, at any later time. Nodes that propose the same command may
-// set the same nonce, so that the leader appends it once. Such a command must already have its receipts.
+// set the same nonce, so that the leader appends it once. Such a command must already have its copy sequences.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	c.proposalLatency.Minimum = minProposalHedgeDelay + getMaxLinger(c.directory.Catalog.Roster.GroupSize)
 	onCommitted := func() {}
 	if command.Nonce == 0 {
-		var receipts []wire.Receipt
-		receipts, onCommitted = c.GetReceipts(shard)
-		command.Nonce, command.Receipts = c.DrawNonce(), slices.Concat(command.Receipts, receipts)
+		var copySequences []wire.CopySequence
+		copySequences, onCommitted = c.GetCopySequences(shard)
+		command.Nonce, command.CopySequences = c.DrawNonce(), slices.Concat(command.CopySequences, copySequences)
 	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }

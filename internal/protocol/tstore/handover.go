@@ -14,7 +14,7 @@ const (
 	installGrace = 2 * time.Second
 	// announceInterval, times the group size, spreads the repeated announcements of the old members.
 	announceInterval = 100 * time.Millisecond
-	// lingerDuration keeps a deleted group in memory, so that mirrors can fetch its last entries.
+	// lingerDuration keeps a deleted group in memory, so that non-voting replicas can fetch its last entries.
 	lingerDuration = 10 * time.Second
 )
 
@@ -156,7 +156,7 @@ func (g *group) startInstall(source wire.NodeID) {
 		g.installResetState()
 		return
 	}
-	// The install shares the mirror with a pre-copy. Both are repeated, so neither may cancel an advancing fetch of the other.
+	// The install shares the non-voting replica with a pre-copy. Both are repeated, so neither may cancel an advancing fetch of the other.
 	if goal, isAdvancing := g.store.getAdvancingGoal(g.address.Shard); g.raft.snapshotTransfer.isRunning() || isAdvancing && goal.group.Epoch >= g.address.Epoch {
 		return
 	}
@@ -190,7 +190,7 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 			done = ignoreState
 		}
 		s.fetchState(goal, request.Sources, done)
-		m := s.useMirror(request.Group.Shard)
+		m := s.useNonVotingReplica(request.Group.Shard)
 		m.precopiedEpoch = request.Group.Epoch
 		m.precopyExpiry = s.endpoint.Clock.RunAfter(precopyIdleTimeout, func() {
 			m.precopiedEpoch = 0
@@ -201,7 +201,7 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 
 // countPrecopies returns the number of further groups that have chosen this node.
 func (s *Store) countPrecopies() (count int) {
-	for shard, m := range s.mirrors {
+	for shard, m := range s.nonVotingReplicas {
 		if m.precopiedEpoch == s.directory.GetDescriptor(shard).Group.Epoch {
 			count++
 		}

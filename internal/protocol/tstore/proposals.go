@@ -106,7 +106,7 @@ func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
 	}
 	g.proposals.queue = append(g.proposals.queue, &pb.Entry{Data: wire.EncodeCommand(command)})
 	g.proposals.mergedCount += len(command.Merged)
-	g.extendLinger(command.Write != nil || command.Settlement != nil)
+	g.extendLinger(command.Write != nil || command.ValueOffload != nil)
 	g.scheduleReady()
 }
 

@@ -58,11 +58,11 @@ type Hooks struct {
 	OnUnstored func(*index.State, []wire.Record)
 	// CountDemand counts weight client reads of a shard, and reports whether the shard is hot.
 	CountDemand func(shard wire.ShardID, weight uint32) bool
-	// HoldsLease reports whether this node may answer for a data shard (see package fence).
+	// HoldsLease reports whether this node may answer for a data shard (see package lease).
 	HoldsLease func(rosterVersion wire.Version) bool
 }
 
-// Store is one node's part of the t-store: its memberships, and its mirrors of other groups' states.
+// Store is one node's part of the t-store: its memberships, and its non-voting replicas of other groups' states.
 type Store struct {
 	Hooks Hooks
 	// IsLayoutFrozen stops rotation and relocation. It is off because it removes the protection against an
@@ -74,11 +74,11 @@ type Store struct {
 	config    Config
 	createdAt wire.Timestamp
 	// groups holds few groups: about two, and the predecessors of those that are not established.
-	groups      []*group
-	pins        []*pinnedState
-	mirrors     map[wire.ShardID]*mirror
-	syncLatency hedging.Latency
-	requestRate requestRateEstimator
+	groups            []*group
+	pins              []*pinnedState
+	nonVotingReplicas map[wire.ShardID]*nonVotingReplica
+	syncLatency       hedging.Latency
+	requestRate       requestRateEstimator
 	// reservations holds the expiry of each accepted probe.
 	reservations []time.Duration
 	// probedStateSizes holds the last wire.ProbeRequest.StateSize of each shard.
@@ -102,7 +102,7 @@ type Store struct {
 // New returns a store that has not started.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
-		endpoint: endpoint, directory: shards, config: config, mirrors: map[wire.ShardID]*mirror{},
+		endpoint: endpoint, directory: shards, config: config, nonVotingReplicas: map[wire.ShardID]*nonVotingReplica{},
 		syncLatency:    hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
 		divergedEpochs: map[wire.ShardID]wire.Epoch{}, probedStateSizes: map[wire.ShardID]int{},
 	}

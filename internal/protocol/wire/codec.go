@@ -15,7 +15,7 @@ import (
 //msgp:ignore Envelope
 
 // FormatVersion is the first byte of every peer message and of every checksummed disk record.
-const FormatVersion = 6
+const FormatVersion = 7
 
 // IsReadableFormat reports whether this program reads data that was stored in the given format version.
 // A peer message must have exactly FormatVersion.

@@ -18,15 +18,15 @@ type Command struct {
 	Floors  *Floors
 	Catalog *CatalogChange
 	Seal    *Descriptor
-	// PageCopies is set in place of a pointer. Receipts may accompany any command.
-	PageCopies []PageCopies
-	Receipts   []Receipt
+	// PageCopies is set in place of a pointer. CopySequences may accompany any command.
+	PageCopies    []PageCopies
+	CopySequences []CopySequence
 	// Token, unless zero, is charged with the results and the records that the command adds.
 	Token TokenTag
 	// Merged may accompany Write.
-	Merged     []MergedWrite
-	Settlement *Settlement
-	Import     *ImportCommand
+	Merged       []MergedWrite
+	ValueOffload *ValueOffload
+	Import       *ImportCommand
 	// ResultLimit, unless zero, lowers the limit on the shard's results for this command. The leader sets it.
 	ResultLimit uint32
 }
@@ -197,7 +197,7 @@ const (
 	StatusAssumedStartOutdated
 )
 
-// ImpliesCommit reports that a proposal with this status has committed its receipts. A member can send the other
+// ImpliesCommit reports that a proposal with this status has committed its copy sequences. A member can send the other
 // statuses without appending the command.
 func (s Status) ImpliesCommit() bool {
 	return s != StatusDiskFull && s != StatusRestoring && s != StatusMalformed

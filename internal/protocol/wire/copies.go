@@ -2,13 +2,13 @@ package wire
 
 import "slices"
 
-//msgp:vartuple Receipt HolderState PageCopies PageRepair
+//msgp:vartuple CopySequence HolderState PageCopies PageRepair
 //msgp:tuple PutReply AddCopyRequest InventoryRequest InventoryReply InspectPageRequest InspectPageReply
 //msgp:tuple CopySummary RepairRequest RepairReply
 
-// Receipt states that Node has synced its copy number Sequence of a shard. The shard commits it with the
+// CopySequence states that Node has synced its copy number Sequence of a shard. The shard commits it with the
 // reference to that copy, so a disk with a lower sequence is an old image.
-type Receipt struct {
+type CopySequence struct {
 	Node     NodeID
 	Sequence uint64
 	// FirstSequence is the first that the process has issued since it last found its disk behind the shard. It is zero
@@ -16,13 +16,13 @@ type Receipt struct {
 	FirstSequence uint64
 }
 
-// ReceiptStep separates two sequences of a process. A sequence modulo ReceiptStep is the random tag of its process.
-const ReceiptStep = 1 << 20
+// CopySequenceStep separates two sequences of a process. A sequence modulo CopySequenceStep is the random tag of its process.
+const CopySequenceStep = 1 << 20
 
 // HolderState is a node's disk record for the copies of one shard.
 type HolderState struct {
 	Shard ShardID
-	// Sequence is that of the last receipt.
+	// Sequence is that of the last copy sequence.
 	Sequence uint64
 	// NeedsRefill means that the disk may lack copies that references list.
 	NeedsRefill bool
@@ -71,7 +71,7 @@ func (s Substitutes) Apply(holders Holders) Holders {
 	return NewHolders(nodes)
 }
 
-// PutReply reports a synced copy, with the sequences of its Receipt.
+// PutReply reports a synced copy, with the sequences of its CopySequence.
 type PutReply struct {
 	Sequence      uint64
 	FirstSequence uint64
@@ -93,7 +93,7 @@ type InventoryRequest struct {
 
 // InventoryReply describes the key range up to End, which is empty after the last page.
 type InventoryReply struct {
-	// Sequence is that of the asker's newest committed receipt.
+	// Sequence is that of the asker's newest committed copy sequence.
 	Sequence uint64
 	// Pages has every page of the range that has records.
 	Pages []Page

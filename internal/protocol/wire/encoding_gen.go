@@ -1443,11 +1443,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
-	for za0002 := range z.Receipts {
-		o, err = z.Receipts[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopySequences)))
+	for za0002 := range z.CopySequences {
+		o, err = z.CopySequences[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts", za0002)
+			err = msgp.WrapError(err, "CopySequences", za0002)
 			return
 		}
 	}
@@ -1463,12 +1463,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, uint64(z.Merged[za0003].Token))
 	}
-	if z.Settlement == nil {
+	if z.ValueOffload == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Settlement.MarshalMsg(o)
+		o, err = z.ValueOffload.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Settlement")
+			err = msgp.WrapError(err, "ValueOffload")
 			return
 		}
 	}
@@ -1640,18 +1640,18 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts")
+			err = msgp.WrapError(err, "CopySequences")
 			return
 		}
-		if cap(z.Receipts) >= int(zb0003) {
-			z.Receipts = (z.Receipts)[:zb0003]
+		if cap(z.CopySequences) >= int(zb0003) {
+			z.CopySequences = (z.CopySequences)[:zb0003]
 		} else {
-			z.Receipts = make([]Receipt, zb0003)
+			z.CopySequences = make([]CopySequence, zb0003)
 		}
-		for za0002 := range z.Receipts {
-			bts, err = z.Receipts[za0002].UnmarshalMsg(bts)
+		for za0002 := range z.CopySequences {
+			bts, err = z.CopySequences[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Receipts", za0002)
+				err = msgp.WrapError(err, "CopySequences", za0002)
 				return
 			}
 		}
@@ -1726,14 +1726,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Settlement = nil
+			z.ValueOffload = nil
 		} else {
-			if z.Settlement == nil {
-				z.Settlement = new(Settlement)
+			if z.ValueOffload == nil {
+				z.ValueOffload = new(ValueOffload)
 			}
-			bts, err = z.Settlement.UnmarshalMsg(bts)
+			bts, err = z.ValueOffload.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Settlement")
+				err = msgp.WrapError(err, "ValueOffload")
 				return
 			}
 		}
@@ -1817,17 +1817,17 @@ func (z *Command) Msgsize() (s int) {
 		s += z.PageCopies[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Receipts {
-		s += z.Receipts[za0002].Msgsize()
+	for za0002 := range z.CopySequences {
+		s += z.CopySequences[za0002].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0003 := range z.Merged {
 		s += 1 + z.Merged[za0003].Write.Msgsize() + msgp.Uint64Size
 	}
-	if z.Settlement == nil {
+	if z.ValueOffload == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Settlement.Msgsize()
+		s += z.ValueOffload.Msgsize()
 	}
 	if z.Import == nil {
 		s += msgp.NilSize
@@ -1932,6 +1932,72 @@ func (z *CopyReceivedNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyReceivedNotice) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CopySequence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Node))
+	o = msgp.AppendUint64(o, z.Sequence)
+	o = msgp.AppendUint64(o, z.FirstSequence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopySequence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstSequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstSequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopySequence) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -8240,72 +8306,6 @@ func (z *ReadRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Receipt) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.Node))
-	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendUint64(o, z.FirstSequence)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint16
-			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Node")
-				return
-			}
-			z.Node = NodeID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.FirstSequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FirstSequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Receipt) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -9102,11 +9102,11 @@ func (z *RelayWriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Token))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
-	for za0001 := range z.Receipts {
-		o, err = z.Receipts[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopySequences)))
+	for za0001 := range z.CopySequences {
+		o, err = z.CopySequences[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts", za0001)
+			err = msgp.WrapError(err, "CopySequences", za0001)
 			return
 		}
 	}
@@ -9144,18 +9144,18 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Receipts")
+		err = msgp.WrapError(err, "CopySequences")
 		return
 	}
-	if cap(z.Receipts) >= int(zb0003) {
-		z.Receipts = (z.Receipts)[:zb0003]
+	if cap(z.CopySequences) >= int(zb0003) {
+		z.CopySequences = (z.CopySequences)[:zb0003]
 	} else {
-		z.Receipts = make([]Receipt, zb0003)
+		z.CopySequences = make([]CopySequence, zb0003)
 	}
-	for za0001 := range z.Receipts {
-		bts, err = z.Receipts[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.CopySequences {
+		bts, err = z.CopySequences[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts", za0001)
+			err = msgp.WrapError(err, "CopySequences", za0001)
 			return
 		}
 	}
@@ -9176,8 +9176,8 @@ func (z *RelayWriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RelayWriteRequest) Msgsize() (s int) {
 	s = 1 + z.Write.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Receipts {
-		s += z.Receipts[za0001].Msgsize()
+	for za0001 := range z.CopySequences {
+		s += z.CopySequences[za0001].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize
 	return
@@ -10419,96 +10419,6 @@ func (z *Settings) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Settlement) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBytes(o, (z.ID)[:])
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
-	for za0002 := range z.Records {
-		o, err = z.Records[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Records", za0002)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Records")
-			return
-		}
-		if cap(z.Records) >= int(zb0002) {
-			z.Records = (z.Records)[:zb0002]
-		} else {
-			z.Records = make([]Record, zb0002)
-		}
-		for za0002 := range z.Records {
-			bts, err = z.Records[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Records", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CatalogVersion")
-				return
-			}
-			z.CatalogVersion = Version(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Settlement) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Records {
-		s += z.Records[za0002].Msgsize()
-	}
-	s += msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z ShardID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint16(o, uint16(z))
@@ -10900,9 +10810,9 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
-	for za0004 := range z.Receipts {
-		o = msgp.AppendUint64(o, z.Receipts[za0004])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopySequences)))
+	for za0004 := range z.CopySequences {
+		o = msgp.AppendUint64(o, z.CopySequences[za0004])
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.ResultCharges)))
 	for za0005 := range z.ResultCharges {
@@ -11127,18 +11037,18 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0009 uint32
 		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Receipts")
+			err = msgp.WrapError(err, "CopySequences")
 			return
 		}
-		if cap(z.Receipts) >= int(zb0009) {
-			z.Receipts = (z.Receipts)[:zb0009]
+		if cap(z.CopySequences) >= int(zb0009) {
+			z.CopySequences = (z.CopySequences)[:zb0009]
 		} else {
-			z.Receipts = make([]uint64, zb0009)
+			z.CopySequences = make([]uint64, zb0009)
 		}
-		for za0004 := range z.Receipts {
-			z.Receipts[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+		for za0004 := range z.CopySequences {
+			z.CopySequences[za0004], bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Receipts", za0004)
+				err = msgp.WrapError(err, "CopySequences", za0004)
 				return
 			}
 		}
@@ -11392,7 +11302,7 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Successor.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Receipts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.ResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.RecentCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.Uint32Size
+	s += msgp.ArrayHeaderSize + (len(z.CopySequences) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.ResultCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.RecentCharges) * (14 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.Uint32Size
 	if z.Imports == nil {
 		s += msgp.NilSize
 	} else {
@@ -13094,6 +13004,96 @@ func (z *UndecidedChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *UndecidedChange) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Keys.Start) + msgp.StringPrefixSize + len(z.Keys.End)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ValueOffload) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0002 := range z.Records {
+		o, err = z.Records[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ValueOffload) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records")
+			return
+		}
+		if cap(z.Records) >= int(zb0002) {
+			z.Records = (z.Records)[:zb0002]
+		} else {
+			z.Records = make([]Record, zb0002)
+		}
+		for za0002 := range z.Records {
+			bts, err = z.Records[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Records", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ValueOffload) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Records {
+		s += z.Records[za0002].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -29,6 +30,9 @@ func newSample(example Value) Value {
 	return sample
 }
 
+// releasedFieldNames has the name that each renamed field had when the golden files of released formats were written.
+var releasedFieldNames = map[string]string{"CopySequences": "Receipts", "ValueOffload": "Settlement"}
+
 func fillValue(value reflect.Value, path string) {
 	hash := xxhash.Sum64String(path) | 1
 	switch kind := value.Kind(); {
@@ -45,7 +49,8 @@ func fillValue(value reflect.Value, path string) {
 		fillValue(value.Elem(), path)
 	case kind == reflect.Struct:
 		for index := range value.NumField() {
-			fillValue(value.Field(index), path+"."+value.Type().Field(index).Name)
+			name := value.Type().Field(index).Name
+			fillValue(value.Field(index), path+"."+cmp.Or(releasedFieldNames[name], name))
 		}
 	case kind == reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))

@@ -3,7 +3,7 @@ package wire
 //msgp:tuple StateRequest StateReply
 //msgp:vartuple StatePiece
 
-// StatePiece holds consecutive pages, records, results and receipts of a state, in the encoding of package index.
+// StatePiece holds consecutive pages, records, results and copy sequences of a state, in the encoding of package index.
 type StatePiece struct {
 	Items []byte
 }

@@ -139,8 +139,8 @@ type State struct {
 	Results   []WriteRecord
 	// Successor is not nil once the group is sealed.
 	Successor *Descriptor
-	// Receipts has the sequence of the newest committed receipt of each node, indexed by its ID.
-	Receipts []uint64
+	// CopySequences has the sequence of the newest committed copy sequence of each node, indexed by its ID.
+	CopySequences []uint64
 	// ResultCharges and RecentCharges are empty while Results and Recent are below half of their limits.
 	ResultCharges []Charge
 	RecentCharges []Charge

@@ -1,6 +1,6 @@
 package wire
 
-//msgp:vartuple MergedWrite MergedResult Settlement
+//msgp:vartuple MergedWrite MergedResult ValueOffload
 //msgp:tuple RelayWriteRequest Bundle SupersededNotice
 
 // MergedWrite is a write of the same key as Command.Write. Its record has no key and no inline value, so it can only be
@@ -17,19 +17,19 @@ type MergedResult struct {
 }
 
 // RelayWriteRequest asks a node to propose Write, merged with concurrent writes of its key. The reply is a Result,
-// which also confirms that Receipts are committed.
+// which also confirms that CopySequences are committed.
 type RelayWriteRequest struct {
-	Write    Write
-	Token    TokenTag
-	Receipts []Receipt
+	Write         Write
+	Token         TokenTag
+	CopySequences []CopySequence
 	// Nonce is the Command.Nonce of a command that has only this write.
 	Nonce uint64
 	// IsHedge rules out RefusalInlineBudget, because the first relay has probably proposed the value already.
 	IsHedge bool
 }
 
-// Settlement replaces fresh values in recent with references. It is applied at most once under ID.
-type Settlement struct {
+// ValueOffload replaces fresh values in recent with references. It is applied at most once under ID.
+type ValueOffload struct {
 	ID WriteID
 	// Records replace the fresh records that have the same key and version.
 	Records []Record

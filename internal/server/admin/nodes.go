@@ -284,8 +284,8 @@ func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection ad
 		// Catalog.StopVersion, so that no check from before the drain can reserve a stop.
 		update.Stops = &catalog.Stops
 		health, err := s.GetClusterHealth(ctx, actor)
-		if obstacle := (adminapi.ClusterStatus{NodeHealth: health.Nodes}).CheckDrainWithReservedStops(selection.IDs); err == nil && obstacle != nil {
-			err = adminapi.ErrRefused.WithDetail("%v", obstacle)
+		if checkError := (adminapi.ClusterStatus{NodeHealth: health.Nodes}).CheckDrainWithReservedStops(selection.IDs); err == nil && checkError != nil {
+			err = adminapi.ErrRefused.WithDetail("%v", checkError)
 		}
 		return update, err
 	})

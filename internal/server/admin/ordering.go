@@ -146,9 +146,9 @@ func orderUpdate(ctx context.Context, catalog api.Catalog, update *api.CatalogUp
 			return adminapi.ErrOutdatedAction.WithDetail("another action on %q was committed after this one was sent", subject)
 		}
 	}
-	if horizon := catalog.History.GetHorizonVersion(); horizon > action.ticket.Version {
+	if compaction := catalog.History.GetCompactionVersion(); compaction > action.ticket.Version {
 		return adminapi.ErrOutdatedAction.WithDetail("the catalog has dropped revocations that were committed after it was sent")
-	} else if horizon != 0 && len(update.PutTokens) > 0 {
+	} else if compaction != 0 && len(update.PutTokens) > 0 {
 		return checkTicketPresent(ctx)
 	}
 	// An action on a holder who was never revoked has nothing to undo, so a first revocation never fails for its ticket.

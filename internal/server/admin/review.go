@@ -85,7 +85,7 @@ func planReview(
 	isKnown := selectRevokedIDs(catalog, request.KeepTokens)
 	isKnown[GetTokenID(actor.Hash)], isKnown[format1AncestorID] = true, true
 	for token := range catalog.Tokens {
-		if isTrusted[GetTokenID(token.Hash)] && catalog.History != nil && catalog.History.GetHorizonVersion() != 0 {
+		if isTrusted[GetTokenID(token.Hash)] && catalog.History != nil && catalog.History.GetCompactionVersion() != 0 {
 			maps.Copy(isKnown, newIDSet(getRelatedIDs(token)))
 		}
 	}

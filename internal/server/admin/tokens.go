@@ -261,7 +261,7 @@ func (s *Service) CreateTokens(ctx context.Context, actor wire.Token, request ad
 	if !request.IsDryRun {
 		requestedTokens := tokens
 		plan := func(catalog api.Catalog) (api.CatalogUpdate, error) {
-			if request.IsResumed && request.StartVersion < catalog.History.GetHorizonVersion() {
+			if request.IsResumed && request.StartVersion < catalog.History.GetCompactionVersion() {
 				return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("the catalog has dropped revocations since the first attempt, so it cannot be resumed: create new tokens")
 			}
 			if request.IsResumed {

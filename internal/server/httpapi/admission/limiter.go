@@ -37,7 +37,7 @@ type Limiter[Key comparable] struct {
 
 type clientQueue[Key comparable] struct {
 	key Key
-	// cost mirrors Limiter.costs[key], so that choosing a client needs no map lookups.
+	// cost non-voting replicas Limiter.costs[key], so that choosing a client needs no map lookups.
 	cost    int
 	waiters []*waiter
 }

@@ -44,4 +44,4 @@ func (emptyHistory) GetKeyReleaseVersion(wire.PublicKey) wire.Version { return 0
 
 func (emptyHistory) GetRetiredKeys() map[wire.NodeID][]byte { return nil }
 
-func (emptyHistory) GetHorizonVersion() wire.Version { return 0 }
+func (emptyHistory) GetCompactionVersion() wire.Version { return 0 }

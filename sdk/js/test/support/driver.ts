@@ -1,4 +1,4 @@
-// Runs the calls of cmd/shiftkv/proxy_history_test.go, which sends and receives one JSON object a line.
+// Runs the calls of internal/integration/proxy_history_test.go, which sends and receives one JSON object a line.
 import { createInterface } from "node:readline";
 import { Client, ShiftKVError, WriteError } from "@jorvik-press/shiftkv";
 

@@ -1,0 +1,48 @@
+package integration
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestCheckpointOfAnUnreadInputIsRefusedForAnother(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	path, checkpoint := cluster.getPath("input"), cluster.getPath("checkpoint")
+	cluster.requireRun(1, "no such file", "import", path, "--checkpoint", checkpoint)
+	cluster.requireRun(1, "did not finish reading", "import", cluster.writeFile("other", formatLines(t, racedValues)), "--checkpoint", checkpoint)
+
+	requireNoError(t, syscall.Mkfifo(path, 0o600))
+	importer := cluster.startCommand("import", path, "--checkpoint", checkpoint)
+	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	requireNoError(t, err)
+	_, err = pipe.WriteString(formatLines(t, paddingValues))
+	requireNoError(t, err)
+	requireNoError(t, importer.command.Process.Kill())
+	waitUntil(t, "the import exits", importer.hasExited)
+	requireNoError(t, pipe.Close())
+	requireNoError(t, os.Rename(cluster.getPath("other"), path))
+	cluster.requireRun(1, "another input", "import", path, "--checkpoint", checkpoint)
+	cluster.requireContent(nil)
+}
+
+func TestImportAndRestoreSucceedIfTheirOutputFails(t *testing.T) {
+	t.Parallel()
+	cluster := startBulkCluster(t, 1)
+	cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
+	for _, arguments := range [][]string{
+		{"import", cluster.writeFile("input", formatLines(t, racedValues)), "--checkpoint", cluster.getPath("checkpoint")},
+		{"backup", "restore", cluster.getPath("backup"), "--delete-extra-keys"},
+	} {
+		first := cluster.startCommand(arguments...)
+		first.requireExit(t, 0, "")
+		redirected := exec.CommandContext(t.Context(), "sh", append([]string{"-c", `exec "$@" > /dev/full`, "sh"}, first.command.Args...)...)
+		redirected.Env = first.command.Env
+		if output, err := redirected.CombinedOutput(); err != nil || !strings.Contains(string(output), "has succeeded") {
+			t.Errorf("%v: got error %v and output %q, expected a success with a warning", arguments, err, output)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package integration
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+)
+
+func getViolation(isViolated bool, description string) error {
+	if isViolated {
+		return errors.New(description)
+	}
+	return nil
+}
+
+func TestOffboardingEndsAccessThroughAColleaguesToken(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.createToken(c.token, "contractor")
+	child := c.createToken(c.createToken(c.token, "colleague"), "deploy-bot")
+	c.runCommand("offboard --holder contractor")
+	knownbug.ExpectFailure(t, "bug-copied-token-survives-offboard", getViolation(c.isTokenValid(child), "the child of the copied token is valid"))
+}
+
+func TestKeyOfAStoppedNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.nodes[2].stop(t)
+	waitUntil(t, "the replacement is requested", func() bool {
+		status, _ := c.sendTicketedAction("/v1/nodes/rekey", c.token, `{"ids":[2]}`)
+		return status == http.StatusOK
+	})
+	rekey := c.startCommand(c.token, "node rekey 2 --wait-timeout 5s")
+	<-rekey.exited
+	knownbug.ExpectFailure(t, "bug-stopped-node-keeps-key", getViolation(!rekey.command.ProcessState.Success(), "peers still accept the old key of node 2"))
+}
+
+func TestSpareNodeUsesNoKeyFromBeforeTheOffboarding(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	nodeFile := c.writeFile("new.yaml", c.initializeNode(3))
+	initialKey := c.readFile(c.getNodePath(3, "node.key"))
+	c.runCommand("offboard --no-tokens")
+	c.runCommand("node add", nodeFile, "--output", c.getPath("cluster.yaml"))
+	c.copyClusterFile(3)
+	c.startNode(3)
+	c.waitUntilReady(3)
+	hasInitialKey := c.readFile(c.getNodePath(3, "node.key")) == initialKey
+	knownbug.ExpectFailure(t, "bug-offboard-misses-added-node", getViolation(hasInitialKey, "node 3 is ready with its key from before the offboarding"))
+}

@@ -1,0 +1,61 @@
+package maintenance
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// maxValueOffloadSize bounds the bytes of the values of one value offload.
+	maxValueOffloadSize = 2 << 20
+	// valueOffloadSyncDelay is how long a holder may wait for a sync to share.
+	valueOffloadSyncDelay = time.Second
+	// valueOffloadIDLead is how far the ID of a value offload is ahead of the write ID floor. No clock affects it.
+	valueOffloadIDLead = time.Minute
+)
+
+// scheduleValueOffload moves the oldest fresh values to the p-store once they exceed their budget. A value that is
+// overwritten before its turn never gets there. See journal/fresh-values.md.
+func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
+	if state.GetFreshSize() <= m.config.FreshBudget || m.endpoint.Clock.Now() < s.nextValueOffloadAt || m.directory.Catalog.Version < state.Floors.CatalogVersion {
+		return
+	}
+	s.nextValueOffloadAt = math.MaxInt64
+	// A third of the default budget nearly fills one batch.
+	size := min(state.GetFreshSize()-m.config.FreshBudget*2/3, maxValueOffloadSize)
+	shard, offload := state.Shard, &wire.ValueOffload{Records: state.GetOldestFreshRecords(size), CatalogVersion: m.getRosterVersion()}
+	binary.BigEndian.PutUint64(offload.ID[:], uint64(state.Floors.WriteIDTime.Add(valueOffloadIDLead))<<16)
+	binary.BigEndian.PutUint64(offload.ID[8:], m.endpoint.Random.Uint64())
+	finish := func(_ wire.Result, err error) {
+		if s.nextValueOffloadAt = 0; err != nil {
+			s.nextValueOffloadAt = m.endpoint.Clock.Now() + failureBackoff
+		}
+		m.scheduleIfLeader(shard)
+	}
+	newOperation := func() pstore.Operation {
+		operation := m.newOperation(shard)
+		// A backlog is settled without delay.
+		if size <= m.config.FreshBudget {
+			operation.SyncDelay = valueOffloadSyncDelay
+		}
+		return operation
+	}
+	m.storeInlineValues(newOperation, offload.Records, func(stored []*wire.Reference, err error) {
+		if err == nil {
+			m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{ValueOffload: offload}, m.newOperation(shard).Deadline, finish)
+			return
+		}
+		if errors.Is(err, api.ErrDiskFull) {
+			m.store.ReportFullDisks(shard)
+		}
+		m.objects.DeleteLater(shard, stored...)
+		finish(wire.Result{}, err)
+	})
+}

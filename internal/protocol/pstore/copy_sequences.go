@@ -1,0 +1,179 @@
+package pstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	holderStateDiskPrefix = "holder/"
+	// maxWaitingPuts bounds the copies that wait in memory for the verification of their shard.
+	maxWaitingPuts = 16
+	// maxWaitingBundledPuts replaces maxWaitingPuts for the small copies that arrive together.
+	maxWaitingBundledPuts = 256
+	// replacementSequenceGap exceeds the uncommitted copy sequences of a disk that was replaced, and may return later.
+	replacementSequenceGap = wire.CopySequenceStep << 10
+)
+
+// shardState detects an old disk without reading the index.
+//
+// A holder numbers the copies that it syncs for a shard, and stores the number in the same write. The sender
+// commits that copy sequence in the shard, at the latest with the reference. A disk holds a prefix of its writes, so it
+// has every listed copy if its number is not below the committed one. A process syncs no copy before it has
+// compared the two, because new copy sequences would hide the difference. A copy sequence of the previous process may still
+// commit after that, so each number has the tag of its process, and the shard raises its own far ahead if two conflict.
+type shardState struct {
+	wire.HolderState
+	isVerified bool
+	isFinished bool
+	// firstSequence is wire.CopySequence.FirstSequence, or zero if the next copy sequence is the first.
+	firstSequence uint64
+	// pendingGap is added once, to the next copy sequence.
+	pendingGap  uint64
+	waitingPuts []func()
+	// uncommitted has the newest copy sequence that this node has received from each process of each holder, sorted by node and tag.
+	uncommitted []wire.CopySequence
+}
+
+// LoadHolderStates reads the disk. It must be called before the node handles a message.
+func (s *Store) LoadHolderStates() error {
+	s.shards = make([]shardState, s.directory.GetShardCount()+1)
+	for shard := range s.shards {
+		s.shards[shard].Shard = wire.ShardID(shard)
+	}
+	s.shards[wire.SystemShard].isVerified = true
+	return s.endpoint.Disk.Scan([]byte(holderStateDiskPrefix), func(key, value []byte) error {
+		var stored wire.HolderState
+		if err := wire.DecodeDiskRecord(value, &stored); err != nil {
+			return fmt.Errorf("holder record %q: %w", key, err)
+		}
+		if !s.directory.HasShard(stored.Shard) {
+			return fmt.Errorf("holder record %q names shard %d, which the cluster does not have", key, stored.Shard)
+		}
+		s.shards[stored.Shard].HolderState = stored
+		return nil
+	})
+}
+
+func (state *shardState) getMutation() env.Mutation {
+	key := binary.BigEndian.AppendUint16([]byte(holderStateDiskPrefix), uint16(state.Shard))
+	return env.Mutation{Key: key, Value: wire.EncodeDiskRecord(&state.HolderState)}
+}
+
+// IsVerified reports whether this process has called VerifySequence for shard.
+func (s *Store) IsVerified(shard wire.ShardID) bool { return s.shards[shard].isVerified }
+
+// NeedsRefill reports whether the disk is known to be older than the references of shard.
+func (s *Store) NeedsRefill(shard wire.ShardID) bool { return s.shards[shard].NeedsRefill }
+
+// SetNeedsRefill stores the result of NeedsRefill.
+func (s *Store) SetNeedsRefill(shard wire.ShardID, needsRefill bool) {
+	s.shards[shard].NeedsRefill = needsRefill
+	s.endpoint.Disk.Write([]env.Mutation{s.shards[shard].getMutation()}, nil)
+}
+
+// VerifySequence compares the disk with the sequence of this node's newest committed copy sequence in shard.
+func (s *Store) VerifySequence(shard wire.ShardID, committed uint64) (isBehind bool) {
+	state := &s.shards[shard]
+	if isBehind = committed > state.Sequence; isBehind {
+		state.Sequence, state.firstSequence = committed, 0
+		s.SetNeedsRefill(shard, true)
+	}
+	if state.NeedsRefill && !state.isVerified {
+		state.pendingGap = replacementSequenceGap
+	}
+	state.isVerified = true
+	for _, resume := range state.waitingPuts {
+		resume()
+	}
+	s.DropWaitingPuts(shard)
+	return isBehind
+}
+
+// FinishVerification follows the VerifySequence that has seen every copy sequence of earlier processes.
+func (s *Store) FinishVerification(shard wire.ShardID) {
+	s.shards[shard].isFinished = true
+}
+
+// IsVerificationFinished reports whether this process has called FinishVerification for shard.
+func (s *Store) IsVerificationFinished(shard wire.ShardID) bool {
+	return s.shards[shard].isFinished
+}
+
+// DropWaitingPuts frees the copies that wait for the verification of shard.
+func (s *Store) DropWaitingPuts(shard wire.ShardID) {
+	s.waitingPutCount -= len(s.shards[shard].waitingPuts)
+	s.shards[shard].waitingPuts = nil
+}
+
+// syncCopy stores the copy of request, and replies with its copy sequence.
+func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
+	waitingLimit := maxWaitingPuts
+	if request.SyncDelayMillis > 0 {
+		waitingLimit = maxWaitingBundledPuts
+	}
+	switch state := &s.shards[request.Object.Shard]; {
+	case !state.isVerified && s.waitingPutCount >= waitingLimit:
+		caller.Refuse(wire.RefusalOverloaded)
+	case !state.isVerified:
+		s.waitingPutCount++
+		if state.waitingPuts = append(state.waitingPuts, func() { s.syncCopy(caller, request) }); len(state.waitingPuts) == 1 {
+			s.OnUnverifiedPut(request.Object.Shard)
+		}
+	default:
+		// The lowest bit of an incarnation is constant.
+		processTag := uint64(s.endpoint.Incarnation>>1) % wire.CopySequenceStep
+		state.Sequence, state.pendingGap = (state.Sequence/wire.CopySequenceStep+1)*wire.CopySequenceStep+state.pendingGap+processTag, 0
+		state.firstSequence = cmp.Or(state.firstSequence, state.Sequence)
+		reply := &wire.PutReply{Sequence: state.Sequence, FirstSequence: state.firstSequence}
+		mutations := []env.Mutation{{Key: getDiskKey(request.Object), Value: request.Data}, state.getMutation()}
+		if delay := getSyncDelay(request); delay > 0 {
+			s.endpoint.WriteWithDeferredSync(mutations, delay, func() { caller.ReplyBundled(reply) })
+		} else {
+			s.writeCopy(caller, request, mutations, reply)
+		}
+	}
+}
+
+// findCopySequence searches for a copy sequence from the same process as target.
+func findCopySequence(copySequences []wire.CopySequence, target wire.CopySequence) (index int, exists bool) {
+	return slices.BinarySearchFunc(copySequences, target, func(copySequence, target wire.CopySequence) int {
+		return cmp.Or(cmp.Compare(copySequence.Node, target.Node), cmp.Compare(copySequence.Sequence%wire.CopySequenceStep, target.Sequence%wire.CopySequenceStep))
+	})
+}
+
+// recordCopySequence reports whether reply confirms a synced copy, and if so keeps its copy sequence for the next proposal.
+func (s *Store) recordCopySequence(shard wire.ShardID, holder wire.NodeID, reply wire.Value) bool {
+	synced, isSynced := reply.(*wire.PutReply)
+	if isSynced {
+		state := &s.shards[shard]
+		copySequence := wire.CopySequence{Node: holder, Sequence: synced.Sequence, FirstSequence: synced.FirstSequence}
+		if index, exists := findCopySequence(state.uncommitted, copySequence); !exists {
+			state.uncommitted = slices.Insert(state.uncommitted, index, copySequence)
+		} else if copySequence.Sequence > state.uncommitted[index].Sequence {
+			state.uncommitted[index] = copySequence
+		}
+	}
+	return isSynced
+}
+
+// GetCopySequences returns the copy sequences that every proposal to shard must carry, until one of them calls onCommitted.
+func (s *Store) GetCopySequences(shard wire.ShardID) (copySequences []wire.CopySequence, onCommitted func()) {
+	state := &s.shards[shard]
+	copySequences = slices.Clone(state.uncommitted)
+	return copySequences, func() {
+		state.uncommitted = slices.DeleteFunc(state.uncommitted, func(copySequence wire.CopySequence) bool {
+			index, exists := findCopySequence(copySequences, copySequence)
+			return exists && copySequences[index].Sequence >= copySequence.Sequence
+		})
+		if len(state.uncommitted) == 0 {
+			state.uncommitted = nil
+		}
+	}
+}
