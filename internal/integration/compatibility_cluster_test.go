@@ -34,7 +34,10 @@ func TestClusterOfEachFormatOpensAfterAllNodesWereKilled(t *testing.T) {
 	}
 	t.Parallel()
 	for formatVersion := 1; formatVersion <= newestFixtureFormat; formatVersion++ {
-		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) { checkClusterFixture(t, getClusterFixturePath(formatVersion)) })
+		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) {
+			t.Parallel()
+			checkClusterFixture(t, getClusterFixturePath(formatVersion))
+		})
 	}
 }
 

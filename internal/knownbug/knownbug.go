@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs, which README.md lists under "Known issues".
+// Package knownbug marks the tests of open bugs, which README.md and docs/known-issues.md list.
 package knownbug
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func ExpectFailure(t testing.TB, bugName string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("%s did not show: if it is fixed, assert the promise directly and delete its known issue from README.md", bugName)
+		t.Errorf("%s did not show: if it is fixed, assert the promise directly and delete its known issue", bugName)
 		return
 	}
 	t.Logf("expected failure of %s: %v", bugName, violation)
