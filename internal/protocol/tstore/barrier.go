@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -89,7 +87,7 @@ func (b *barrier) fail() {
 
 func (b *barrier) runRound(round int) {
 	g := b.group
-	if g.isRetired || g.isRecovering {
+	if g.isRetired || g.recovery.isRecovering {
 		b.fail()
 		return
 	}
@@ -177,8 +175,8 @@ func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
 	}
 	g.applyThrough(b.inferCommit())
 	b.releaseReaders()
-	if isFirstMajority && g.raft.leaderID != raft.None {
-		b.fetchEntries(int(g.raft.leaderID - 1))
+	if isFirstMajority && g.raft.hasLeader() {
+		b.fetchEntries(g.raft.getLeaderIndex())
 	}
 }
 
@@ -250,13 +248,13 @@ func (b *barrier) fetchEntries(member int) {
 				b.fetchEntries(member)
 			}
 		case *wire.Refusal:
-			g.store.directory.Learn(reply.Descriptor, g.nodes[member])
+			g.directory.Learn(reply.Descriptor, g.nodes[member])
 		}
 	})
 }
 
 func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.BarrierRequest) {
-	if g.detectDivergence(request.Applied) || g.isRecovering {
+	if g.detectDivergence(request.Applied) || g.recovery.isRecovering {
 		caller.Refuse(wire.RefusalRecovering)
 	} else {
 		caller.Reply(g.describeLog(request))

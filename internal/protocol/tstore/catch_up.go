@@ -18,7 +18,7 @@ const (
 // listCatchUpIndexes returns, for each member that has needed a snapshot and answers this leader, the index after
 // which it needs the entries.
 func (g *group) listCatchUpIndexes() (indexes []uint64) {
-	if !g.isLeader() {
+	if !g.raft.isLeader() {
 		return nil
 	}
 	for _, progress := range g.leader.members {
@@ -63,9 +63,9 @@ func (g *group) isCaughtUp(reply *wire.BarrierReply) bool {
 // has recovered there and a leader has brought its log up to its floor.
 func (s *Store) ListRecoveringShards() (shards []wire.ShardID) {
 	for _, g := range s.groups {
-		floor := g.getVotingFloor()
+		floor := g.recovery.getVotingFloor()
 		isLagging := g.log.last.IsBefore(floor) || g.getApplied().GetNewer(g.log.acknowledged).IsBefore(floor)
-		if !g.isRetired && g.recovery.hasRestarted && (g.isRecovering || isLagging) {
+		if !g.isRetired && g.recovery.hasRestarted && (g.recovery.isRecovering || isLagging) {
 			shards = append(shards, g.address.Shard)
 		}
 	}

@@ -1,7 +1,6 @@
 package tstore
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -68,7 +67,7 @@ func (s *Store) GetUncommittedClockLead() (_ time.Duration, exists bool) {
 
 // getOutageEpoch returns wire.ShardStatus.OutageEpoch.
 func (g *group) getOutageEpoch() wire.Epoch {
-	if slices.Contains(g.recovery.fenceSet, unverifiedMarker) {
+	if g.recovery.isUnverified() {
 		return g.address.Epoch
 	}
 	record, _ := g.descriptor.FindRecoveryBefore(g.address.Epoch)

@@ -10,8 +10,6 @@ import (
 
 const diagnosisTimeout = 600 * time.Millisecond
 
-// handleDiagnosis waives only nodes that the member is waiting for now. A waiver is held in memory and in
-// one group, so it never covers a later restart.
 func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisRequest) {
 	if request.Applied.Position.Index != 0 {
 		caller.Reply(&wire.Diagnosis{Applied: s.compareCheckpoint(request.Group, request.Applied)})
@@ -24,11 +22,7 @@ func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisReques
 	}
 	recovery := &g.recovery
 	if _, err := s.directory.Catalog.Authorize(request.TokenHash, wire.RoleAdmin); err == nil {
-		for _, node := range excludeNodes(recovery.awaitedNodes, recovery.waivedNodes...) {
-			if slices.Contains(request.WaivedNodes, node) {
-				recovery.waivedNodes = append(recovery.waivedNodes, node)
-			}
-		}
+		recovery.waiveNodes(request.WaivedNodes)
 	}
 	caller.Reply(&wire.Diagnosis{
 		AwaitedNodes: recovery.awaitedNodes, SilentNodes: excludeNodes(recovery.awaitedNodes, recovery.blankNodes...),

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -63,9 +61,9 @@ func (g *group) leaveGroup(cause string) {
 	}
 	g.endpoint.Counters.InconsistentGroups++
 	g.endpoint.Logger.Debug("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
-	g.raft.hasFailed, g.raft.role, g.raft.leaderID, g.isRecovering = true, raft.StateFollower, raft.None, true
+	g.raft.markFailed()
 	g.rotation.race.Finish()
-	g.postponeRecovery()
+	g.recovery.markFailed()
 	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
 	g.reportDivergence()
 }

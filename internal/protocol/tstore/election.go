@@ -59,7 +59,7 @@ type electionState struct {
 
 // initializeElection lets the first member campaign at once, so that coordinators can guess the leader.
 func (g *group) initializeElection() {
-	g.election = electionState{leaderContactAt: g.openedAt, leaderIndex: len(g.nodes) - 1, stallAt: g.openedAt, stallSyncTimeout: g.store.syncLatency.GetTimeout()}
+	g.election = electionState{leaderContactAt: g.openedAt, leaderIndex: len(g.nodes) - 1, stallAt: g.openedAt, stallSyncTimeout: g.log.syncLatency.GetTimeout()}
 	if g.selfIndex > 0 {
 		g.election.stallAt += g.getStallTimeout()
 	}
@@ -67,13 +67,13 @@ func (g *group) initializeElection() {
 
 func (g *group) getStallTimeout() time.Duration {
 	factor := min(maxStallFactor, 1+g.election.idleTermCount/2)
-	return minStallTimeout*time.Duration(factor) + 2*g.store.getSyncAllowance() + 2*g.endpoint.GetBackoff()
+	return minStallTimeout*time.Duration(factor) + 2*g.log.getSyncAllowance() + 2*g.endpoint.GetBackoff()
 }
 
 // getStallExtension applies a sudden slowdown of this member's own disk to a stall timeout that is already running.
 func (g *group) getStallExtension() time.Duration {
 	const minGrowth = 500 * time.Millisecond
-	if growth := g.store.syncLatency.GetTimeout() - g.election.stallSyncTimeout; growth >= minGrowth {
+	if growth := g.log.syncLatency.GetTimeout() - g.election.stallSyncTimeout; growth >= minGrowth {
 		return 2 * growth
 	}
 	return 0
@@ -133,7 +133,7 @@ func (g *group) holdCampaign() {
 // extendCandidacy must be called when the vote requests leave. On slow disks, the candidate's own sync has used up the
 // delay of holdCampaign, and another campaign would discard the votes that are still being synced.
 func (g *group) extendCandidacy() {
-	g.election.holdUntil = max(g.election.holdUntil, g.endpoint.Clock.Now()+2*g.store.syncLatency.GetTimeout())
+	g.election.holdUntil = max(g.election.holdUntil, g.endpoint.Clock.Now()+2*g.log.syncLatency.GetTimeout())
 }
 
 func (g *group) startCampaign() {
@@ -149,14 +149,14 @@ func (g *group) startCampaign() {
 		if g.isInstalling() && g.selfIndex == 0 {
 			g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval
 		}
-	} else if !g.log.last.IsBefore(g.getVotingFloor()) {
-		g.runRaft(func(node *raft.RawNode) { _ = node.Campaign() })
+	} else if !g.log.last.IsBefore(g.recovery.getVotingFloor()) {
+		g.raft.callNode(func(node *raft.RawNode) { _ = node.Campaign() })
 	}
 }
 
 // postponeCampaign gives the candidate that this member has just supported the time to win.
 func (g *group) postponeCampaign(isVote bool) {
-	delay := 2 * g.store.getSyncAllowance()
+	delay := 2 * g.log.getSyncAllowance()
 	if isVote {
 		delay = g.getStallTimeout()
 	}
@@ -165,15 +165,14 @@ func (g *group) postponeCampaign(isVote bool) {
 
 // forgetExpiredLeader ends the lease under which CheckQuorum makes a follower ignore vote requests.
 func (g *group) forgetExpiredLeader() {
-	if g.raft.role == raft.StateFollower && g.raft.leaderID != raft.None && g.endpoint.Clock.Now() >= g.getLeaderExpiry() && !g.log.isSyncing() {
-		g.runRaft(func(node *raft.RawNode) { _ = node.ForgetLeader() })
+	if g.raft.role == raft.StateFollower && g.raft.hasLeader() && g.endpoint.Clock.Now() >= g.getLeaderExpiry() && !g.log.isSyncing() {
+		g.raft.callNode(func(node *raft.RawNode) { _ = node.ForgetLeader() })
 	}
 }
 
 func (g *group) recordLeaderContact(leader int) {
 	g.election.leaderContactAt, g.election.leaderIndex = g.endpoint.Clock.Now(), leader
-	g.recovery.awaitedNodes = nil
-	g.scheduleRecoveryWithLeader()
+	g.recovery.recordLeaderContact()
 	if leader != g.selfIndex {
 		g.election.isResuming = false
 		g.rotation.race.Finish()
@@ -189,7 +188,7 @@ func (g *group) recordCommitProgress() {
 // expectCommit starts the stall timeout after delay, unless it would end earlier anyway.
 func (g *group) expectCommit(delay time.Duration) {
 	if stallAt := g.endpoint.Clock.Now() + delay + g.getStallTimeout(); g.election.stallAt == 0 || stallAt < g.election.stallAt {
-		g.election.stallAt, g.election.stallSyncTimeout = stallAt, g.store.syncLatency.GetTimeout()
+		g.election.stallAt, g.election.stallSyncTimeout = stallAt, g.log.syncLatency.GetTimeout()
 	}
 }
 
@@ -207,11 +206,11 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 		g.stopLeading()
 		g.recordLeaderContact(g.selfIndex)
 	}
-	if g.isLeader() {
+	if g.raft.isLeader() {
 		g.startLeading()
 	}
 	// Each term's leader gets one whole timeout to commit, counted from the first contact with it.
-	if wasLeader || g.raft.leaderID != raft.None && g.raft.term != g.election.contactTerm {
+	if wasLeader || g.raft.hasLeader() && g.raft.term != g.election.contactTerm {
 		g.recordNewLeader()
 		g.election.contactTerm, g.election.stallAt = g.raft.term, 0
 		g.expectCommit(0)
@@ -237,7 +236,7 @@ func (c *Client) WakeLocalGroup(shard wire.ShardID) {
 
 func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
 	g.election.nextWakeAt = g.endpoint.Clock.Now() + minWakeInterval + 2*g.endpoint.GetBackoff()
-	if g.isLeader() {
+	if g.raft.isLeader() {
 		g.proposeProgress()
 		return
 	}

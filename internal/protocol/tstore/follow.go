@@ -50,7 +50,7 @@ func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 		g.serveFollower(follower{caller, request.Applied, request.LogEnd})
 	case g == nil || g.isRetired:
 		caller.Reply(s.getRedirect(request.Group.Shard))
-	case g.isRecovering || len(g.reads.followers) >= maxFollowers:
+	case g.recovery.isRecovering || len(g.reads.followers) >= maxFollowers:
 		caller.Refuse(wire.RefusalUnavailable)
 	default:
 		g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool { return waiting.caller.Node == caller.Node })

@@ -11,7 +11,7 @@ const maxCreationTimeLead = time.Minute
 
 // correctGenesisFloor lowers the first write ID floor if it came from a fast clock. memberTime is one member's wall time.
 func (g *group) correctGenesisFloor(memberTime wire.Timestamp) {
-	retention := g.store.config.ResultRetention
+	retention := g.config.ResultRetention
 	genesisFloor, minCorrectTime := g.store.createdAt.Add(-retention), g.store.createdAt.Add(-maxCreationTimeLead)
 	if memberTime >= minCorrectTime || g.leader.hasProposedFloorCorrection || !g.state.HasGenesisFloor(genesisFloor) {
 		return

@@ -1,15 +1,10 @@
 package tstore
 
 import (
-	"cmp"
 	"time"
-
-	"go.etcd.io/raft/v3"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
-	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -20,7 +15,7 @@ const (
 	pinnedHistoryFactor = 4
 )
 
-// group is this process's membership of one group. A member's Raft ID is its index in nodes, plus one.
+// group is this process's membership of one group.
 //
 // The state machine may run ahead of Raft's commit index: a member also applies entries that it has learned
 // to be committed from a barrier, a descriptor or a peer. Those never change Raft's log or commit index.
@@ -28,20 +23,15 @@ type group struct {
 	// disksFullUntil is set by ReportFullDisks.
 	disksFullUntil time.Duration
 
-	store      *Store
-	endpoint   *rpc.Endpoint
-	descriptor *wire.Descriptor
-	address    wire.GroupAddress
-	nodes      []wire.NodeID
-	selfIndex  int
-	majority   int
-	quorums    placement.Quorums
-	openedAt   time.Duration
+	*membership
+	store *Store
 
-	log     *raftLog
-	raft    raftState
-	timer   env.Timer
-	timerAt time.Duration
+	log              *raftLog
+	raft             raftNode
+	reordered        reorderBuffer
+	snapshotTransfer *transfer
+	timer            env.Timer
+	timerAt          time.Duration
 
 	// state is nil until it is installed. history holds the entries that were applied last.
 	state        *index.State
@@ -56,12 +46,8 @@ type group struct {
 	// forwardedCount counts the forwarded proposals that wait for the leader.
 	forwardedCount int
 
-	// isRecovering is set from a restart until recovery. isRetired is set once a later epoch is known.
-	isRecovering bool
-	isRetired    bool
-
 	election  electionState
-	recovery  recoveryState
+	recovery  recovery
 	reads     readState
 	proposals proposalState
 	leader    leaderState
@@ -71,21 +57,17 @@ type group struct {
 }
 
 func (s *Store) openGroup(log *raftLog) *group {
-	descriptor := log.descriptor
-	g := &group{
-		store: s, endpoint: s.endpoint, descriptor: descriptor, address: descriptor.Group, nodes: descriptor.GetNodes(),
-		selfIndex: descriptor.FindMember(s.endpoint.Self), majority: placement.GetMajority(len(descriptor.Members)),
-		openedAt: s.endpoint.Clock.Now(), log: log, fetchLimiters: make([]repeatLimiter, len(descriptor.Members)),
-	}
-	g.quorums = placement.GetQuorums(len(g.nodes), cmp.Or(int(descriptor.RollbackLimit), int(s.getRollbackLimit())))
-	log.syncLatency = &s.syncLatency
-	g.isRecovering = descriptor.Members[g.selfIndex].Incarnation != s.endpoint.Incarnation
+	m := newMembership(s.endpoint, s.directory, &s.config, log.descriptor)
+	g := &group{membership: m, store: s, log: log, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
+	g.raft = raftNode{membership: m, log: log, listener: g}
+	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: g, clocks: s, listener: g}
+	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
 	if log.base != nil {
 		g.replaceState(log.base.Clone())
 	}
-	g.openRaft()
+	g.raft.open()
 	g.initializeElection()
-	g.initializeRecovery()
+	g.recovery.open()
 	g.initializeReads()
 	g.rotation.hasRestarted = make([]bool, len(g.nodes))
 	g.leader.floorChangedAt = g.openedAt
@@ -94,12 +76,20 @@ func (s *Store) openGroup(log *raftLog) *group {
 	return g
 }
 
-// getRollbackLimit returns the k of the roster's full group size.
-func (s *Store) getRollbackLimit() uint8 {
-	return uint8(placement.GetRollbackLimit(s.directory.Catalog.Roster.GroupSize))
+func (g *group) handleRecoveryStart() {
+	if g.state == nil {
+		g.startInstall(g.endpoint.Self)
+	}
 }
 
-func (g *group) isLeader() bool { return g.raft.role == raft.StateLeader && !g.isRetired }
+func (g *group) handleTermEndedByRaise(wasLeader bool) { g.expectElection(wasLeader) }
+
+func (g *group) handleRecoveryEnd() {
+	g.election.idleTermCount = 0
+	g.expectCommit(0)
+	g.holdCampaign()
+	g.scheduleTimer()
+}
 
 // getApplied returns the applied position, which is zero without a state.
 func (g *group) getApplied() wire.Position {
@@ -107,15 +97,6 @@ func (g *group) getApplied() wire.Position {
 		return wire.Position{}
 	}
 	return g.state.Applied
-}
-
-// notifyMembers sends body to every other member.
-func (g *group) notifyMembers(class wire.Class, body wire.Value) {
-	for member, node := range g.nodes {
-		if member != g.selfIndex {
-			g.endpoint.Notify(node, class, body)
-		}
-	}
 }
 
 // applyEntry applies a committed entry if it is the next one. The caller then calls finishApplying.
@@ -130,7 +111,7 @@ func (g *group) applyEntry(entry wire.Entry) {
 	if entry.Position.Index != g.state.Applied.Index+1 {
 		return
 	}
-	if observe := g.store.config.Observer.OnApply; observe != nil {
+	if observe := g.config.Observer.OnApply; observe != nil {
 		observe(g.address.Shard, g.address.Epoch, entry.Position.Index, entry.Position.Term, entry.Command)
 	}
 	g.lagLimit.advanceTo(g.endpoint.Clock.Now(), g.state.Applied)
@@ -139,7 +120,7 @@ func (g *group) applyEntry(entry wire.Entry) {
 	if g.state.Floors.WriteIDTime != previousFloor {
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
-	if observe := g.store.config.Observer.OnTransition; observe != nil {
+	if observe := g.config.Observer.OnTransition; observe != nil {
 		observe(g.address, g.getCheckpoint(), entry.Command, g.state)
 	}
 	g.checkpoints = append(g.checkpoints, g.state.GetCheckpoint())
@@ -147,10 +128,10 @@ func (g *group) applyEntry(entry wire.Entry) {
 	g.history, g.historyBytes = append(g.history, entry), g.historyBytes+getEntrySize(entry)
 	g.trimHistory()
 	g.completeProposal(entry, effect)
-	if effect.Superseded != nil && g.isLeader() {
+	if effect.Superseded != nil && g.raft.isLeader() {
 		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
 	}
-	if effect.Unstored != nil && g.isLeader() {
+	if effect.Unstored != nil && g.raft.isLeader() {
 		g.store.Hooks.OnUnstored(g.state, effect.Unstored)
 	}
 }
@@ -183,7 +164,7 @@ func (g *group) finishApplying() {
 	if g.state == nil {
 		return
 	}
-	if catalog := g.store.directory.Catalog; g.address.Shard == wire.SystemShard && g.state.Floors.Version > catalog.Version {
+	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.state.Floors.Version > catalog.Version {
 		catalog.Merge(g.state.GetView("", 1, catalog.Version))
 	}
 	g.serveFollowers()
@@ -193,7 +174,7 @@ func (g *group) finishApplying() {
 	}
 	g.confirmResults()
 	g.releaseReaders()
-	if g.isLeader() {
+	if g.raft.isLeader() {
 		g.store.Hooks.OnLeaderProgress(g.state)
 	}
 }
@@ -204,9 +185,9 @@ func (g *group) scheduleTimer() {
 	switch {
 	case g.isRetired:
 		return
-	case g.isLeader():
+	case g.raft.isLeader():
 		deadline = g.leader.heartbeatAt
-	case g.isRecovering:
+	case g.recovery.isRecovering:
 		deadline = g.recovery.startAt
 	default:
 		deadline = g.getCampaignTime()
@@ -228,13 +209,13 @@ func (g *group) handleTimer() {
 	now := g.endpoint.Clock.Now()
 	switch {
 	case g.isRetired:
-	case g.isLeader():
+	case g.raft.isLeader():
 		if now >= g.leader.heartbeatAt {
 			g.runLeaderTick()
 		}
 	case g.recovery.hasRestarted && now >= g.recovery.startAt:
-		g.startRecovery()
-	case !g.isRecovering && now >= g.getCampaignTime():
+		g.recovery.startRounds()
+	case !g.recovery.isRecovering && now >= g.getCampaignTime():
 		g.startCampaign()
 	}
 	g.scheduleTimer()

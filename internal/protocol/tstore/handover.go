@@ -64,7 +64,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		}) {
 			return
 		}
-		g = s.openGroup(newLog(s.endpoint, descriptor))
+		g = s.openGroup(newLog(s.endpoint, &s.syncLatency, descriptor))
 		s.reservations = s.reservations[min(1, len(s.reservations)):]
 	}
 	if g.state == nil {
@@ -77,8 +77,8 @@ func (g *group) handleSeal() {
 	if g.isRetired {
 		return
 	}
-	wasLeader := g.isLeader()
-	g.store.directory.Learn(g.state.Successor, g.endpoint.Self)
+	wasLeader := g.raft.isLeader()
+	g.directory.Learn(g.state.Successor, g.endpoint.Self)
 	if wasLeader {
 		g.endpoint.Counters.Rotations++
 		g.store.announceToGroups(g.state.Successor)
@@ -105,10 +105,10 @@ func (g *group) retire() {
 	if g.isRetired {
 		return
 	}
-	g.isRetired = true
+	g.markRetired()
 	g.rotation.race.Finish()
-	g.recovery.round.Finish()
-	g.raft.snapshotTransfer.cancel()
+	g.recovery.cancelRound()
+	g.snapshotTransfer.cancel()
 	g.failRequests(g.store.getRedirect(g.address.Shard))
 	g.scheduleAnnouncement()
 	g.endpoint.Clock.RunAfter(comparisonDelay, g.compareUnsealedState)
@@ -119,7 +119,7 @@ func (g *group) scheduleAnnouncement() {
 	delay := 3*announceInterval + g.endpoint.DrawDuration(announceInterval*time.Duration(len(g.nodes)*len(g.nodes)/4+1))
 	g.endpoint.Clock.RunAfter(delay, func() {
 		if !g.handover.isDeleted {
-			g.store.directory.Announce(g.address.Shard, g.store.directory.GetMembers(g.address.Shard)...)
+			g.directory.Announce(g.address.Shard, g.directory.GetMembers(g.address.Shard)...)
 			g.scheduleAnnouncement()
 		}
 	})
@@ -157,7 +157,7 @@ func (g *group) startInstall(source wire.NodeID) {
 		return
 	}
 	// The install shares the non-voting replica with a pre-copy. Both are repeated, so neither may cancel an advancing fetch of the other.
-	if goal, isAdvancing := g.store.getAdvancingGoal(g.address.Shard); g.raft.snapshotTransfer.isRunning() || isAdvancing && goal.group.Epoch >= g.address.Epoch {
+	if goal, isAdvancing := g.store.getAdvancingGoal(g.address.Shard); g.snapshotTransfer.isRunning() || isAdvancing && goal.group.Epoch >= g.address.Epoch {
 		return
 	}
 	g.store.fetchInitialState(g.descriptor, source, func(state *index.State) { g.installState(state.Clone()) })

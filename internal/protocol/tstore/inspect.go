@@ -3,8 +3,6 @@ package tstore
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -45,7 +43,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status := &wire.ShardStatus{
 			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: drawnAt,
 			OldestPlacementAt: bounds.GetEarliestTime(g.address.Epoch, drawnAt), PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
-			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.leaderID != raft.None,
+			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.hasLeader(),
 		}
 		status.WriteIDFloor = state.Floors.WriteIDTime
 		status.ExpiresCurrentIDs = s.endpoint.HasClusterTime() && status.WriteIDFloor > s.endpoint.GetTimestamp().Add(2*wire.MaxClockSkew)
@@ -53,7 +51,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
 		status.DivergedEpoch = s.getUnacknowledgedEpoch(state)
 		if status.HasLeader {
-			status.Leader = g.nodes[g.raft.leaderID-1]
+			status.Leader = g.nodes[g.raft.getLeaderIndex()]
 		}
 		status.RotationVersion, status.SettingsVersion = g.descriptor.Order.RotationVersion, max(settings.RotationVersion, settings.RelocationVersion)
 		if g.address.Epoch >= bounds.RelayoutEpoch {

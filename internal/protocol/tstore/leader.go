@@ -69,9 +69,9 @@ func (g *group) startLeading() {
 		g.leader.members[member].heardAt = now
 	}
 	g.initializeRotation()
-	g.postponeRecovery()
+	g.recovery.postponeRounds()
 	g.endpoint.Counters.Elections++
-	if observe := g.store.config.Observer.OnLeader; observe != nil {
+	if observe := g.config.Observer.OnLeader; observe != nil {
 		observe(g.address.Shard, g.address.Epoch, g.raft.term)
 	}
 }
@@ -92,12 +92,12 @@ func (g *group) runLeaderTick() {
 	if g.raft.commit < g.leader.lastIndex {
 		g.leader.heartbeatAt = now + g.getActiveHeartbeatInterval()
 	}
-	g.runRaft(func(node *raft.RawNode) { node.Tick() })
-	if !g.isLeader() {
+	g.raft.callNode(func(node *raft.RawNode) { node.Tick() })
+	if !g.raft.isLeader() {
 		return
 	}
 	// A group that rotates within one step advances the floor only by catching up.
-	if age := now - g.leader.floorChangedAt; age >= g.store.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.getCatchUpFloor() > g.state.Floors.WriteIDTime {
+	if age := now - g.leader.floorChangedAt; age >= g.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.getCatchUpFloor() > g.state.Floors.WriteIDTime {
 		g.advanceWriteIDFloor()
 	}
 	g.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
@@ -110,7 +110,7 @@ func (g *group) runLeaderTick() {
 // each commit, which doubles the cost of a write; the next entry or heartbeat carries the commit instead.
 // One is still needed after a heartbeat response or a rejection, to find where a member's log ends.
 func (g *group) takeAppendProbe(member int) bool {
-	if !g.isLeader() || !g.leader.members[member].needsAppendProbe {
+	if !g.raft.isLeader() || !g.leader.members[member].needsAppendProbe {
 		return false
 	}
 	g.leader.members[member].needsAppendProbe = false
@@ -118,7 +118,7 @@ func (g *group) takeAppendProbe(member int) bool {
 }
 
 func (g *group) recordResponse(member int, response *wire.RaftMessage) {
-	if !g.isLeader() {
+	if !g.raft.isLeader() {
 		return
 	}
 	now, progress := g.endpoint.Clock.Now(), &g.leader.members[member]
@@ -137,13 +137,13 @@ func (g *group) recordResponse(member int, response *wire.RaftMessage) {
 // rejectsAcceptedEntry reports a rejection that was delayed, or whose sender has lost the entry. Raft would
 // answer the second kind with the same append, without end.
 func (g *group) rejectsAcceptedEntry(member int, response *wire.RaftMessage) bool {
-	return g.isLeader() && response.IsReject && response.Term == g.raft.term && response.Log.Index <= g.leader.members[member].acceptedIndex
+	return g.raft.isLeader() && response.IsReject && response.Term == g.raft.term && response.Log.Index <= g.leader.members[member].acceptedIndex
 }
 
 // handleRecoveringNotice counts a restarted member. A leader whose majority is recovering steps down, because it
 // can commit nothing.
 func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.RecoveringNotice) {
-	if !g.isLeader() {
+	if !g.raft.isLeader() {
 		return
 	}
 	// The next heartbeat starts the member's recovery, or its catch-up.
@@ -155,7 +155,7 @@ func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.Re
 	g.rotation.hasRestarted[sender] = true
 	g.rotation.hasOtherDisk = g.rotation.hasOtherDisk || notice.HasOtherDisk
 	if len(g.nodes)-g.countRecoveringMembers() < g.majority {
-		g.raiseTerm(g.raft.term + 1)
+		g.raft.raiseTerm(g.raft.term + 1)
 	} else {
 		g.considerRotation()
 	}
@@ -185,7 +185,7 @@ func (g *group) countUnhealthyMembers() (restartedCount, missingCount int) {
 
 // watchSnapshot lets Raft resume a member whose snapshot was lost.
 func (g *group) watchSnapshot(member int) {
-	if !g.isLeader() {
+	if !g.raft.isLeader() {
 		return
 	}
 	progress := &g.leader.members[member]
@@ -195,7 +195,7 @@ func (g *group) watchSnapshot(member int) {
 	}
 	progress.snapshotCount++
 	g.endpoint.Clock.RunAfter(timeout, func() {
-		g.runRaft(func(node *raft.RawNode) { node.ReportSnapshot(getRaftID(member), raft.SnapshotFailure) })
+		g.raft.callNode(func(node *raft.RawNode) { node.ReportSnapshot(getRaftID(member), raft.SnapshotFailure) })
 	})
 }
 
@@ -203,13 +203,13 @@ func (g *group) watchSnapshot(member int) {
 // a recovery quorum includes a member with the state, even after k disks are lost. One of them must be outside each
 // critical zone, if any member is.
 func (g *group) checkEstablished() {
-	known := g.store.directory.GetDescriptor(g.address.Shard)
-	if !g.isLeader() || known.IsEstablished {
+	known := g.directory.GetDescriptor(g.address.Shard)
+	if !g.raft.isLeader() || known.IsEstablished {
 		return
 	}
 	holderCount, isHolder := 0, make([]bool, len(g.nodes))
-	g.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if isHolder[id-1] = progress.Match > wire.InitialPosition.Index; isHolder[id-1] {
+	g.raft.visitProgress(func(member int, progress tracker.Progress) {
+		if isHolder[member] = progress.Match > wire.InitialPosition.Index; isHolder[member] {
 			holderCount++
 		}
 	})
@@ -218,7 +218,7 @@ func (g *group) checkEstablished() {
 	if holderCount >= g.quorums.Handover && (!lacksOutsideHolder || lacksOutsideMember) {
 		established := *known
 		established.IsEstablished = true
-		g.store.directory.Learn(&established, g.endpoint.Self)
+		g.directory.Learn(&established, g.endpoint.Self)
 		g.store.announceToGroups(&established)
 	}
 }
@@ -236,7 +236,7 @@ func (g *group) advanceWriteIDFloor() {
 	}
 	current := g.state.Floors.WriteIDTime
 	maxFloor := max(current.Add((now-g.leader.floorChangedAt)*5/4), g.getCatchUpFloor())
-	floor := min(clocks[len(clocks)-g.majority].Add(-g.store.config.ResultRetention), maxFloor)
+	floor := min(clocks[len(clocks)-g.majority].Add(-g.config.ResultRetention), maxFloor)
 	if floor > current {
 		g.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: floor}}, nil)
 	} else {
@@ -251,7 +251,7 @@ func (g *group) getCatchUpFloor() wire.Timestamp {
 	if now, until := g.endpoint.GetTimestamp(), g.state.Floors.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
 		return g.state.Floors.WriteIDTime
 	}
-	steadyFloor := g.store.minClockOrigin.Add(g.endpoint.Clock.Now() - g.store.config.ResultRetention)
+	steadyFloor := g.store.minClockOrigin.Add(g.endpoint.Clock.Now() - g.config.ResultRetention)
 	return max(g.state.GetCatchUpFloor(), min(g.state.GetClientCatchUpFloor(), steadyFloor))
 }
 

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -66,8 +67,8 @@ type raftLog struct {
 	deferredCalls []func()
 }
 
-func newLog(endpoint *rpc.Endpoint, descriptor *wire.Descriptor) *raftLog {
-	l := &raftLog{endpoint: endpoint, descriptor: descriptor, storage: raft.NewMemoryStorage()}
+func newLog(endpoint *rpc.Endpoint, syncLatency *hedging.Latency, descriptor *wire.Descriptor) *raftLog {
+	l := &raftLog{endpoint: endpoint, descriptor: descriptor, syncLatency: syncLatency, storage: raft.NewMemoryStorage()}
 	l.resetStorage(nil)
 	return l
 }
@@ -259,7 +260,7 @@ func (l *raftLog) deleteRecords() {
 
 // loadLogs reads every group on the disk. Any damage fails the whole load: a member that ran on part of
 // its log would count as intact.
-func loadLogs(endpoint *rpc.Endpoint) (logs []*raftLog, err error) {
+func loadLogs(endpoint *rpc.Endpoint, syncLatency *hedging.Latency) (logs []*raftLog, err error) {
 	loadRecord := func(key, value []byte) error {
 		if len(key) > groupPrefixSize && key[groupPrefixSize] == descriptorSuffix {
 			descriptor := new(wire.Descriptor)
@@ -269,7 +270,7 @@ func loadLogs(endpoint *rpc.Endpoint) (logs []*raftLog, err error) {
 			if !descriptor.HasDistinctMembers() || descriptor.FindMember(endpoint.Self) < 0 {
 				return fmt.Errorf("node %d is not a member", endpoint.Self)
 			}
-			logs = append(logs, newLog(endpoint, descriptor))
+			logs = append(logs, newLog(endpoint, syncLatency, descriptor))
 		}
 		if len(logs) == 0 || len(key) <= groupPrefixSize || string(key[:groupPrefixSize]) != string(logs[len(logs)-1].getKey(0)[:groupPrefixSize]) {
 			return errors.New("the group's descriptor is missing")
@@ -314,6 +315,12 @@ func (l *raftLog) loadRecord(key, value []byte) error {
 }
 
 // getSyncAllowance returns the time to allow for one sync and one round trip.
-func (s *Store) getSyncAllowance() time.Duration {
-	return s.syncLatency.GetTimeout() + s.endpoint.RoundTrip.GetTimeout()
+func (l *raftLog) getSyncAllowance() time.Duration {
+	return l.syncLatency.GetTimeout() + l.endpoint.RoundTrip.GetTimeout()
+}
+
+// recordUnverifiedTerm keeps the first term that followed an unverified recovery. The disk gets it no later than a
+// checkpoint of that term.
+func (l *raftLog) recordUnverifiedTerm(term uint64) {
+	l.hardState.UnverifiedTerm = cmp.Or(l.hardState.UnverifiedTerm, term)
 }

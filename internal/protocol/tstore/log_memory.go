@@ -9,7 +9,7 @@ const (
 
 // exceedsMemoryShare reports that all groups together exceed a budget, and this one its equal share of it.
 func (g *group) exceedsMemoryShare(divisor int64, getSize func(*group) int) bool {
-	budget := g.store.config.MemoryLimit / divisor
+	budget := g.config.MemoryLimit / divisor
 	if budget == 0 || int64(getSize(g))*int64(len(g.store.groups)) <= budget {
 		return false
 	}
@@ -26,7 +26,7 @@ func (g *group) exceedsHistoryShare() bool {
 // getCompactionBytes returns the least size of a log that is replaced by a snapshot.
 func (g *group) getCompactionBytes() int {
 	if g.exceedsMemoryShare(logMemoryDivisor, func(g *group) int { return g.log.entryBytes }) {
-		return min(g.log.entryBytes, g.store.config.CompactionBytes)
+		return min(g.log.entryBytes, g.config.CompactionBytes)
 	}
-	return g.store.config.CompactionBytes
+	return g.config.CompactionBytes
 }

@@ -12,7 +12,7 @@ func TestGroupsShareTheMemoryOfTheirEntries(t *testing.T) {
 	for _, busyCount := range []int{1, groupCount} {
 		s := &Store{config: Config{MemoryLimit: memoryLimit, CompactionBytes: compactionBytes}}
 		for range groupCount {
-			s.groups = append(s.groups, &group{store: s, log: &raftLog{}, checkpoints: make([]wire.Checkpoint, 1)})
+			s.groups = append(s.groups, &group{membership: &membership{config: &s.config}, store: s, log: &raftLog{}, checkpoints: make([]wire.Checkpoint, 1)})
 		}
 		const entryCount = 900
 		for range entryCount {

@@ -16,10 +16,8 @@ import (
 // shard then closes, and the member keeps its log. See journal/bug-old-disks-beyond-k.md.
 const (
 	// checkpointWriteDelay exceeds the interval between the appends of a busy group.
-	checkpointWriteDelay = 500 * time.Millisecond
-	// unverifiedMarker is in the fence set of a group that has recovered from disks alone. No process has this incarnation.
-	unverifiedMarker            wire.Incarnation = 0
-	acknowledgementPollInterval                  = 2 * time.Second
+	checkpointWriteDelay        = 500 * time.Millisecond
+	acknowledgementPollInterval = 2 * time.Second
 )
 
 // scheduleCheckpointWrite stores the applied checkpoint if no append does. Otherwise a restart would erase the
@@ -53,7 +51,7 @@ func keepLastElements[Element any](elements []Element, maxCount int) []Element {
 
 // listRecoveries returns Descriptor.Recoveries for the successor that this leader proposes at the position seal.
 func (g *group) listRecoveries(successorID wire.GroupID, seal wire.Position) []wire.RecoveryRecord {
-	if !slices.Contains(g.recovery.fenceSet, unverifiedMarker) {
+	if !g.recovery.isUnverified() {
 		return g.descriptor.Recoveries
 	}
 	record := wire.RecoveryRecord{

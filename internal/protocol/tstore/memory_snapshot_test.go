@@ -19,7 +19,7 @@ func TestMemberFromAMemorySnapshotVotesOnceInATerm(t *testing.T) {
 	clear(s.leaders)
 	s.runElection(1, nodeList{3, 2})
 	var violation error
-	if s.getGroup(3).isLeader() {
+	if s.getGroup(3).raft.isLeader() {
 		violation = errors.New("member 3 is a second leader of term 1, and lacks a committed write")
 	}
 	knownbug.ExpectFailure(t, "bug-memory-snapshot-repeats-state", violation)

@@ -72,7 +72,7 @@ func (g *group) handlePrecopyNotice(_ rpc.Caller, _ int, notice *wire.PrecopyNot
 }
 
 func (p *precopy) getQuorum() int {
-	return placement.GetQuorums(len(p.members), int(p.group.store.getRollbackLimit())).Handover - p.retainedCount
+	return placement.GetQuorums(len(p.members), getRollbackLimit(p.group.directory.Catalog.Roster)).Handover - p.retainedCount
 }
 
 func countTrue(flags []bool) (count int) {
@@ -134,7 +134,7 @@ func (p *precopy) finish() {
 	g := p.group
 	g.rotation.plan.Members, g.rotation.plan.IsComplete = append(ready, others...), true
 	// Otherwise the next leader that has committed an entry proposes the seal.
-	canSeal := g.isLeader() && g.getApplied().Term == g.raft.term
+	canSeal := g.raft.isLeader() && g.getApplied().Term == g.raft.term
 	if !canSeal || p.isResumed {
 		g.announcePrecopy()
 	}

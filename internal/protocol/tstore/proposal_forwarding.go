@@ -3,8 +3,6 @@ package tstore
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -21,7 +19,7 @@ const (
 // canForwardProposal reports that this member follows a leader that commits. A forwarded copy would only add to the
 // load of a stalled or congested one.
 func (g *group) canForwardProposal() bool {
-	return !g.isLeader() && g.raft.leaderID != raft.None && g.forwardedCount < maxForwardedCount &&
+	return !g.raft.isLeader() && g.raft.hasLeader() && g.forwardedCount < maxForwardedCount &&
 		g.endpoint.Clock.Now() < g.election.committedAt+forwardingTimeout && g.endpoint.GetBackoff() == 0
 }
 
@@ -34,7 +32,7 @@ func (g *group) forwardProposal(caller rpc.Caller, request *wire.ProposeRequest)
 		if round > 0 {
 			return
 		}
-		race.Call(g.nodes[g.raft.leaderID-1], &wire.ProposeRequest{Group: g.address, Command: request.Command}, func(reply wire.Value) {
+		race.Call(g.nodes[g.raft.getLeaderIndex()], &wire.ProposeRequest{Group: g.address, Command: request.Command}, func(reply wire.Value) {
 			race.Finish()
 			g.forwardedCount--
 			caller.Reply(reply)

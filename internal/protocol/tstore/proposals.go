@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -79,7 +78,7 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 	case len(g.proposals.callers) >= maxPendingProposals:
 		caller.Refuse(wire.RefusalOverloaded)
 	default:
-		if request.IsLeaderUnresponsive && !g.isLeader() {
+		if request.IsLeaderUnresponsive && !g.raft.isLeader() {
 			g.wakeGroup()
 		}
 		if request.NeedsForwarding && g.canForwardProposal() {
@@ -107,14 +106,14 @@ func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
 	g.proposals.queue = append(g.proposals.queue, &pb.Entry{Data: wire.EncodeCommand(command)})
 	g.proposals.mergedCount += len(command.Merged)
 	g.extendLinger(command.Write != nil || command.ValueOffload != nil)
-	g.scheduleReady()
+	g.raft.scheduleReady()
 }
 
 // proposeProgress makes sure that an entry is on its way to be committed.
 func (g *group) proposeProgress() {
 	if len(g.proposals.queue) > 0 {
 		g.extendLinger(false)
-		g.scheduleReady()
+		g.raft.scheduleReady()
 	} else if g.raft.commit >= g.leader.lastIndex {
 		g.queueProposal(&wire.Command{}, nil)
 	}
@@ -123,9 +122,9 @@ func (g *group) proposeProgress() {
 // flushProposals appends the queue as one batch. While a sync or the pacing delays it, the queue grows.
 func (g *group) flushProposals() {
 	switch now := g.endpoint.Clock.Now(); {
-	case len(g.proposals.queue) == 0 && g.proposals.seal == nil || g.raft.leaderID == raft.None:
-	case !g.isLeader():
-		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &g.nodes[g.raft.leaderID-1]})
+	case len(g.proposals.queue) == 0 && g.proposals.seal == nil || !g.raft.hasLeader():
+	case !g.raft.isLeader():
+		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &g.nodes[g.raft.getLeaderIndex()]})
 	case now < g.getAppendTime():
 		g.scheduleAppend(g.getAppendTime())
 	case !g.log.isSyncing():
@@ -139,7 +138,7 @@ func (g *group) flushProposals() {
 		g.leader.lastIndex += uint64(len(entries))
 		g.leader.heartbeatAt = min(now+g.getActiveHeartbeatInterval(), g.leader.lastHeartbeatAt+idleHeartbeatInterval)
 		g.pollPausedMembers()
-		g.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})
+		g.raft.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})
 	}
 }
 

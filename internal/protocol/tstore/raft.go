@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -19,24 +20,201 @@ const (
 	maxInflightCount = 64
 )
 
-// raftState drives an etcd RawNode with asynchronous storage writes. Only a leader is ticked, because a
-// follower's timeout inside the library uses crypto/rand, which no seed replays.
-type raftState struct {
-	node *raft.RawNode
-	// These fields copy the RawNode's status after each step.
+// raftStatus is a copy of the RawNode's status after the last call into it.
+type raftStatus struct {
 	role     raft.StateType
 	term     uint64
 	leaderID uint64
 	commit   uint64
+}
+
+// raftListener receives the output of a raftNode. Its methods may call back into that node.
+type raftListener interface {
+	// handleRaftStatus runs after each call into the RawNode.
+	handleRaftStatus(previous raftStatus)
+	// flushProposals runs once for each batch of events, before its output is processed.
+	flushProposals()
+	// appendToLog takes a MsgStorageAppend. base is the state of its snapshot, or nil if it has none.
+	appendToLog(request *pb.Message, base *index.State)
+	// applyCommitted takes a MsgStorageApply.
+	applyCommitted(request *pb.Message)
+	sendRaftMessage(*pb.Message)
+	// handleCandidacySynced runs just before the vote requests are sent.
+	handleCandidacySynced()
+	// handleRaftIdle runs once the RawNode has no further output.
+	handleRaftIdle()
+	// leaveGroup runs after the library has panicked. It must call markFailed.
+	leaveGroup(cause string)
+}
+
+// raftNode drives an etcd RawNode with asynchronous storage writes. Only a leader is ticked, because a
+// follower's timeout inside the library uses crypto/rand, which no seed replays.
+type raftNode struct {
+	*membership
+	log      *raftLog
+	listener raftListener
+
+	node *raft.RawNode
+	raftStatus
 	// appliedIndex is the last entry that Raft has handed over. The state machine may be further.
 	appliedIndex uint64
 	// restoredState is the state of the snapshot that the RawNode is stepping.
 	restoredState    *index.State
-	snapshotTransfer *transfer
 	isReadyScheduled bool
-	reordered        reorderBuffer
-	// hasFailed is set by leaveGroup. The member then steps no message.
+	// hasFailed is never cleared. The member then steps no message.
 	hasFailed bool
+}
+
+// open starts the RawNode from the log. The commit index starts at the log's snapshot.
+func (n *raftNode) open() {
+	if n.log.base != nil {
+		n.appliedIndex = n.log.base.Applied.Index
+	}
+	hardState := n.log.hardState
+	requireSuccess(n.log.storage.SetHardState(&pb.HardState{Term: &hardState.Term, Vote: &hardState.Vote, Commit: new(n.appliedIndex)}))
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: getRaftID(n.selfIndex), Storage: n.log.storage, Logger: quietLogger{},
+		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
+		ElectionTick: checkQuorumTicks, HeartbeatTick: 1,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes, MaxCommittedSizePerReady: 64 << 20,
+	})
+	requireSuccess(err)
+	n.node, n.term, n.commit = node, hardState.Term, n.appliedIndex
+}
+
+func (n *raftNode) isLeader() bool { return n.role == raft.StateLeader && !n.isRetired }
+
+func (n *raftNode) hasLeader() bool { return n.leaderID != raft.None }
+
+// getLeaderIndex requires hasLeader.
+func (n *raftNode) getLeaderIndex() int { return int(n.leaderID - 1) }
+
+func (n *raftNode) isStopped() bool { return n.isRetired || n.hasFailed }
+
+func (n *raftNode) markFailed() {
+	n.hasFailed, n.role, n.leaderID = true, raft.StateFollower, raft.None
+}
+
+// recordSnapshotSynced must be called once a snapshot at appliedIndex has replaced the log.
+func (n *raftNode) recordSnapshotSynced(appliedIndex uint64) { n.appliedIndex = appliedIndex }
+
+func (n *raftNode) recordApplied(entryIndex uint64) { n.appliedIndex = max(n.appliedIndex, entryIndex) }
+
+// visitProgress passes visit the leader's view of each member, in the order of their indexes.
+func (n *raftNode) visitProgress(visit func(member int, progress tracker.Progress)) {
+	n.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { visit(int(id-1), progress) })
+}
+
+// callNode calls into the RawNode, and reports its new status. The library panics on input that
+// contradicts its log, which takes more old disks than the group tolerates. That must not stop the node's
+// other groups, and this member must not guess, so it never steps a message again.
+func (n *raftNode) callNode(call func(*raft.RawNode)) {
+	if n.isStopped() {
+		return
+	}
+	if cause := catchPanic(func() { call(n.node) }); cause != nil {
+		n.listener.leaveGroup(fmt.Sprint(cause))
+		return
+	}
+	status, previous := n.node.BasicStatus(), n.raftStatus
+	n.raftStatus = raftStatus{role: status.RaftState, term: status.GetTerm(), leaderID: status.Lead, commit: status.GetCommit()}
+	n.listener.handleRaftStatus(previous)
+	n.scheduleReady()
+}
+
+func catchPanic(call func()) (cause any) {
+	defer func() { cause = recover() }()
+	call()
+	return nil
+}
+
+// stepMessage steps one message. Step fails only for a message that Raft has no use for.
+func (n *raftNode) stepMessage(message *pb.Message) {
+	n.callNode(func(node *raft.RawNode) { _ = node.Step(message) })
+}
+
+// raiseTerm raises the member's term to at least term, which also ends a candidacy or a leadership.
+func (n *raftNode) raiseTerm(term uint64) {
+	if id := getRaftID(n.selfIndex); term > n.term {
+		n.stepMessage(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: &id, Term: &term})
+	}
+}
+
+func (n *raftNode) deliverResponses(responses []*pb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == getRaftID(n.selfIndex) {
+			n.stepMessage(response)
+		} else if response.GetTo() != raft.None {
+			n.listener.sendRaftMessage(response)
+		}
+	}
+}
+
+// stepSnapshot steps a MsgSnap that carries state. Its Ready is handled at once, while restoredState is set.
+func (n *raftNode) stepSnapshot(message *pb.Message, state *index.State) {
+	message.Snapshot = &pb.Snapshot{Metadata: n.log.getSnapshotMetadata(state.Applied)}
+	n.restoredState = state
+	n.stepMessage(message)
+	n.processReady()
+	n.restoredState = nil
+}
+
+// scheduleReady processes the output of the current batch of events together, so that it shares one sync.
+func (n *raftNode) scheduleReady() {
+	if !n.isReadyScheduled {
+		n.isReadyScheduled = true
+		n.endpoint.Clock.RunAfterBatch(func() {
+			n.listener.flushProposals()
+			n.processReady()
+			n.isReadyScheduled = false
+		})
+	}
+}
+
+// processReady sends, stores and applies the RawNode's output, until it has none.
+func (n *raftNode) processReady() {
+	for !n.isStopped() && n.node.HasReady() {
+		var voteRequests []*pb.Message
+		var applyRequest *pb.Message
+		for _, message := range n.node.Ready().Messages {
+			switch message.GetType() {
+			case pb.MsgStorageAppend:
+				var base *index.State
+				if !raft.IsEmptySnap(message.GetSnapshot()) {
+					base = n.restoredState
+				}
+				n.listener.appendToLog(message, base)
+			case pb.MsgStorageApply:
+				applyRequest = message
+			case pb.MsgVote:
+				voteRequests = append(voteRequests, message)
+			default:
+				n.listener.sendRaftMessage(message)
+			}
+		}
+		// The library lets a candidate ask for votes before its term is synced. Recovery counts a member
+		// that forgets a term against the limit on old disks, so the requests wait.
+		if len(voteRequests) > 0 {
+			n.log.runAfterSync(func() {
+				n.listener.handleCandidacySynced()
+				n.deliverResponses(voteRequests)
+			})
+		}
+		if applyRequest != nil {
+			n.listener.applyCommitted(applyRequest)
+		}
+	}
+	n.listener.handleRaftIdle()
+}
+
+// runAfterSync runs callback once everything that the RawNode has done is synced, unless it has stopped by then.
+func (n *raftNode) runAfterSync(callback func()) {
+	n.processReady()
+	n.log.runAfterSync(func() {
+		if !n.isStopped() {
+			callback()
+		}
+	})
 }
 
 func getRaftID(member int) uint64 { return uint64(member + 1) }
@@ -47,178 +225,6 @@ func decodeEntry(entry *pb.Entry) wire.Entry {
 
 func encodeEntry(entry wire.Entry) *pb.Entry {
 	return &pb.Entry{Term: &entry.Position.Term, Index: &entry.Position.Index, Data: entry.Command}
-}
-
-func (g *group) openRaft() {
-	g.raft.appliedIndex = g.getApplied().Index
-	hardState := g.log.hardState
-	requireSuccess(g.log.storage.SetHardState(&pb.HardState{Term: &hardState.Term, Vote: &hardState.Vote, Commit: new(g.raft.appliedIndex)}))
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: getRaftID(g.selfIndex), Storage: g.log.storage, Logger: quietLogger{},
-		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
-		ElectionTick: checkQuorumTicks, HeartbeatTick: 1,
-		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes, MaxCommittedSizePerReady: 64 << 20,
-	})
-	requireSuccess(err)
-	g.raft.node, g.raft.term, g.raft.commit = node, hardState.Term, g.raft.appliedIndex
-}
-
-// runRaft calls into the RawNode, and reacts to its new status. The library panics on input that
-// contradicts its log, which takes more old disks than the group tolerates. That must not stop the node's
-// other groups, and this member must not guess, so it never steps a message again.
-func (g *group) runRaft(call func(*raft.RawNode)) {
-	if g.isRetired || g.raft.hasFailed {
-		return
-	}
-	if cause := catchPanic(func() { call(g.raft.node) }); cause != nil {
-		g.leaveGroup(fmt.Sprint(cause))
-		return
-	}
-	status, previous := g.raft.node.BasicStatus(), g.raft
-	g.raft.role, g.raft.term, g.raft.leaderID, g.raft.commit = status.RaftState, status.GetTerm(), status.Lead, status.GetCommit()
-	if g.raft.commit > previous.commit {
-		g.recordCommitProgress()
-	}
-	if g.raft.leaderID != previous.leaderID || g.raft.term != previous.term {
-		g.handleLeaderChange(previous.role == raft.StateLeader, g.raft.term != previous.term)
-	}
-	g.scheduleReady()
-}
-
-func catchPanic(call func()) (cause any) {
-	defer func() { cause = recover() }()
-	call()
-	return nil
-}
-
-// stepMessage steps one message. Step fails only for a message that Raft has no use for.
-func (g *group) stepMessage(message *pb.Message) {
-	g.runRaft(func(node *raft.RawNode) { _ = node.Step(message) })
-}
-
-// fetchSnapshot steps a MsgSnap once its state has arrived from the sender, which is only a delay to Raft.
-func (g *group) fetchSnapshot(sender int, message *pb.Message, checkpoint wire.Checkpoint) {
-	if g.raft.snapshotTransfer.isRunning() || g.isInstalling() {
-		return
-	}
-	g.raft.snapshotTransfer = g.store.startTransfer(g.nodes[sender], g.address, checkpoint, func(state *index.State) {
-		if state != nil && !g.isRecovering {
-			g.stepSnapshot(message, state)
-		}
-	})
-}
-
-// stepSnapshot steps a MsgSnap that carries state. Its Ready is handled at once, while state is at hand.
-func (g *group) stepSnapshot(message *pb.Message, state *index.State) {
-	message.Snapshot = &pb.Snapshot{Metadata: g.log.getSnapshotMetadata(state.Applied)}
-	g.raft.restoredState = state
-	g.stepMessage(message)
-	g.processReady()
-	g.raft.restoredState = nil
-}
-
-// installState gives an empty log the state from which the group starts. A MsgSnap without a term or a
-// sender keeps the member's term and vote.
-func (g *group) installState(state *index.State) {
-	if g.state == nil {
-		g.stepSnapshot(&pb.Message{Type: pb.MsgSnap.Enum()}, state)
-	}
-}
-
-// raiseTerm raises the member's term to at least term, which also ends a candidacy or a leadership.
-func (g *group) raiseTerm(term uint64) {
-	if id := getRaftID(g.selfIndex); term > g.raft.term {
-		g.stepMessage(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &id, To: &id, Term: &term})
-	}
-}
-
-func (g *group) scheduleReady() {
-	if !g.raft.isReadyScheduled {
-		g.raft.isReadyScheduled = true
-		g.endpoint.Clock.RunAfterBatch(func() {
-			g.flushProposals()
-			g.processReady()
-			g.raft.isReadyScheduled = false
-		})
-	}
-}
-
-// processReady sends, stores and applies the RawNode's output, until it has none.
-func (g *group) processReady() {
-	for !g.isRetired && !g.raft.hasFailed && g.raft.node.HasReady() {
-		var voteRequests []*pb.Message
-		var applyRequest *pb.Message
-		for _, message := range g.raft.node.Ready().Messages {
-			switch message.GetType() {
-			case pb.MsgStorageAppend:
-				g.appendToLog(message)
-			case pb.MsgStorageApply:
-				applyRequest = message
-			case pb.MsgVote:
-				voteRequests = append(voteRequests, message)
-			default:
-				g.sendRaftMessage(message)
-			}
-		}
-		// The library lets a candidate ask for votes before its term is synced. Recovery counts a member
-		// that forgets a term against the limit on old disks, so the requests wait.
-		if len(voteRequests) > 0 {
-			g.log.runAfterSync(func() {
-				g.extendCandidacy()
-				g.deliverResponses(voteRequests)
-			})
-		}
-		if applyRequest != nil {
-			g.applyCommitted(applyRequest)
-		}
-	}
-	g.watchUndecidedEntries()
-	g.scheduleTimer()
-}
-
-func (g *group) appendToLog(request *pb.Message) {
-	if g.overwritesStoredCommit(request.GetEntries()) {
-		g.leaveGroup("an append contradicts an entry that an earlier process has applied")
-		return
-	}
-	var base *index.State
-	if !raft.IsEmptySnap(request.GetSnapshot()) {
-		base = g.raft.restoredState
-		g.replaceState(base.Clone())
-	}
-	g.log.write(request, base, func() {
-		if base != nil {
-			g.raft.appliedIndex = base.Applied.Index
-		}
-		g.deliverResponses(request.GetResponses())
-		g.applyKnownSeal()
-		g.scheduleReady()
-	})
-	if base != nil {
-		g.finishApplying()
-	}
-}
-
-func (g *group) applyCommitted(request *pb.Message) {
-	for _, entry := range request.GetEntries() {
-		g.applyEntry(decodeEntry(entry))
-		g.raft.appliedIndex = max(g.raft.appliedIndex, entry.GetIndex())
-	}
-	g.deliverResponses(request.GetResponses())
-	if g.state.Applied.Index == g.raft.appliedIndex && g.state.Successor == nil && !g.isRetired && !g.raft.hasFailed {
-		g.log.compact(g.state, g.getCompactionBytes(), g.listCatchUpIndexes)
-	}
-	g.finishApplying()
-}
-
-func (g *group) deliverResponses(responses []*pb.Message) {
-	for _, response := range responses {
-		if response.GetTo() == getRaftID(g.selfIndex) {
-			g.stepMessage(response)
-		} else if response.GetTo() != raft.None {
-			g.sendRaftMessage(response)
-		}
-	}
 }
 
 // quietLogger drops the library's messages, which name members, and keeps its panics.

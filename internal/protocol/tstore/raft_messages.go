@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -29,7 +30,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 				envelope.Class = wire.ClassWrite
 			}
 		}
-		if g.isLeader() && !g.leader.members[member].appendLimiter.takeSend(converted.Entries, g.endpoint.Clock.Now()) {
+		if g.raft.isLeader() && !g.leader.members[member].appendLimiter.takeSend(converted.Entries, g.endpoint.Clock.Now()) {
 			return
 		}
 	case pb.MsgAppResp:
@@ -40,7 +41,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 		converted.Snapshot = &g.store.pinState(g.address, g.log.base).checkpoint
 		g.watchSnapshot(member)
 	case pb.MsgVote, pb.MsgPreVote:
-		if converted.Log.IsBefore(g.getVotingFloor()) {
+		if converted.Log.IsBefore(g.recovery.getVotingFloor()) {
 			return
 		}
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
@@ -65,9 +66,9 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		g.recordLeaderContact(sender)
 	}
 	if kind == pb.MsgHeartbeat && g.recovery.hasRestarted {
-		g.endpoint.Notify(g.nodes[sender], wire.ClassBackground, g.newRecoveringNotice())
+		g.endpoint.Notify(g.nodes[sender], wire.ClassBackground, g.recovery.newNotice())
 	}
-	if g.isRecovering {
+	if g.recovery.isRecovering {
 		return
 	}
 	message := &pb.Message{
@@ -87,7 +88,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 			}
 			message.Entries = append(message.Entries, encodeEntry(entry))
 		}
-		g.stepAppend(message)
+		g.reordered.stepAppend(message)
 		return
 	case pb.MsgSnap:
 		if received.Snapshot != nil {
@@ -100,7 +101,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		}
 		g.recordResponse(sender, received)
 	case pb.MsgVote, pb.MsgPreVote, pb.MsgVoteResp, pb.MsgPreVoteResp:
-		if !g.passesFence(kind, received.FenceSet) || !g.passesFloor(kind, received.Log) {
+		if !g.recovery.passesFence(kind, received.FenceSet) || !g.recovery.passesFloor(kind, received.Log) {
 			return
 		}
 		g.forgetExpiredLeader()
@@ -108,8 +109,79 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 	default:
 		return
 	}
-	g.stepMessage(message)
+	g.raft.stepMessage(message)
 	if kind == pb.MsgAppResp {
 		g.checkEstablished()
 	}
+}
+
+func (g *group) handleRaftStatus(previous raftStatus) {
+	if g.raft.commit > previous.commit {
+		g.recordCommitProgress()
+	}
+	if isNewTerm := g.raft.term != previous.term; isNewTerm || g.raft.leaderID != previous.leaderID {
+		g.handleLeaderChange(previous.role == raft.StateLeader, isNewTerm)
+	}
+}
+
+func (g *group) handleCandidacySynced() { g.extendCandidacy() }
+
+func (g *group) handleRaftIdle() {
+	g.watchUndecidedEntries()
+	g.scheduleTimer()
+}
+
+// fetchSnapshot steps a MsgSnap once its state has arrived from the sender, which is only a delay to Raft.
+func (g *group) fetchSnapshot(sender int, message *pb.Message, checkpoint wire.Checkpoint) {
+	if g.snapshotTransfer.isRunning() || g.isInstalling() {
+		return
+	}
+	g.snapshotTransfer = g.store.startTransfer(g.nodes[sender], g.address, checkpoint, func(state *index.State) {
+		if state != nil && !g.recovery.isRecovering {
+			g.raft.stepSnapshot(message, state)
+		}
+	})
+}
+
+// installState gives an empty log the state from which the group starts. A MsgSnap without a term or a
+// sender keeps the member's term and vote.
+func (g *group) installState(state *index.State) {
+	if g.state == nil {
+		g.raft.stepSnapshot(&pb.Message{Type: pb.MsgSnap.Enum()}, state)
+	}
+}
+
+func (g *group) appendToLog(request *pb.Message, base *index.State) {
+	if g.overwritesStoredCommit(request.GetEntries()) {
+		g.leaveGroup("an append contradicts an entry that an earlier process has applied")
+		return
+	}
+	if base != nil {
+		g.replaceState(base.Clone())
+	}
+	g.log.write(request, base, func() {
+		if base != nil {
+			g.raft.recordSnapshotSynced(base.Applied.Index)
+		}
+		g.raft.deliverResponses(request.GetResponses())
+		g.applyKnownSeal()
+		g.raft.scheduleReady()
+	})
+	if base != nil {
+		g.finishApplying()
+	}
+}
+
+func (g *group) applyCommitted(request *pb.Message) {
+	for _, entry := range request.GetEntries() {
+		g.applyEntry(decodeEntry(entry))
+		g.raft.recordApplied(entry.GetIndex())
+	}
+	g.raft.deliverResponses(request.GetResponses())
+	// A snapshot must be at an entry that Raft has handed over, and the state may be ahead of those.
+	isAtRaftIndex := g.state.Applied.Index == g.raft.appliedIndex
+	if isAtRaftIndex && g.state.Successor == nil && !g.raft.isStopped() {
+		g.log.compact(g.state, g.getCompactionBytes(), g.listCatchUpIndexes)
+	}
+	g.finishApplying()
 }

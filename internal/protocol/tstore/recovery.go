@@ -1,7 +1,6 @@
 package tstore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,14 +27,48 @@ const (
 	awaitedRoundCount = 4
 )
 
-// recoveryState lets a restarted member vote again, although its disk may be old or empty. The rules are
-// safe while at most k members ever have such a disk. docs/protocol.md states and numbers them.
-type recoveryState struct {
-	hasRestarted bool
-	startAt      time.Duration
-	round        *rpc.Race
+// unverifiedMarker is in the fence set of a group that has recovered from disks alone. No process has this incarnation.
+const unverifiedMarker wire.Incarnation = 0
+
+// recoveryListener is what a recovery needs of its group.
+type recoveryListener interface {
+	// handleRecoveryStart runs before each Query.
+	handleRecoveryStart()
+	// handleTermEndedByRaise runs when a Raise has ended a term whose leader this member knew.
+	handleTermEndedByRaise(wasLeader bool)
+	// handleRecoveryEnd runs once the member may vote.
+	handleRecoveryEnd()
+	// scheduleTimer runs after startAt has moved.
+	scheduleTimer()
+}
+
+// recovery lets a restarted member vote again, although its disk may be old or empty. Raft is unsafe if a member
+// forgets a vote or an entry. While at most k members ever have such a disk, three invariants compensate:
+//
+//  1. No earlier incarnation takes part in a further commit. A Raise moves majority + k members above every term
+//     that a Query of majority + k has seen. Such a quorum shares a member with an intact disk with every majority.
+//  2. No leader lacks a committed entry that this member has forgotten. The floor is the newest log end in the
+//     Raise replies. By the same intersection it covers that entry, and the member supports no log below it.
+//  3. No forgotten vote elects a leader. A candidate that holds one needs a vote from a member that has answered the
+//     Raise. That vote carries the new incarnation in its fence set, which ends the candidacy.
+//
+// Until both rounds have ended, the member steps no Raft message and answers no barrier. docs/protocol.md numbers the rules.
+type recovery struct {
+	*membership
+	log        *raftLog
+	raft       *raftNode
+	divergence divergenceChecker
+	clocks     clockBaselines
+	listener   recoveryListener
+
+	// isRecovering is set from a restart until the end of the first Raise. hasRestarted stays set.
+	isRecovering, hasRestarted bool
+	// startAt is the time of the next Query, if hasRestarted is set.
+	startAt time.Duration
+	round   *rpc.Race
 	// hasLeaderContact is set once a leader's message has arrived during recovery.
 	hasLeaderContact bool
+	leaderContactAt  time.Duration
 	// floor is at least as new as every committed entry that this member may have acknowledged and lost.
 	floor wire.Position
 	// fenceSet holds the incarnations that have raised terms, sorted. It is replaced, never modified.
@@ -46,237 +79,264 @@ type recoveryState struct {
 	blankNodes []wire.NodeID
 }
 
-func (g *group) initializeRecovery() {
-	g.recovery.hasRestarted = g.isRecovering
-	g.postponeRecovery()
-	if (g.address.Epoch == 1 || g.descriptor.IsReset()) && g.raft.term == 0 {
-		g.recovery.startAt = g.openedAt + genesisTimeout + g.endpoint.DrawDuration(genesisTimeout)
-	} else if g.isRecovering {
-		g.notifyMembers(wire.ClassBackground, g.newRecoveringNotice())
+// divergenceChecker compares the checkpoints of other replicas with this member's state.
+type divergenceChecker interface {
+	// detectDivergence returns true, and calls reportDivergence, if other contradicts the state.
+	detectDivergence(other wire.Checkpoint) bool
+	reportDivergence()
+}
+
+// clockBaselines passes the last measurement of the cluster time to a restarted process.
+type clockBaselines interface {
+	getClockBaseline() wire.ClockBaseline
+	inheritClockBaseline(wire.ClockBaseline)
+}
+
+// open must follow raftNode.open. A process cannot detect an old disk, so every process other than the
+// descriptor's recovers.
+func (r *recovery) open() {
+	r.isRecovering = r.descriptor.Members[r.selfIndex].Incarnation != r.endpoint.Incarnation
+	r.hasRestarted = r.isRecovering
+	r.postponeRounds()
+	if isFirstGroup := r.address.Epoch == 1 || r.descriptor.IsReset(); isFirstGroup && r.raft.term == 0 {
+		r.startAt = r.openedAt + genesisTimeout + r.endpoint.DrawDuration(genesisTimeout)
+	} else if r.isRecovering {
+		r.notifyMembers(wire.ClassBackground, r.newNotice())
 	}
 }
 
-func (g *group) newRecoveringNotice() *wire.RecoveringNotice {
-	return &wire.RecoveringNotice{
-		Group: g.address, HasRecovered: !g.isRecovering, HasOtherDisk: g.descriptor.Members[g.selfIndex].Disk != g.endpoint.Disk.GetID(),
-	}
+func (r *recovery) newNotice() *wire.RecoveringNotice {
+	return &wire.RecoveringNotice{Group: r.address, HasRecovered: !r.isRecovering, HasOtherDisk: !r.hasListedDisk()}
 }
 
-// postponeRecovery cancels a running round, and restarts the wait for a leader.
-func (g *group) postponeRecovery() {
-	if !g.recovery.hasRestarted && !g.isRecovering {
+// markFailed must follow raftNode.markFailed. The member then stays recovering, because startRounds runs no round.
+func (r *recovery) markFailed() {
+	r.isRecovering, r.hasRestarted = true, true
+	r.postponeRounds()
+}
+
+func (r *recovery) cancelRound() { r.round.Finish() }
+
+// postponeRounds cancels a running round, and restarts the wait for a leader.
+func (r *recovery) postponeRounds() {
+	if !r.hasRestarted {
 		return
 	}
 	timeout := repeatTimeout
-	if g.isRecovering {
+	if r.isRecovering {
 		timeout = recoveryTimeout
 	}
-	g.recovery.round.Finish()
-	g.recovery.round = nil
-	g.recovery.startAt = g.endpoint.Clock.Now() + timeout + g.endpoint.DrawDuration(timeout)
-	g.recovery.hasRestarted = true
+	r.cancelRound()
+	r.round, r.startAt = nil, r.endpoint.Clock.Now()+timeout+r.endpoint.DrawDuration(timeout)
 }
 
-// scheduleRecoveryWithLeader must be called for each message of a leader. Only the first one delays a recovering
+// recordLeaderContact must be called for each message of a leader. Only the first one delays a recovering
 // member, because the group may be unable to rotate. Members that receive it together share one election.
-func (g *group) scheduleRecoveryWithLeader() {
-	if !g.isRecovering {
-		g.postponeRecovery()
+func (r *recovery) recordLeaderContact() {
+	r.leaderContactAt, r.awaitedNodes = r.endpoint.Clock.Now(), nil
+	if !r.isRecovering {
+		r.postponeRounds()
 		return
 	}
-	if !g.recovery.hasLeaderContact && g.recovery.round == nil {
-		g.recovery.startAt = g.endpoint.Clock.Now() + rotationGrace
-		g.scheduleTimer()
+	if !r.hasLeaderContact && r.round == nil {
+		r.startAt = r.leaderContactAt + rotationGrace
+		r.listener.scheduleTimer()
 	}
-	g.recovery.hasLeaderContact = true
+	r.hasLeaderContact = true
 }
 
-// isRecoveringWithLeader reports that the group runs without this member, so that no waiver is needed.
-func (g *group) isRecoveringWithLeader() bool {
-	return g.recovery.hasLeaderContact && g.endpoint.Clock.Now() < g.election.leaderContactAt+recoveryTimeout
+// hasRunningLeader reports that the group runs without this member, so that no waiver is needed.
+func (r *recovery) hasRunningLeader() bool {
+	return r.hasLeaderContact && r.endpoint.Clock.Now() < r.leaderContactAt+recoveryTimeout
 }
 
-// startRecovery runs a Query, and then a Raise above every term that the Query saw.
-func (g *group) startRecovery() {
-	g.postponeRecovery()
-	if g.raft.hasFailed {
+// waiveNodes waives only those of nodes that the member is waiting for now. A waiver is held in memory and in
+// one group, so it never covers a later restart.
+func (r *recovery) waiveNodes(nodes []wire.NodeID) {
+	for _, node := range excludeNodes(r.awaitedNodes, r.waivedNodes...) {
+		if slices.Contains(nodes, node) {
+			r.waivedNodes = append(r.waivedNodes, node)
+		}
+	}
+}
+
+// startRounds runs a Query, and then a Raise above every term that the Query saw.
+func (r *recovery) startRounds() {
+	r.postponeRounds()
+	if r.raft.hasFailed {
 		return
 	}
-	if g.state == nil {
-		g.startInstall(g.endpoint.Self)
+	r.listener.handleRecoveryStart()
+	r.runRound(&wire.RecoveryRequest{Group: r.address, Applied: r.log.applied}, r.startRaise)
+}
+
+// startRaise takes the floor from the Raise replies, because an entry can still commit after the Query.
+func (r *recovery) startRaise(query *recoveryTally) {
+	// Each Raise ends a term, so slow syncs must not make a recovering member start again.
+	if r.isRecovering {
+		r.startAt = r.endpoint.Clock.Now() + roundTimeout
 	}
-	g.runRecoveryRound(&wire.RecoveryRequest{Group: g.address, Applied: g.log.applied}, func(query *recoveryTally) {
-		// Each Raise ends a term, so slow syncs must not make a recovering member start again.
-		if g.isRecovering {
-			g.recovery.startAt = g.endpoint.Clock.Now() + roundTimeout
+	raise := &wire.RecoveryRequest{
+		Group: r.address, Term: query.highestTerm + 1, Incarnation: r.endpoint.Incarnation, IsUnverified: !query.isVerified(), Applied: r.log.applied,
+	}
+	r.runRound(raise, func(tally *recoveryTally) {
+		if raise.IsUnverified {
+			// Every leader from this term on has unverifiedMarker.
+			r.log.recordUnverifiedTerm(tally.highestTerm + 1)
+		} else if tally.hasUnverifiedRecovery || !tally.isVerified() {
+			r.mergeFenceSet(unverifiedMarker)
 		}
-		raise := &wire.RecoveryRequest{
-			Group: g.address, Term: query.highestTerm + 1, Incarnation: g.endpoint.Incarnation, IsUnverified: !query.isVerified(), Applied: g.log.applied,
-		}
-		g.runRecoveryRound(raise, func(tally *recoveryTally) {
-			if raise.IsUnverified {
-				// Every leader from this term on has unverifiedMarker. The disk gets it no later than a checkpoint of that term.
-				g.log.hardState.UnverifiedTerm = cmp.Or(g.log.hardState.UnverifiedTerm, tally.highestTerm+1)
-			} else if tally.hasUnverifiedRecovery || !tally.isVerified() {
-				g.mergeFenceSet([]wire.Incarnation{unverifiedMarker})
-			}
-			g.finishRecovery(tally.highestTerm, tally.newest)
-		})
+		r.finishRounds(tally.highestTerm, tally.newest)
 	})
 }
 
-func (g *group) finishRecovery(highestTerm uint64, floor wire.Position) {
-	round := g.recovery.round
-	g.raiseTerm(highestTerm + 1)
-	g.syncRaft(func() {
-		if g.recovery.round != round {
+// finishRounds syncs a term above highestTerm first. An election may have ended between the two rounds, with a vote
+// that this member has forgotten, so it must not vote in any term of the replies.
+func (r *recovery) finishRounds(highestTerm uint64, floor wire.Position) {
+	round := r.round
+	r.raft.raiseTerm(highestTerm + 1)
+	r.raft.runAfterSync(func() {
+		if r.round != round {
 			return
 		}
 		// A lower floor replaces a higher one, which may be an undecided entry that no running member has.
-		g.recovery.floor, g.recovery.awaitedNodes, g.isRecovering = floor, nil, false
-		g.endpoint.Counters.Recoveries++
-		g.postponeRecovery()
-		g.election.idleTermCount = 0
-		g.expectCommit(0)
-		g.holdCampaign()
-		g.scheduleTimer()
+		r.floor, r.awaitedNodes, r.isRecovering = floor, nil, false
+		r.endpoint.Counters.Recoveries++
+		r.postponeRounds()
+		r.listener.handleRecoveryEnd()
 	})
 }
 
-// syncRaft runs callback once everything that the RawNode has done is synced, unless the group has ended.
-func (g *group) syncRaft(callback func()) {
-	g.processReady()
-	g.log.runAfterSync(func() {
-		if !g.isRetired && !g.raft.hasFailed {
-			callback()
-		}
-	})
-}
-
-// runRecoveryRound handles request locally first, then sends it to the others until it has a quorum.
-func (g *group) runRecoveryRound(request *wire.RecoveryRequest, done func(*recoveryTally)) {
-	tally, stragglerDeadline := g.newRecoveryTally(), g.endpoint.Clock.Now()+g.store.config.StragglerTimeout
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: g.endpoint.Clock.Now() + roundTimeout}
+// runRound handles request locally first, then sends it to the others until it has a quorum.
+func (r *recovery) runRound(request *wire.RecoveryRequest, done func(*recoveryTally)) {
+	tally, stragglerDeadline := newRecoveryTally(r.membership), r.endpoint.Clock.Now()+r.config.StragglerTimeout
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: roundInterval, Deadline: r.endpoint.Clock.Now() + roundTimeout}
 	finishIfQuorum := func(waivedNodes []wire.NodeID) {
-		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || g.endpoint.Clock.Now() >= stragglerDeadline) {
+		if tally.hasQuorum(waivedNodes) && (len(tally.missingNodes) == 0 || r.endpoint.Clock.Now() >= stragglerDeadline) {
 			race.Finish()
 			done(tally)
 		}
 	}
 	race.RunRound = func(round int) {
 		// A waived node that is running has had the time to answer.
-		if round >= awaitedRoundCount && !g.isRecoveringWithLeader() {
-			g.recovery.awaitedNodes, g.recovery.blankNodes = tally.listAwaitedNodes(), tally.blankNodes
-			finishIfQuorum(g.recovery.waivedNodes)
+		if round >= awaitedRoundCount && !r.hasRunningLeader() {
+			r.awaitedNodes, r.blankNodes = tally.listAwaitedNodes(), tally.blankNodes
+			finishIfQuorum(r.waivedNodes)
 		} else {
 			finishIfQuorum(nil)
 		}
 		for _, node := range tally.missingNodes {
-			g.requestRecoveryReply(race, node, request, func(reply *wire.RecoveryReply) {
+			r.requestReply(race, node, request, func(reply *wire.RecoveryReply) {
 				tally.addReply(node, reply)
 				finishIfQuorum(nil)
 			})
 		}
 	}
-	g.recovery.round = race
-	g.answerRecovery(request, func(reply *wire.RecoveryReply) {
+	r.round = race
+	r.answerRequest(request, func(reply *wire.RecoveryReply) {
 		if race.IsRunning() {
-			tally.addReply(g.endpoint.Self, reply)
+			tally.addReply(r.endpoint.Self, reply)
 			finishIfQuorum(nil)
 		}
 		if race.IsRunning() {
-			g.endpoint.StartRace(race)
+			r.endpoint.StartRace(race)
 		}
 	})
 }
 
-// requestRecoveryReply sends request to a member. Any other node is asked for its descriptor, and gives
+// requestReply sends request to a member. Any other node is asked for its descriptor, and gives
 // an empty reply if it knows no later group.
-func (g *group) requestRecoveryReply(race *rpc.Race, node wire.NodeID, request wire.Value, done func(*wire.RecoveryReply)) {
-	isMember := slices.Contains(g.nodes, node)
+func (r *recovery) requestReply(race *rpc.Race, node wire.NodeID, request wire.Value, done func(*wire.RecoveryReply)) {
+	isMember := slices.Contains(r.nodes, node)
 	if !isMember {
-		request = &wire.DiagnosisRequest{Group: g.address}
+		request = &wire.DiagnosisRequest{Group: r.address}
 	}
 	race.Call(node, request, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.RecoveryReply:
-			g.store.inheritClockBaseline(reply.ClockBaseline)
+			r.clocks.inheritClockBaseline(reply.ClockBaseline)
 			if reply.IsDiverged {
-				g.reportDivergence()
+				r.divergence.reportDivergence()
 			} else {
 				done(reply)
 			}
 		case *wire.Refusal:
-			if g.store.directory.Learn(reply.Descriptor, node); !isMember && reply.Descriptor != nil && !g.isRetired {
+			r.directory.Learn(reply.Descriptor, node)
+			if knowsNoLaterGroup := reply.Descriptor != nil && !r.isRetired; knowsNoLaterGroup && !isMember {
 				done(&wire.RecoveryReply{})
 			}
 		}
 	})
 }
 
-func (g *group) handleRecoveryRequest(caller rpc.Caller, _ int, request *wire.RecoveryRequest) {
+func (r *recovery) handleRequest(caller rpc.Caller, request *wire.RecoveryRequest) {
 	// After a recovery, the leader would overwrite the entries that only the sender has.
-	if g.detectDivergence(request.Applied) {
+	if r.divergence.detectDivergence(request.Applied) {
 		caller.Reply(&wire.RecoveryReply{IsDiverged: true})
 		return
 	}
-	g.answerRecovery(request, func(reply *wire.RecoveryReply) { caller.Reply(reply) })
+	r.answerRequest(request, func(reply *wire.RecoveryReply) { caller.Reply(reply) })
 }
 
-func (g *group) answerRecovery(request *wire.RecoveryRequest, done func(*wire.RecoveryReply)) {
-	if request.Term != 0 {
-		hadLeader, wasLeader := g.raft.leaderID != raft.None, g.isLeader()
-		if g.raiseTerm(request.Term); hadLeader && g.raft.leaderID == raft.None {
-			g.expectElection(wasLeader)
+// answerRequest replies only after a sync. An entry that is still being synced may commit under the old term, so
+// the reply must include it.
+func (r *recovery) answerRequest(request *wire.RecoveryRequest, done func(*wire.RecoveryReply)) {
+	if isRaise := request.Term != 0; isRaise {
+		hadLeader, wasLeader := r.raft.hasLeader(), r.raft.isLeader()
+		if r.raft.raiseTerm(request.Term); hadLeader && !r.raft.hasLeader() {
+			r.listener.handleTermEndedByRaise(wasLeader)
 		}
-		g.mergeFenceSet([]wire.Incarnation{request.Incarnation})
+		r.mergeFenceSet(request.Incarnation)
 	}
 	if request.IsUnverified {
-		g.mergeFenceSet([]wire.Incarnation{unverifiedMarker})
+		r.mergeFenceSet(unverifiedMarker)
 	}
-	term := g.raft.term
-	g.syncRaft(func() {
+	term := r.raft.term
+	r.raft.runAfterSync(func() {
 		done(&wire.RecoveryReply{
-			Term: term, Disk: g.endpoint.Disk.GetID(), Last: g.log.last, Committed: g.log.applied.Position,
-			IsCurrent:             !g.isRecovering && !g.log.last.IsBefore(g.recovery.floor),
-			HasUnverifiedRecovery: slices.Contains(g.recovery.fenceSet, unverifiedMarker),
-			ClockBaseline:         g.store.getClockBaseline(),
+			Term: term, Disk: r.endpoint.Disk.GetID(), Last: r.log.last, Committed: r.log.applied.Position,
+			IsCurrent:             !r.isRecovering && !r.log.last.IsBefore(r.floor),
+			HasUnverifiedRecovery: r.isUnverified(),
+			ClockBaseline:         r.clocks.getClockBaseline(),
 		})
 	})
 }
 
+// isUnverified reports that some member of this group has recovered from disks alone.
+func (r *recovery) isUnverified() bool { return slices.Contains(r.fenceSet, unverifiedMarker) }
+
 // mergeFenceSet adds incarnations to the fence set. A candidate whose set grows ends its candidacy,
 // because it may hold a vote that the voter has forgotten.
-func (g *group) mergeFenceSet(incarnations []wire.Incarnation) {
-	merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.recovery.fenceSet, incarnations))))
-	if len(merged) == len(g.recovery.fenceSet) {
+func (r *recovery) mergeFenceSet(incarnations ...wire.Incarnation) {
+	merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.fenceSet, incarnations))))
+	if len(merged) == len(r.fenceSet) {
 		return
 	}
-	g.recovery.fenceSet = merged
-	if g.raft.role == raft.StateCandidate {
-		g.raiseTerm(g.raft.term + 1)
+	r.fenceSet = merged
+	if r.raft.role == raft.StateCandidate {
+		r.raft.raiseTerm(r.raft.term + 1)
 	}
 }
 
 // passesFence merges the fence set of a vote message, and drops a response whose set is not the merged one.
-func (g *group) passesFence(kind pb.MessageType, fenceSet []wire.Incarnation) bool {
+func (r *recovery) passesFence(kind pb.MessageType, fenceSet []wire.Incarnation) bool {
 	if kind != pb.MsgVote && kind != pb.MsgVoteResp {
 		return true
 	}
-	g.mergeFenceSet(fenceSet)
-	return kind == pb.MsgVote || slices.Equal(fenceSet, g.recovery.fenceSet)
+	r.mergeFenceSet(fenceSet...)
+	return kind == pb.MsgVote || slices.Equal(fenceSet, r.fenceSet)
 }
 
 // getVotingFloor returns the oldest log that may win this member's vote.
-func (g *group) getVotingFloor() wire.Position {
-	return g.recovery.floor.GetNewer(wire.InitialPosition)
+func (r *recovery) getVotingFloor() wire.Position {
+	return r.floor.GetNewer(wire.InitialPosition)
 }
 
 // passesFloor drops a request from a log below the floor. It also drops responses while this member's own
 // log is below the floor: they may answer an earlier incarnation, whose log was longer.
-func (g *group) passesFloor(kind pb.MessageType, candidateLog wire.Position) bool {
+func (r *recovery) passesFloor(kind pb.MessageType, candidateLog wire.Position) bool {
 	if raft.IsResponseMsg(kind) {
-		candidateLog = g.log.last
+		candidateLog = r.log.last
 	}
-	return !candidateLog.IsBefore(g.getVotingFloor())
+	return !candidateLog.IsBefore(r.getVotingFloor())
 }

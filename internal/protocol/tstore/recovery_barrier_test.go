@@ -59,7 +59,7 @@ func startWithDivergentLeaders(t *testing.T, holders nodeList) *scriptedGroup {
 // member 5 can still win an election and replace it.
 func TestBarrierInfersNoCommitFromEarlierTerm(t *testing.T) {
 	s := startWithDivergentLeaders(t, nodeList{1})
-	s.runOnMember(1, func(g *group) { g.raiseTerm(2) })
+	s.runOnMember(1, func(g *group) { g.raft.raiseTerm(2) })
 	s.requireElection(3, nodeList{1, 2, 3})
 	// The members reject the leader's first append, and accept the second, which has only the write.
 	for _, kind := range []pb.MessageType{pb.MsgApp, pb.MsgAppResp, pb.MsgApp} {
@@ -73,7 +73,7 @@ func TestBarrierInfersNoCommitFromEarlierTerm(t *testing.T) {
 	}
 	s.runRead(holders)
 	s.dropMessages()
-	s.runOnMember(5, func(g *group) { g.raiseTerm(3) })
+	s.runOnMember(5, func(g *group) { g.raft.raiseTerm(3) })
 	s.requireElection(4, nodeList{5, 3, 4})
 	s.requireCommittedWrite(nodeList{5, 3, 4})
 	s.requireProgress()

@@ -105,7 +105,7 @@ func TestVoteResponsesAreDroppedBelowFloor(t *testing.T) {
 	s.campaignUntilTerm(4, nodeList{1, 3, 4})
 	s.rollBackDisk(1)
 	s.requireRecovery(nodeList{1, 2, 3, 4, 5})
-	s.runOnMember(1, func(g *group) { g.runRaft(func(node *raft.RawNode) { _ = node.Campaign() }) })
+	s.runOnMember(1, func(g *group) { g.raft.callNode(func(node *raft.RawNode) { _ = node.Campaign() }) })
 	s.exchangeMessages(nodeList{1, 2, 5}, preVoteKinds...)
 	s.exchangeMessages(nodeList{1, 4, 5}, voteKinds...)
 	s.requireProgress()

@@ -18,8 +18,8 @@ func TestPredecessorStaysOnDiskUntilSuccessorIsEstablished(t *testing.T) {
 			Group: wire.GroupAddress{Shard: scriptShard, Epoch: s.descriptor.Group.Epoch + 1}, Members: []wire.Member{{}},
 			Predecessor: s.descriptor.Group, IsEstablished: step.isEstablished,
 		}
-		s.runOnMember(1, func(g *group) { g.store.directory.Learn(successor, 2) })
-		if logs, err := loadLogs(s.getGroup(1).endpoint); err != nil || len(logs) != step.expectedLogCount {
+		s.runOnMember(1, func(g *group) { g.directory.Learn(successor, 2) })
+		if logs, err := loadLogs(s.getGroup(1).endpoint, nil); err != nil || len(logs) != step.expectedLogCount {
 			t.Fatalf("with IsEstablished = %t, the disk has %d logs and error %v, expected %d logs", step.isEstablished, len(logs), err, step.expectedLogCount)
 		}
 	}

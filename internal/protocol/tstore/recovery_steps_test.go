@@ -97,7 +97,7 @@ func (s *scriptedGroup) campaignUntilTerm(term uint64, nodes nodeList) {
 			return message.kind == pb.MsgVote && message.From == candidate
 		})
 		for _, id := range nodes {
-			s.runOnMember(id, func(g *group) { g.runRaft(func(node *raft.RawNode) { _ = node.ForgetLeader() }) })
+			s.runOnMember(id, func(g *group) { g.raft.callNode(func(node *raft.RawNode) { _ = node.ForgetLeader() }) })
 		}
 		s.runOnMember(candidate, (*group).startCampaign)
 		s.exchangeMessages(nodes, preVoteKinds...)
@@ -112,14 +112,14 @@ func (s *scriptedGroup) runElection(term uint64, nodes nodeList) {
 func (s *scriptedGroup) requireElection(term uint64, nodes nodeList) {
 	s.t.Helper()
 	s.runElection(term, nodes)
-	if g := s.getGroup(nodes[0]); !g.isLeader() || g.raft.term != term {
+	if g := s.getGroup(nodes[0]); !g.raft.isLeader() || g.raft.term != term {
 		s.t.Fatalf("member %d is %v in term %d, expected the leader of term %d", nodes[0], g.raft.role, g.raft.term, term)
 	}
 }
 
 // proposeWrite appends a write of scriptKey without the pacing delay, if member id is a leader.
 func (s *scriptedGroup) proposeWrite(id wire.NodeID, value []byte) {
-	if !s.getGroup(id).isLeader() {
+	if !s.getGroup(id).raft.isLeader() {
 		return
 	}
 	s.writeCount++
@@ -147,7 +147,7 @@ func (s *scriptedGroup) requireCommittedWrite(nodes nodeList) {
 
 // runQuery runs the first round of a recovery. The requests of the second round stay pending.
 func (s *scriptedGroup) runQuery(nodes nodeList) {
-	s.runOnMember(nodes[0], (*group).startRecovery)
+	s.runOnMember(nodes[0], func(g *group) { g.recovery.startRounds() })
 	s.exchangeMessages(nodes, queryKinds...)
 }
 
@@ -159,7 +159,7 @@ func (s *scriptedGroup) runRecovery(nodes nodeList) {
 // requireRaise runs the second round of a recovery, after which the member must not be recovering.
 func (s *scriptedGroup) requireRaise(nodes nodeList) {
 	s.t.Helper()
-	if s.exchangeMessages(nodes, raiseKinds...); s.getGroup(nodes[0]).isRecovering {
+	if s.exchangeMessages(nodes, raiseKinds...); s.getGroup(nodes[0]).recovery.isRecovering {
 		s.t.Fatalf("member %d is recovering after a recovery among %v", nodes[0], nodes)
 	}
 }

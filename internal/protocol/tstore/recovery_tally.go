@@ -11,7 +11,7 @@ const DefaultSmallClusterLimit = 10
 
 // recoveryTally counts the replies of one recovery round.
 type recoveryTally struct {
-	group *group
+	*membership
 	// missingNodes have not replied. blankNodes have replied from another disk than the descriptor's.
 	missingNodes, blankNodes  []wire.NodeID
 	replyCount, requiredCount int
@@ -25,11 +25,11 @@ type recoveryTally struct {
 
 // newRecoveryTally expects replies from the members. A group of one expects them from the whole roster: its
 // disk may date from before the cluster grew, and no other member can tell it so.
-func (g *group) newRecoveryTally() *recoveryTally {
-	tally := &recoveryTally{group: g, missingNodes: slices.Clone(g.nodes), requiredCount: g.quorums.Recovery}
-	if len(g.nodes) == 1 {
-		for _, node := range g.store.directory.Catalog.Roster.Nodes {
-			if node.ID != g.endpoint.Self {
+func newRecoveryTally(m *membership) *recoveryTally {
+	tally := &recoveryTally{membership: m, missingNodes: slices.Clone(m.nodes), requiredCount: m.quorums.Recovery}
+	if len(m.nodes) == 1 {
+		for _, node := range m.directory.Catalog.Roster.Nodes {
+			if node.ID != m.endpoint.Self {
 				tally.missingNodes = append(tally.missingNodes, node.ID)
 				tally.requiredCount++
 			}
@@ -50,7 +50,7 @@ func (t *recoveryTally) addReply(node wire.NodeID, reply *wire.RecoveryReply) {
 	if reply.IsCurrent {
 		t.currentCount++
 	}
-	if member := t.group.descriptor.FindMember(node); member >= 0 && reply.Disk != t.group.descriptor.Members[member].Disk {
+	if member := t.descriptor.FindMember(node); member >= 0 && reply.Disk != t.descriptor.Members[member].Disk {
 		t.blankNodes = append(t.blankNodes, node)
 	} else if member >= 0 {
 		t.logEnds = append(t.logEnds, reply.Last)
@@ -59,27 +59,29 @@ func (t *recoveryTally) addReply(node wire.NodeID, reply *wire.RecoveryReply) {
 
 // isVerified reports that every majority has a current member that has replied. No number of old disks can then hide a committed entry.
 func (t *recoveryTally) isVerified() bool {
-	return t.currentCount > len(t.group.nodes)-t.group.majority
+	return t.currentCount > len(t.nodes)-t.majority
 }
 
 // hasOldDisk reports that the replies leave too few members that can have an entry which a quorum is known to have synced.
 func (t *recoveryTally) hasOldDisk() bool {
-	g := t.group
 	countPossibleHolders := func(entry wire.Position) int {
-		return len(g.nodes) - len(slices.DeleteFunc(slices.Clone(t.logEnds), func(end wire.Position) bool { return !end.IsBefore(entry) }))
+		return len(t.nodes) - len(slices.DeleteFunc(slices.Clone(t.logEnds), func(end wire.Position) bool { return !end.IsBefore(entry) }))
 	}
 	firstEntry := wire.Position{Term: wire.InitialPosition.Term, Index: wire.InitialPosition.Index + 1}
-	return !t.committed.IsBefore(firstEntry) && countPossibleHolders(t.committed) < g.majority ||
-		g.store.directory.GetDescriptor(g.address.Shard).IsEstablished && countPossibleHolders(firstEntry) < g.quorums.Handover
+	lacksCommittedEntry := !t.committed.IsBefore(firstEntry) && countPossibleHolders(t.committed) < t.majority
+	lacksFirstEntry := t.isEstablished() && countPossibleHolders(firstEntry) < t.quorums.Handover
+	return lacksCommittedEntry || lacksFirstEntry
 }
 
 // needsAllMembers reports that the round relies on disks alone, and that the cluster is small or a disk is old. The
 // first group of a cluster or a reset starts with a recovery, so it is exempt until a reply has an entry.
 func (t *recoveryTally) needsAllMembers() bool {
-	g := t.group
-	isNew := len(g.descriptor.PredecessorNodes) == 0 && !wire.InitialPosition.IsBefore(t.newest)
-	isSmall := len(g.store.directory.Catalog.Roster.Order) < g.store.config.SmallClusterLimit
-	return !t.isVerified() && (isSmall && !isNew || t.hasOldDisk())
+	isNew := len(t.descriptor.PredecessorNodes) == 0 && !wire.InitialPosition.IsBefore(t.newest)
+	isSmall := len(t.directory.Catalog.Roster.Order) < t.config.SmallClusterLimit
+	if t.isVerified() {
+		return false
+	}
+	return isSmall && !isNew || t.hasOldDisk()
 }
 
 // hasQuorum requires majority + k replies, and counts at most k blank ones. Each of waivedNodes counts as an
@@ -92,17 +94,13 @@ func (t *recoveryTally) hasQuorum(waivedNodes []wire.NodeID) bool {
 		}
 		waivedNodes, waivedCount = nil, 0
 	}
-	excessBlankCount := max(0, len(excludeNodes(t.blankNodes, waivedNodes...))-t.group.quorums.RollbackLimit)
-	return t.replyCount >= t.group.majority && t.replyCount+waivedCount-excessBlankCount >= t.requiredCount
+	excessBlankCount := max(0, len(excludeNodes(t.blankNodes, waivedNodes...))-t.quorums.RollbackLimit)
+	return t.replyCount >= t.majority && t.replyCount+waivedCount-excessBlankCount >= t.requiredCount
 }
 
 func (t *recoveryTally) listAwaitedNodes() []wire.NodeID {
-	if len(t.blankNodes) > t.group.quorums.RollbackLimit {
+	if len(t.blankNodes) > t.quorums.RollbackLimit {
 		return slices.Concat(t.missingNodes, t.blankNodes)
 	}
 	return t.missingNodes
-}
-
-func excludeNodes(nodes []wire.NodeID, excluded ...wire.NodeID) []wire.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return slices.Contains(excluded, node) })
 }

@@ -99,10 +99,10 @@ func TestMemberIsRecoveringUntilFinalTermIsSynced(t *testing.T) {
 	s.restartMembers(2)
 	s.runQuery(nodeList{2, 3, 4, 5})
 	s.delaySyncs(2)
-	if s.exchangeMessages(nodeList{2, 3, 4, 5}, raiseKinds...); !s.getGroup(2).isRecovering {
+	if s.exchangeMessages(nodeList{2, 3, 4, 5}, raiseKinds...); !s.getGroup(2).recovery.isRecovering {
 		t.Fatal("member 2 recovered before its final term was synced")
 	}
-	if s.completeSyncs(2); s.getGroup(2).isRecovering {
+	if s.completeSyncs(2); s.getGroup(2).recovery.isRecovering {
 		t.Fatal("member 2 is recovering after its final term was synced")
 	}
 }

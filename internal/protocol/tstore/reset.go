@@ -11,7 +11,7 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, s
 	epoch := generation.GetFirstEpoch()
 	descriptor := &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: shard, Epoch: epoch, ID: wire.GroupID(s.endpoint.Random.Uint64())},
-		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch, RollbackLimit: s.getRollbackLimit(),
+		DrawnAt: s.endpoint.GetTimestamp(), Watermark: epoch, RollbackLimit: uint8(getRollbackLimit(s.directory.Catalog.Roster)),
 		CatalogVersion: s.directory.GetDescriptor(shard).CatalogVersion,
 		Order:          s.directory.GetSuccessorOrder(s.directory.GetDescriptor(shard), epoch),
 	}
@@ -34,7 +34,7 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, s
 // Any other disk may replace one that held restored keys.
 func (g *group) installResetState() {
 	switch source := g.descriptor.Source; {
-	case g.descriptor.Members[g.selfIndex].Disk != g.endpoint.Disk.GetID():
+	case !g.hasListedDisk():
 	case source == nil:
 		g.installState(index.NewResetState(g.descriptor))
 	case len(source.Nodes) > 0 && !g.handover.hasRequestedSource:

@@ -13,6 +13,6 @@ func ComputeResultLimit(memoryLimit int64, groupCount int) int {
 
 // computeResultLimit assumes that every member has the leader's memory. A node outside some groups can have one more than its share.
 func (g *group) computeResultLimit() int {
-	shardCount, nodeCount := g.store.config.ShardCount, max(len(g.store.directory.Catalog.Roster.Nodes), len(g.nodes))
-	return ComputeResultLimit(g.store.config.MemoryLimit, min((shardCount*len(g.nodes)+nodeCount-1)/nodeCount+1, shardCount))
+	shardCount, nodeCount := g.config.ShardCount, max(len(g.directory.Catalog.Roster.Nodes), len(g.nodes))
+	return ComputeResultLimit(g.config.MemoryLimit, min((shardCount*len(g.nodes)+nodeCount-1)/nodeCount+1, shardCount))
 }

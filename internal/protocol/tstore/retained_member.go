@@ -8,7 +8,7 @@ import (
 const joinedNodeTimeout = 2 * missingTimeout
 
 func (g *group) needsEveryActiveNode() bool {
-	return g.getMinSuccessorSize() == len(g.store.directory.Catalog.Roster.Order)
+	return g.getMinSuccessorSize() == len(g.directory.Catalog.Roster.Order)
 }
 
 // canRetainMember reports that the successor needs every active node, and has a majority without one. A member
@@ -22,8 +22,8 @@ func (g *group) canRetainMember() bool {
 // that declined the probe may have no space for a second state. A node outside this group has no known incarnation,
 // so the successor omits it, unless it would then be smaller than this group.
 func (g *group) completeSuccessor(probed []wire.Member) (members []wire.Member, retainedCount int) {
-	missingNodes := excludeNodes(g.store.directory.Catalog.Roster.Order, (&wire.Descriptor{Members: probed}).GetNodes()...)
-	if len(missingNodes) != 1 || !g.isLeader() || len(probed) != g.getMinSuccessorSize()-1 || !g.canRetainMember() {
+	missingNodes := excludeNodes(g.directory.Catalog.Roster.Order, (&wire.Descriptor{Members: probed}).GetNodes()...)
+	if len(missingNodes) != 1 || !g.raft.isLeader() || len(probed) != g.getMinSuccessorSize()-1 || !g.canRetainMember() {
 		return nil, 0
 	}
 	switch now, missingIndex := g.endpoint.Clock.Now(), g.descriptor.FindMember(missingNodes[0]); {
@@ -42,5 +42,5 @@ func (g *group) completeSuccessor(probed []wire.Member) (members []wire.Member, 
 // mayBeSilentSinceSeal reports that member may have been retained, and has not answered this leader. A descriptor
 // lists the members without a pre-copy last.
 func (g *group) mayBeSilentSinceSeal(member int) bool {
-	return member == len(g.nodes)-1 && g.leader.members[member].clockOffset == 0 && !g.store.directory.GetDescriptor(g.address.Shard).IsEstablished
+	return member == len(g.nodes)-1 && g.leader.members[member].clockOffset == 0 && !g.isEstablished()
 }

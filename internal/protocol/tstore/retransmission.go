@@ -73,6 +73,11 @@ func (g *group) pollPausedMembers() {
 // reorderBuffer holds the appends that have overtaken an earlier one, which usually waits for a lost fragment.
 // Raft would reject them, and the leader would send them all again.
 type reorderBuffer struct {
+	*membership
+	log      *raftLog
+	raft     *raftNode
+	recovery *recovery
+
 	// appends is sorted by index.
 	appends []*pb.Message
 	// end is the leader's term and the last index of the appends that Raft has stepped in order.
@@ -81,40 +86,39 @@ type reorderBuffer struct {
 }
 
 // stepAppend steps message, and the buffered appends that follow it, unless it leaves a gap.
-func (g *group) stepAppend(message *pb.Message) {
-	buffer := &g.raft.reordered
-	if message.GetTerm() != buffer.end.Term {
-		g.flushAppends()
-		buffer.end = wire.Position{Term: message.GetTerm()}
+func (b *reorderBuffer) stepAppend(message *pb.Message) {
+	if message.GetTerm() != b.end.Term {
+		b.flushAppends()
+		b.end = wire.Position{Term: message.GetTerm()}
 	}
 	// A leader that is searching for the end of this log needs the rejection.
-	if len(message.GetEntries()) == 0 || g.log.last.Term != message.GetTerm() {
-		g.stepMessage(message)
+	if len(message.GetEntries()) == 0 || b.log.last.Term != message.GetTerm() {
+		b.raft.stepMessage(message)
 		return
 	}
-	buffer.appends = append(buffer.appends, message)
-	slices.SortStableFunc(buffer.appends, func(first, second *pb.Message) int { return cmp.Compare(first.GetIndex(), second.GetIndex()) })
-	for len(buffer.appends) > 0 && buffer.appends[0].GetIndex() <= max(buffer.end.Index, g.log.writtenIndex) {
-		next := buffer.appends[0]
-		buffer.appends = slices.Delete(buffer.appends, 0, 1)
-		buffer.end.Index = max(buffer.end.Index, next.GetIndex()+uint64(len(next.GetEntries())))
-		buffer.stopTimer()
-		g.stepMessage(next)
+	b.appends = append(b.appends, message)
+	slices.SortStableFunc(b.appends, func(first, second *pb.Message) int { return cmp.Compare(first.GetIndex(), second.GetIndex()) })
+	for len(b.appends) > 0 && b.appends[0].GetIndex() <= max(b.end.Index, b.log.writtenIndex) {
+		next := b.appends[0]
+		b.appends = slices.Delete(b.appends, 0, 1)
+		b.end.Index = max(b.end.Index, next.GetIndex()+uint64(len(next.GetEntries())))
+		b.stopTimer()
+		b.raft.stepMessage(next)
 	}
-	if len(buffer.appends) >= maxInflightCount {
-		g.flushAppends()
-	} else if len(buffer.appends) > 0 && buffer.timer == nil {
-		buffer.timer = g.endpoint.Clock.RunAfter(reorderTimeout+g.endpoint.RoundTrip.GetTimeout()+g.endpoint.GetBackoff(), g.flushAppends)
+	if len(b.appends) >= maxInflightCount {
+		b.flushAppends()
+	} else if len(b.appends) > 0 && b.timer == nil {
+		b.timer = b.endpoint.Clock.RunAfter(reorderTimeout+b.endpoint.RoundTrip.GetTimeout()+b.endpoint.GetBackoff(), b.flushAppends)
 	}
 }
 
 // flushAppends empties the buffer. Raft rejects the first append, which makes the leader fill the gap.
-func (g *group) flushAppends() {
-	appends := g.raft.reordered.appends
-	g.raft.reordered.appends = nil
-	g.raft.reordered.stopTimer()
-	if len(appends) > 0 && !g.isRecovering {
-		g.stepMessage(appends[0])
+func (b *reorderBuffer) flushAppends() {
+	appends := b.appends
+	b.appends = nil
+	b.stopTimer()
+	if len(appends) > 0 && !b.recovery.isRecovering {
+		b.raft.stepMessage(appends[0])
 	}
 }
 

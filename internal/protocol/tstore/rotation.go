@@ -50,12 +50,12 @@ func (g *group) initializeRotation() {
 
 // isRotationOverdue is false in a group that has not found enough nodes for a successor.
 func (g *group) isRotationOverdue() bool {
-	age := g.endpoint.Clock.Now() - g.openedAt
-	return !g.store.IsLayoutFrozen && g.rotation.plan.Members != nil && float64(age) > maxEpochShare*float64(g.store.directory.Catalog.Settings.EpochDuration)
+	age := g.getAge()
+	return !g.store.IsLayoutFrozen && g.rotation.plan.Members != nil && float64(age) > maxEpochShare*float64(g.directory.Catalog.Settings.EpochDuration)
 }
 
 func (g *group) isRotationDue() bool {
-	age := g.endpoint.Clock.Now() - g.openedAt
+	age := g.getAge()
 	restartedCount, missingCount := g.countUnhealthyMembers()
 	switch {
 	case g.store.IsLayoutFrozen:
@@ -72,19 +72,19 @@ func (g *group) isRotationDue() bool {
 
 // isRotationScheduled reports that the epoch has ended, or that an administrator has requested a rotation.
 func (g *group) isRotationScheduled() bool {
-	settings, age := g.store.directory.Catalog.Settings, g.endpoint.Clock.Now()-g.openedAt
+	settings, age := g.directory.Catalog.Settings, g.getAge()
 	switch {
 	case g.getSuccessorOrder() != g.descriptor.Order:
 		return true
-	case g.endpoint.HasPassed(settings.RotateBefore) && !g.store.directory.HasMissedClockStep() &&
-		g.store.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
+	case g.endpoint.HasPassed(settings.RotateBefore) && !g.directory.HasMissedClockStep() &&
+		g.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
 		return true
 	}
 	return age >= time.Duration(float64(settings.EpochDuration)*g.rotation.epochShare)
 }
 
 func (g *group) getSuccessorOrder() wire.DrawOrder {
-	return g.store.directory.GetSuccessorOrder(g.descriptor, g.address.Epoch+1)
+	return g.directory.GetSuccessorOrder(g.descriptor, g.address.Epoch+1)
 }
 
 // considerRotation starts a rotation if one is due: probe, pre-copy, then seal.
@@ -105,7 +105,7 @@ func (g *group) considerRotation() {
 		return
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
-	drawnAt, order := g.store.directory.GetPlacementTime(g.descriptor), g.getSuccessorOrder()
+	drawnAt, order := g.directory.GetPlacementTime(g.descriptor), g.getSuccessorOrder()
 	minSize := g.getMinSuccessorSize()
 	minReplyCount := minSize
 	if g.canRetainMember() {
@@ -225,17 +225,17 @@ func (s *Store) reserveMembership() bool {
 }
 
 func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp, order wire.DrawOrder) {
-	epoch, window := g.address.Epoch+1, wire.Epoch(g.store.config.WatermarkWindow)
+	epoch, window := g.address.Epoch+1, wire.Epoch(g.config.WatermarkWindow)
 	g.rotation.isSealing = true
 	g.advanceWriteIDFloor()
 	g.proposals.seal = &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
 		Members: members, DrawnAt: drawnAt, Order: order, Predecessor: g.address, PredecessorNodes: g.nodes,
-		Watermark: max(epoch, window) - window, RollbackLimit: g.store.getRollbackLimit(),
+		Watermark: max(epoch, window) - window, RollbackLimit: uint8(getRollbackLimit(g.directory.Catalog.Roster)),
 		// A leader with a stale catalog must not lower the version that leases are checked against.
-		CatalogVersion: max(g.store.directory.Catalog.RosterVersion, g.descriptor.CatalogVersion),
+		CatalogVersion: max(g.directory.Catalog.RosterVersion, g.descriptor.CatalogVersion),
 	}
-	g.scheduleReady()
+	g.raft.scheduleReady()
 }
 
 // encodeSeal returns the seal that follows the synced log and batch. It applies those to a copy of the state,

@@ -115,7 +115,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 // Start opens the groups on the disk and in the directory, and registers the handlers.
 func (s *Store) Start(genesis *wire.Genesis) error {
 	s.createdAt = genesis.CreatedAt
-	logs, err := loadLogs(s.endpoint)
+	logs, err := loadLogs(s.endpoint, &s.syncLatency)
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 		descriptor := s.directory.GetDescriptor(wire.ShardID(shard))
 		s.handleDescriptor(descriptor, s.endpoint.Self)
 		// Only the data directory that the cluster file names may hold the state of a new cluster.
-		if g := s.findGroup(descriptor.Group); g != nil && g.address.Epoch == 1 && g.descriptor.Members[g.selfIndex].Disk == s.endpoint.Disk.GetID() {
+		if g := s.findGroup(descriptor.Group); g != nil && g.address.Epoch == 1 && g.hasListedDisk() {
 			var records []wire.Record
 			if g.address.Shard == wire.SystemShard {
 				records = directory.GetGenesisRecords(genesis)
@@ -152,7 +152,7 @@ func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.PrecopyNotice) wire.GroupAddress { return m.Group }, (*group).handlePrecopyNotice)
 	handleFromMember(s, func(m *wire.WakeNotice) wire.GroupAddress { return m.Group }, (*group).handleWakeNotice)
 	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, (*group).handleBarrierRequest)
-	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, (*group).handleRecoveryRequest)
+	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.RecoveryRequest) { g.recovery.handleRequest(caller, m) })
 	handleFromMember(s, func(m *wire.CheckpointSyncRequest) wire.GroupAddress { return m.Group }, (*group).handleCheckpointSync)
 	handleFromMember(s, func(m *wire.RelayProbeRequest) wire.GroupAddress { return m.Group }, (*group).handleRelayProbe)
 	rpc.Handle(s.endpoint, s.handlePropose)
@@ -196,7 +196,7 @@ func (s *Store) findActiveGroup(address wire.GroupAddress) (*group, *wire.Refusa
 	switch g := s.findGroup(address); {
 	case g == nil || g.isRetired:
 		return nil, s.getRedirect(address.Shard)
-	case g.isRecovering:
+	case g.recovery.isRecovering:
 		return nil, &wire.Refusal{Reason: wire.RefusalRecovering}
 	default:
 		return g, nil
@@ -223,7 +223,7 @@ func (s *Store) GetGroupCount() (count int) {
 
 // GetLedState returns the state of shard if this node leads its current group, and otherwise nil.
 func (s *Store) GetLedState(shard wire.ShardID) *index.State {
-	if g := s.findGroup(s.directory.GetDescriptor(shard).Group); g != nil && g.isLeader() {
+	if g := s.findGroup(s.directory.GetDescriptor(shard).Group); g != nil && g.raft.isLeader() {
 		return g.state
 	}
 	return nil

@@ -112,6 +112,6 @@ func (l *raftLog) loadSnapshotRecord(key, value []byte) (err error) {
 
 // EncodeInitialGroup returns the disk records of a member of a new cluster's group that starts from state.
 func EncodeInitialGroup(descriptor *wire.Descriptor, state *index.State) []env.Mutation {
-	w := &snapshotWriter{log: newLog(nil, descriptor), state: state}
+	w := &snapshotWriter{log: newLog(nil, nil, descriptor), state: state}
 	return append(w.getMutations(math.MaxInt), w.log.getDescriptorMutation())
 }

@@ -32,7 +32,7 @@ type zoneState struct {
 }
 
 func (g *group) getCriticalZones() []string {
-	if z, roster := &g.zones, g.store.directory.Catalog.Roster; z.roster != roster {
+	if z, roster := &g.zones, g.directory.Catalog.Roster; z.roster != roster {
 		z.roster, z.memberZones = roster, make([]string, len(g.nodes))
 		for member, node := range g.nodes {
 			z.memberZones[member] = roster.GetZone(node)
@@ -70,7 +70,7 @@ func (g *group) findIsolatedZone() (zone string, exists bool) {
 
 // getMinSuccessorSize lets a group that refuses writes rotate at its current size, although a grown roster calls for more members.
 func (g *group) getMinSuccessorSize() int {
-	size := placement.GetMinGroupSize(g.store.directory.Catalog.Roster.GroupSize)
+	size := placement.GetMinGroupSize(g.directory.Catalog.Roster.GroupSize)
 	if _, isIsolated := g.findIsolatedZone(); isIsolated {
 		return min(size, len(g.nodes))
 	}
@@ -79,7 +79,7 @@ func (g *group) getMinSuccessorSize() int {
 
 // refusesUnconfirmableWrite keeps a write that could not be acknowledged from becoming visible.
 func (g *group) refusesUnconfirmableWrite(command *wire.Command) bool {
-	if command.Write == nil || !g.isLeader() {
+	if command.Write == nil || !g.raft.isLeader() {
 		return false
 	}
 	_, isIsolated := g.findIsolatedZone()
@@ -109,7 +109,7 @@ func (g *group) confirmResults() {
 	}
 	g.proposals.unconfirmed = nil
 	request, hasConfirmed := &wire.CheckpointSyncRequest{Group: g.address, Applied: g.getCheckpoint()}, make([]bool, len(g.nodes))
-	race := &rpc.Race{Class: wire.ClassWrite, Delay: 2 * g.store.getSyncAllowance(), Deadline: g.endpoint.Clock.Now() + zoneConfirmationTimeout}
+	race := &rpc.Race{Class: wire.ClassWrite, Delay: 2 * g.log.getSyncAllowance(), Deadline: g.endpoint.Clock.Now() + zoneConfirmationTimeout}
 	race.OnTimeout = func() {
 		for _, effect := range effects {
 			g.answerProposal(effect.Nonce, &wire.Refusal{Reason: wire.RefusalUnavailable})
@@ -149,9 +149,9 @@ func (g *group) confirmResults() {
 func (g *group) handleCheckpointSync(caller rpc.Caller, _ int, request *wire.CheckpointSyncRequest) {
 	log, position := g.log, request.Applied.Position
 	// An append of the same batch of messages must reach the disk first.
-	g.processReady()
+	g.raft.processReady()
 	log.runAfterSync(func() {
-		if g.isRetired || g.isRecovering || g.detectDivergence(request.Applied) {
+		if g.isRetired || g.recovery.isRecovering || g.detectDivergence(request.Applied) {
 			return
 		}
 		g.applyThrough(position)
@@ -167,7 +167,7 @@ func (g *group) handleCheckpointSync(caller rpc.Caller, _ int, request *wire.Che
 // mayHaveOnlyStateOutsideZone reports that this node is outside a large zone, and that no member of the later group is
 // known to hold the state outside it. The node then keeps its own for a reset.
 func (g *group) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
-	roster := g.store.directory.Catalog.Roster
+	roster := g.directory.Catalog.Roster
 	return g.state != nil && slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
 		isOutside := func(node wire.NodeID) bool { return roster.GetZone(node) != zone }
 		return isOutside(g.endpoint.Self) && (!later.IsEstablished || !slices.ContainsFunc(later.GetNodes(), isOutside))

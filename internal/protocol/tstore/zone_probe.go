@@ -47,7 +47,7 @@ func (g *group) probeOtherZones() {
 // probeMissingZones makes a shrunken group with a critical zone rotate once a further node outside it accepts. The
 // loss of that zone would otherwise stop the shard for the rest of the epoch, although all other nodes have returned.
 func (g *group) probeMissingZones() {
-	zones, roster := g.getCriticalZones(), g.store.directory.Catalog.Roster
+	zones, roster := g.getCriticalZones(), g.directory.Catalog.Roster
 	if len(zones) == 0 || len(g.nodes) >= roster.GroupSize {
 		g.zones.candidateExpiry = 0
 		return
@@ -99,11 +99,11 @@ func (g *group) handleRelayProbe(caller rpc.Caller, _ int, request *wire.RelayPr
 
 // stepDownIfIsolated does nothing while a rotation by this leader can end the isolation.
 func (g *group) stepDownIfIsolated() {
-	if g.isRetired || !g.isLeader() || g.rotation.isSealing || g.endpoint.Clock.Now() < g.zones.candidateExpiry {
+	if g.isRetired || !g.raft.isLeader() || g.rotation.isSealing || g.endpoint.Clock.Now() < g.zones.candidateExpiry {
 		return
 	}
 	if _, isIsolated := g.findIsolatedZone(); isIsolated {
-		g.raiseTerm(g.raft.term + 1)
+		g.raft.raiseTerm(g.raft.term + 1)
 		// The other members must campaign first, even if they miss the wake notice.
 		g.election.holdUntil = g.endpoint.Clock.Now() + idleLeaderTimeout + idleHeartbeatInterval
 		g.wakeGroup()
