@@ -1,5 +1,5 @@
 import type { PlannedAttempt } from "./hedging/call-policy.js";
-import { PendingAttempts } from "./pending-attempts.js";
+import { type PendingAttempt, PendingAttempts } from "./pending-attempts.js";
 import type { Reply } from "./reply.js";
 import type { Request, Transport } from "./transport.js";
 
@@ -9,7 +9,7 @@ const MAX_ATTEMPT_DURATION_MS = 15_000;
 export type CompletedAttempt = Attempt & { reply: Reply };
 
 /** One `fetch` call. */
-export class Attempt {
+export class Attempt implements PendingAttempt {
   reply: Reply | undefined;
   hasResponse = false;
   /** Whether another attempt has answered its call. */

@@ -1,17 +1,24 @@
-import type { Attempt } from "./attempt.js";
-
 /** A browser opens this many HTTP/1.1 connections to one origin. Further requests wait. */
 const MAX_CONNECTIONS = 6;
 /** After this time without a response, the attempts that occupy all connections count as lost. */
 const STALL_TIMEOUT_MS = 200;
 const REPEATED_STALL_TIMEOUT_MS = 50;
 
+/** The part of an attempt that decides whether it can give up its connection. */
+export interface PendingAttempt {
+  hasResponse: boolean;
+  readonly hasLost: boolean;
+  readonly isReplaced: boolean;
+  readonly isDiscarded: boolean;
+  discardRequest(): void;
+}
+
 /**
  * The attempts in progress at one URL. Behind a load balancer, those at an unresponsive node can occupy every
  * connection, while their own hedges wait for one.
  */
 export class PendingAttempts {
-  private readonly sequenceNumbers = new Map<Attempt, number>();
+  private readonly sequenceNumbers = new Map<PendingAttempt, number>();
   private startedCount = 0;
   /** The highest sequence number with a response. */
   private respondedNumber = 0;
@@ -20,18 +27,18 @@ export class PendingAttempts {
   private hasStalled = false;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
-  addAttempt(attempt: Attempt): void {
+  addAttempt(attempt: PendingAttempt): void {
     this.sequenceNumbers.set(attempt, ++this.startedCount);
     this.scheduleReview();
   }
 
-  recordResponse(attempt: Attempt): void {
+  recordResponse(attempt: PendingAttempt): void {
     attempt.hasResponse = this.hasRecentResponse = true;
     this.respondedNumber = Math.max(this.respondedNumber, this.sequenceNumbers.get(attempt)!);
   }
 
   /** Returns the number of remaining attempts. */
-  removeAttempt(attempt: Attempt): number {
+  removeAttempt(attempt: PendingAttempt): number {
     this.sequenceNumbers.delete(attempt);
     this.hasStalled ||= attempt.isDiscarded && !attempt.hasLost;
     if (this.hasStalled) {
