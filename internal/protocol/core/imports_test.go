@@ -24,10 +24,10 @@ var layers = [][]string{
 	{"wire"},
 	{"placement"},
 	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
-	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv"},
-	{"directory", "storage", "auth"},
+	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission"},
+	{"directory", "storage", "auth", "httpapi/listener"},
 	{"pstore", "tstore", "lease"},
-	{"readserver"},
+	{"readserver", "httpapi/nodeaccess"},
 	{"coordinator", "maintenance"},
 	{"core"},
 }
@@ -46,6 +46,9 @@ var allowedImporters = map[string][]string{
 	"lab":     {"lab", "sim", "cmd/shiftkv-lab"},
 	"httpapi": {"httpapi", "node"},
 }
+
+// httpHandlers must not import each other.
+var httpHandlers = []string{"httpapi/publichandler", "httpapi/adminhandler"}
 
 // deterministicImports is what a protocol package may import from outside the module.
 var deterministicImports = []string{
@@ -92,6 +95,9 @@ func isImportAllowed(importer, importPath string) bool {
 		if isWithin(imported, restricted) && !isWithin(importer, importers...) {
 			return false
 		}
+	}
+	if slices.Contains(httpHandlers, importer) && slices.Contains(httpHandlers, imported) {
+		return false
 	}
 	if slices.Contains(protocolPackages, importer) && imported != "api" && !slices.Contains(protocolPackages, imported) {
 		return false
@@ -157,12 +163,15 @@ func TestImportsPointDownAndProtocolIsDeterministic(t *testing.T) {
 
 func TestFindViolationsReportsEachRule(t *testing.T) {
 	for source, packageName := range map[string]string{
-		`import "` + modulePrefix + `internal/protocol/tstore"`:  "index",
-		`import "` + modulePrefix + `internal/protocol/pstore"`:  "tstore",
-		`import "` + modulePrefix + `internal/server/transport"`: "tstore",
-		`import "` + modulePrefix + `internal/server/httpapi"`:   "storage",
-		`import "` + modulePrefix + `internal/protocol/core"`:    "httpapi",
-		`import "` + modulePrefix + `internal/lab/report"`:       "cmd/shiftkv",
+		`import "` + modulePrefix + `internal/protocol/tstore"`:             "index",
+		`import "` + modulePrefix + `internal/protocol/pstore"`:             "tstore",
+		`import "` + modulePrefix + `internal/server/transport"`:            "tstore",
+		`import "` + modulePrefix + `internal/server/httpapi"`:              "storage",
+		`import "` + modulePrefix + `internal/protocol/core"`:               "httpapi",
+		`import "` + modulePrefix + `internal/lab/report"`:                  "cmd/shiftkv",
+		`import "` + modulePrefix + `internal/server/httpapi/nodeaccess"`:   "httpapi/listener",
+		`import "` + modulePrefix + `internal/server/httpapi/adminhandler"`: "httpapi/publichandler",
+
 		`import "sync"`:         "pstore",
 		`import "os"`:           "pstore",
 		`import "crypto/rand"`:  "pstore",

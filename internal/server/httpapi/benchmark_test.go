@@ -21,7 +21,9 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 )
 
 // The benchmarks run the server in a child process with one core, so its CPU time and memory are its own.
@@ -29,7 +31,7 @@ const serverOptionsVariable = "SHIFTKV_BENCHMARK_SERVER"
 
 type serverOptions struct {
 	UseNetHTTP bool
-	TLS        TLSFiles
+	TLS        listener.TLSFiles
 	ValueSize  int
 	// ReadCost is the CPU time of a read on a separate event loop. Zero answers on the caller's goroutine.
 	ReadCost time.Duration
@@ -52,7 +54,7 @@ func runBenchmarkServer(encoded string) error {
 		return err
 	}
 	backend, result := fakebackend.New(), api.ReadResult{Version: 1, Value: make([]byte, options.ValueSize)}
-	queue := make(chan func(), newMemoryLimits(0).readCount)
+	queue := make(chan func(), apitest.MaxHeldReads)
 	backend.OnRead = func(_ api.ReadRequest, done func(api.ReadResult, error)) {
 		if options.ReadCost == 0 {
 			done(result, nil)
@@ -81,28 +83,28 @@ func runBenchmarkServer(encoded string) error {
 // startBenchmarkServer returns the server's URL, and a function that reports CPU time and peak memory.
 func startBenchmarkServer(b *testing.B, options serverOptions) (string, func(readCount int)) {
 	encoded, err := json.Marshal(options)
-	requireNoError(b, err)
+	apitest.RequireNoError(b, err)
 	command := exec.Command(os.Args[0])
 	command.Env, command.Stderr = append(os.Environ(), serverOptionsVariable+"="+string(encoded), "GOMAXPROCS=1"), os.Stderr
 	input, err := command.StdinPipe()
-	requireNoError(b, err)
+	apitest.RequireNoError(b, err)
 	output, err := command.StdoutPipe()
-	requireNoError(b, err)
-	requireNoError(b, command.Start())
+	apitest.RequireNoError(b, err)
+	apitest.RequireNoError(b, command.Start())
 	address, _, err := bufio.NewReader(output).ReadLine()
-	requireNoError(b, err)
+	apitest.RequireNoError(b, err)
 	url := "http://" + string(address)
-	if options.TLS != (TLSFiles{}) {
+	if options.TLS != (listener.TLSFiles{}) {
 		url = "https://" + string(address)
 	}
 	clientCPUBefore := getOwnCPUTime(b)
 	return url, func(readCount int) {
 		process, err := procfs.NewProc(command.Process.Pid)
-		requireNoError(b, err)
+		apitest.RequireNoError(b, err)
 		status, err := process.NewStatus()
-		requireNoError(b, err)
-		requireNoError(b, input.Close())
-		requireNoError(b, command.Wait())
+		apitest.RequireNoError(b, err)
+		apitest.RequireNoError(b, input.Close())
+		apitest.RequireNoError(b, command.Wait())
 		serverCPU := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 		b.ReportMetric(float64(serverCPU.Microseconds())/float64(readCount), "server-µs/read")
 		b.ReportMetric(float64((getOwnCPUTime(b)-clientCPUBefore).Microseconds())/float64(readCount), "client-µs/read")
@@ -113,13 +115,13 @@ func startBenchmarkServer(b *testing.B, options serverOptions) (string, func(rea
 
 func getOwnCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	apitest.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func newBenchmarkReader(b *testing.B, config client.Config) func() error {
 	reader, err := client.New(config)
-	requireNoError(b, err)
+	apitest.RequireNoError(b, err)
 	b.Cleanup(reader.Close)
 	return func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
@@ -148,7 +150,7 @@ func newNetHTTPReader(b *testing.B, config client.Config) func() error {
 
 // BenchmarkRead reads a 1 KB value in a closed loop for 3 s. Run it with -benchtime 1x.
 func BenchmarkRead(b *testing.B) {
-	files := writeCertificate(b, b.TempDir())
+	files := apitest.WriteCertificate(b, b.TempDir())
 	for _, test := range []struct {
 		name              string
 		options           serverOptions
@@ -166,7 +168,7 @@ func BenchmarkRead(b *testing.B) {
 		b.Run(test.name, func(b *testing.B) {
 			test.options.ValueSize = 1000
 			url, reportUsage := startBenchmarkServer(b, test.options)
-			read := test.newReader(b, client.Config{Endpoints: []string{url}, TLSConfig: newClientTLSConfig(b, files), DisableKeepAlives: test.disableKeepAlives})
+			read := test.newReader(b, client.Config{Endpoints: []string{url}, TLSConfig: apitest.NewClientTLSConfig(b, files), DisableKeepAlives: test.disableKeepAlives})
 			var readCount atomic.Int64
 			var readers sync.WaitGroup
 			endAt := time.Now().Add(3 * time.Second)
@@ -215,17 +217,17 @@ func runOpenLoop(rate int, read func() error) (latencies []time.Duration, timely
 // BenchmarkOverload floods a node whose reads cost 100 µs from one address, while a second address sends
 // 100 reads/s. Run it with -benchtime 1x.
 func BenchmarkOverload(b *testing.B) {
-	files := writeCertificate(b, b.TempDir())
+	files := apitest.WriteCertificate(b, b.TempDir())
 	for _, test := range []struct {
 		rate, valueSize int
-		tls             TLSFiles
+		tls             listener.TLSFiles
 	}{
-		{6000, 1000, TLSFiles{}}, {7000, 1000, TLSFiles{}}, {14000, 1000, TLSFiles{}}, {28000, 1000, TLSFiles{}},
+		{6000, 1000, listener.TLSFiles{}}, {7000, 1000, listener.TLSFiles{}}, {14000, 1000, listener.TLSFiles{}}, {28000, 1000, listener.TLSFiles{}},
 		{14000, 1000, files},
 	} {
 		b.Run(fmt.Sprintf("rate=%d,size=%d,tls=%t", test.rate, test.valueSize, test.tls == files), func(b *testing.B) {
 			url, reportUsage := startBenchmarkServer(b, serverOptions{ValueSize: test.valueSize, ReadCost: 100 * time.Microsecond, TLS: test.tls})
-			config := client.Config{Endpoints: []string{url}, TLSConfig: newClientTLSConfig(b, files)}
+			config := client.Config{Endpoints: []string{url}, TLSConfig: apitest.NewClientTLSConfig(b, files)}
 			floodRead := newBenchmarkReader(b, config)
 			config.LocalAddress = netip.MustParseAddr("127.0.0.2")
 			otherRead := newBenchmarkReader(b, config)

@@ -19,7 +19,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/adminhandler"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/publichandler"
 )
 
 // tokenRoute is a valid request to a route that needs a token.
@@ -91,53 +96,51 @@ func TestEveryTokenRouteHasARow(t *testing.T) {
 			t.Errorf("the route %s has no row in revocation_test.go", name)
 		}
 	}
-	for path, route := range newAdminHandler(&nodeAccess{}, Config{}, nil).routes {
-		requireRow(adminTokenRoutes, route.method+" "+path)
+	for _, name := range adminhandler.New(nodeaccess.New(t.Context(), nil, wire.Genesis{}, false), adminhandler.Config{}, nil).ListRoutes() {
+		requireRow(adminTokenRoutes, name)
 	}
-	for path, routes := range bulkRoutes {
-		for method := range routes {
-			requireRow(publicTokenRoutes, method+" "+path)
-		}
+	for _, name := range publichandler.ListBulkRoutes() {
+		requireRow(publicTokenRoutes, name)
 	}
 }
 
 // A route outside the two route tables would escape TestEveryTokenRouteHasARow.
 func TestOnlyWritesAndResolutionsAuthorizeOutsideTheRouteTables(t *testing.T) {
-	const expectedCount = 5 // A write, a resolution, one call for each table, and that in authorizeRequest.
-	paths, err := filepath.Glob("*.go")
-	requireNoError(t, err)
+	const expectedCount = 5 // A write, a resolution, one call for each table, and that in AuthorizeRequest.
+	paths, err := filepath.Glob("*/*.go")
+	apitest.RequireNoError(t, err)
 	callCount := 0
 	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
 		source, err := os.ReadFile(path)
-		requireNoError(t, err)
-		callCount += strings.Count(string(source), ".authorizeRequest(") + strings.Count(string(source), ".findRequestToken(")
+		apitest.RequireNoError(t, err)
+		callCount += strings.Count(string(source), ".AuthorizeRequest(") + strings.Count(string(source), ".FindRequestToken(")
 	}
 	if callCount != expectedCount {
-		t.Errorf("found %d calls of authorizeRequest and findRequestToken, expected %d: add a new route to bulkRoutes, which confirms its token", callCount, expectedCount)
+		t.Errorf("found %d calls of AuthorizeRequest and FindRequestToken, expected %d: add a new route to bulkRoutes, which confirms its token", callCount, expectedCount)
 	}
 }
 
 // visitTokenRoutes runs check for each route, on a server with one key whose confirmations fail with errs.
-func visitTokenRoutes(t *testing.T, secret string, errs map[api.TokenSource]error, check func(tokenRoute, testResponse)) {
+func visitTokenRoutes(t *testing.T, secret string, errs map[api.TokenSource]error, check func(tokenRoute, apitest.Response)) {
 	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}})
-	f.send("PUT", "/v1/kv/newsroom/a", "v", adminAuthorization).expectStatus(http.StatusOK)
-	f.configureBackend(func() {
-		f.backend.Status.Directory, f.backend.Status.GroupCount = []api.GroupSummary{{Members: f.backend.Shards[0].Members}}, 3
-		f.backend.ConfirmationErrors = errs
+	f.Send("PUT", "/v1/kv/newsroom/a", "v", apitest.AdminAuthorization).ExpectStatus(http.StatusOK)
+	f.ConfigureBackend(func() {
+		f.Backend.Status.Directory, f.Backend.Status.GroupCount = []api.GroupSummary{{Members: f.Backend.Shards[0].Members}}, 3
+		f.Backend.ConfirmationErrors = errs
 	})
 	for address, routes := range map[string][]tokenRoute{f.server.GetPublicAddress(): publicTokenRoutes, f.server.GetAdminAddress(): adminTokenRoutes} {
-		f.baseURL = "http://" + address
+		f.BaseURL = "http://" + address
 		for _, route := range routes {
-			check(route, f.send(route.method, route.target, route.body, "Authorization: Bearer "+secret, "Content-Type: "+publicapi.EntriesContentType))
+			check(route, f.Send(route.method, route.target, route.body, "Authorization: Bearer "+secret, "Content-Type: "+publicapi.EntriesContentType))
 		}
 	}
 }
 
-func (route tokenRoute) expectPlacement(response testResponse, isExpected bool) {
+func (route tokenRoute) expectPlacement(response apitest.Response, isExpected bool) {
 	response.Helper()
 	for _, text := range route.placement {
-		if strings.Contains(response.body, text) != isExpected {
-			response.Errorf("%s: the presence of %q is not %t in %.300q", route.getName(), text, isExpected, response.body)
+		if strings.Contains(response.Body, text) != isExpected {
+			response.Errorf("%s: the presence of %q is not %t in %.300q", route.getName(), text, isExpected, response.Body)
 		}
 	}
 }
@@ -146,19 +149,19 @@ func TestNoRouteAcceptsRevokedTokenFromStaleCatalog(t *testing.T) {
 	errs := map[api.TokenSource]error{
 		api.SourceSystemShard: api.ErrUnauthenticated, api.SourceAnyShard: api.ErrUnauthenticated, api.SourceShardOrPeers: api.ErrUnauthenticated,
 	}
-	visitTokenRoutes(t, fakebackend.AdminSecret, errs, func(route tokenRoute, response testResponse) {
-		if response.status != http.StatusUnauthorized {
-			t.Errorf("%s returned %d, expected 401", route.getName(), response.status)
+	visitTokenRoutes(t, fakebackend.AdminSecret, errs, func(route tokenRoute, response apitest.Response) {
+		if response.Status != http.StatusUnauthorized {
+			t.Errorf("%s returned %d, expected 401", route.getName(), response.Status)
 		}
 	})
 }
 
 func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 	errs := map[api.TokenSource]error{}
-	check := func(route tokenRoute, response testResponse) {
+	check := func(route tokenRoute, response apitest.Response) {
 		isConfirmed := errs[route.source] == nil
-		if (response.status != http.StatusServiceUnavailable) != (isConfirmed || route.isHealth && errs[api.SourceShardOrPeers] == nil) {
-			t.Errorf("with %d unavailable sources, %s returned %d: %.200q", len(errs), route.getName(), response.status, response.body)
+		if (response.Status != http.StatusServiceUnavailable) != (isConfirmed || route.isHealth && errs[api.SourceShardOrPeers] == nil) {
+			t.Errorf("with %d unavailable sources, %s returned %d: %.200q", len(errs), route.getName(), response.Status, response.Body)
 		}
 		route.expectPlacement(response, isConfirmed)
 	}
@@ -172,7 +175,7 @@ func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 
 // The keys of any prefix hash to every shard, so their placement is that of the whole cluster.
 func TestTokenWithPrefixSeesNoPlacement(t *testing.T) {
-	visitTokenRoutes(t, fakebackend.EditorSecret, nil, func(route tokenRoute, response testResponse) { route.expectPlacement(response, false) })
+	visitTokenRoutes(t, fakebackend.EditorSecret, nil, func(route tokenRoute, response apitest.Response) { route.expectPlacement(response, false) })
 }
 
 func TestTokenWithPrefixSeesNoResourceUse(t *testing.T) {
@@ -181,19 +184,19 @@ func TestTokenWithPrefixSeesNoResourceUse(t *testing.T) {
 		registry.MustRegister(prometheus.NewGauge(prometheus.GaugeOpts{Name: name}))
 	}
 	f := startFixture(t, Config{Registry: registry})
-	f.baseURL = "http://" + f.server.GetAdminAddress()
+	f.BaseURL = "http://" + f.server.GetAdminAddress()
 	for secret, isExpected := range map[string]bool{fakebackend.AdminSecret: true, fakebackend.EditorSecret: false} {
-		response := f.send("GET", "/metrics", "", "Authorization: Bearer "+secret)
-		response.expectStatus(http.StatusOK)
+		response := f.Send("GET", "/metrics", "", "Authorization: Bearer "+secret)
+		response.ExpectStatus(http.StatusOK)
 		route.expectPlacement(response, isExpected)
 	}
 }
 
 func TestAwaitedNodesDoNotRevealWhichUnreachableNodesAreMembers(t *testing.T) {
 	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}})
-	f.configureBackend(func() {
-		f.backend.Status.Nodes, f.backend.Shards[1] = []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}, nil
-		f.backend.AwaitedNodes, f.backend.UnreachableNodes = []wire.NodeID{2}, []wire.NodeID{1, 2}
+	f.ConfigureBackend(func() {
+		f.Backend.Status.Nodes, f.Backend.Shards[1] = []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}}, nil
+		f.Backend.AwaitedNodes, f.Backend.UnreachableNodes = []wire.NodeID{2}, []wire.NodeID{1, 2}
 	})
 	expectAwaitedNodes := func(secret string, expected ...wire.NodeID) {
 		t.Helper()
@@ -205,8 +208,8 @@ func TestAwaitedNodesDoNotRevealWhichUnreachableNodesAreMembers(t *testing.T) {
 	}
 	expectAwaitedNodes(fakebackend.AdminSecret, 2)
 	expectAwaitedNodes(fakebackend.EditorSecret)
-	f.configureBackend(func() {
-		f.backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: api.ErrUnavailable}
+	f.ConfigureBackend(func() {
+		f.Backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: api.ErrUnavailable}
 	})
 	expectAwaitedNodes(fakebackend.AdminSecret, 1, 2)
 }
@@ -218,18 +221,18 @@ func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
 
 // revokingHandler revokes every token when a route starts to read the body, and not before.
 type revokingHandler struct {
-	handler
+	listener.Handler
 	setConfirmationError func(error)
 }
 
-func (h revokingHandler) serveRequest(request *request) response {
+func (h revokingHandler) ServeRequest(request *listener.Request) listener.Response {
 	h.setConfirmationError(nil)
-	body := request.body
-	request.body = readerFunc(func(buffer []byte) (int, error) {
+	body := request.Body
+	request.Body = readerFunc(func(buffer []byte) (int, error) {
 		h.setConfirmationError(api.ErrUnauthenticated)
 		return body.Read(buffer)
 	})
-	return h.handler.serveRequest(request)
+	return h.Handler.ServeRequest(request)
 }
 
 // An import is exempt, because each shard compares its token floor when it commits.
@@ -238,22 +241,21 @@ func TestNoRouteAcceptsATokenThatIsRevokedDuringTheUpload(t *testing.T) {
 	getFixture := sync.OnceValue(func() *fixture { return <-fixtures })
 	setConfirmationError := func(err error) {
 		f := getFixture()
-		f.configureBackend(func() {
-			f.backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: err, api.SourceAnyShard: err, api.SourceShardOrPeers: err}
+		f.ConfigureBackend(func() {
+			f.Backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: err, api.SourceAnyShard: err, api.SourceShardOrPeers: err}
 		})
 	}
-	certificate := writeCertificate(t, t.TempDir())
-	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}, PublicTLS: certificate, AdminTLS: certificate}, func(server *Server) {
-		server.public.netHTTP.handler = revokingHandler{server.public.handler, setConfirmationError}
-		server.admin.netHTTP.handler = revokingHandler{server.admin.handler, setConfirmationError}
+	certificate := apitest.WriteCertificate(t, t.TempDir())
+	f := startWrappedFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}, PublicTLS: certificate, AdminTLS: certificate}, func(handler listener.Handler) listener.Handler {
+		return revokingHandler{handler, setConfirmationError}
 	})
 	fixtures <- f
-	f.transport.ForceAttemptHTTP2 = true
+	f.Transport.ForceAttemptHTTP2 = true
 	for address, routes := range map[string][]tokenRoute{f.server.GetPublicAddress(): publicTokenRoutes, f.server.GetAdminAddress(): adminTokenRoutes} {
-		f.baseURL = "https://" + address
+		f.BaseURL = "https://" + address
 		for _, route := range routes {
 			if route.method == http.MethodPost && route.target != publicapi.ImportPath {
-				f.send(route.method, route.target, cmp.Or(route.body, "ignored"), adminAuthorization).expectStatus(http.StatusUnauthorized)
+				f.Send(route.method, route.target, cmp.Or(route.body, "ignored"), apitest.AdminAuthorization).ExpectStatus(http.StatusUnauthorized)
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 // Package httpapi serves a node's public HTTP API and its administration API.
 //
-// A listener accepts connections and passes their requests to a handler, through an adapter for fasthttp
-// (HTTP/1.1) or for net/http (HTTP/2, and administration). Handlers do not depend on either library.
+// It connects one listener.Listener to a publichandler.Handler, and another to an adminhandler.Handler.
 package httpapi
 
 import (
@@ -10,13 +9,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/audit"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/adminhandler"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/publichandler"
 )
+
+const maxAdminConnections = 128
 
 // Config configures a Server.
 type Config struct {
@@ -29,7 +36,7 @@ type Config struct {
 	DataDirectory string
 	// PublicListen and AdminListen are TCP addresses in the form HOST:PORT.
 	PublicListen, AdminListen string
-	PublicTLS, AdminTLS       TLSFiles
+	PublicTLS, AdminTLS       listener.TLSFiles
 	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. Set it only
 	// behind a proxy that terminates TLS, or on a test network.
 	AllowPlaintextTokens bool
@@ -49,86 +56,96 @@ type Config struct {
 
 // Server is the two listeners of a node.
 type Server struct {
-	public, admin *listener
-	metrics       *requestMetrics
+	public, admin *listener.Listener
+	metrics       *listener.RequestMetrics
 	cancel        context.CancelFunc
 }
 
 // Start binds both listeners, and serves them until Shutdown.
 func Start(config Config) (*Server, error) {
-	server, err := bindServer(config)
-	if err == nil {
-		server.startListeners()
-	}
-	return server, err
+	return startServer(config, func(unwrapped listener.Handler) listener.Handler { return unwrapped })
 }
 
-func (server *Server) startListeners() {
-	server.public.start()
-	server.admin.start()
-}
-
-func bindServer(config Config) (*Server, error) {
+// startServer passes each handler through wrapHandler.
+func startServer(config Config, wrapHandler func(listener.Handler) listener.Handler) (*Server, error) {
 	if config.PublicListen == "" || config.AdminListen == "" {
 		return nil, errors.New("both PublicListen and AdminListen must be set")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Registry = cmp.Or(config.Registry, prometheus.NewRegistry())
 	lifetime, cancel := context.WithCancel(context.Background())
-	server := &Server{metrics: newRequestMetrics(), cancel: cancel}
-	if err := server.bindListeners(lifetime, config); err != nil {
+	server := &Server{metrics: listener.NewRequestMetrics(), cancel: cancel}
+	if err := server.bindListeners(lifetime, config, wrapHandler); err != nil {
 		cancel()
-		for _, bound := range []*listener{server.public, server.admin} {
+		for _, bound := range []*listener.Listener{server.public, server.admin} {
 			if bound != nil {
-				_ = bound.socket.Close()
-				bound.yielder.closePipe()
+				_ = bound.Shutdown(lifetime)
 			}
 		}
 		return nil, err
 	}
+	server.public.Start()
+	server.admin.Start()
 	return server, nil
 }
 
-func (server *Server) bindListeners(lifetime context.Context, config Config) error {
-	node := &nodeAccess{lifetime: lifetime, backend: config.Backend, allowPlaintextTokens: config.AllowPlaintextTokens}
-	node.genesis, node.clusterID = &config.Genesis, fmt.Sprintf("%x", config.Genesis.ClusterID)
-	var err error
-	publicHandler, adminHandler := newPublicHandler(node, config, server.metrics), newAdminHandler(node, config, server.metrics)
-	publicHandler.auditRestore = adminHandler.auditRestore
-	server.public, err = bindListener(lifetime, listenerConfig{
-		address: config.PublicListen, tlsFiles: config.PublicTLS, logger: config.Logger, useNetHTTP: config.UseNetHTTP,
-		maxConnections: cmp.Or(config.MaxConnections, GetDefaultMaxConnections(config.MemoryLimit)),
-		readRefusal:    newReadRefusal(node.clusterID, server.metrics),
-		memoryLimit:    config.MemoryLimit,
-		handler:        publicHandler,
+func (server *Server) bindListeners(lifetime context.Context, config Config, wrapHandler func(listener.Handler) listener.Handler) (err error) {
+	node := nodeaccess.New(lifetime, config.Backend, config.Genesis, config.AllowPlaintextTokens)
+	adminHandler := adminhandler.New(node, adminhandler.Config{
+		AuditLog: config.AuditLog, DataDirectory: config.DataDirectory, Registry: config.Registry, Logger: config.Logger,
+	}, server.metrics)
+	publicHandler := publichandler.New(node, publichandler.Config{MemoryLimit: config.MemoryLimit, AuditRestore: adminHandler.AuditRestore}, server.metrics)
+	server.public, err = listener.Bind(lifetime, listener.Config{
+		Address: config.PublicListen, TLSFiles: config.PublicTLS, Logger: config.Logger, UseNetHTTP: config.UseNetHTTP,
+		MaxConnections: cmp.Or(config.MaxConnections, listener.GetDefaultMaxConnections(config.MemoryLimit)),
+		ReadRefusal:    listener.NewReadRefusal(node.ClusterID, server.metrics),
+		MemoryLimit:    config.MemoryLimit,
+		Handler:        wrapHandler(publicHandler),
 	})
 	if err != nil {
 		return fmt.Errorf("public listener: %w", err)
 	}
-	go adminHandler.stalls.run(node)
-	server.admin, err = bindListener(lifetime, listenerConfig{
-		address: config.AdminListen, tlsFiles: config.AdminTLS, logger: config.Logger, useNetHTTP: true,
-		maxConnections: maxAdminConnections,
-		handler:        adminHandler,
+	go adminHandler.MonitorStalls()
+	server.admin, err = listener.Bind(lifetime, listener.Config{
+		Address: config.AdminListen, TLSFiles: config.AdminTLS, Logger: config.Logger, UseNetHTTP: true,
+		MaxConnections: maxAdminConnections,
+		Handler:        wrapHandler(adminHandler),
 	})
 	if err != nil {
 		return fmt.Errorf("administration listener: %w", err)
 	}
-	return registerMetrics(config.Registry, node, server.metrics, server.public.connections)
+	for _, collector := range append(server.metrics.GetCollectors(server.public.GetConnections()), adminhandler.NewNodeCollector(node)) {
+		if err := config.Registry.Register(collector); err != nil {
+			return fmt.Errorf("register HTTP metrics: %w", err)
+		}
+	}
+	return nil
 }
 
 // Shutdown stops accepting connections, and waits for the requests in progress. When ctx ends first, it
 // closes their connections and returns the context's error. Stop the backend only afterwards.
 func (server *Server) Shutdown(ctx context.Context) error {
 	defer server.cancel()
-	return cmp.Or(server.public.shutdown(ctx), server.admin.shutdown(ctx))
+	return cmp.Or(server.public.Shutdown(ctx), server.admin.Shutdown(ctx))
 }
 
 // GetClientRequestCount returns the number of requests that the public listener has received.
-func (server *Server) GetClientRequestCount() uint64 { return server.metrics.requestCount.Load() }
+func (server *Server) GetClientRequestCount() uint64 { return server.metrics.RequestCount.Load() }
 
 // GetPublicAddress returns the address that the public listener is bound to.
-func (server *Server) GetPublicAddress() string { return server.public.socket.Addr().String() }
+func (server *Server) GetPublicAddress() string { return server.public.GetAddress() }
 
 // GetAdminAddress returns the address that the administration listener is bound to.
-func (server *Server) GetAdminAddress() string { return server.admin.socket.Addr().String() }
+func (server *Server) GetAdminAddress() string { return server.admin.GetAddress() }
+
+// GetCertificateExpiry returns the earliest expiry in the chains that the listeners serve now, or the zero time
+// without TLS. It may read the certificate files.
+func (server *Server) GetCertificateExpiry() (time.Time, error) {
+	publicExpiries, publicErr := server.public.GetCertificateChainExpiries()
+	adminExpiries, adminErr := server.admin.GetCertificateChainExpiries()
+	expiries := slices.Concat(publicExpiries, adminExpiries)
+	if err := cmp.Or(publicErr, adminErr); err != nil || len(expiries) == 0 {
+		return time.Time{}, err
+	}
+	return slices.MinFunc(expiries, time.Time.Compare), nil
+}

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/server/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 )
 
 const (
@@ -25,7 +25,7 @@ func (n *Node) resizeCache() {
 	if n.core == nil || now-n.cacheCheck.checkedAt < cacheCheckInterval {
 		return
 	}
-	freeSize, collectionCount := httpapi.ReadFreeMemory()
+	freeSize, collectionCount := listener.ReadFreeMemory()
 	if collectionCount != n.cacheCheck.collectionCount {
 		n.core.ResizeCache(func(usedSize int64) int64 { return n.resources.computeCacheCapacity(usedSize, freeSize) })
 	}

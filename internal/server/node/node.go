@@ -20,6 +20,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/eventloop"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 	"github.com/jorvik-press/shiftkv/internal/server/transport"
 )
@@ -131,8 +132,8 @@ func (n *Node) startComponents(configuration config.Node, loaded identity) (err 
 		Backend:              n,
 		PublicListen:         configuration.PublicListen,
 		AdminListen:          configuration.AdminListen,
-		PublicTLS:            httpapi.TLSFiles(configuration.PublicTLS),
-		AdminTLS:             httpapi.TLSFiles(configuration.AdminTLS),
+		PublicTLS:            listener.TLSFiles(configuration.PublicTLS),
+		AdminTLS:             listener.TLSFiles(configuration.AdminTLS),
 		AllowPlaintextTokens: configuration.AllowPlaintextTokens,
 		MemoryLimit:          n.resources.memoryLimit,
 		MaxConnections:       n.resources.maxConnections,

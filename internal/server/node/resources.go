@@ -7,7 +7,7 @@ import (
 	"syscall"
 
 	"github.com/jorvik-press/shiftkv/internal/server/config"
-	"github.com/jorvik-press/shiftkv/internal/server/httpapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 )
 
 const (
@@ -58,6 +58,6 @@ func divideResources(configuration config.Node, nodeCount, descriptorLimit int) 
 		storageCacheSize:    cmp.Or(min(configuredCacheSize, configuration.MemoryLimit/storageMemoryDivisor), min(configuration.CacheSize, maxDefaultStorageCacheSize)),
 		maxQueuedWriteBytes: configuration.MemoryLimit / 8,
 		maxStorageFiles:     storageFileCount,
-		maxConnections:      min(cmp.Or(configuration.MaxConnections, httpapi.GetDefaultMaxConnections(configuration.MemoryLimit)), connectionCount),
+		maxConnections:      min(cmp.Or(configuration.MaxConnections, listener.GetDefaultMaxConnections(configuration.MemoryLimit)), connectionCount),
 	}, configuration.CheckMemory()
 }

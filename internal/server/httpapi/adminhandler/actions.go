@@ -1,0 +1,137 @@
+package adminhandler
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
+)
+
+const (
+	// adminTimeout covers a read and an update of the catalog, and one request to each shard.
+	adminTimeout = 20 * time.Second
+)
+
+func (handler *Handler) addOperationRoutes() {
+	service := handler.service
+	handler.routes[adminapi.HealthPath] = adminRoute{http.MethodGet, wire.RoleAdmin, handler.serveClusterHealth}
+	handler.routes[adminapi.SurvivorScanPath] = adminRoute{http.MethodPost, wire.RoleAdmin, handler.serveSurvivorScan}
+	addHealthQuery(handler, adminapi.TicketPath, handler.issueTicket)
+	addQuery(handler, adminapi.TokensPath, service.ListTokens)
+	addQuery(handler, adminapi.RosterPath, service.ListNodes)
+	addQuery(handler, adminapi.SettingsPath, service.GetSettings)
+	addHealthQuery(handler, adminapi.ClusterFilePath, service.ExportClusterFile)
+	addQuery(handler, adminapi.ClusterAuditPath, service.GetClusterAuditLog)
+	addAction(handler, adminapi.ReviewAccess, service.ReviewAccess)
+	addAction(handler, adminapi.CreateTokens, service.CreateTokens)
+	addAction(handler, adminapi.RevokeTokens, service.RevokeTokens)
+	addAction(handler, adminapi.AddNodes, service.AddNodes)
+	addAction(handler, adminapi.DrainNodes, service.DrainNodes)
+	addAction(handler, adminapi.UndrainNodes, service.UndrainNodes)
+	addAction(handler, adminapi.ReserveStops, service.ReserveStops)
+	addAction(handler, adminapi.RemoveNodes, service.RemoveNodes)
+	addAction(handler, adminapi.ReplaceNodeKeys, service.ReplaceNodeKeys)
+	addAction(handler, adminapi.RequestMaintenance, service.RequestMaintenance)
+	addRecoveryAction(handler, adminapi.RecoverWithoutNodes, service.RecoverWithoutNodes)
+	addAction(handler, adminapi.AcknowledgeDivergence, service.AcknowledgeDivergence)
+	addAction(handler, adminapi.StartRestore, service.StartRestore)
+	addAction(handler, adminapi.FinishRestore, service.FinishRestore)
+	addPlacementAction(handler, adminapi.ExplainKey, service.ExplainKey)
+}
+
+func (handler *Handler) newContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(handler.node.Lifetime, adminTimeout)
+}
+
+func addQuery[Result any](handler *Handler, path string, query func(context.Context, wire.Token) (Result, error)) {
+	handler.routes[path] = adminRoute{http.MethodGet, wire.RoleAdmin, handler.confirmAfter(func(_ *listener.Request, token wire.Token) listener.Response {
+		return nodeaccess.NewResultResponse(runQuery(handler, token, query))
+	})}
+}
+
+func runQuery[Result any](handler *Handler, token wire.Token, query func(context.Context, wire.Token) (Result, error)) (Result, error) {
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	return query(ctx, token)
+}
+
+// decodeAction rejects unknown fields, so that a misspelled dry_run or prefix does not widen an action.
+func decodeAction[Request any](body []byte) (input Request, _ *publicapi.Problem) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&input); err != nil {
+		return input, publicapi.ErrMalformedRequest.WithDetail("invalid JSON: %.200s", err)
+	}
+	// encoding/json replaces invalid UTF-8 and unpaired surrogates, which would name another key or prefix.
+	if !jsontext.Value(body).IsValid() {
+		return input, publicapi.ErrMalformedRequest.WithDetail("expected one JSON object in UTF-8, with no unpaired surrogate or repeated name")
+	}
+	return input, nil
+}
+
+type actionFunc[Request, Result any] = func(context.Context, wire.Token, Request) (Result, error)
+
+// addAction adds an action that runs only after the system shard has confirmed its token.
+func addAction[Request any, Result fmt.Stringer](handler *Handler, action adminapi.Action[Request, Result], perform actionFunc[Request, Result]) {
+	handler.routes[action.Path] = newActionRoute(handler, action.Name, api.SourceSystemShard, perform)
+}
+
+// addPlacementAction is addAction for a result that reveals placement.
+func addPlacementAction[Request any, Result fmt.Stringer](handler *Handler, action adminapi.Action[Request, Result], perform actionFunc[Request, Result]) {
+	route := newActionRoute(handler, action.Name, api.SourceSystemShard, perform)
+	route.serve = handler.confirmAfter(route.serve)
+	handler.routes[action.Path] = route
+}
+
+// addRecoveryAction is addAction for an action that makes an unavailable system shard available again.
+func addRecoveryAction[Request any, Result fmt.Stringer](handler *Handler, action adminapi.Action[Request, Result], perform actionFunc[Request, Result]) {
+	handler.routes[action.Path] = newActionRoute(handler, action.Name, api.SourceShardOrPeers, perform)
+}
+
+func newActionRoute[Request any, Result fmt.Stringer](handler *Handler, name string, source api.TokenSource, perform actionFunc[Request, Result]) adminRoute {
+	return adminRoute{http.MethodPost, wire.RoleAdmin, func(request *listener.Request, token wire.Token) listener.Response {
+		ticket, err := handler.getActionTicket(request)
+		if err != nil {
+			return nodeaccess.NewResultResponse(nil, err)
+		}
+		body, problem := request.ReadBody(adminapi.MaxActionSize)
+		if problem != nil {
+			return listener.NewProblemResponse(problem)
+		}
+		input, problem := decodeAction[Request](body)
+		if problem != nil {
+			return listener.NewProblemResponse(problem)
+		}
+		// The confirmation follows the body, which a client can withhold until after its revocation.
+		entry := adminapi.AuditEntry{Action: name, Detail: describeInput(input), Outcome: adminapi.AuditStarted}
+		if err := handler.logAuditEntry(request, token, source, &entry); err != nil {
+			return nodeaccess.NewResultResponse(nil, err)
+		}
+		ctx, cancel := handler.newContext()
+		defer cancel()
+		if source == api.SourceSystemShard {
+			err = handler.service.ReplicateAuditEntry(ctx, entry)
+		}
+		if err == nil {
+			ctx, err = handler.service.StartAction(ctx, token, ticket, input)
+		}
+		var result Result
+		if err == nil {
+			result, err = perform(admin.WithAuditEntry(ctx, entry), token, input)
+		}
+		handler.finishAuditEntry(entry, result, err)
+		return nodeaccess.NewResultResponse(result, err)
+	}}
+}

@@ -1,0 +1,185 @@
+package listener
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+)
+
+// netHTTPAdapter serves HTTP/2 and HTTP/1.1 connections with net/http. It is the net.Listener of its own
+// server, because net/http has no other way to take a connection that is already open.
+type netHTTPAdapter struct {
+	handler   Handler
+	server    *http.Server
+	address   net.Addr
+	accepted  chan net.Conn
+	closed    chan struct{}
+	closeOnce sync.Once
+	// streams counts the HTTP/2 requests in progress beyond the first of each connection.
+	streams *admission.Pool[ClientAddress, *Connection]
+}
+
+type connectionContextKey struct{}
+
+func newNetHTTPAdapter(handler Handler, address net.Addr, streamCount int, logger *slog.Logger) *netHTTPAdapter {
+	adapter := &netHTTPAdapter{handler: handler, address: address, accepted: make(chan net.Conn), closed: make(chan struct{})}
+	adapter.streams = admission.NewPool[ClientAddress, *Connection](streamCount)
+	adapter.server = &http.Server{
+		// There is no ServeMux, which would clean paths.
+		Handler:                      adapter,
+		DisableGeneralOptionsHandler: true,
+		ReadHeaderTimeout:            transferTimeout,
+		ReadTimeout:                  transferTimeout,
+		// This timeout starts before the handler runs.
+		WriteTimeout: BackendTimeout + 2*transferTimeout,
+		// expireIdleConnections applies idleTimeout. net/http restarts its own timer when an HTTP/2 connection
+		// closes with open streams, and that timer keeps the connection's buffers and requests in memory.
+		IdleTimeout:    -1,
+		MaxHeaderBytes: maxHeaderSize,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          maxStreamsPerConnection,
+			MaxReadFrameSize:              16 << 10,
+			MaxReceiveBufferPerConnection: maxStreamsPerConnection * streamWindowSize,
+			MaxReceiveBufferPerStream:     streamWindowSize,
+			WriteByteTimeout:              transferTimeout,
+		},
+		ConnContext: func(ctx context.Context, stream net.Conn) context.Context {
+			return context.WithValue(ctx, connectionContextKey{}, getConnection(stream))
+		},
+		ConnState: func(stream net.Conn, state http.ConnState) {
+			// Shutdown waits 5 s for a connection that has sent nothing, so the table closes those.
+			if state == http.StateActive {
+				getConnection(stream).isDrainedByNetHTTP.Store(true)
+			}
+		},
+	}
+	return adapter
+}
+
+func (adapter *netHTTPAdapter) serve() {
+	// Accept fails only after Shutdown.
+	_ = adapter.server.Serve(adapter)
+}
+
+func (adapter *netHTTPAdapter) serveConnection(stream net.Conn) {
+	select {
+	case adapter.accepted <- stream:
+	case <-adapter.closed:
+		_ = stream.Close()
+	}
+}
+
+// Accept implements net.Listener.
+func (adapter *netHTTPAdapter) Accept() (net.Conn, error) {
+	select {
+	case stream := <-adapter.accepted:
+		return stream, nil
+	case <-adapter.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener.
+func (adapter *netHTTPAdapter) Close() error {
+	adapter.closeOnce.Do(func() { close(adapter.closed) })
+	return nil
+}
+
+// Addr implements net.Listener.
+func (adapter *netHTTPAdapter) Addr() net.Addr { return adapter.address }
+
+// ServeHTTP implements http.Handler. net/http sends 100 Continue by itself, on the first read of the body.
+func (adapter *netHTTPAdapter) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	connection, _ := httpRequest.Context().Value(connectionContextKey{}).(*Connection)
+	isFirst := connection.startRequest() == 1
+	defer connection.finishRequest()
+	if !isFirst {
+		if !adapter.streams.Acquire(connection.Client, connection, 1, 0) {
+			connection.table.evictStalled(time.Now())
+			// This resets the stream. An error response could itself be blocked by the client's flow control.
+			panic(http.ErrAbortHandler)
+		}
+		defer adapter.streams.Release(connection.Client, connection, 1)
+	}
+	if httpRequest.ProtoMajor == 2 && (httpRequest.Method == http.MethodGet || httpRequest.Header["Authorization"] == nil) {
+		// No route reads this body, and net/http would buffer a window of it.
+		_ = httpRequest.Body.Close()
+	}
+
+	request := Request{
+		Origin:           Origin{Connection: connection, ArrivedAt: time.Now()},
+		Method:           httpRequest.Method,
+		Target:           []byte(httpRequest.RequestURI),
+		Headers:          NetHTTPHeaders(httpRequest.Header),
+		ContentLength:    int(httpRequest.ContentLength),
+		hasInvalidLength: hasInvalidLength(httpRequest),
+		Body:             httpRequest.Body,
+	}
+	response := adapter.handler.ServeRequest(&request)
+	if response.OnSent != nil {
+		defer response.OnSent()
+	}
+	headers := writer.Header()
+	response.visitHeaders(func(name, value string) { headers[name] = []string{value} })
+	if response.Status != http.StatusNotModified && response.Status != http.StatusNoContent && response.BodyStream == nil {
+		headers.Set("Content-Length", response.formatContentLength())
+	}
+	if request.hasUnreadBody() && httpRequest.ProtoMajor == 1 {
+		connection.hasUnreadInput.Store(true)
+		headers.Set("Connection", "close")
+	}
+	writer.WriteHeader(response.Status)
+	// An error means that the client went away.
+	sender := streamSender{writer, connection}
+	_, _ = sender.Write(response.Body)
+	if response.BodyStream != nil {
+		_, _ = io.Copy(sender, response.BodyStream)
+	}
+}
+
+// streamSender flushes each write. net/http would otherwise send a short response after the handler has returned,
+// and a stream that the client's flow control blocks would then count against no limit.
+type streamSender struct {
+	writer     http.ResponseWriter
+	connection *Connection
+}
+
+// Write implements io.Writer.
+func (sender streamSender) Write(buffer []byte) (int, error) {
+	sender.connection.startSend()
+	defer sender.connection.finishSend()
+	count, err := sender.writer.Write(buffer)
+	if err != nil {
+		return count, err
+	}
+	return count, http.NewResponseController(sender.writer).Flush()
+}
+
+// hasInvalidLength does a check that net/http omits for HTTP/2. It takes a malformed Content-Length for zero, uses
+// only the first of several, and ignores one on a stream that ends with its headers.
+func hasInvalidLength(httpRequest *http.Request) bool {
+	for _, text := range httpRequest.Header["Content-Length"] {
+		if length, err := strconv.ParseUint(text, 10, 63); err != nil || int64(length) != httpRequest.ContentLength {
+			return true
+		}
+	}
+	return false
+}
+
+// NetHTTPHeaders is the HeaderReader for an http.Header.
+type NetHTTPHeaders http.Header
+
+// GetHeader implements HeaderReader.
+func (headers NetHTTPHeaders) GetHeader(name string) ([]byte, bool) {
+	values := http.Header(headers).Values(name)
+	return []byte(strings.Join(values, ", ")), len(values) > 0
+}

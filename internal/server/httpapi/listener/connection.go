@@ -1,0 +1,179 @@
+package listener
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+)
+
+const (
+	// Limits on discarding the rest of a refused request.
+	lingerTimeout  = 2 * time.Second
+	maxLingerBytes = 64 << 20
+	// sendProgressSize is what a client must receive in each evictableDuration, or its connection counts as stalled.
+	// At a lower rate, the largest value would miss transferTimeout anyway.
+	sendProgressSize = 64 << 10
+)
+
+// ClientAddress is the unit of fairness: an IPv4 address, or the /64 prefix of an IPv6 address.
+type ClientAddress [16]byte
+
+// NewClientAddress returns the unit to which address belongs.
+func NewClientAddress(address netip.Addr) ClientAddress {
+	result := address.As16()
+	if !address.Unmap().Is4() {
+		clear(result[8:])
+	}
+	return result
+}
+
+// Connection is an accepted socket and its entry in a ConnectionTable.
+type Connection struct {
+	net.Conn
+	table  *ConnectionTable
+	Client ClientAddress
+	// IsConfidential is set for TLS and for loopback.
+	IsConfidential, isHTTP2 bool
+	// clientCount points to the number of connections of client. The table's mutex guards it and index.
+	clientCount *int
+	index       int
+
+	// sendCount counts the writes in progress, to the socket or to an HTTP/2 stream.
+	requestCount, sendCount atomic.Int32
+	// idleSince is the time of the accept or of the last response. sendProgressAt is when sendCount left zero, or
+	// when sendProgressSize was last completed. Both are relative to the table's creation.
+	idleSince, sendProgressAt atomic.Int64
+	sentSize, receivedSize    atomic.Int64
+	// handshakeDelay is how long the ClientHello waited for this node. It adds to the age of the first request.
+	handshakeDelay             time.Duration
+	hasHandshake               bool
+	hasHadRequest, hasUploaded atomic.Bool
+	// hasUnreadInput makes Close linger. isDrainedByNetHTTP exempts the connection from startDrain.
+	hasUnreadInput, isDrainedByNetHTTP atomic.Bool
+	// onResponseSent belongs to the goroutine that serves the connection with fasthttp.
+	onResponseSent func()
+}
+
+// getConnection returns the connection under a stream that a listener passed to an adapter.
+func getConnection(stream net.Conn) *Connection {
+	if wrapper, isWrapper := stream.(*sheddingStream); isWrapper {
+		return wrapper.connection
+	}
+	if tlsStream, isTLS := stream.(*tls.Conn); isTLS {
+		stream = tlsStream.NetConn()
+	}
+	result, _ := stream.(*Connection)
+	return result
+}
+
+// GetShedder returns the listener's count of free read slots, which the handler must keep current.
+func (connection *Connection) GetShedder() *admission.Shedder { return connection.table.GetShedder() }
+
+// IsDraining reports whether the listener is shutting down.
+func (connection *Connection) IsDraining() bool { return connection.table.isDraining.Load() }
+
+// EvictStalledConnections closes the listener's connections whose clients have stopped receiving.
+func (connection *Connection) EvictStalledConnections(now time.Time) {
+	connection.table.evictStalled(now)
+}
+
+// startRequest returns the number of requests in progress.
+func (connection *Connection) startRequest() int32 { return connection.requestCount.Add(1) }
+
+func (connection *Connection) finishRequest() {
+	connection.recordTime(&connection.idleSince)
+	connection.requestCount.Add(-1)
+}
+
+func (connection *Connection) recordTime(field *atomic.Int64) {
+	field.Store(int64(time.Since(connection.table.createdAt)))
+}
+
+func (connection *Connection) getTimeSince(field *atomic.Int64, now time.Time) time.Duration {
+	return max(now.Sub(connection.table.createdAt)-time.Duration(field.Load()), 0)
+}
+
+func (connection *Connection) startSend() {
+	if connection.sendCount.Load() == 0 {
+		connection.recordTime(&connection.sendProgressAt)
+	}
+	connection.sendCount.Add(1)
+}
+
+func (connection *Connection) finishSend() { connection.sendCount.Add(-1) }
+
+// isStalled reports whether the client has stopped receiving its responses.
+func (connection *Connection) isStalled(now time.Time) bool {
+	return connection.sendCount.Load() > 0 && connection.getTimeSince(&connection.sendProgressAt, now) >= evictableDuration
+}
+
+// getIdleDuration returns how long the connection has waited for its client, or -1 if it serves a request. A
+// connection that has not sent complete headers is idle.
+func (connection *Connection) getIdleDuration(now time.Time) time.Duration {
+	switch {
+	case connection.isStalled(now):
+		return connection.getTimeSince(&connection.sendProgressAt, now)
+	case connection.requestCount.Load() == 0:
+		return connection.getTimeSince(&connection.idleSince, now)
+	default:
+		return -1
+	}
+}
+
+// Read implements net.Conn. Input is what makes a connection's buffers grow, and HTTP/2 frames such as PING and
+// RST_STREAM cost memory and CPU time without reaching a handler. So HTTP/2 input needs admission too, unless the
+// connection has carried an upload with a valid token.
+func (connection *Connection) Read(buffer []byte) (int, error) {
+	count, err := connection.Conn.Read(buffer)
+	if connection.hasUploaded.Load() || !addAndCheckBoundary(&connection.receivedSize, count, pacedInputSize) {
+		return count, err
+	}
+	table := connection.table
+	if isShort := table.evictForMemory(time.Now()); connection.isHTTP2 && (isShort || !table.pacers.input.Admit(connection.Client, 1)) {
+		table.droppedCount.Add(1)
+		_ = connection.Close()
+		return 0, net.ErrClosed
+	}
+	return count, err
+}
+
+// Write implements net.Conn, and records the client's progress.
+func (connection *Connection) Write(buffer []byte) (totalCount int, _ error) {
+	connection.startSend()
+	defer connection.finishSend()
+	for chunk := range slices.Chunk(buffer, sendProgressSize) {
+		count, err := connection.Conn.Write(chunk)
+		if totalCount += count; err != nil {
+			return totalCount, err
+		}
+		if addAndCheckBoundary(&connection.sentSize, count, sendProgressSize) {
+			connection.recordTime(&connection.sendProgressAt)
+		}
+	}
+	return totalCount, nil
+}
+
+// addAndCheckBoundary adds count to total, and reports whether that passed a multiple of interval.
+func addAndCheckBoundary(total *atomic.Int64, count int, interval int64) bool {
+	return total.Add(int64(count))%interval < int64(count)
+}
+
+// Close first discards unread input: closing a socket that has some sends a reset, and a client that is
+// still sending its body would see that instead of the response (RFC 9112, section 9.6).
+func (connection *Connection) Close() error {
+	if socket, isTCP := connection.Conn.(interface{ CloseWrite() error }); isTCP && connection.hasUnreadInput.Swap(false) {
+		if socket.CloseWrite() == nil && connection.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+			_, _ = io.CopyN(io.Discard, connection, maxLingerBytes)
+		}
+	}
+	connection.table.mutex.Lock()
+	connection.table.remove(connection)
+	connection.table.mutex.Unlock()
+	return connection.Conn.Close()
+}

@@ -1,0 +1,42 @@
+package listener
+
+import "github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+
+// This file serves the tests that use the public handler, which must be outside the package because that handler imports it.
+
+const (
+	MaxHeaderSize           = maxHeaderSize
+	MaxStreamsPerConnection = maxStreamsPerConnection
+	TransferTimeout         = transferTimeout
+	IdleTimeout             = idleTimeout
+)
+
+func (listener *Listener) SetStreamLimit(streamCount int) {
+	listener.netHTTP.streams = admission.NewPool[ClientAddress, *Connection](streamCount)
+}
+
+func (listener *Listener) SetPacers(newPacer func() *admission.Pacer[ClientAddress]) {
+	listener.connections.pacers = &pacers{newPacer(), newPacer(), newPacer(), newPacer()}
+}
+
+func (listener *Listener) GetPacers() (handshakes, anonymousRequests, tokenRequests *admission.Pacer[ClientAddress]) {
+	pacers := listener.connections.pacers
+	return pacers.handshakes, pacers.anonymousRequests, pacers.tokenRequests
+}
+
+func (listener *Listener) GetRefusedHandshakeCount() uint64 {
+	return listener.connections.refusedHandshakeCount.Load()
+}
+
+// EvictFirstConnection returns the connection that it has evicted.
+func (listener *Listener) EvictFirstConnection() *Connection {
+	table := listener.connections
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	evicted := table.connections[0]
+	table.evict(evicted)
+	return evicted
+}
+
+// DisableDateHeader avoids a goroutine that never ends, which synctest forbids.
+func (adapter *FastHTTPAdapter) DisableDateHeader() { adapter.server.NoDefaultDate = true }

@@ -1,0 +1,165 @@
+// Package listener accepts HTTP connections within the node's limits, and passes their requests to a Handler.
+//
+// It has one adapter for fasthttp (HTTP/1.1) and one for net/http (HTTP/2, and administration). A Handler does not
+// depend on either library.
+package listener
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+)
+
+const acceptRetryDelay = 100 * time.Millisecond
+
+// Config configures a Listener. ReadRefusal is required unless UseNetHTTP is set.
+type Config struct {
+	Address        string
+	ReadRefusal    *ReadRefusal
+	TLSFiles       TLSFiles
+	MaxConnections int
+	MemoryLimit    int64
+	UseNetHTTP     bool
+	Handler        Handler
+	Logger         *slog.Logger
+}
+
+// Listener accepts connections, terminates TLS, and passes each connection to the adapter for its protocol.
+type Listener struct {
+	config      Config
+	socket      net.Listener
+	tlsConfig   *tls.Config
+	connections *ConnectionTable
+	yielder     *pollerYielder
+	fastHTTP    *FastHTTPAdapter
+	netHTTP     *netHTTPAdapter
+}
+
+// Bind opens the socket. The caller must call Shutdown.
+func Bind(ctx context.Context, config Config) (*Listener, error) {
+	tlsConfig, err := newTLSConfig(config.TLSFiles, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	// The idle timeout makes TCP keep-alive, and its four system calls for each connection, unnecessary.
+	listenConfig := net.ListenConfig{KeepAlive: -1, Control: configureListenSocket}
+	// Go listens with Multipath TCP by default, which lacks TCP_NOTSENT_LOWAT on older kernels.
+	listenConfig.SetMultipathTCP(false)
+	socket, err := listenConfig.Listen(ctx, "tcp", config.Address)
+	if err != nil {
+		return nil, err
+	}
+	yielder, err := newPollerYielder()
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	connections := NewConnectionTable(config.MaxConnections)
+	connections.pacers = newPacers(yielder.yieldToPoller)
+	return &Listener{
+		config:      config,
+		socket:      socket,
+		tlsConfig:   tlsConfig,
+		connections: connections,
+		yielder:     yielder,
+		fastHTTP:    NewFastHTTPAdapter(config.Handler, config.ReadRefusal, config.Logger),
+		netHTTP:     newNetHTTPAdapter(config.Handler, socket.Addr(), GetRequestMemorySize(config.MemoryLimit)/memoryPerStream, config.Logger),
+	}, nil
+}
+
+// GetAddress returns the address that the socket is bound to.
+func (listener *Listener) GetAddress() string { return listener.socket.Addr().String() }
+
+// GetConnections returns the table of the open connections.
+func (listener *Listener) GetConnections() *ConnectionTable { return listener.connections }
+
+// Start serves connections until Shutdown.
+func (listener *Listener) Start() {
+	go listener.netHTTP.serve()
+	go listener.acceptConnections()
+	go listener.connections.expireIdleConnections()
+}
+
+func (listener *Listener) acceptConnections() {
+	refusal := formatConnectionRefusal()
+	isFailing := false
+	for {
+		socket, err := listener.socket.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			if !isFailing {
+				listener.config.Logger.Warn("cannot accept HTTP connections", "address", listener.config.Address, "error", err)
+			}
+			isFailing = true
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		isFailing = false
+		// After an overload, the accept queue holds seconds of requests whose clients have timed out.
+		if socket = wrapSocket(socket); isReset(socket) {
+			_ = socket.Close()
+			continue
+		}
+		// A handshake costs more than a read, so it takes the slot of its first request.
+		if listener.tlsConfig != nil && !listener.connections.shedder.TryTakeSlot(time.Now()) {
+			listener.connections.refusedHandshakeCount.Add(1)
+		} else if connection := listener.connections.Add(socket, time.Now()); connection != nil {
+			go listener.serveConnection(connection)
+			continue
+		}
+		if listener.tlsConfig == nil {
+			// The send buffer of a new socket is empty, so this does not block.
+			_, _ = socket.Write(refusal)
+		}
+		_ = socket.Close()
+	}
+}
+
+func (listener *Listener) serveConnection(connection *Connection) {
+	stream := net.Conn(connection)
+	if listener.tlsConfig != nil {
+		tlsStream := tls.Server(connection, listener.tlsConfig)
+		if err := completeHandshake(tlsStream); err != nil {
+			_ = connection.Close()
+			return
+		}
+		stream, connection.IsConfidential = tlsStream, true
+		connection.isHTTP2 = tlsStream.ConnectionState().NegotiatedProtocol == http2Protocol
+	}
+	if listener.config.UseNetHTTP || connection.isHTTP2 {
+		listener.netHTTP.serveConnection(stream)
+	} else {
+		listener.fastHTTP.ServeConnection(stream)
+	}
+}
+
+func completeHandshake(stream *tls.Conn) error {
+	if err := stream.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if err := stream.HandshakeContext(context.Background()); err != nil {
+		return err
+	}
+	return stream.SetDeadline(time.Time{})
+}
+
+// Shutdown closes the socket, and waits for the requests in progress. When ctx ends first, it closes their connections
+// and returns the error of ctx. It also releases a listener that was never started.
+func (listener *Listener) Shutdown(ctx context.Context) error {
+	defer listener.yielder.closePipe()
+	_ = listener.socket.Close()
+	drained := listener.connections.startDrain()
+	// The only error is that of ctx, which the select below reports.
+	_ = listener.netHTTP.server.Shutdown(ctx)
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		listener.connections.closeAll()
+		return ctx.Err()
+	}
+}

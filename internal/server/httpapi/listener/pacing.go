@@ -1,0 +1,129 @@
+package listener
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+)
+
+const (
+	// Each quantum takes one processor a millisecond or two.
+	requestQuantum = 32
+	pacedInputSize = 16 << 10
+	refusalQuantum = 128
+
+	maxBurstWait    = 500 * time.Millisecond
+	maxOverloadWait = 100 * time.Millisecond
+)
+
+var errHandshakeRefused = errors.New("the node has no processor time for a TLS handshake")
+
+// pacers admit the work of a listener's clients when a processor has nothing else to do, so peers and requests in
+// progress come first. Each kind of work has its own queue, so a flood of one kind leaves the others their turns.
+type pacers struct {
+	handshakes, anonymousRequests, tokenRequests, input *admission.Pacer[ClientAddress]
+}
+
+func newPacers(yield func()) *pacers {
+	processorCount := runtime.GOMAXPROCS(0)
+	newPacer := func(quantum int) *admission.Pacer[ClientAddress] {
+		return admission.NewPacer[ClientAddress](admission.PacerConfig{
+			Yield: yield, Quantum: quantum * processorCount, MaxWait: maxBurstWait, OverloadWait: maxOverloadWait, MaxRefusals: refusalQuantum * processorCount,
+		})
+	}
+	return &pacers{handshakes: newPacer(1), anonymousRequests: newPacer(requestQuantum), tokenRequests: newPacer(requestQuantum), input: newPacer(1)}
+}
+
+// admitHandshake is a tls.Config.GetConfigForClient, which runs after the ClientHello has arrived and before any
+// public-key operation. Admitting at the accept would let idle connections start their handshakes together later.
+func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	connection := getConnection(hello.Conn)
+	arrivedAt := time.Now().Add(-getInputAge(connection.Conn))
+	if time.Since(arrivedAt) >= maxBurstWait || !connection.table.pacers.handshakes.Admit(connection.Client, 1) || time.Since(arrivedAt) >= maxBurstWait {
+		connection.table.refusedHandshakeCount.Add(1)
+		// This saves sending the alert.
+		_ = connection.Close()
+		return nil, errHandshakeRefused
+	}
+	connection.hasHandshake, connection.handshakeDelay = true, time.Since(arrivedAt)
+	return nil, nil //nolint:nilnil // A nil configuration keeps the listener's own.
+}
+
+// hasHandshakeTurn reports that the next request was admitted with its handshake. Refusing it would waste that.
+func (connection *Connection) hasHandshakeTurn() bool {
+	return connection.hasHandshake && !connection.hasHadRequest.Load()
+}
+
+// IsKeyRead reports whether the request reads one key or a batch.
+func (request *Request) IsKeyRead() bool {
+	return (request.Method == http.MethodGet || request.Method == http.MethodHead) && isReadTarget(request.Target)
+}
+
+// AdmitRequest moves ArrivedAt back to when the request reached the machine, waits for a turn, and sets IsRefused.
+func (request *Request) AdmitRequest() {
+	connection, age := request.Connection, getInputAge(request.Connection.Conn)
+	hasTurn := connection.hasHandshakeTurn()
+	if !connection.hasHadRequest.Swap(true) {
+		age += connection.handshakeDelay
+	} else {
+		// A pipelined request starts when the one before it ends.
+		age = min(age, connection.getTimeSince(&connection.idleSince, request.ArrivedAt))
+	}
+	request.ArrivedAt = request.ArrivedAt.Add(-age)
+	pacer, maxAge := connection.table.pacers.anonymousRequests, MaxReadAge
+	if _, hasToken := request.Headers.GetHeader("Authorization"); hasToken {
+		pacer, maxAge = connection.table.pacers.tokenRequests, MaxWriteAge
+	}
+	keyCount := min(1+bytes.Count(request.Target, []byte("&key=")), publicapi.MaxBatchKeys)
+	// The slot precedes the wait. While it stays free, every other read is parsed and queued too.
+	isShed := !hasTurn && request.IsKeyRead() && !connection.table.shedder.TryTakeSlot(time.Now())
+	request.IsRefused = age >= maxAge || (!hasTurn && !pacer.Admit(connection.Client, keyCount)) || isShed
+}
+
+// pollerYielder lets every goroutine run that is ready, or whose socket is. runtime.Gosched does not: the runtime
+// polls the network only when a processor is idle, or after 10 ms. So this waits for the poller itself, on a pipe,
+// whose event queues behind those of the sockets.
+type pollerYielder struct {
+	reader, writer *os.File
+	rawReader      syscall.RawConn
+	// turn is a lock that serves its waiters in order.
+	turn chan struct{}
+}
+
+func newPollerYielder() (*pollerYielder, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	rawReader, err := reader.SyscallConn()
+	return &pollerYielder{reader: reader, writer: writer, rawReader: rawReader, turn: make(chan struct{}, 1)}, err
+}
+
+// yieldToPoller returns at once after closePipe, which causes the only errors.
+func (yielder *pollerYielder) yieldToPoller() {
+	yielder.turn <- struct{}{}
+	defer func() { <-yielder.turn }()
+	var message [1]byte
+	hasWritten := false
+	_ = yielder.rawReader.Read(func(descriptor uintptr) (isDone bool) {
+		if hasWritten {
+			_, _ = syscall.Read(int(descriptor), message[:])
+			return true
+		}
+		hasWritten = true
+		_, err := yielder.writer.Write(message[:])
+		return err != nil
+	})
+}
+
+func (yielder *pollerYielder) closePipe() {
+	_, _ = yielder.reader.Close(), yielder.writer.Close()
+}

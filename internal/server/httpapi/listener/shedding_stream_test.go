@@ -1,0 +1,107 @@
+package listener_test
+
+import (
+	"crypto/tls"
+	"io"
+	"math"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
+)
+
+// setFreeSlotCount sets a count that neither expires nor admits a probe during the test.
+func (f *fixture) setFreeSlotCount(count int) {
+	f.listener.GetConnections().GetShedder().SetFreeCount(count, time.Now().Add(time.Hour))
+}
+
+func TestReadsWithoutAFreeSlotAreRefusedAndOtherRequestsAreNot(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		f.Send("GET", publicapi.LivenessPath, "").ExpectStatus(200)
+		f.setFreeSlotCount(0)
+		for _, target := range []string{"/v1/kv/a", "/v1/kv?key=a", "/v1/batch?key=a"} {
+			f.Send("GET", target, "").ExpectProblem(publicapi.ErrOverloaded, "").ExpectHeader("Retry-After", "1")
+		}
+		f.Send("GET", "/v1/kv/a", "", apitest.AdminAuthorization).ExpectStatus(503)
+		f.Send("HEAD", "/v1/kv/a", "").ExpectStatus(503)
+		f.Send("GET", publicapi.LivenessPath, "").ExpectStatus(200)
+		f.Send("PUT", "/v1/kv/a", "value", apitest.AdminAuthorization).ExpectStatus(200)
+		f.setFreeSlotCount(1)
+		f.Send("GET", "/v1/kv/a", "").ExpectBody("value")
+		if count := f.metrics.RequestCount.Load(); count != 9 {
+			f.Errorf("request count is %d, expected 9", count)
+		}
+	})
+}
+
+func TestReadPublishesTheFreeSlotsOfTheBackend(t *testing.T) {
+	f, startedAt := startFixture(t, fixtureConfig{}), time.Now()
+	f.ConfigureBackend(func() { f.Backend.FreeReadSlotCount = 0 })
+	f.Send("GET", "/v1/kv/a", "").ExpectStatus(404)
+	if !f.listener.GetConnections().GetShedder().IsFull(startedAt) {
+		t.Error("the listener has a free slot, expected none")
+	}
+}
+
+func TestRefusalKeepsTheConnectionUnlessItsClientClosesIt(t *testing.T) {
+	f := startFixture(t, fixtureConfig{})
+	f.setFreeSlotCount(0)
+	closing := f.DialRaw().Write("GET /v1/kv/a HTTP/1.1\r\nHost: test\r\nConnection: close\r\n\r\n")
+	closing.ReadResponse().ExpectStatus(503)
+	if _, err := closing.Reader.ReadByte(); err != io.EOF {
+		t.Errorf("read after the response returned %v, expected EOF", err)
+	}
+	persistent := f.DialRaw()
+	persistent.Write(apitest.RawGet).ReadResponse().ExpectStatus(503)
+	persistent.Write(apitest.RawGet + apitest.RawGet).ReadResponse().ExpectStatus(503)
+	persistent.ReadResponse().ExpectStatus(503)
+	f.setFreeSlotCount(math.MaxInt)
+	persistent.Write(apitest.RawGet).ReadResponse().ExpectStatus(404)
+}
+
+func TestBodyThatResemblesAReadIsStored(t *testing.T) {
+	f := startFixture(t, fixtureConfig{})
+	f.setFreeSlotCount(0)
+	connection := f.DialRaw().Write(apitest.RawPut + apitest.AdminAuthorization + "\r\nExpect: 100-continue\r\nContent-Length: " + strconv.Itoa(len(apitest.RawGet)) + "\r\n\r\n")
+	connection.ReadResponse().ExpectStatus(100)
+	connection.Write(apitest.RawGet).ReadResponse().ExpectStatus(200)
+	f.setFreeSlotCount(1)
+	connection.Write(apitest.RawGet).ReadResponse().ExpectBody(apitest.RawGet)
+}
+
+func TestHandshakeTakesTheSlotOfItsFirstRead(t *testing.T) {
+	f := startFixture(t, fixtureConfig{TLS: apitest.WriteCertificate(t, t.TempDir())})
+	f.setFreeSlotCount(0)
+	clientConfig := f.Transport.TLSClientConfig.Clone()
+	clientConfig.ServerName = "127.0.0.1"
+	if tls.Client(f.DialRaw().Socket, clientConfig).HandshakeContext(t.Context()) == nil {
+		t.Fatal("a handshake succeeded without a free slot")
+	}
+	if count := f.listener.GetRefusedHandshakeCount(); count != 1 {
+		t.Fatalf("refusedHandshakeCount is %d, expected 1", count)
+	}
+	f.setFreeSlotCount(1)
+	f.Send("GET", "/v1/kv/a", "").ExpectStatus(404)
+}
+
+func TestRefusedReadsAreCountedAndStateAnOverloadOfTheCluster(t *testing.T) {
+	runOnEveryAdapter(t, func(f *fixture) {
+		f.Send("GET", publicapi.LivenessPath, "").ExpectStatus(200)
+		for index, expectedHeader := range []string{"", publicapi.ClusterOverload, ""} {
+			f.ConfigureBackend(func() { f.Backend.IsClusterOverloaded = expectedHeader != "" })
+			f.setFreeSlotCount(1)
+			f.Send("GET", "/v1/kv/a", "").ExpectStatus(404).ExpectHeader(publicapi.OverloadHeader, "")
+			f.ConfigureBackend(func() {
+				if f.Backend.RefusalCount != 2*index {
+					f.Errorf("RefusalCount is %d, expected %d", f.Backend.RefusalCount, 2*index)
+				}
+			})
+			f.setFreeSlotCount(0)
+			for _, method := range []string{"GET", "HEAD"} {
+				f.Send(method, "/v1/kv/a", "").ExpectStatus(503).ExpectHeader(publicapi.OverloadHeader, expectedHeader)
+			}
+		}
+	})
+}

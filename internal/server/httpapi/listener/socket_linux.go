@@ -1,0 +1,132 @@
+package listener
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// rawSocket reads and writes a non-blocking TCP socket with RawSyscall. The methods of net.TCPConn use
+// Syscall, which wakes the runtime's sysmon thread, and lets it hand the processor to another thread during a
+// write that takes 20 µs. journal/speed.md has the measurements.
+type rawSocket struct {
+	*net.TCPConn
+	raw            syscall.RawConn
+	reader, writer rawTransfer
+}
+
+// rawTransfer is the reusable state of one direction, because a closure for each call would allocate.
+type rawTransfer struct {
+	mutex      sync.Mutex
+	systemCall uintptr
+	// await is Read or Write of syscall.RawConn, which applies the deadline. attempt is its argument.
+	await   func(func(descriptor uintptr) bool) error
+	attempt func(descriptor uintptr) bool
+	buffer  []byte
+	count   int
+	errno   syscall.Errno
+}
+
+// wrapSocket returns a cheaper equivalent of socket, or socket itself.
+func wrapSocket(socket net.Conn) net.Conn {
+	stream, isTCP := socket.(*net.TCPConn)
+	if !isTCP {
+		return socket
+	}
+	raw, err := stream.SyscallConn()
+	if err != nil {
+		return socket
+	}
+	wrapped := &rawSocket{TCPConn: stream, raw: raw}
+	wrapped.reader = rawTransfer{systemCall: unix.SYS_READ, await: raw.Read, attempt: wrapped.reader.runSystemCall}
+	wrapped.writer = rawTransfer{systemCall: unix.SYS_WRITE, await: raw.Write, attempt: wrapped.writer.runSystemCall}
+	return wrapped
+}
+
+func (transfer *rawTransfer) runSystemCall(descriptor uintptr) (isDone bool) {
+	for {
+		count, _, errno := unix.RawSyscall(transfer.systemCall, descriptor, uintptr(unsafe.Pointer(&transfer.buffer[0])), uintptr(len(transfer.buffer)))
+		if errno != unix.EINTR {
+			transfer.count, transfer.errno = int(count), errno
+			return errno != unix.EAGAIN
+		}
+	}
+}
+
+// transferBytes waits until one system call has transferred part of buffer, which is not empty.
+func (transfer *rawTransfer) transferBytes(operation string, buffer []byte) (int, error) {
+	transfer.buffer = buffer
+	err := transfer.await(transfer.attempt)
+	transfer.buffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case transfer.errno != 0:
+		return 0, &net.OpError{Op: operation, Net: "tcp", Err: os.NewSyscallError(operation, transfer.errno)}
+	default:
+		return transfer.count, nil
+	}
+}
+
+// Read implements net.Conn.
+func (socket *rawSocket) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	socket.reader.mutex.Lock()
+	defer socket.reader.mutex.Unlock()
+	count, err := socket.reader.transferBytes("read", buffer)
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+// Write implements net.Conn.
+func (socket *rawSocket) Write(buffer []byte) (totalCount int, err error) {
+	socket.writer.mutex.Lock()
+	defer socket.writer.mutex.Unlock()
+	for totalCount < len(buffer) && err == nil {
+		var count int
+		count, err = socket.writer.transferBytes("write", buffer[totalCount:])
+		totalCount += count
+	}
+	return totalCount, err
+}
+
+// configureListenSocket is a net.ListenConfig.Control. Accepted sockets inherit the option.
+func configureListenSocket(_, _ string, raw syscall.RawConn) (optionErr error) {
+	if err := raw.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSocketBytes)
+	}); err != nil {
+		return err
+	}
+	return os.NewSyscallError("setsockopt", optionErr)
+}
+
+// getInputAge returns the time since the kernel last received data for socket, or zero. It includes the wait in the
+// accept queue, in the poller and in the scheduler.
+func getInputAge(socket net.Conn) time.Duration {
+	return time.Duration(getTCPInfo(socket).Last_data_recv) * time.Millisecond
+}
+
+// isReset reports whether the peer has reset socket, which then cannot send a response.
+func isReset(socket net.Conn) bool { return getTCPInfo(socket).State == unix.BPF_TCP_CLOSE }
+
+// getTCPInfo returns the zero value after an error.
+func getTCPInfo(socket net.Conn) (information unix.TCPInfo) {
+	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {
+		_ = wrapped.raw.Control(func(descriptor uintptr) {
+			size := uint32(unsafe.Sizeof(information))
+			_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+				uintptr(unsafe.Pointer(&information)), uintptr(unsafe.Pointer(&size)), 0)
+		})
+	}
+	return information
+}

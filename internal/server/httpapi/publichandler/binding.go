@@ -1,0 +1,74 @@
+package publichandler
+
+import (
+	"bytes"
+	"net/http"
+	"regexp"
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
+)
+
+// headerParameters matches the query parameters that replace headers, which would cost a browser a CORS preflight.
+// They lead the query, so that they are never an unencoded part of a key.
+var headerParameters = regexp.MustCompile(`^(?:request_id=([\w-]{1,64})(?:&|$))?(?:attempt=(hedge|retry)(?:&|$))?(?:known_version=(\d{1,20})(?:&|$))?`)
+
+// routeBoundRequest refuses a request for another cluster, and names the cluster and the request in the response.
+func (handler *Handler) routeBoundRequest(request *listener.Request) (operation string, result listener.Response) {
+	moveParametersToHeaders(request)
+	if expected, isPresent := request.Headers.GetHeader(publicapi.ClusterIDHeader); isPresent && !bytes.EqualFold(expected, []byte(handler.node.ClusterID)) {
+		operation, result = "other", newWrongClusterResponse(request, handler.node.ClusterID)
+	} else if !handler.admitAttempt(request) {
+		operation, result = "other", listener.NewProblemResponse(publicapi.ErrHedgeDeclined)
+	} else {
+		operation, result = handler.routeRequest(request)
+	}
+	result.ExtraHeaders = append(slices.Grow(result.ExtraHeaders, 2), listener.Header{Name: publicapi.ClusterIDHeader, Value: handler.node.ClusterID})
+	if requestID, isPresent := request.Headers.GetHeader(publicapi.RequestIDHeader); isPresent {
+		result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.RequestIDHeader, Value: string(requestID)})
+	}
+	return operation, result
+}
+
+func newWrongClusterResponse(request *listener.Request, clusterID string) listener.Response {
+	problem := publicapi.ErrWrongCluster.WithDetail("this node belongs to cluster %s", clusterID)
+	if request.Method != http.MethodPut && request.Method != http.MethodDelete {
+		return listener.NewProblemResponse(problem)
+	}
+	writeID, _ := getWriteIDText(request)
+	return newWriteProblemResponse(problem, string(writeID[:min(len(writeID), maxEchoedWriteIDSize)]), api.OutcomeNotAttempted)
+}
+
+func moveParametersToHeaders(request *listener.Request) {
+	path, query := listener.SplitTarget(request.Target)
+	if len(query) == 0 || bytes.HasPrefix(query, []byte("key=")) || bytes.HasPrefix(path, []byte(publicapi.KeyValuePath+"/")) {
+		return
+	}
+	if match := headerParameters.FindSubmatch(query); len(match[0]) > 0 {
+		request.Target = slices.Concat(path, []byte("?"), query[len(match[0]):])
+		request.Headers = parameterHeaders{HeaderReader: request.Headers, requestID: match[1], attemptKind: match[2], knownVersion: match[3]}
+	}
+}
+
+// parameterHeaders overrides headers with the values of headerParameters.
+type parameterHeaders struct {
+	listener.HeaderReader
+	requestID, attemptKind, knownVersion []byte
+}
+
+func (headers parameterHeaders) GetHeader(name string) ([]byte, bool) {
+	switch {
+	case name == publicapi.RequestIDHeader && headers.requestID != nil:
+		return headers.requestID, true
+	case name == publicapi.AttemptHeader && headers.attemptKind != nil:
+		return headers.attemptKind, true
+	case name == "If-None-Match" && headers.knownVersion != nil:
+		// The parameter counts as a further field, because dropping the header's condition could overwrite a key.
+		tags, _ := headers.HeaderReader.GetHeader(name)
+		return slices.Concat(tags, []byte(`,"`), headers.knownVersion, []byte(`"`)), true
+	default:
+		return headers.HeaderReader.GetHeader(name)
+	}
+}

@@ -1,0 +1,158 @@
+// Package publichandler serves the HTTP API for clients: reads, writes, listing, imports and restores.
+package publichandler
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
+)
+
+// Handler serves clients. Nothing that it sends depends on placement.
+type Handler struct {
+	node       *nodeaccess.Node
+	metrics    *listener.RequestMetrics
+	authorizer nodeaccess.Authorizer
+	reader     *keyReader
+	// responses counts the bytes of large responses other than values, until they are sent.
+	responses                *admission.Limiter[listener.ClientAddress]
+	batches                  *admission.Pool[listener.ClientAddress, *listener.Connection]
+	smallWrites, largeWrites *admission.Pool[wire.Digest, wire.ShardID]
+	imports, scans           *admission.Limiter[wire.Digest]
+	tokenRates               *tokenRates
+	auditRestore             func(request *listener.Request, token wire.Token, detail string) error
+	endpointCache            endpointCache
+	uploads                  uploadTable
+	nonces                   nonceAllocator
+}
+
+// Config configures a Handler.
+type Config struct {
+	// MemoryLimit is that of the whole process, or zero for the default.
+	MemoryLimit int64
+	// AuditRestore records a step of a restore. After an error, the step does not run.
+	AuditRestore func(request *listener.Request, token wire.Token, detail string) error
+}
+
+// New returns a Handler that counts its requests in metrics.
+func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics) *Handler {
+	limits := newMemoryLimits(config.MemoryLimit)
+	return &Handler{
+		node:         node,
+		metrics:      metrics,
+		authorizer:   nodeaccess.NewAuthorizer(node),
+		reader:       newKeyReader(node, max(node.Genesis.ShardCount, 1), limits),
+		responses:    newByteLimiter(limits.mediumValueBytes),
+		batches:      admission.NewPool[listener.ClientAddress, *listener.Connection](limits.batchBytes),
+		smallWrites:  admission.NewPool[wire.Digest, wire.ShardID](limits.smallWriteBytes),
+		largeWrites:  newLargeWritePool(limits.largeWriteBytes),
+		imports:      admission.NewLimiter[wire.Digest](importAdmission),
+		scans:        admission.NewLimiter[wire.Digest](scanAdmission),
+		tokenRates:   newTokenRates(),
+		auditRestore: config.AuditRestore,
+	}
+}
+
+// ServeRequest implements listener.Handler.
+func (handler *Handler) ServeRequest(request *listener.Request) listener.Response {
+	startedAt := time.Now()
+	if !request.IsContinued {
+		handler.metrics.RequestCount.Add(1)
+		request.AdmitRequest()
+	}
+	operation, result := handler.routeBoundRequest(request)
+	if request.Connection.GetShedder().IsClusterOverloaded.Load() && request.IsKeyRead() &&
+		slices.Contains(result.ExtraHeaders, listener.Header{Name: publicapi.ProblemHeader, Value: publicapi.ErrOverloaded.Type}) {
+		result.ExtraHeaders = append(result.ExtraHeaders, listener.ClusterOverloadHeader)
+	}
+	if result.Status != http.StatusContinue {
+		handler.metrics.RecordResponse(operation, result.Status, time.Since(startedAt))
+	}
+	return result
+}
+
+type routeFunc func(*Handler, *listener.Request) listener.Response
+
+// routeRequest also returns the name of the operation, for metrics.
+func (handler *Handler) routeRequest(request *listener.Request) (string, listener.Response) {
+	if request.Method == http.MethodOptions {
+		return "other", newPreflightResponse()
+	}
+	path, query := listener.SplitTarget(request.Target)
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+	if suffix, hasPrefix := bytes.CutPrefix(path, []byte(publicapi.KeyValuePath)); hasPrefix && (len(suffix) == 0 || suffix[0] == '/') {
+		switch {
+		case isRead:
+			return "read", handler.serveRead(request, suffix, query)
+		case request.Method == http.MethodPut || request.Method == http.MethodDelete:
+			defer handler.uploads.trackUpload(request)()
+			return "write", handler.serveWrite(request, suffix, query)
+		default:
+			return "other", listener.NewMethodNotAllowedResponse("GET, HEAD, PUT, DELETE, OPTIONS")
+		}
+	}
+	if routes, exists := bulkRoutes[string(path)]; exists {
+		return handler.serveBulkRoute(routes, request, query)
+	}
+	var serve routeFunc
+	switch string(path) {
+	case publicapi.ResolvePath:
+		if request.Method != http.MethodPost {
+			return "other", listener.NewMethodNotAllowedResponse("POST, OPTIONS")
+		}
+		return "resolve", handler.serveResolve(request)
+	case publicapi.BatchPath:
+		if request.Method != http.MethodGet {
+			return "other", listener.NewMethodNotAllowedResponse("GET, OPTIONS")
+		}
+		return "batch", handler.serveBatch(request, query)
+	case publicapi.EndpointsPath:
+		if request.IsRefused {
+			return "other", listener.NewProblemResponse(publicapi.ErrOverloaded)
+		}
+		serve = (*Handler).serveEndpoints
+	case publicapi.LivenessPath:
+		serve = (*Handler).serveProbe
+	case publicapi.ReadinessPath:
+		serve = (*Handler).serveReadiness
+	default:
+		return "other", listener.NewProblemResponse(publicapi.ErrUnknownPath)
+	}
+	if !isRead {
+		return "other", listener.NewMethodNotAllowedResponse("GET, HEAD, OPTIONS")
+	}
+	return "other", serve(handler, request)
+}
+
+func newPreflightResponse() listener.Response {
+	return listener.Response{Status: http.StatusNoContent, ExtraHeaders: []listener.Header{
+		{Name: "Access-Control-Allow-Methods", Value: "GET, HEAD, PUT, DELETE, POST"},
+		{Name: "Access-Control-Allow-Headers", Value: "Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, " +
+			publicapi.WriteIDHeader + ", " + publicapi.WriteIDCopyHeader + ", " + publicapi.SizeHeader + ", " + publicapi.RequestIDHeader + ", " + publicapi.ClusterIDHeader},
+		{Name: "Access-Control-Max-Age", Value: "86400"},
+	}}
+}
+
+func (*Handler) serveLiveness(*listener.Request) listener.Response {
+	return listener.Response{Status: http.StatusOK, ContentType: "text/plain; charset=utf-8", Body: []byte("ok\n")}
+}
+
+func (handler *Handler) serveReadiness(request *listener.Request) listener.Response {
+	status, err := handler.node.GetCachedStatus()
+	if err != nil {
+		return listener.NewProblemResponse(publicapi.ErrNotReady)
+	}
+	result := handler.serveLiveness(request)
+	if !status.IsReady || request.Connection.IsDraining() {
+		result = listener.NewProblemResponse(publicapi.ErrNotReady)
+	}
+	result.ExtraHeaders = append(result.ExtraHeaders, listener.Header{Name: publicapi.NodeIDHeader, Value: strconv.Itoa(int(status.ID))})
+	return result
+}

@@ -1,0 +1,58 @@
+package publichandler
+
+import (
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxRateLimitedTokens limits the cache. An evicted token starts again with a full burst.
+const maxRateLimitedTokens = 4096
+
+// tokenRates enforces wire.Token.RateLimit, with a burst of one second.
+type tokenRates struct {
+	limiters *lru.Cache[tokenRate, *rate.Limiter]
+}
+
+// tokenRate includes the limit, so a token whose limit changes gets a new limiter.
+type tokenRate struct {
+	hash  wire.Digest
+	limit uint32
+}
+
+func newTokenRates() *tokenRates {
+	// The only error is for a size that is not positive.
+	limiters, _ := lru.New[tokenRate, *rate.Limiter](maxRateLimitedTokens)
+	return &tokenRates{limiters: limiters}
+}
+
+func (rates *tokenRates) allowWrites(token wire.Token, now time.Time, count int) bool {
+	return token.RateLimit == 0 || rates.getLimiter(token).AllowN(now, count)
+}
+
+// chargeWrites delays the token's later writes. count may exceed the burst.
+func (rates *tokenRates) chargeWrites(token wire.Token, now time.Time, count int) {
+	for burst := int(token.RateLimit); burst > 0 && count > 0; count -= burst {
+		rates.getLimiter(token).ReserveN(now, min(count, burst))
+	}
+}
+
+func (rates *tokenRates) getLimiter(token wire.Token) *rate.Limiter {
+	key := tokenRate{hash: token.Hash, limit: token.RateLimit}
+	limiter, isCached := rates.limiters.Get(key)
+	if !isCached {
+		limiter = rate.NewLimiter(rate.Limit(token.RateLimit), int(token.RateLimit))
+		if previous, exists, _ := rates.limiters.PeekOrAdd(key, limiter); exists {
+			limiter = previous
+		}
+	}
+	return limiter
+}
+
+func newRateLimitProblem(token wire.Token) *publicapi.Problem {
+	return publicapi.ErrRateLimited.WithDetail("the limit is %d writes per second on each node", token.RateLimit)
+}

@@ -1,0 +1,255 @@
+package publichandler
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/admission"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
+)
+
+// maxEchoedWriteIDSize limits how much of a malformed write ID is repeated in the response.
+const maxEchoedWriteIDSize = 64
+
+// serveWrite handles PUT and DELETE of a key.
+func (handler *Handler) serveWrite(request *listener.Request, pathSuffix, query []byte) listener.Response {
+	var id wire.WriteID
+	if text, isPresent := getWriteIDText(request); isPresent {
+		var problem *publicapi.Problem
+		if id, problem = parseWriteID(string(text)); problem != nil {
+			return newWriteProblemResponse(problem, string(text[:min(len(text), maxEchoedWriteIDSize)]), api.OutcomeFailed)
+		}
+	}
+	write, token, problem := handler.checkWrite(request, pathSuffix, query)
+	if problem == nil && request.IsBodyWithheld {
+		return listener.Response{Status: http.StatusContinue}
+	}
+	var result api.WriteResult
+	if write.ID = id; problem == nil {
+		result, problem = handler.submitWrite(request, &write, token)
+	}
+	switch {
+	case result.Outcome == api.OutcomeSaved:
+		saved := newOutcomeResponse(write.ID, result)
+		saved.Version = result.Version
+		return saved
+	case write.ID != wire.WriteID{}:
+		return newWriteProblemResponse(problem, formatWriteID(write.ID), cmp.Or(result.Outcome, api.OutcomeNotAttempted))
+	case isRefusedByEveryNode(problem):
+		return newWriteProblemResponse(problem, publicapi.NewWriteID().String(), api.OutcomeFailed)
+	default:
+		// An ID that is not derived from the body would resolve as failed, even if a copy of the request is saved.
+		return newWriteProblemResponse(problem, "", api.OutcomeNotAttempted)
+	}
+}
+
+// isRefusedByEveryNode reports whether problem depends only on the request, and so applies to each copy of it.
+func isRefusedByEveryNode(problem *publicapi.Problem) bool {
+	switch problem.Type {
+	case publicapi.ErrInvalidKey.Type, publicapi.ErrInvalidCondition.Type, publicapi.ErrBodyTooLarge.Type, publicapi.ErrUnsupportedCoding.Type:
+		return true
+	default:
+		return false
+	}
+}
+
+func getWriteIDText(request *listener.Request) (text []byte, isPresent bool) {
+	if text, isPresent = request.Headers.GetHeader(publicapi.WriteIDCopyHeader); isPresent {
+		return text, true
+	}
+	return request.Headers.GetHeader(publicapi.WriteIDHeader)
+}
+
+// checkWrite does every check that needs no body. Its result lacks ID and Value.
+func (handler *Handler) checkWrite(request *listener.Request, pathSuffix, query []byte) (api.WriteRequest, wire.Token, *publicapi.Problem) {
+	write := api.WriteRequest{IsDelete: request.Method == http.MethodDelete}
+	token, problem := handler.authorizer.AuthorizeRequest(request, wire.RoleWrite)
+	if problem != nil {
+		return write, token, problem
+	}
+	write.TokenHash = token.Hash
+	if write.Key, problem = parseKey(pathSuffix, query); problem != nil {
+		return write, token, problem
+	}
+	if !strings.HasPrefix(write.Key, token.Prefix) {
+		return write, token, publicapi.ErrForbidden
+	}
+	if write.Condition, problem = parseCondition(request.Headers); problem != nil || write.IsDelete {
+		return write, token, problem
+	}
+	return write, token, checkValueHeaders(request)
+}
+
+// checkValueHeaders refuses a body that is not the whole value, unencoded (RFC 9110, sections 8.4 and 14.5).
+func checkValueHeaders(request *listener.Request) *publicapi.Problem {
+	if _, isPresent := request.Headers.GetHeader("Content-Range"); isPresent {
+		return publicapi.ErrMalformedRequest.WithDetail("PUT replaces the whole value, so it takes no Content-Range")
+	}
+	if coding, _ := request.Headers.GetHeader("Content-Encoding"); len(coding) > 0 && !bytes.EqualFold(coding, []byte("identity")) {
+		return publicapi.ErrUnsupportedCoding
+	}
+	if request.ContentLength > wire.MaxValueSize {
+		return listener.NewBodyTooLargeProblem(wire.MaxValueSize)
+	}
+	return request.CheckLengthIsDeclared()
+}
+
+// submitWrite admits the write, reads its value, sets a missing ID and runs it. The outcome is empty if it was not submitted.
+func (handler *Handler) submitWrite(request *listener.Request, write *api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
+	size, bodyLimit := request.ContentLength, wire.MaxValueSize
+	if write.IsDelete {
+		size, bodyLimit = 0, maxIgnoredBodySize
+	} else if size < 0 {
+		size = wire.MaxValueSize
+	}
+	charge, problem := handler.admitWrite(request, token, write.Key, size)
+	if problem != nil {
+		return api.WriteResult{}, problem
+	}
+	defer charge.reduceSize(0)
+	body, problem := request.ReadBody(bodyLimit)
+	if problem != nil {
+		return api.WriteResult{}, problem
+	}
+	charge.reduceSize(max(len(body), maxSmallWriteSize))
+	if !write.IsDelete && len(body) > 0 {
+		write.Value = body
+	}
+	result, err := handler.runWrite(request, write)
+	switch result.Outcome {
+	case api.OutcomeSaved:
+		return result, nil
+	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
+		return result, nodeaccess.GetProblem(err)
+	}
+	for cause, problem := range map[error]*publicapi.Problem{api.ErrPreconditionFailed: publicapi.ErrPreconditionFailed, api.ErrWriteIDRequired: publicapi.ErrWriteIDRequired} {
+		if errors.Is(err, cause) {
+			return api.WriteResult{Outcome: api.OutcomeUnknown}, problem.WithDetail(
+				"%v, and this one may be a proxy's copy of it; give each write a new UUIDv7 as %s", api.ErrWriteIDRequired, publicapi.WriteIDHeader)
+		}
+	}
+	if errors.Is(err, api.ErrShardFull) || errors.Is(err, api.ErrDiskFull) || errors.Is(err, api.ErrRestoring) {
+		// The outcome stays unknown, because a duplicate of the rejected proposal may still commit.
+		return api.WriteResult{Outcome: api.OutcomeUnknown}, nodeaccess.GetProblem(err)
+	}
+	return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrOutcomeUnknown
+}
+
+// runWrite sets a missing ID, and replaces that if an identical request has drawn it too.
+func (handler *Handler) runWrite(request *listener.Request, write *api.WriteRequest) (result api.WriteResult, err error) {
+	const maxDrawCount = 8
+	write.IsIDDerived = write.ID == wire.WriteID{}
+	for range maxDrawCount {
+		if write.IsIDDerived {
+			if write.ID, err = handler.deriveWriteID(write); err != nil {
+				return api.WriteResult{Outcome: api.OutcomeNotAttempted}, err
+			}
+			write.IDSalt = max(1, rand.Uint32())
+		}
+		result, err = nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+			write.Origin = request.GetAPIOrigin()
+			operations.Write(*write, done)
+		})
+		if !write.IsIDDerived || !errors.Is(err, api.ErrWriteIDReused) {
+			break
+		}
+	}
+	return result, err
+}
+
+// writeCharge is the memory that is reserved for one write.
+type writeCharge struct {
+	pool  *admission.Pool[wire.Digest, wire.ShardID]
+	token wire.Digest
+	shard wire.ShardID
+	size  int
+}
+
+func (charge *writeCharge) reduceSize(size int) {
+	charge.pool.Release(charge.token, charge.shard, charge.size-size)
+	charge.size = size
+}
+
+// admitWrite reserves memory for a value of size bytes.
+func (handler *Handler) admitWrite(request *listener.Request, token wire.Token, key string, size int) (*writeCharge, *publicapi.Problem) {
+	if !handler.tokenRates.allowWrites(token, time.Now(), 1) {
+		return nil, newRateLimitProblem(token)
+	}
+	pool, shard := handler.largeWrites, wire.GetShard(key, handler.reader.shardCount)
+	if size <= maxSmallWriteSize {
+		pool, size = handler.smallWrites, maxSmallWriteSize
+	}
+	if maxWait := listener.MaxWriteAge - request.GetAge(); maxWait <= 0 || !pool.Acquire(token.Hash, shard, size, maxWait) {
+		return nil, publicapi.ErrOverloaded
+	}
+	return &writeCharge{pool: pool, token: token.Hash, shard: shard, size: size}, nil
+}
+
+// serveResolve handles POST /v1/resolve. A refusal says nothing about the write, so its outcome is unknown.
+func (handler *Handler) serveResolve(request *listener.Request) listener.Response {
+	token, problem := handler.authorizer.AuthorizeRequest(request, wire.RoleWrite)
+	if problem != nil {
+		return listener.NewProblemResponse(problem)
+	}
+	if request.IsBodyWithheld {
+		return listener.Response{Status: http.StatusContinue}
+	}
+	body, problem := request.ReadBody(maxResolveBodySize)
+	if problem != nil {
+		return listener.NewProblemResponse(problem)
+	}
+	key, id, problem := parseResolveBody(body)
+	if problem != nil {
+		return listener.NewProblemResponse(problem)
+	}
+	result, problem := handler.submitResolve(request, api.ResolveRequest{ID: id, Key: key, TokenHash: token.Hash}, token)
+	if problem != nil {
+		return newWriteProblemResponse(problem, formatWriteID(id), api.OutcomeUnknown)
+	}
+	return newOutcomeResponse(id, result)
+}
+
+func (handler *Handler) submitResolve(request *listener.Request, resolve api.ResolveRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
+	if !strings.HasPrefix(resolve.Key, token.Prefix) {
+		return api.WriteResult{}, publicapi.ErrForbidden
+	}
+	charge, problem := handler.admitWrite(request, token, resolve.Key, 0)
+	if problem != nil {
+		return api.WriteResult{}, problem
+	}
+	defer charge.reduceSize(0)
+	result, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+		resolve.Origin = request.GetAPIOrigin()
+		operations.Resolve(resolve, done)
+	})
+	if err == nil {
+		return result, nil
+	}
+	if problem := nodeaccess.GetProblem(err); problem != publicapi.ErrUnavailable {
+		return result, problem
+	}
+	return result, publicapi.ErrOutcomeUnknown
+}
+
+func newOutcomeResponse(id wire.WriteID, result api.WriteResult) listener.Response {
+	return listener.NewJSONResponse(publicapi.WriteResponse{Outcome: string(result.Outcome), Version: uint64(result.Version), WriteID: formatWriteID(id), IsConflict: result.IsConflict})
+}
+
+func newWriteProblemResponse(problem *publicapi.Problem, writeID string, outcome api.Outcome) listener.Response {
+	extended := *problem
+	extended.WriteID, extended.Outcome = writeID, string(outcome)
+	return listener.NewProblemResponse(&extended)
+}
+
+func formatWriteID(id wire.WriteID) string { return uuid.UUID(id).String() }
