@@ -7,7 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -97,13 +97,13 @@ func TestFastMovingBlockStaysWithinPeerRequestRatio(t *testing.T) {
 			for _, node := range f.Random.Perm(config.NodeCount)[:config.NodeCount/10] {
 				isBlocked[wire.NodeID(node)] = true
 			}
-			f.Schedule(tstore.SlotDuration, moveBlock)
+			f.Schedule(groupclient.SlotDuration, moveBlock)
 		}
 	}
 	moveBlock()
 	ratio := float64(countSettledRequests()) / float64(normalCount)
 	isAttacking = false
-	f.RunFor(tstore.SlotDuration)
+	f.RunFor(groupclient.SlotDuration)
 	t.Logf("ratio = %.2f", ratio)
 	f.require(ratio <= 1.5, "the attack multiplied the peer requests by %.2f, expected at most 1.5", ratio)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/readserver"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -35,8 +36,9 @@ type Coordinator struct {
 	endpoint   *rpc.Endpoint
 	directory  *directory.Directory
 	objects    *pstore.Store
+	store      *tstore.Store
 	readServer *readserver.Server
-	groups     *tstore.Client
+	groups     *groupclient.Client
 	config     Config
 
 	reads, smallWrites, largeWrites *admission
@@ -51,9 +53,9 @@ type Coordinator struct {
 }
 
 // New returns the coordinator of a node.
-func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, readServer *readserver.Server, groups *tstore.Client, config Config) *Coordinator {
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, readServer *readserver.Server, groups *groupclient.Client, config Config) *Coordinator {
 	c := &Coordinator{
-		endpoint: endpoint, directory: shards, objects: objects, readServer: readServer, groups: groups, config: config,
+		endpoint: endpoint, directory: shards, objects: objects, store: store, readServer: readServer, groups: groups, config: config,
 		reads:       newAdmission(endpoint, shards.GetShardCount(), readClass),
 		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
 		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),

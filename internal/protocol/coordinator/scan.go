@@ -4,9 +4,9 @@ import (
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -130,7 +130,7 @@ func (c *Coordinator) GetShardStatus(shard wire.ShardID, done func(api.ShardStat
 		done(api.ShardStatus{}, api.ErrUnknownShard)
 		return
 	}
-	c.groups.CallMember(tstore.MemberCall{
+	c.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(2 * ReadTimeout),
 		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value { return &wire.StatusRequest{Group: group} },
 		Done: func(reply wire.Value) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -57,7 +57,7 @@ func (w *write) checkAdmission(done func(error)) {
 		done(nil)
 		return
 	}
-	c.groups.CallMember(tstore.MemberCall{
+	c.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassWrite, Deadline: w.operation.Deadline,
 		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
 			return &wire.AdmissionRequest{Group: group, Write: w.command, Token: wire.GetTokenTag(w.request.TokenHash)}
@@ -116,7 +116,7 @@ func (u *unsettledValue) requestRelease() {
 		return
 	}
 	c.values.runningCount++
-	c.groups.CallMember(tstore.MemberCall{
+	c.groups.CallMember(groupclient.MemberCall{
 		Shard: u.shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(ReadTimeout),
 		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
 			request := u.request

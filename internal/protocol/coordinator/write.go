@@ -191,7 +191,7 @@ func (w *write) computeFingerprint() uint64 {
 
 // extendDeadline allows for slow disks, on which a commit waits for up to two running syncs before its own.
 func (w *write) extendDeadline() {
-	if syncTime := max(w.putDuration, w.coordinator.groups.GetMeanSyncTime()); syncTime >= slowSyncTime {
+	if syncTime := max(w.putDuration, w.coordinator.store.GetMeanSyncTime()); syncTime >= slowSyncTime {
 		w.operation.Deadline += min(2*syncTime, WriteTimeout)
 	}
 }

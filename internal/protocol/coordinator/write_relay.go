@@ -64,7 +64,7 @@ func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string, tried []w
 	return relays[0]
 }
 
-// proposeThroughRelay is tstore.Client.Propose for a write. It hedges to a second relay, and proposes directly after a
+// proposeThroughRelay is groupclient.Client.Propose for a write. It hedges to a second relay, and proposes directly after a
 // refusal or if neither answers. done receives errInlineBudget if the value must go to the p-store first.
 func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	copySequences, onCommitted := c.objects.GetCopySequences(shard)
@@ -112,7 +112,7 @@ func (c *Coordinator) handleRelayWrite(caller rpc.Caller, request *wire.RelayWri
 	key := request.Write.Record.Key
 	if request.IsHedge {
 		// The first relay may have been the leader itself.
-		c.groups.WakeLocalGroup(c.getShard(key))
+		c.store.WakeLocalGroup(c.getShard(key))
 	}
 	queue := c.relay.queues[key]
 	if queue == nil {

@@ -26,6 +26,7 @@ var layers = [][]string{
 	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
 	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission"},
 	{"directory", "storage", "auth", "httpapi/listener"},
+	{"groupclient"},
 	{"pstore", "tstore", "lease"},
 	{"readserver", "httpapi/nodeaccess"},
 	{"coordinator", "maintenance"},
@@ -33,12 +34,12 @@ var layers = [][]string{
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "groupclient", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
-	"readserver": protocolPackages, "coordinator": protocolPackages, "maintenance": protocolPackages,
+	"groupclient": protocolPackages, "readserver": protocolPackages, "coordinator": protocolPackages, "maintenance": protocolPackages,
 	"core":    {"node", "sim", "lab/pregenerate"},
 	"node":    {"cli", "lab", "cmd", "integration"},
 	"cli":     {"cli", "lab", "cmd", "integration"},

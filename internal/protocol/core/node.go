@@ -10,6 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/coordinator"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/lease"
 	"github.com/jorvik-press/shiftkv/internal/protocol/maintenance"
@@ -108,10 +109,10 @@ func New(environment env.Env, config Config) (*Node, error) {
 		ShardCount:        config.Genesis.ShardCount,
 		Observer:          config.Observer,
 	})
-	groups, inlineValueSize := tstore.NewClient(store), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
+	groups, inlineValueSize := groupclient.New(endpoint, shards, tstore.GetMaxLinger), cmp.Or(tuning.InlineValueSize, index.DefaultInlineValueSize)
 	n := &Node{endpoint: endpoint, directory: shards, store: store, clusterID: config.Genesis.ClusterID}
 	readServer := readserver.New(endpoint, shards, objects, store, groups, readserver.Config{ReadWeight: max(tuning.ReadWeight, 1)})
-	n.Coordinator = coordinator.New(endpoint, shards, objects, readServer, groups, coordinator.Config{
+	n.Coordinator = coordinator.New(endpoint, shards, objects, store, readServer, groups, coordinator.Config{
 		InlineValueSize: inlineValueSize, LargeGroupSize: cmp.Or(tuning.LargeGroupSize, index.DefaultLargeGroupSize),
 		FreshValueSize: cmp.Or(tuning.FreshValueSize, index.DefaultFreshValueSize),
 	})

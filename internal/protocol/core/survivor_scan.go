@@ -29,7 +29,7 @@ func (n *Node) ScanSurvivors(request api.SurvivorScanRequest, done func(api.Surv
 		return
 	}
 	step := &survivorScanStep{node: n, request: request, done: done, isMissing: map[wire.Reference]bool{}}
-	if state := n.store.GetClient().FindSurvivorState(request); state != nil {
+	if state := n.store.FindSurvivorState(request); state != nil {
 		step.readState(state, nil)
 	} else {
 		step.fetchState()
@@ -40,7 +40,7 @@ func (step *survivorScanStep) fetchState() {
 	if step.fetchCount++; step.fetchCount > maxSurvivorFetchCount {
 		step.done(api.SurvivorScanResult{}, api.ErrUnavailable)
 	} else {
-		step.node.store.GetClient().FetchSurvivorState(step.request, step.readState)
+		step.node.store.FetchSurvivorState(step.request, step.readState)
 	}
 }
 
@@ -86,7 +86,7 @@ func (step *survivorScanStep) readState(state *tstore.SurvivorState, err error) 
 
 func (step *survivorScanStep) returnResult(result api.SurvivorScanResult) {
 	if result.NextStart == "" {
-		step.node.store.GetClient().ReleaseSurvivorState(step.request)
+		step.node.store.ReleaseSurvivorState(step.request)
 	}
 	result.Generation = max(result.Version.GetGeneration(), step.node.directory.Catalog.Restore.MaxGeneration)
 	step.done(result, nil)

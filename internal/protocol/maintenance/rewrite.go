@@ -9,6 +9,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -49,7 +50,7 @@ type Maintainer struct {
 	directory *directory.Directory
 	objects   *pstore.Store
 	store     *tstore.Store
-	groups    *tstore.Client
+	groups    *groupclient.Client
 	config    Config
 
 	schedules    map[wire.ShardID]*schedule
@@ -66,7 +67,7 @@ type Maintainer struct {
 }
 
 // New registers the handlers.
-func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *tstore.Client, config Config) *Maintainer {
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *groupclient.Client, config Config) *Maintainer {
 	m := &Maintainer{
 		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
 		schedules: map[wire.ShardID]*schedule{}, deletionQueues: map[wire.ShardID]*deletionQueue{},

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -158,7 +158,7 @@ func (m *Maintainer) ListRefillingShards() (shards []wire.ShardID) {
 
 // getInventory passes done nil if the shard does not answer.
 func (m *Maintainer) getInventory(shard wire.ShardID, start string, pageCount uint8, done func(*wire.InventoryReply)) {
-	m.groups.CallMember(tstore.MemberCall{
+	m.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassMaintenance, Deadline: m.newOperation(shard).Deadline,
 		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
 			return &wire.InventoryRequest{Group: group, Start: start, PageCount: pageCount}

@@ -3,7 +3,7 @@ package readserver
 import (
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -43,7 +43,7 @@ func (s *Server) isConcentrated(share float64) bool {
 // getDemand returns the current window of shard.
 func (s *Server) getDemand(shard wire.ShardID) *demand {
 	now, d := s.endpoint.Clock.Now(), &s.shards[shard].demand
-	if d.keyReadCounts == nil || now-d.windowStart >= tstore.SlotDuration {
+	if d.keyReadCounts == nil || now-d.windowStart >= groupclient.SlotDuration {
 		*d = demand{windowStart: now, hotUntil: d.hotUntil, keyReadCounts: make(map[wire.KeyHash]uint32, len(d.keyReadCounts))}
 	}
 	return d
@@ -52,7 +52,7 @@ func (s *Server) getDemand(shard wire.ShardID) *demand {
 // countKeyDemand is CountDemand for the reads of one key. Each of the slotWidth members of a slot receives only its share
 // of the shard's reads, so it multiplies them. Otherwise a wide slot would end the relaying that it serves.
 func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uint32, slotWidth uint8) (isShardHot, isKeyHot bool) {
-	const hotCount = uint32(hotKeyRate * tstore.SlotDuration / time.Second)
+	const hotCount = uint32(hotKeyRate * groupclient.SlotDuration / time.Second)
 	if !s.isConcentrated(1) {
 		return false, false
 	}
@@ -81,7 +81,7 @@ func (s *Server) CountDemand(shard wire.ShardID, weight uint32) bool {
 
 // getHotCount returns the number of reads in one window above which a shard is hot.
 func (s *Server) getHotCount() float64 {
-	return float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * tstore.SlotDuration.Seconds()
+	return float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * groupclient.SlotDuration.Seconds()
 }
 
 // isOverloaded reports, after CountDemand, whether shard is more than slightly hot.
@@ -98,7 +98,7 @@ func (s *Server) computeSlotWidth(request *wire.ReadRequest) uint8 {
 		d.shardRequestCount += float64(max(1, request.SlotWidth))
 	}
 	elapsed := s.endpoint.Clock.Now() - d.windowStart
-	if elapsed < tstore.SlotDuration/2 {
+	if elapsed < groupclient.SlotDuration/2 {
 		return 0
 	}
 	return uint8(min(1+d.shardRequestCount/elapsed.Seconds()/slotRequestRate, maxSlotWidth))

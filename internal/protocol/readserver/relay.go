@@ -126,7 +126,7 @@ func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 		r.batcher.FinishBatch()
 	}
 	if s.shouldReplicate(r, merged) && s.store.PrepareReplica(shard) {
-		s.groups.SyncReplica(shard, uint32(len(reads)), s.getDeadline(replicaSyncTimeout), answerReads)
+		s.store.SyncReplica(s.groups, shard, uint32(len(reads)), s.getDeadline(replicaSyncTimeout), answerReads)
 	} else {
 		answerReads(nil, false)
 	}

@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
-	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -45,20 +45,20 @@ type hotKey struct {
 func (s *Server) SendClientRead(operation pstore.Operation, lookup wire.ReadRequest, done func(*wire.ReadReply)) {
 	now, nodeCount := s.endpoint.Clock.Now(), len(s.directory.Catalog.Roster.Order)
 	lookup.Weight = s.config.ReadWeight
-	call, weight := tstore.MemberCall{Key: wire.HashKey(lookup.Key)}, float64(lookup.Weight)
+	call, weight := groupclient.MemberCall{Key: wire.HashKey(lookup.Key)}, float64(lookup.Weight)
 	shard := &s.shards[operation.Shard]
 	s.readRate.Add(now, weight)
 	// This node's own reads may fill a batch, so that one request replaces a round trip for each read.
 	fillsBatch := shard.readRate.Add(now, weight)*relayInterval.Seconds() > 1
 	isShardHot := s.isShardHot(operation.Shard)
 	if key, isKnown := s.hotKeys.Peek(call.Key); isShardHot && fillsBatch && nodeCount <= maxLocalRelayNodes && s.mayReplicateAllShards() {
-		call.Route = tstore.RouteOwnRelay
+		call.Route = groupclient.RouteOwnRelay
 	} else if isKnown && now < key.until {
 		laneCount := 1 + int(math.Sqrt(key.readRate.Add(now, 0)*float64(nodeCount)/laneRate))
 		key.readRate.Add(now, weight)
-		call.Route, call.Lane, lookup.IsKeyHot = tstore.RouteKeyRelay, int(s.endpoint.Self)%laneCount, true
+		call.Route, call.Lane, lookup.IsKeyHot = groupclient.RouteKeyRelay, int(s.endpoint.Self)%laneCount, true
 	} else if shard.coldKeyReadRate.Add(now, weight); isShardHot && s.isConcentrated(s.getColdKeyShare(operation.Shard)) {
-		call.Route = tstore.RouteRelay
+		call.Route = groupclient.RouteRelay
 	} else {
 		call.OnRedirect = func() { s.applyRoutingHint(operation.Shard, lookup.Key, &wire.ReadReply{IsHot: true}) }
 	}
@@ -73,11 +73,11 @@ func (s *Server) getColdKeyShare(shard wire.ShardID) float64 {
 
 // SendRead sends lookup to a member. done receives nil if none answered.
 func (s *Server) SendRead(operation pstore.Operation, lookup wire.ReadRequest, done func(*wire.ReadReply)) {
-	s.sendRead(operation, lookup, tstore.MemberCall{Route: tstore.RouteMember}, done)
+	s.sendRead(operation, lookup, groupclient.MemberCall{Route: groupclient.RouteMember}, done)
 }
 
 // sendRead completes call, which has only its route.
-func (s *Server) sendRead(operation pstore.Operation, lookup wire.ReadRequest, call tstore.MemberCall, done func(*wire.ReadReply)) {
+func (s *Server) sendRead(operation pstore.Operation, lookup wire.ReadRequest, call groupclient.MemberCall, done func(*wire.ReadReply)) {
 	lookup.SlotWidth = s.getSlotWidth(operation.Shard)
 	call.Shard, call.Class, call.Deadline, call.SlotWidth = operation.Shard, operation.Class, operation.Deadline, lookup.SlotWidth
 	call.BuildRequest = func(group wire.GroupAddress, isForRelay bool) wire.Value {

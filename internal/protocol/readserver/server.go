@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -31,7 +32,7 @@ type Server struct {
 	directory *directory.Directory
 	objects   *pstore.Store
 	store     *tstore.Store
-	groups    *tstore.Client
+	groups    *groupclient.Client
 	config    Config
 
 	shards []shardState
@@ -50,7 +51,7 @@ type shardState struct {
 }
 
 // New registers the handlers of the read path.
-func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *tstore.Client, config Config) *Server {
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *groupclient.Client, config Config) *Server {
 	s := &Server{
 		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
 		shards: make([]shardState, shards.GetShardCount()+1),

@@ -2,6 +2,7 @@ package readserver
 
 import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
@@ -13,7 +14,7 @@ const checkKey = ""
 
 // CheckShard reads checkKey, and calls done after the answer or the timeout. The breaker of shard records which it was.
 func (s *Server) CheckShard(shard wire.ShardID, done func()) {
-	s.groups.CallMember(tstore.MemberCall{
+	s.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassRead, Deadline: s.getDeadline(api.ReadTimeout),
 		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
 			return &wire.ReadRequest{Group: group, Key: checkKey}

@@ -3,6 +3,7 @@ package tstore
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 )
 
@@ -19,9 +20,9 @@ func getAppendInterval(groupSize int) time.Duration {
 	return min(time.Duration(placement.GetMajority(groupSize)-2)*appendIntervalPerPeer, maxAppendInterval)
 }
 
-// getMaxLinger returns how long a batch may wait for more writes after its interval.
-func getMaxLinger(groupSize int) time.Duration {
-	if groupSize <= maxLocalGroupSize {
+// GetMaxLinger returns how long a batch may wait for more writes after its interval.
+func GetMaxLinger(groupSize int) time.Duration {
+	if groupSize <= groupclient.MaxLocalGroupSize {
 		return 0
 	}
 	return 2 * getAppendInterval(groupSize)
@@ -31,7 +32,7 @@ func getMaxLinger(groupSize int) time.Duration {
 // for their previous write all arrive at its start, so they lose almost nothing.
 func (g *group) getAppendTime() time.Duration {
 	if p := &g.proposals; !p.hasUrgentEntry && p.seal == nil && len(p.queue)+p.mergedCount < fullBatchSize {
-		return min(p.lingerUntil, p.nextAppendAt+getMaxLinger(len(g.nodes)))
+		return min(p.lingerUntil, p.nextAppendAt+GetMaxLinger(len(g.nodes)))
 	}
 	return g.proposals.nextAppendAt
 }

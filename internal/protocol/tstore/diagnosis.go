@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -36,7 +37,7 @@ func (s *Store) DiagnoseShard(shard wire.ShardID, waivedNodes []wire.NodeID, tok
 	var merged wire.Diagnosis
 	request := &wire.DiagnosisRequest{Group: s.directory.GetDescriptor(shard).Group, WaivedNodes: waivedNodes, TokenHash: tokenHash}
 	missingNodes := s.directory.GetMembers(shard)
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: slowCallDelay, Deadline: s.endpoint.Clock.Now() + diagnosisTimeout}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: groupclient.SlowCallDelay, Deadline: s.endpoint.Clock.Now() + diagnosisTimeout}
 	race.OnTimeout = func() {
 		slices.Sort(merged.AwaitedNodes)
 		done(merged)

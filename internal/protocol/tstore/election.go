@@ -194,7 +194,7 @@ func (g *group) expectCommit(delay time.Duration) {
 
 func (g *group) watchUndecidedEntries() {
 	if g.log.last.Index > g.raft.commit {
-		g.expectCommit(getMaxLinger(len(g.nodes)))
+		g.expectCommit(GetMaxLinger(len(g.nodes)))
 	}
 }
 
@@ -228,8 +228,8 @@ func (g *group) wakeGroup() {
 }
 
 // WakeLocalGroup reports a delayed write of shard to its group, if this node is a member.
-func (c *Client) WakeLocalGroup(shard wire.ShardID) {
-	if g, _ := c.store.findActiveGroup(c.directory.GetDescriptor(shard).Group); g != nil {
+func (s *Store) WakeLocalGroup(shard wire.ShardID) {
+	if g, _ := s.findActiveGroup(s.directory.GetDescriptor(shard).Group); g != nil {
 		g.wakeGroup()
 	}
 }

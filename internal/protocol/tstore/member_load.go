@@ -3,13 +3,15 @@ package tstore
 import (
 	"math"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 )
 
 const (
 	// requestRateWindow is the time constant of a node's request rate.
 	requestRateWindow = 5 * time.Second
 	// A member that has not been asked for loadRefreshInterval counts as idle, so the next barrier asks it.
-	loadRefreshInterval = 4 * SlotDuration
+	loadRefreshInterval = 4 * groupclient.SlotDuration
 )
 
 // requestRateEstimator smooths the growth of the node's counter of peer requests.
@@ -22,7 +24,7 @@ type requestRateEstimator struct {
 // measureRequestRate returns the peer requests that this node receives each second.
 func (s *Store) measureRequestRate() uint32 {
 	e, now, count := &s.requestRate, s.endpoint.Clock.Now(), s.endpoint.Counters.PeerRequests
-	if elapsed := now - e.sampledAt; elapsed >= SlotDuration {
+	if elapsed := now - e.sampledAt; elapsed >= groupclient.SlotDuration {
 		weight := -math.Expm1(-float64(elapsed) / float64(requestRateWindow))
 		*e = requestRateEstimator{rate: e.rate + weight*(float64(count-e.count)/elapsed.Seconds()-e.rate), count: count, sampledAt: now}
 	}

@@ -1,7 +1,6 @@
 package tstore
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ const (
 	replicaIdleTimeout = 20 * time.Second
 	// replicaFetchTimeout ends a fetch that has not advanced.
 	replicaFetchTimeout = 8 * time.Second
-	// Every read replica fetches every entry, which in a large cluster exceeds the link of one member. With the square
-	// of n times syncWidthNodeCount nodes, n members share each slot of those fetches. Each runs its own barriers.
-	syncWidthNodeCount = 64
 )
 
 // non-voting replica is a committed state of a shard that this node holds in memory without being a member: the
@@ -246,52 +242,4 @@ func (s *Store) fetchEntries(m *nonVotingReplica) {
 	}
 	m.entryRace = race
 	s.endpoint.StartRace(race)
-}
-
-// PrepareReplica reports whether this node can serve reads of shard as a replica. If it cannot, it starts
-// to fetch the state.
-func (s *Store) PrepareReplica(shard wire.ShardID) bool {
-	m, descriptor := s.useNonVotingReplica(shard), s.directory.GetDescriptor(shard)
-	switch members := s.directory.GetMembers(shard); {
-	case m.getAppliedIndex(descriptor.Group) > 0:
-		return true
-	case m.isFetching():
-	case m.getAppliedIndex(descriptor.Predecessor) > 0 && m.goal.group != descriptor.Group && (m.goal.group != descriptor.Predecessor || m.goal.successor == nil):
-		s.fetchInitialState(descriptor, s.endpoint.Self, ignoreState)
-	default:
-		s.fetchState(fetchGoal{group: descriptor.Group}, s.endpoint.OrderCandidates(members, s.endpoint.Random.IntN(len(members))), ignoreState)
-	}
-	return false
-}
-
-// SyncReplica brings the replica of shard up to a barrier that starts after this call. done receives nil
-// if that failed or the shard is being restored, and otherwise a state that is valid only during the call.
-func (c *Client) SyncReplica(shard wire.ShardID, weight uint32, deadline time.Duration, done func(state *index.State, isHot bool)) {
-	m, address := c.store.useNonVotingReplica(shard), c.store.directory.GetDescriptor(shard).Group
-	appliedIndex, applied := m.getAppliedIndex(address), m.getCheckpoint(address)
-	nodeCount := len(c.directory.Catalog.Roster.Order)
-	slotWidth := max(1, min(int(math.Sqrt(float64(nodeCount)/syncWidthNodeCount)), len(c.directory.GetMembers(shard))))
-	c.CallMember(MemberCall{
-		Shard: shard, Class: wire.ClassRead, Deadline: deadline, SlotWidth: uint8(slotWidth),
-		BuildRequest: func(current wire.GroupAddress, _ bool) wire.Value {
-			if current != address || appliedIndex == 0 {
-				return nil
-			}
-			return &wire.FollowRequest{Group: address, Applied: applied, NeedsBarrier: true, Weight: weight * uint32(slotWidth)}
-		},
-		Done: func(body wire.Value) {
-			reply, isReply := body.(*wire.FollowReply)
-			// Another fetch may have replaced the state with an older one, which the reply does not extend.
-			if !isReply || m.getAppliedIndex(address) < appliedIndex {
-				done(nil, false)
-				return
-			}
-			m.applyReply(address, reply)
-			if reply.NeedsState || reply.HasMore || m.state.IsRestoring() || c.store.IsClosedByDivergence(m.state) {
-				done(nil, false)
-				return
-			}
-			done(m.state, reply.IsHot)
-		},
-	})
 }

@@ -1,6 +1,10 @@
 package tstore
 
-import "time"
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
+)
 
 // Barriers and appends each cost a datagram to and from many members, so both are paced in proportion to that
 // number: hardly at all in a group of 3. See journal/pacing.md.
@@ -13,7 +17,7 @@ const (
 	minBarrierInterval      = 6 * time.Millisecond
 	maxBarrierInterval      = 20 * time.Millisecond
 	// maxCongestedBarrierInterval lets one barrier serve a slot.
-	maxCongestedBarrierInterval = SlotDuration * 3 / 2
+	maxCongestedBarrierInterval = groupclient.SlotDuration * 3 / 2
 	maxRunningBarriers          = 6
 )
 
@@ -25,7 +29,7 @@ func (g *group) paceBarriers() {
 		batcher.MaxRunning = 1
 	}
 	peerCount := g.majority - 2 + g.reads.spareCount
-	if len(g.nodes) <= maxLocalGroupSize {
+	if len(g.nodes) <= groupclient.MaxLocalGroupSize {
 		// All members run barriers at once.
 		batcher.Interval = max(time.Duration(peerCount*len(g.nodes))*barrierIntervalPerPeer, minLocalBarrierInterval)
 		return

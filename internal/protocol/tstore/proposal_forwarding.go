@@ -10,10 +10,8 @@ import (
 // A leader that reaches a majority keeps its term, even if some proposers cannot reach it. A follower then forwards
 // their proposals. See journal/bug-proposer-cannot-reach-leader.md.
 const (
-	// A proposer asks for that once one leader has left forwardingAttemptCount attempts unanswered.
-	forwardingAttemptCount = 3
-	forwardingTimeout      = time.Second
-	maxForwardedCount      = 256
+	forwardingTimeout = time.Second
+	maxForwardedCount = 256
 )
 
 // canForwardProposal reports that this member follows a leader that commits. A forwarded copy would only add to the
@@ -24,7 +22,7 @@ func (g *group) canForwardProposal() bool {
 }
 
 // forwardProposal sends one attempt, because the proposer repeats its own. A proposer that has the wrong leader is
-// redirected by the attempts before forwardingAttemptCount, or gets its result here.
+// redirected by the attempts that do not ask for forwarding, or gets its result here.
 func (g *group) forwardProposal(caller rpc.Caller, request *wire.ProposeRequest) {
 	race := &rpc.Race{Class: caller.Class, Delay: forwardingTimeout, Deadline: g.endpoint.Clock.Now() + forwardingTimeout}
 	race.OnTimeout = func() { g.forwardedCount-- }

@@ -13,6 +13,8 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -89,7 +91,10 @@ type Store struct {
 	retiredLogs []appliedLog
 	// divergedEpochs holds the divergences that client is committing in their shards.
 	divergedEpochs map[wire.ShardID]wire.Epoch
-	client         *Client
+	client         *groupclient.Client
+	// survivorStates holds the states of the scans in progress.
+	survivorStates     []*SurvivorState
+	survivorStateTimer env.Timer
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
 	hasLoggedClockError bool
 	clockSteps          clockSteps
@@ -108,7 +113,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *St
 	}
 	// NewLRU fails only for a size that is not positive.
 	s.sentResults, _ = simplelru.NewLRU[proposalID, *wire.Result](maxSentResultCount, nil)
-	s.client = NewClient(s)
+	s.client = groupclient.New(endpoint, shards, GetMaxLinger)
 	return s
 }
 

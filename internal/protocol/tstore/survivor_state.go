@@ -24,14 +24,11 @@ type SurvivorState struct {
 	usedAt time.Duration
 }
 
-// GetClient returns the client that the store itself uses.
-func (s *Store) GetClient() *Client { return s.client }
-
 // FindSurvivorState returns the last result of FetchSurvivorState for the scan of request, or nil if that has been evicted.
-func (c *Client) FindSurvivorState(request api.SurvivorScanRequest) *SurvivorState {
-	for _, cached := range c.survivorStates {
+func (s *Store) FindSurvivorState(request api.SurvivorScanRequest) *SurvivorState {
+	for _, cached := range s.survivorStates {
 		if cached.scanID == request.ScanID && cached.Shard == request.Shard {
-			cached.usedAt = c.endpoint.Clock.Now()
+			cached.usedAt = s.endpoint.Clock.Now()
 			return cached
 		}
 	}
@@ -39,50 +36,50 @@ func (c *Client) FindSurvivorState(request api.SurvivorScanRequest) *SurvivorSta
 }
 
 // ReleaseSurvivorState evicts the state of the scan of request.
-func (c *Client) ReleaseSurvivorState(request api.SurvivorScanRequest) {
-	c.survivorStates = slices.DeleteFunc(c.survivorStates, func(cached *SurvivorState) bool {
+func (s *Store) ReleaseSurvivorState(request api.SurvivorScanRequest) {
+	s.survivorStates = slices.DeleteFunc(s.survivorStates, func(cached *SurvivorState) bool {
 		return cached.scanID == request.ScanID && cached.Shard == request.Shard
 	})
 }
 
-func (c *Client) cacheSurvivorState(state *SurvivorState) {
-	c.survivorStates = append(slices.Clone(keepLastElements(c.survivorStates, maxSurvivorStateCount-1)), state)
-	if c.survivorStateTimer == nil {
-		c.evictIdleSurvivorStates()
+func (s *Store) cacheSurvivorState(state *SurvivorState) {
+	s.survivorStates = append(slices.Clone(keepLastElements(s.survivorStates, maxSurvivorStateCount-1)), state)
+	if s.survivorStateTimer == nil {
+		s.evictIdleSurvivorStates()
 	}
 }
 
-func (c *Client) evictIdleSurvivorStates() {
-	c.survivorStates = slices.DeleteFunc(c.survivorStates, func(cached *SurvivorState) bool {
-		return c.endpoint.Clock.Now()-cached.usedAt >= survivorStateIdleTimeout
+func (s *Store) evictIdleSurvivorStates() {
+	s.survivorStates = slices.DeleteFunc(s.survivorStates, func(cached *SurvivorState) bool {
+		return s.endpoint.Clock.Now()-cached.usedAt >= survivorStateIdleTimeout
 	})
-	if c.survivorStateTimer = nil; len(c.survivorStates) > 0 {
-		c.survivorStateTimer = c.endpoint.Clock.RunAfter(survivorStateIdleTimeout, c.evictIdleSurvivorStates)
+	if s.survivorStateTimer = nil; len(s.survivorStates) > 0 {
+		s.survivorStateTimer = s.endpoint.Clock.RunAfter(survivorStateIdleTimeout, s.evictIdleSurvivorStates)
 	}
 }
 
 // FetchSurvivorState passes done nil if no node has a state. It asks the whole roster, because the directory may be
 // outdated, and so that api.ErrSurvivorsSilent reveals no membership.
-func (c *Client) FetchSurvivorState(request api.SurvivorScanRequest, done func(*SurvivorState, error)) {
+func (s *Store) FetchSurvivorState(request api.SurvivorScanRequest, done func(*SurvivorState, error)) {
 	var nodes []wire.NodeID
-	for _, node := range c.directory.Catalog.Roster.Nodes {
+	for _, node := range s.directory.Catalog.Roster.Nodes {
 		if _, isLost := slices.BinarySearch(request.LostNodes, node.ID); !isLost {
 			nodes = append(nodes, node.ID)
 		}
 	}
-	c.store.querySurvivors(nodes, &wire.SurvivorRequest{Group: c.directory.GetDescriptor(request.Shard).Group}, func(survivors Survivors) {
+	s.querySurvivors(nodes, &wire.SurvivorRequest{Group: s.directory.GetDescriptor(request.Shard).Group}, func(survivors Survivors) {
 		source := survivors.Source
 		finishFetch := func(state *index.State) {
 			if state == nil || state.Applied.Index < source.Checkpoint.Position.Index {
 				done(nil, api.ErrUnavailable)
 				return
 			}
-			fetched := &SurvivorState{State: state, Source: source, scanID: request.ScanID, usedAt: c.endpoint.Clock.Now()}
-			c.ReleaseSurvivorState(request)
-			c.cacheSurvivorState(fetched)
+			fetched := &SurvivorState{State: state, Source: source, scanID: request.ScanID, usedAt: s.endpoint.Clock.Now()}
+			s.ReleaseSurvivorState(request)
+			s.cacheSurvivorState(fetched)
 			done(fetched, nil)
 		}
-		switch cached := c.FindSurvivorState(request); {
+		switch cached := s.FindSurvivorState(request); {
 		case len(survivors.SilentNodes) > 0:
 			done(nil, fmt.Errorf("%w: %v", api.ErrSurvivorsSilent, survivors.SilentNodes))
 		case source == nil:
@@ -90,7 +87,7 @@ func (c *Client) FetchSurvivorState(request api.SurvivorScanRequest, done func(*
 		case cached != nil && cached.GetCheckpoint() == source.Checkpoint:
 			finishFetch(cached.State)
 		default:
-			c.store.startTransfer(source.Nodes[c.endpoint.Random.IntN(len(source.Nodes))], source.Group, wire.Checkpoint{}, finishFetch)
+			s.startTransfer(source.Nodes[s.endpoint.Random.IntN(len(source.Nodes))], source.Group, wire.Checkpoint{}, finishFetch)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -66,7 +67,7 @@ func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
 func (s *Store) querySurvivors(nodes []wire.NodeID, request *wire.SurvivorRequest, done func(Survivors)) {
 	var replies []*wire.SurvivorReply
 	silentNodes := nodes
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: slowCallDelay, Deadline: s.endpoint.Clock.Now() + survivorTimeout}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: groupclient.SlowCallDelay, Deadline: s.endpoint.Clock.Now() + survivorTimeout}
 	race.OnTimeout = func() {
 		source, committed := selectResetSource(replies)
 		// One member may know of a commit whose entries only another has.

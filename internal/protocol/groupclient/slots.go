@@ -1,4 +1,4 @@
-package tstore
+package groupclient
 
 import (
 	"math/rand/v2"

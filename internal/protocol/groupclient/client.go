@@ -1,0 +1,72 @@
+// Package groupclient sends requests to a shard's current group, from any node. It selects the member or the relay,
+// follows redirects and hedges. It needs only the directory, and holds no state of a shard.
+package groupclient
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// MaxLocalGroupSize is the largest group in which a member's own barrier is cheaper than a hop.
+	MaxLocalGroupSize = 7
+	// relayRoundCount is the number of relays that a read tries before it goes to a member.
+	relayRoundCount = 2
+	// minReadHedgeDelay lets a member wait for a barrier and hedge once itself, before its caller hedges.
+	minReadHedgeDelay = 30 * time.Millisecond
+	// SlowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
+	SlowCallDelay = 150 * time.Millisecond
+)
+
+// Client sends requests to a shard's current group, from any node. It follows redirects and hedges.
+type Client struct {
+	// GetCopySequences returns the copy sequences that a proposal must carry. By default it returns none.
+	GetCopySequences func(wire.ShardID) (copySequences []wire.CopySequence, onCommitted func())
+
+	endpoint     *rpc.Endpoint
+	directory    *directory.Directory
+	getMaxLinger func(groupSize int) time.Duration
+	// leaders holds the last leader that was heard of for each shard.
+	leaders         map[wire.ShardID]leaderHint
+	breakers        []shardBreakers
+	regionRelays    []regionRelays
+	readLatency     hedging.Latency
+	proposalLatency hedging.Latency
+}
+
+// shardBreakers are separate, because a shard without a leader still serves reads.
+type shardBreakers struct {
+	reads, proposals rpc.Breaker
+}
+
+// New returns a client. getMaxLinger returns how long a leader may hold a proposal back, which delays its hedge.
+func New(endpoint *rpc.Endpoint, shards *directory.Directory, getMaxLinger func(groupSize int) time.Duration) *Client {
+	return &Client{
+		GetCopySequences: func(wire.ShardID) ([]wire.CopySequence, func()) { return nil, func() {} },
+		endpoint:         endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{},
+		breakers:        make([]shardBreakers, shards.GetShardCount()+1),
+		regionRelays:    make([]regionRelays, shards.GetShardCount()+1),
+		readLatency:     hedging.Latency{Minimum: minReadHedgeDelay, Maximum: 600 * time.Millisecond, DeviationCount: 4},
+		proposalLatency: hedging.Latency{Maximum: 500 * time.Millisecond, DeviationCount: 4},
+	}
+}
+
+// IsShardDown reports that shard left the last read unanswered, and that another read is waiting for it. Further requests
+// fail at once, so that they do not take the connections and the admission slots of healthy shards.
+func (c *Client) IsShardDown(shard wire.ShardID) bool { return c.breakers[shard].reads.IsProbing() }
+
+// IsShardUnwritable is IsShardDown for reads or proposals.
+func (c *Client) IsShardUnwritable(shard wire.ShardID) bool {
+	return c.IsShardDown(shard) || c.breakers[shard].proposals.IsProbing()
+}
+
+// SetShardCheck sets rpc.Breaker.StartCheck for the reads of each shard. startCheck must call CallMember with wire.ClassRead.
+func (c *Client) SetShardCheck(startCheck func(wire.ShardID)) {
+	for shard := range c.breakers {
+		c.breakers[shard].reads.StartCheck = func() { startCheck(wire.ShardID(shard)) }
+	}
+}

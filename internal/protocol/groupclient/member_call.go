@@ -1,0 +1,140 @@
+package groupclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Route says where the first attempts of a MemberCall go.
+type Route uint8
+
+const (
+	// RouteMember uses no relay.
+	RouteMember Route = iota
+	// RouteRelay uses the relays in this node's region of the roster.
+	RouteRelay
+	// RouteOwnRelay is RouteRelay with this node as the first relay.
+	RouteOwnRelay
+	// RouteKeyRelay uses relays from the whole roster, which MemberCall.Key and MemberCall.Lane select.
+	RouteKeyRelay
+)
+
+// MemberCall is a request that any member can serve.
+type MemberCall struct {
+	Shard    wire.ShardID
+	Class    wire.Class
+	Deadline time.Duration
+	Route    Route
+	Key      wire.KeyHash
+	Lane     int
+	// SlotWidth, if above 1, is the number of members that share each time slot.
+	SlotWidth uint8
+	// BuildRequest returns the request for one attempt, or nil to give up.
+	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
+	// OnRedirect, unless nil, runs when RefusalHotShard changes Route to RouteRelay.
+	OnRedirect func()
+	// Done receives the first reply that is not a refusal, or nil.
+	Done func(wire.Value)
+}
+
+type memberCall struct {
+	MemberCall
+	client *Client
+	race   rpc.Race
+	group  wire.GroupAddress
+	// tried holds the members of group that have received an attempt.
+	tried             []wire.NodeID
+	relayAttemptCount int
+}
+
+// CallMember sends a request to the member of the current time slot, and hedges to the following ones.
+func (c *Client) CallMember(request MemberCall) {
+	call := &memberCall{MemberCall: request, client: c}
+	call.race = rpc.Race{
+		Class: request.Class, Delay: SlowCallDelay, Deadline: request.Deadline,
+		RunRound: call.runRound, OnTimeout: func() { request.Done(nil) },
+	}
+	if request.Class == wire.ClassRead {
+		if c.IsShardDown(request.Shard) {
+			request.Done(nil)
+			return
+		}
+		call.race.Latency, call.race.Breaker = &c.readLatency, &c.breakers[request.Shard].reads
+	}
+	c.endpoint.StartRace(&call.race)
+}
+
+func (call *memberCall) runRound(round int) {
+	c := call.client
+	group := c.directory.GetDescriptor(call.Shard).Group
+	if relay, isRelayed := call.selectRelay(call.relayAttemptCount, group.ID); isRelayed {
+		call.relayAttemptCount++
+		call.sendAttempt(relay, group, true)
+		return
+	}
+	if round >= 3 {
+		c.directory.Refresh()
+	}
+	member := call.selectMember(group)
+	call.tried = append(call.tried, member)
+	call.sendAttempt(member, group, false)
+}
+
+// selectMember returns the first untried member in the order of the present slot. A hedge in a later slot thus
+// shares the barriers of that slot's member. Any other member would run a barrier for this read alone
+// (journal/pacing.md).
+func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
+	c, members := call.client, call.client.directory.GetMembers(call.Shard)
+	// An impaired node has probably lost the reply itself, so it returns to the member of the slot.
+	if group != call.group || len(call.tried) >= len(members) || c.endpoint.IsImpaired() {
+		call.group, call.tried = group, call.tried[:0]
+	}
+	var candidates []wire.NodeID
+	if local := slices.Index(members, c.endpoint.Self); local >= 0 && len(members) <= MaxLocalGroupSize {
+		candidates = c.endpoint.OrderCandidates(members, local)
+	} else {
+		first := 0
+		if call.SlotWidth > 1 {
+			first = c.endpoint.Random.IntN(int(call.SlotWidth))
+		}
+		candidates = c.endpoint.OrderSharedCandidates(orderSlotMembers(members, group.ID, c.getSlot()), first)
+	}
+	return candidates[max(slices.IndexFunc(candidates, func(node wire.NodeID) bool { return !slices.Contains(call.tried, node) }), 0)]
+}
+
+func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, isForRelay bool) {
+	request := call.BuildRequest(group, isForRelay)
+	if request == nil {
+		if call.race.IsRunning() {
+			call.race.Cancel()
+			call.Done(nil)
+		}
+		return
+	}
+	call.race.Call(node, request, func(reply wire.Value) {
+		refusal, isRefusal := reply.(*wire.Refusal)
+		if !isRefusal {
+			call.race.Finish()
+			call.Done(reply)
+			return
+		}
+		c := call.client
+		if c.directory.Learn(refusal.Descriptor, node); refusal.Reason == wire.RefusalMissingCopy {
+			c.breakers[call.Shard].reads.RecordAnswer(c.endpoint.Clock.Now())
+		}
+		if refusal.Reason == wire.RefusalHotShard && call.OnRedirect != nil {
+			if call.Route == RouteMember {
+				call.Route = RouteRelay
+				call.OnRedirect()
+				call.race.FollowRedirect()
+			}
+		} else if c.directory.GetDescriptor(call.Shard).Group != group {
+			call.race.FollowRedirect()
+		} else if refusal.Reason != wire.RefusalOverloaded {
+			call.race.Retry()
+		}
+	})
+}

@@ -1,0 +1,93 @@
+package groupclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	minProposalHedgeDelay = 120 * time.Millisecond
+	// A proposer asks a follower to forward its proposal once one leader has left forwardingAttemptCount attempts unanswered.
+	forwardingAttemptCount = 3
+)
+
+type leaderHint struct {
+	epoch wire.Epoch
+	node  wire.NodeID
+}
+
+func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
+	if hint := c.leaders[descriptor.Group.Shard]; hint.epoch == descriptor.Group.Epoch {
+		return hint.node
+	}
+	return descriptor.Members[0].Node
+}
+
+// DrawNonce returns a new wire.Command.Nonce.
+func (c *Client) DrawNonce() uint64 { return c.endpoint.Random.Uint64() | 1 }
+
+// Propose commits command in shard, possibly more than once, and returns the result of one application.
+// After ErrUnavailable the command may still commit, at any later time. Nodes that propose the same command may
+// set the same nonce, so that the leader appends it once. Such a command must already have its copy sequences.
+func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
+	c.proposalLatency.Minimum = minProposalHedgeDelay + c.getMaxLinger(c.directory.Catalog.Roster.GroupSize)
+	onCommitted := func() {}
+	if command.Nonce == 0 {
+		var copySequences []wire.CopySequence
+		copySequences, onCommitted = c.GetCopySequences(shard)
+		command.Nonce, command.CopySequences = c.DrawNonce(), slices.Concat(command.CopySequences, copySequences)
+	}
+	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
+	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
+	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, unansweredCount int) {
+		request := &wire.ProposeRequest{
+			Group: descriptor.Group, Command: command, IsLeaderUnresponsive: unansweredCount > 0, NeedsForwarding: unansweredCount >= forwardingAttemptCount,
+		}
+		race.Call(node, request, func(body wire.Value) {
+			switch reply := body.(type) {
+			case *wire.Result:
+				race.Finish()
+				if reply.Status.ImpliesCommit() {
+					onCommitted()
+				}
+				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
+				done(*reply, nil)
+			case *wire.Refusal:
+				c.directory.Learn(reply.Descriptor, node)
+				current := c.directory.GetDescriptor(shard)
+				hasNewLeader := reply.Leader != nil && *reply.Leader != c.guessLeader(current)
+				if hasNewLeader && current.Group == descriptor.Group {
+					c.leaders[shard] = leaderHint{descriptor.Group.Epoch, *reply.Leader}
+				}
+				if hasNewLeader || current.Group != descriptor.Group || reply.Reason == wire.RefusalRecovering {
+					race.FollowRedirect()
+				}
+			}
+		})
+	}
+	previous, unansweredCount := leaderHint{}, 0
+	race.RunRound = func(round int) {
+		descriptor := c.directory.GetDescriptor(shard)
+		leader := leaderHint{descriptor.Group.Epoch, c.guessLeader(descriptor)}
+		if unansweredCount++; leader != previous {
+			unansweredCount = 0
+		}
+		sendAttempt(descriptor, leader.node, 0)
+		// Another member knows of a new leader, or starts the election of one.
+		if members := c.directory.GetMembers(shard); leader == previous || c.endpoint.IsSuspected(leader.node) {
+			others := slices.DeleteFunc(c.endpoint.OrderCandidates(members, c.endpoint.Random.IntN(len(members))),
+				func(node wire.NodeID) bool { return node == leader.node })
+			if len(others) > 0 {
+				sendAttempt(descriptor, others[0], unansweredCount)
+			}
+		}
+		if previous = leader; round >= 3 {
+			c.directory.Refresh()
+		}
+	}
+	c.endpoint.StartRace(race)
+}
