@@ -46,7 +46,7 @@ func (g *group) startBarrier(readers []Reader) {
 	b := &barrier{
 		group: g, readers: readers, replies: make([]*wire.BarrierReply, len(g.nodes)), acknowledged: make([]wire.Position, len(g.nodes)),
 		isAsked: make([]bool, len(g.nodes)),
-		request: &wire.BarrierRequest{Group: g.address, Applied: g.getCheckpoint()},
+		request: &wire.BarrierRequest{Group: g.address, Applied: g.machine.getCheckpoint()},
 	}
 	b.race = rpc.Race{
 		Class: wire.ClassRead, Latency: &g.endpoint.RoundTrip, Deadline: g.endpoint.Clock.Now() + barrierTimeout,
@@ -55,8 +55,8 @@ func (g *group) startBarrier(readers []Reader) {
 	g.endpoint.Counters.Barriers++
 	g.endpoint.StartRace(&b.race)
 	for _, reader := range b.readers {
-		if reader.Prefetch != nil && g.state != nil {
-			reader.Prefetch(g.state)
+		if reader.Prefetch != nil && g.machine.hasState() {
+			reader.Prefetch(g.machine.state)
 		}
 	}
 }
@@ -147,7 +147,7 @@ func (b *barrier) askMember(member int) {
 	load.requestRate, load.refreshAt = cmp.Or(load.requestRate, b.replies[g.selfIndex].RequestRate), g.endpoint.Clock.Now()+loadRefreshInterval
 	b.race.Call(g.nodes[member], b.request, func(body wire.Value) {
 		reply, isReply := body.(*wire.BarrierReply)
-		isReply = isReply && !g.detectDivergence(reply.Applied)
+		isReply = isReply && !g.divergence.detectDivergence(reply.Applied)
 		if load.isRecovering = !isReply; isReply {
 			load.requestRate = reply.RequestRate
 			b.addReply(member, reply)
@@ -169,11 +169,11 @@ func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
 		g.reads.blocked = append(g.reads.blocked, b)
 		g.reads.batcher.FinishBatch()
 	}
-	g.applyThrough(reply.Applied.Position)
+	g.machine.applyThrough(reply.Applied.Position)
 	if !b.hasMajority() {
 		return
 	}
-	g.applyThrough(b.inferCommit())
+	g.machine.applyThrough(b.inferCommit())
 	b.releaseReaders()
 	if isFirstMajority && g.raft.hasLeader() {
 		b.fetchEntries(g.raft.getLeaderIndex())
@@ -187,7 +187,7 @@ func (b *barrier) inferCommit() wire.Position {
 	for _, position := range b.acknowledged {
 		newest = newest.GetNewer(position)
 	}
-	if newest.Index <= b.group.getApplied().Index {
+	if newest.Index <= b.group.machine.getApplied().Index {
 		return wire.Position{}
 	}
 	var indexes []uint64
@@ -205,12 +205,12 @@ func (b *barrier) inferCommit() wire.Position {
 
 func (b *barrier) releaseReaders() {
 	g := b.group
-	if g.state == nil && !g.isRetired || !b.race.IsRunning() {
+	if !g.machine.hasState() && !g.isRetired || !b.race.IsRunning() {
 		return
 	}
 	var uncovered []*wire.BarrierReply
 	for _, reply := range b.replies {
-		if reply != nil && g.getApplied().IsBefore(reply.Last) {
+		if reply != nil && g.machine.getApplied().IsBefore(reply.Last) {
 			uncovered = append(uncovered, reply)
 		}
 	}
@@ -237,14 +237,14 @@ func (b *barrier) releaseReaders() {
 // fetchEntries asks a member for the next committed entries, for as long as readers are blocked.
 func (b *barrier) fetchEntries(member int) {
 	g := b.group
-	if member == g.selfIndex || g.state == nil || !b.race.IsRunning() {
+	if member == g.selfIndex || !g.machine.hasState() || !b.race.IsRunning() {
 		return
 	}
-	appliedIndex := g.state.Applied.Index
-	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, Applied: g.getCheckpoint(), LogEnd: g.log.last}, func(body wire.Value) {
+	appliedIndex := g.machine.state.Applied.Index
+	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, Applied: g.machine.getCheckpoint(), LogEnd: g.log.last}, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.FollowReply:
-			if g.applyFollowReply(reply); g.state.Applied.Index > appliedIndex {
+			if g.machine.applyFollowReply(reply); g.machine.state.Applied.Index > appliedIndex {
 				b.fetchEntries(member)
 			}
 		case *wire.Refusal:
@@ -254,7 +254,7 @@ func (b *barrier) fetchEntries(member int) {
 }
 
 func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.BarrierRequest) {
-	if g.detectDivergence(request.Applied) || g.recovery.isRecovering {
+	if g.divergence.detectDivergence(request.Applied) || g.recovery.isRecovering {
 		caller.Refuse(wire.RefusalRecovering)
 	} else {
 		caller.Reply(g.describeLog(request))
@@ -264,7 +264,7 @@ func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.Bar
 // describeLog returns this member's reply to request.
 func (g *group) describeLog(request *wire.BarrierRequest) *wire.BarrierReply {
 	last, appliedIndex := g.log.last, max(request.Applied.Position.Index, wire.InitialPosition.Index)
-	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.getCheckpoint(), RequestRate: g.store.measureRequestRate()}
+	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.machine.getCheckpoint(), RequestRate: g.store.measureRequestRate()}
 	if last.IsBefore(g.recovery.floor) {
 		reply.Last, reply.AffectsAllKeys = g.recovery.floor, true
 		return reply

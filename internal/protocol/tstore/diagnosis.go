@@ -27,7 +27,7 @@ func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisReques
 	}
 	caller.Reply(&wire.Diagnosis{
 		AwaitedNodes: recovery.awaitedNodes, SilentNodes: excludeNodes(recovery.awaitedNodes, recovery.blankNodes...),
-		DivergedEpoch: s.divergedEpochs[g.address.Shard], HasState: g.state != nil, Newest: g.log.last.GetNewer(g.getApplied()),
+		DivergedEpoch: s.divergences.pendingEpochs[g.address.Shard], HasState: g.machine.hasState(), Newest: g.log.last.GetNewer(g.machine.getApplied()),
 	})
 }
 

@@ -144,7 +144,7 @@ func (g *group) startCampaign() {
 	}
 	g.holdCampaign()
 	g.election.isResuming = false
-	if g.state == nil {
+	if !g.machine.hasState() {
 		g.startInstall(g.endpoint.Self)
 		if g.isInstalling() && g.selfIndex == 0 {
 			g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval

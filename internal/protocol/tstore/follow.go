@@ -23,14 +23,6 @@ type follower struct {
 	logEnd  wire.Position
 }
 
-func (g *group) applyFollowReply(reply *wire.FollowReply) {
-	g.applyThrough(reply.Committed)
-	for _, entry := range reply.Entries {
-		g.applyEntry(entry)
-	}
-	g.finishApplying()
-}
-
 // handleFollow serves committed state. Without a barrier it claims nothing about how new that state is,
 // so a recovering or retired member serves it too.
 func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
@@ -46,7 +38,7 @@ func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 			reply.IsHot = s.Hooks.CountDemand(g.address.Shard, request.Weight)
 			caller.Reply(reply)
 		}})
-	case g != nil && (g.getApplied().Index > request.Applied.Position.Index || g.contradictsState(request.Applied)):
+	case g != nil && (g.machine.getApplied().Index > request.Applied.Position.Index || g.machine.contradictsState(request.Applied)):
 		g.serveFollower(follower{caller, request.Applied, request.LogEnd})
 	case g == nil || g.isRetired:
 		caller.Reply(s.getRedirect(request.Group.Shard))
@@ -60,7 +52,7 @@ func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 
 func (g *group) serveFollowers() {
 	g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool {
-		hasNewEntries := g.state.Applied.Index > waiting.applied.Position.Index
+		hasNewEntries := g.machine.state.Applied.Index > waiting.applied.Position.Index
 		if hasNewEntries {
 			g.serveFollower(waiting)
 		}
@@ -84,7 +76,7 @@ func (g *group) serveFollower(asker follower) {
 // serveBarrierFetch sends only a committed position if the asker's log has the entries up to it.
 func (g *group) serveBarrierFetch(asker follower) {
 	appliedIndex := asker.applied.Position.Index
-	entries := g.history[len(g.history)-int(g.state.Applied.Index-appliedIndex):]
+	entries := g.machine.history[len(g.machine.history)-int(g.machine.state.Applied.Index-appliedIndex):]
 	if asker.logEnd.Index > appliedIndex {
 		if last := entries[min(asker.logEnd.Index-appliedIndex, uint64(len(entries)))-1].Position; last.Term == asker.logEnd.Term {
 			asker.caller.Reply(&wire.FollowReply{Committed: last})
@@ -109,30 +101,14 @@ func limitEntries(entries []wire.Entry, maxSize int) []wire.Entry {
 
 // hasHistoryAfter reports whether history has every entry after applied, and that lies on this member's log.
 func (g *group) hasHistoryAfter(applied wire.Checkpoint) bool {
-	return !g.detectDivergence(applied) && applied.Position.Index >= g.checkpoints[0].Position.Index
+	return !g.divergence.detectDivergence(applied) && applied.Position.Index >= g.machine.checkpoints[0].Position.Index
 }
 
 func (g *group) getFollowReply(applied wire.Checkpoint) *wire.FollowReply {
 	if !g.hasHistoryAfter(applied) {
 		return &wire.FollowReply{NeedsState: true}
 	}
-	missing := g.history[min(applied.Position.Index-g.checkpoints[0].Position.Index, uint64(len(g.history))):]
+	missing := g.machine.history[min(applied.Position.Index-g.machine.checkpoints[0].Position.Index, uint64(len(g.machine.history))):]
 	entries := limitEntries(missing, maxAppendBytes)
 	return &wire.FollowReply{Entries: entries, HasMore: len(entries) < len(missing)}
-}
-
-// trimHistory drops the older half of a history that exceeds a limit. A node that is fetching a pinned state will
-// need the entries after it, so those stay up to pinnedHistoryFactor times the limits.
-func (g *group) trimHistory() {
-	exceedsLimit := func(factor int) bool {
-		return len(g.history) > factor*maxHistoryLength || g.historyBytes > factor*maxHistoryBytes
-	}
-	dropCount := (len(g.history) + 1) / 2
-	needsDropped := func(pin *pinnedState) bool {
-		return pin.group == g.address && pin.checkpoint.Position.IsBefore(g.checkpoints[dropCount].Position)
-	}
-	if exceedsLimit(pinnedHistoryFactor) || (exceedsLimit(1) || g.exceedsHistoryShare()) && !slices.ContainsFunc(g.store.pins, needsDropped) {
-		g.history, g.checkpoints = slices.Clone(g.history[dropCount:]), slices.Clone(g.checkpoints[dropCount:])
-		g.historyBytes = getEntriesSize(g.history)
-	}
 }

@@ -29,19 +29,13 @@ func (g *group) refusesInlineValue(command *wire.Command) bool {
 func (s *Store) hasSpaceForSuccessors() bool {
 	byteCount, localSizes := 0, map[wire.ShardID]int{}
 	for _, g := range s.groups {
-		if g.state != nil && !g.handover.isDeleted {
-			byteCount += g.estimateStateSize()
-			localSizes[g.address.Shard] += g.estimateStateSize()
+		if g.machine.hasState() && !g.handover.isDeleted {
+			byteCount += g.machine.estimateStateSize()
+			localSizes[g.address.Shard] += g.machine.estimateStateSize()
 		}
 	}
 	for shard, size := range s.probedStateSizes {
 		byteCount += max(0, size-localSizes[shard])
 	}
 	return s.endpoint.Disk.HasSpaceFor(byteCount)
-}
-
-// estimateStateSize returns an upper estimate of the bytes in a snapshot of g.state.
-func (g *group) estimateStateSize() int {
-	const maxEncodedResultSize = 64
-	return g.log.snapshotBytes + g.state.GetRecentSize() + g.state.GetResultCount()*maxEncodedResultSize
 }

@@ -13,7 +13,7 @@ const maxCreationTimeLead = time.Minute
 func (g *group) correctGenesisFloor(memberTime wire.Timestamp) {
 	retention := g.config.ResultRetention
 	genesisFloor, minCorrectTime := g.store.createdAt.Add(-retention), g.store.createdAt.Add(-maxCreationTimeLead)
-	if memberTime >= minCorrectTime || g.leader.hasProposedFloorCorrection || !g.state.HasGenesisFloor(genesisFloor) {
+	if memberTime >= minCorrectTime || g.leader.hasProposedFloorCorrection || !g.machine.state.HasGenesisFloor(genesisFloor) {
 		return
 	}
 	if clocks := g.listMemberClocks(); len(clocks) >= g.majority && clocks[g.majority-1] < minCorrectTime {

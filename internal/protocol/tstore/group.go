@@ -8,17 +8,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// These bound the applied entries that a member keeps for those that follow its state.
-const (
-	maxHistoryLength    = 8192
-	maxHistoryBytes     = 6 << 20
-	pinnedHistoryFactor = 4
-)
-
 // group is this process's membership of one group.
-//
-// The state machine may run ahead of Raft's commit index: a member also applies entries that it has learned
-// to be committed from a barrier, a descriptor or a peer. Those never change Raft's log or commit index.
 type group struct {
 	// disksFullUntil is set by ReportFullDisks.
 	disksFullUntil time.Duration
@@ -33,13 +23,8 @@ type group struct {
 	timer            env.Timer
 	timerAt          time.Duration
 
-	// state is nil until it is installed. history holds the entries that were applied last.
-	state        *index.State
-	history      []wire.Entry
-	historyBytes int
-	// checkpoints holds the checkpoint before history, and the one after each of its entries.
-	checkpoints []wire.Checkpoint
-	lagLimit    lagLimit
+	machine    stateMachine
+	divergence divergenceDetector
 	// fetchLimiters paces the replies to each member's blocked barriers.
 	fetchLimiters []repeatLimiter
 
@@ -60,10 +45,12 @@ func (s *Store) openGroup(log *raftLog) *group {
 	m := newMembership(s.endpoint, s.directory, &s.config, log.descriptor)
 	g := &group{membership: m, store: s, log: log, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
 	g.raft = raftNode{membership: m, log: log, listener: g}
-	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: g, clocks: s, listener: g}
+	g.machine = stateMachine{membership: m, log: log, listener: g}
+	g.divergence = divergenceDetector{membership: m, log: log, machine: &g.machine, reporter: &s.divergences}
+	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: &g.divergence, clocks: s, listener: g}
 	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
 	if log.base != nil {
-		g.replaceState(log.base.Clone())
+		g.machine.replaceState(log.base.Clone())
 	}
 	g.raft.open()
 	g.initializeElection()
@@ -77,7 +64,7 @@ func (s *Store) openGroup(log *raftLog) *group {
 }
 
 func (g *group) handleRecoveryStart() {
-	if g.state == nil {
+	if !g.machine.hasState() {
 		g.startInstall(g.endpoint.Self)
 	}
 }
@@ -91,91 +78,55 @@ func (g *group) handleRecoveryEnd() {
 	g.scheduleTimer()
 }
 
-// getApplied returns the applied position, which is zero without a state.
-func (g *group) getApplied() wire.Position {
-	if g.state == nil {
-		return wire.Position{}
-	}
-	return g.state.Applied
-}
-
-// applyEntry applies a committed entry if it is the next one. The caller then calls finishApplying.
-func (g *group) applyEntry(entry wire.Entry) {
-	if g.state == nil || g.state.Successor != nil {
-		return
-	}
-	if g.contradictsState(wire.Checkpoint{Position: entry.Position}) {
-		g.leaveGroup("the term of a committed entry contradicts the applied entries")
-		return
-	}
-	if entry.Position.Index != g.state.Applied.Index+1 {
-		return
-	}
-	if observe := g.config.Observer.OnApply; observe != nil {
-		observe(g.address.Shard, g.address.Epoch, entry.Position.Index, entry.Position.Term, entry.Command)
-	}
-	g.lagLimit.advanceTo(g.endpoint.Clock.Now(), g.state.Applied)
-	previousFloor := g.state.Floors.WriteIDTime
-	effect := g.state.Apply(entry)
-	if g.state.Floors.WriteIDTime != previousFloor {
+func (g *group) handleStateChange(hasNewFloor bool) {
+	if hasNewFloor {
 		g.leader.floorChangedAt = g.endpoint.Clock.Now()
 	}
-	if observe := g.config.Observer.OnTransition; observe != nil {
-		observe(g.address, g.getCheckpoint(), entry.Command, g.state)
-	}
-	g.checkpoints = append(g.checkpoints, g.state.GetCheckpoint())
-	g.advanceStoredCheckpoint()
-	g.history, g.historyBytes = append(g.history, entry), g.historyBytes+getEntrySize(entry)
-	g.trimHistory()
+	g.divergence.advanceStoredCheckpoint()
+}
+
+func (g *group) handleEntryApplied(entry wire.Entry, effect index.Effect) {
+	g.store.trimHistory(g)
 	g.completeProposal(entry, effect)
 	if effect.Superseded != nil && g.raft.isLeader() {
 		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
 	}
 	if effect.Unstored != nil && g.raft.isLeader() {
-		g.store.Hooks.OnUnstored(g.state, effect.Unstored)
+		g.store.Hooks.OnUnstored(g.machine.state, effect.Unstored)
 	}
 }
 
-// applyThrough applies this member's own log up to a position that is known to be committed. If the log
-// holds an entry of that term, it matches that term's leader's log up to the entry.
-func (g *group) applyThrough(committed wire.Position) {
-	lastIndex := min(committed.Index, g.log.last.Index)
-	if g.state == nil || lastIndex <= g.state.Applied.Index || g.log.getTerm(lastIndex) != committed.Term {
+// leaveGroup makes a member whose state or log contradicts its leader step no message again.
+func (g *group) leaveGroup(cause string) {
+	if g.raft.hasFailed {
 		return
 	}
-	for _, entry := range g.log.getEntries(g.state.Applied.Index, lastIndex) {
-		g.applyEntry(decodeEntry(entry))
-	}
-	g.finishApplying()
-}
-
-// replaceState adopts a committed state of this group, if it is newer.
-func (g *group) replaceState(state *index.State) {
-	if state.Applied.Index > g.getApplied().Index {
-		g.lagLimit.advanceTo(g.endpoint.Clock.Now(), g.getApplied())
-		g.state, g.history, g.historyBytes, g.checkpoints = state, nil, 0, []wire.Checkpoint{state.GetCheckpoint()}
-		g.advanceStoredCheckpoint()
-		g.leader.floorChangedAt = g.endpoint.Clock.Now()
-	}
+	g.endpoint.Counters.InconsistentGroups++
+	g.endpoint.Logger.Debug("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
+	g.raft.markFailed()
+	g.rotation.race.Finish()
+	g.recovery.markFailed()
+	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
+	g.divergence.reportDivergence()
 }
 
 // finishApplying runs everything that waits for the state to advance.
 func (g *group) finishApplying() {
-	if g.state == nil {
+	if !g.machine.hasState() {
 		return
 	}
-	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.state.Floors.Version > catalog.Version {
-		catalog.Merge(g.state.GetView("", 1, catalog.Version))
+	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.machine.state.Floors.Version > catalog.Version {
+		catalog.Merge(g.machine.state.GetView("", 1, catalog.Version))
 	}
 	g.serveFollowers()
-	if g.state.Successor != nil {
+	if g.machine.isSealed() {
 		g.handleSeal()
 		return
 	}
 	g.confirmResults()
 	g.releaseReaders()
 	if g.raft.isLeader() {
-		g.store.Hooks.OnLeaderProgress(g.state)
+		g.store.Hooks.OnLeaderProgress(g.machine.state)
 	}
 }
 

@@ -20,9 +20,8 @@ const (
 
 type handoverState struct {
 	// seal is the position of this group's seal, once the successor's descriptor is known.
-	seal        wire.Position
-	isDeleted   bool
-	hasDiverged bool
+	seal      wire.Position
+	isDeleted bool
 	// hasRequestedSource is set once fetchResetSource has started.
 	hasRequestedSource bool
 }
@@ -39,14 +38,14 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		if isPredecessor {
 			g.handover.seal = descriptor.Seal
 		}
-		g.verifyRecoveries(descriptor)
+		g.divergence.verifyRecoveries(descriptor)
 		g.retire()
 		g.applyKnownSeal()
 		if isPredecessor {
-			g.verifySeal(descriptor)
+			g.divergence.verifySeal(descriptor)
 		}
 		if descriptor.Source != nil && g.address == descriptor.Source.Group {
-			g.applyThrough(descriptor.Source.Checkpoint.Position)
+			g.machine.applyThrough(descriptor.Source.Checkpoint.Position)
 		}
 		// Any older state can be the next source if descriptor.Source is lost.
 		if (!isPredecessor && descriptor.Source == nil || descriptor.IsEstablished) && !g.mayHaveOnlyStateOutsideZone(descriptor) {
@@ -67,7 +66,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		g = s.openGroup(newLog(s.endpoint, &s.syncLatency, descriptor))
 		s.reservations = s.reservations[min(1, len(s.reservations)):]
 	}
-	if g.state == nil {
+	if !g.machine.hasState() {
 		g.startInstall(source)
 	}
 }
@@ -78,10 +77,10 @@ func (g *group) handleSeal() {
 		return
 	}
 	wasLeader := g.raft.isLeader()
-	g.directory.Learn(g.state.Successor, g.endpoint.Self)
+	g.directory.Learn(g.machine.state.Successor, g.endpoint.Self)
 	if wasLeader {
 		g.endpoint.Counters.Rotations++
-		g.store.announceToGroups(g.state.Successor)
+		g.store.announceToGroups(g.machine.state.Successor)
 	}
 }
 
@@ -96,7 +95,7 @@ func (s *Store) announceToGroups(descriptor *wire.Descriptor) {
 // So any member that has the seal in its log can install the successor, even a recovering one.
 func (g *group) applyKnownSeal() {
 	if g.isRetired {
-		g.applyThrough(g.handover.seal)
+		g.machine.applyThrough(g.handover.seal)
 	}
 }
 
@@ -111,7 +110,7 @@ func (g *group) retire() {
 	g.snapshotTransfer.cancel()
 	g.failRequests(g.store.getRedirect(g.address.Shard))
 	g.scheduleAnnouncement()
-	g.endpoint.Clock.RunAfter(comparisonDelay, g.compareUnsealedState)
+	g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.compareUnsealedState(g) })
 }
 
 // scheduleAnnouncement repeats the successor's descriptor to its members until it is established.
@@ -133,20 +132,20 @@ func (g *group) deleteGroup(later *wire.Descriptor) {
 	}
 	g.handover.isDeleted = true
 	isEmptyPredecessor := g.address == later.Predecessor && !wire.InitialPosition.IsBefore(g.log.last)
-	if g.state != nil && !isEmptyPredecessor && (g.handover.hasDiverged || !g.state.IsSealedFor(later)) {
-		g.endpoint.Clock.RunAfter(comparisonDelay, g.deleteAfterAcknowledgement)
+	if g.machine.hasState() && !isEmptyPredecessor && (g.divergence.hasDiverged || !g.machine.state.IsSealedFor(later)) {
+		g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.divergences.runAfterAcknowledgement(g.address.Shard, g.log.deleteRecords) })
 	} else {
 		g.log.deleteRecords()
 	}
 	s := g.store
 	s.endpoint.Clock.RunAfter(min(lingerDuration, s.directory.Catalog.Settings.EpochDuration), func() {
 		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
-		s.retainAppliedLog(g.getAppliedLog())
+		s.retainAppliedLog(g.machine.getAppliedLog())
 	})
 }
 
 func (g *group) isInstalling() bool {
-	return g.state == nil && (g.endpoint.Clock.Now() < g.openedAt+installGrace || g.store.isFetchAdvancing(g.address.Shard))
+	return !g.machine.hasState() && (g.endpoint.Clock.Now() < g.openedAt+installGrace || g.store.isFetchAdvancing(g.address.Shard))
 }
 
 // startInstall obtains the predecessor's state at exactly its seal, preferably from source. A reset group
@@ -168,7 +167,7 @@ func (g *group) startInstall(source wire.NodeID) {
 func (s *Store) isInstallAdvancing(address wire.GroupAddress) bool {
 	g := s.findGroup(address)
 	goal, isAdvancing := s.getAdvancingGoal(address.Shard)
-	return g != nil && g.state == nil && isAdvancing && goal.successor != nil && goal.successor.Group == address
+	return g != nil && !g.machine.hasState() && isAdvancing && goal.successor != nil && goal.successor.Group == address
 }
 
 func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
@@ -178,7 +177,7 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 		caller.Refuse(wire.RefusalUnavailable)
 	case s.directory.GetDescriptor(request.Group.Shard).Group.Epoch > request.Group.Epoch:
 		caller.Reply(s.getRedirect(request.Group.Shard))
-	case g != nil && g.state != nil:
+	case g != nil && g.machine.hasState():
 		caller.Reply(&wire.Acknowledgement{})
 	case s.isInstallAdvancing(request.Group):
 		caller.Refuse(wire.RefusalInProgress)

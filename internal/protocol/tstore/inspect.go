@@ -23,12 +23,12 @@ func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 	s.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
 		// The asker's catalog has a change that the system shard has lost.
 		if state.Shard == wire.SystemShard && request.AfterVersion > state.Floors.Version {
-			s.reportDivergence(state.Shard)
+			s.divergences.reportDivergence(state.Shard)
 			caller.Refuse(wire.RefusalUnavailable)
 			return
 		}
 		view := state.GetRequestedView(request)
-		view.IsDiverged = s.getUnacknowledgedEpoch(state) != 0
+		view.IsDiverged = s.divergences.getUnacknowledgedEpoch(state) != 0
 		caller.Reply(view)
 	})
 }
@@ -49,7 +49,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		status.ExpiresCurrentIDs = s.endpoint.HasClusterTime() && status.WriteIDFloor > s.endpoint.GetTimestamp().Add(2*wire.MaxClockSkew)
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()
-		status.DivergedEpoch = s.getUnacknowledgedEpoch(state)
+		status.DivergedEpoch = s.divergences.getUnacknowledgedEpoch(state)
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.getLeaderIndex()]
 		}
@@ -90,8 +90,8 @@ func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 	race.OnTimeout = func() { done(slices.Sorted(slices.Values(active))) }
 	race.RunRound = func(int) {
 		for _, node := range g.nodes {
-			race.Call(node, &wire.BarrierRequest{Group: g.address, Applied: g.getCheckpoint()}, func(body wire.Value) {
-				if reply, isReply := body.(*wire.BarrierReply); isReply && !g.detectDivergence(reply.Applied) && g.isCaughtUp(reply) && !slices.Contains(active, node) {
+			race.Call(node, &wire.BarrierRequest{Group: g.address, Applied: g.machine.getCheckpoint()}, func(body wire.Value) {
+				if reply, isReply := body.(*wire.BarrierReply); isReply && !g.divergence.detectDivergence(reply.Applied) && g.machine.isCaughtUp(reply) && !slices.Contains(active, node) {
 					if active = append(active, node); len(active) == len(g.nodes) {
 						race.Finish()
 						race.OnTimeout()

@@ -97,13 +97,13 @@ func (g *group) runLeaderTick() {
 		return
 	}
 	// A group that rotates within one step advances the floor only by catching up.
-	if age := now - g.leader.floorChangedAt; age >= g.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.getCatchUpFloor() > g.state.Floors.WriteIDTime {
+	if age := now - g.leader.floorChangedAt; age >= g.config.ResultRetention/floorStepCount || age >= minFloorInterval && g.getCatchUpFloor() > g.machine.state.Floors.WriteIDTime {
 		g.advanceWriteIDFloor()
 	}
 	g.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
 	g.probeOtherZones()
 	g.considerRotation()
-	g.store.Hooks.OnLeaderProgress(g.state)
+	g.store.Hooks.OnLeaderProgress(g.machine.state)
 }
 
 // takeAppendProbe reports whether to send a MsgApp without entries. Raft sends one to every member after
@@ -234,7 +234,7 @@ func (g *group) advanceWriteIDFloor() {
 	if len(clocks) < g.majority {
 		return
 	}
-	current := g.state.Floors.WriteIDTime
+	current := g.machine.state.Floors.WriteIDTime
 	maxFloor := max(current.Add((now-g.leader.floorChangedAt)*5/4), g.getCatchUpFloor())
 	floor := min(clocks[len(clocks)-g.majority].Add(-g.config.ResultRetention), maxFloor)
 	if floor > current {
@@ -248,11 +248,11 @@ func (g *group) advanceWriteIDFloor() {
 // forward step of the cluster time that this process has observed only if the shard would otherwise fill.
 func (g *group) getCatchUpFloor() wire.Timestamp {
 	// A CatchUpTime that is further ahead comes from a wrong clock.
-	if now, until := g.endpoint.GetTimestamp(), g.state.Floors.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
-		return g.state.Floors.WriteIDTime
+	if now, until := g.endpoint.GetTimestamp(), g.machine.state.Floors.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
+		return g.machine.state.Floors.WriteIDTime
 	}
 	steadyFloor := g.store.minClockOrigin.Add(g.endpoint.Clock.Now() - g.config.ResultRetention)
-	return max(g.state.GetCatchUpFloor(), min(g.state.GetClientCatchUpFloor(), steadyFloor))
+	return max(g.machine.state.GetCatchUpFloor(), min(g.machine.state.GetClientCatchUpFloor(), steadyFloor))
 }
 
 // listMemberClocks returns the known wall times of the members, in ascending order.
@@ -266,4 +266,18 @@ func (g *group) listMemberClocks() []wire.Timestamp {
 	}
 	slices.Sort(clocks)
 	return clocks
+}
+
+// listCatchUpIndexes returns, for each member that has needed a snapshot and answers this leader, the index after
+// which it needs the entries.
+func (g *group) listCatchUpIndexes() (indexes []uint64) {
+	if !g.raft.isLeader() {
+		return nil
+	}
+	for _, progress := range g.leader.members {
+		if progress.snapshotIndex > 0 && g.endpoint.Clock.Now()-progress.heardAt < missingTimeout {
+			indexes = append(indexes, max(progress.acceptedIndex, progress.snapshotIndex))
+		}
+	}
+	return indexes
 }

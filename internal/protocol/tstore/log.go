@@ -34,6 +34,10 @@ const (
 // maxRetainedEntries bounds the compacted entries in memory, which every garbage collection has to scan.
 const maxRetainedEntries = 4096
 
+// maxCatchUpFactor, times the size of a snapshot, bounds the entries that a leader keeps for a lagging member. That
+// covers a transfer during which the log grows several times as fast. See journal/bug-lagging-member.md.
+const maxCatchUpFactor = 8
+
 var errUnknownShard = errors.New("the disk has a group of a shard that the cluster file does not have")
 
 // raftLog is one group's Raft state on the disk. storage, last and base show only what is synced. The
@@ -50,8 +54,7 @@ type raftLog struct {
 	// base is the state at the storage's snapshot. It is nil while the log is empty.
 	base *index.State
 	// applied is the newest checkpoint of this or an earlier process. A busy group stores it with the next entries, which costs no sync.
-	applied                    wire.Checkpoint
-	isCheckpointWriteScheduled bool
+	applied wire.Checkpoint
 
 	// The remaining fields include the writes that are not synced yet.
 	hardState        wire.HardState
@@ -324,3 +327,18 @@ func (l *raftLog) getSyncAllowance() time.Duration {
 func (l *raftLog) recordUnverifiedTerm(term uint64) {
 	l.hardState.UnverifiedTerm = cmp.Or(l.hardState.UnverifiedTerm, term)
 }
+
+// hasEntriesWithin reports whether the log has all entries after afterIndex, and they take at most maxBytes.
+// afterIndex must be below the last synced index.
+func (l *raftLog) hasEntriesWithin(afterIndex uint64, maxBytes int) bool {
+	entries, _ := l.storage.Entries(afterIndex+1, l.last.Index+1, uint64(maxBytes))
+	return uint64(len(entries)) == l.last.Index-afterIndex
+}
+
+func (l *raftLog) writeCheckpoint(onDurable func()) {
+	l.hardState.Applied = l.applied
+	l.writeToDisk([]env.Mutation{l.getHardStateMutation()}, onDurable)
+}
+
+// recordApplied sets the checkpoint that the next write stores.
+func (l *raftLog) recordApplied(checkpoint wire.Checkpoint) { l.applied = checkpoint }

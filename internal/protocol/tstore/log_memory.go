@@ -1,5 +1,11 @@
 package tstore
 
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
 // The groups of a node share two budgets for their entries in memory, each Config.MemoryLimit over its divisor. A log
 // also retains the entries of its previous compaction. Its commands share their memory with the history.
 const (
@@ -7,26 +13,32 @@ const (
 	logMemoryDivisor     = 32
 )
 
-// exceedsMemoryShare reports that all groups together exceed a budget, and this one its equal share of it.
-func (g *group) exceedsMemoryShare(divisor int64, getSize func(*group) int) bool {
-	budget := g.config.MemoryLimit / divisor
-	if budget == 0 || int64(getSize(g))*int64(len(g.store.groups)) <= budget {
+// exceedsMemoryShare reports that all groups together exceed a budget, and g its equal share of it.
+func (s *Store) exceedsMemoryShare(g *group, divisor int64, getSize func(*group) int) bool {
+	budget := s.config.MemoryLimit / divisor
+	if budget == 0 || int64(getSize(g))*int64(len(s.groups)) <= budget {
 		return false
 	}
-	for _, other := range g.store.groups {
+	for _, other := range s.groups {
 		budget -= int64(getSize(other))
 	}
 	return budget < 0
 }
 
-func (g *group) exceedsHistoryShare() bool {
-	return g.exceedsMemoryShare(historyMemoryDivisor, func(g *group) int { return g.historyBytes })
+// trimHistory must be called after each entry that g applies.
+func (s *Store) trimHistory(g *group) {
+	exceedsShare := s.exceedsMemoryShare(g, historyMemoryDivisor, func(g *group) int { return g.machine.historyBytes })
+	g.machine.trimHistory(exceedsShare, func(position wire.Position) bool {
+		return slices.ContainsFunc(s.pins, func(pin *pinnedState) bool {
+			return pin.group == g.address && pin.checkpoint.Position.IsBefore(position)
+		})
+	})
 }
 
-// getCompactionBytes returns the least size of a log that is replaced by a snapshot.
-func (g *group) getCompactionBytes() int {
-	if g.exceedsMemoryShare(logMemoryDivisor, func(g *group) int { return g.log.entryBytes }) {
-		return min(g.log.entryBytes, g.config.CompactionBytes)
+// getCompactionBytes returns the least size at which the log of g is replaced by a snapshot.
+func (s *Store) getCompactionBytes(g *group) int {
+	if s.exceedsMemoryShare(g, logMemoryDivisor, func(g *group) int { return g.log.entryBytes }) {
+		return min(g.log.entryBytes, s.config.CompactionBytes)
 	}
-	return g.config.CompactionBytes
+	return s.config.CompactionBytes
 }

@@ -12,19 +12,19 @@ func TestGroupsShareTheMemoryOfTheirEntries(t *testing.T) {
 	for _, busyCount := range []int{1, groupCount} {
 		s := &Store{config: Config{MemoryLimit: memoryLimit, CompactionBytes: compactionBytes}}
 		for range groupCount {
-			s.groups = append(s.groups, &group{membership: &membership{config: &s.config}, store: s, log: &raftLog{}, checkpoints: make([]wire.Checkpoint, 1)})
+			s.groups = append(s.groups, &group{store: s, log: &raftLog{}, machine: stateMachine{checkpoints: make([]wire.Checkpoint, 1)}})
 		}
 		const entryCount = 900
 		for range entryCount {
 			for _, g := range s.groups[:busyCount] {
-				g.history, g.checkpoints = append(g.history, entry), append(g.checkpoints, wire.Checkpoint{})
-				g.historyBytes += getEntrySize(entry)
+				g.machine.history, g.machine.checkpoints = append(g.machine.history, entry), append(g.machine.checkpoints, wire.Checkpoint{})
+				g.machine.historyBytes += getEntrySize(entry)
 				g.log.entryBytes += getEntrySize(entry)
-				g.trimHistory()
+				s.trimHistory(g)
 			}
 		}
 		g, expectsLimit := s.groups[0], busyCount > 1
-		if isTrimmed, isCompacted := len(g.history) < entryCount/2, g.getCompactionBytes() <= g.log.entryBytes; isTrimmed != expectsLimit || isCompacted != expectsLimit {
+		if isTrimmed, isCompacted := len(g.machine.history) < entryCount/2, s.getCompactionBytes(g) <= g.log.entryBytes; isTrimmed != expectsLimit || isCompacted != expectsLimit {
 			t.Errorf("with %d busy groups, isTrimmed is %t and isCompacted is %t, expected %t", busyCount, isTrimmed, isCompacted, expectsLimit)
 		}
 	}

@@ -139,8 +139,8 @@ func (s *Store) fetchInitialState(descriptor *wire.Descriptor, source wire.NodeI
 	m := s.useNonVotingReplica(descriptor.Group.Shard)
 	// An install that transfers a whole state has found the local one too old. Using that again would cancel the transfer.
 	isTransferring := m.transfer.isRunning() && m.goal.group == descriptor.Predecessor && m.goal.successor != nil
-	if local := s.findGroup(descriptor.Predecessor); local != nil && !isTransferring && local.getApplied().Index > m.getAppliedIndex(local.address) {
-		m.state = local.state.Clone()
+	if local := s.findGroup(descriptor.Predecessor); local != nil && !isTransferring && local.machine.getApplied().Index > m.getAppliedIndex(local.address) {
+		m.state = local.machine.state.Clone()
 	}
 	// The node that announced the seal has applied it, but it should not send every whole snapshot.
 	first := slices.Index(nodes, source)

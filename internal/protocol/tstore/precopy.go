@@ -102,7 +102,7 @@ func (p *precopy) runRound(round int) {
 		request.Sources = g.endpoint.OrderCandidates(sources, memberIndex%len(sources))[:min(precopySourceCount, len(sources))]
 		p.race.Call(member.Node, request, func(body wire.Value) { p.recordReply(memberIndex, body) })
 	}
-	p.minIndex = g.getApplied().Index
+	p.minIndex = g.machine.getApplied().Index
 }
 
 func (p *precopy) recordReply(memberIndex int, body wire.Value) {
@@ -134,7 +134,7 @@ func (p *precopy) finish() {
 	g := p.group
 	g.rotation.plan.Members, g.rotation.plan.IsComplete = append(ready, others...), true
 	// Otherwise the next leader that has committed an entry proposes the seal.
-	canSeal := g.raft.isLeader() && g.getApplied().Term == g.raft.term
+	canSeal := g.raft.isLeader() && g.machine.getApplied().Term == g.raft.term
 	if !canSeal || p.isResumed {
 		g.announcePrecopy()
 	}

@@ -52,7 +52,7 @@ func isClientCommand(command *wire.Command) bool {
 // writes until then, so this one must not report any as failed. The opening expires their IDs.
 func (g *group) mayOverlapLostGroup() bool {
 	generation := g.address.Epoch.GetGeneration()
-	return generation > 0 && (g.state == nil || g.state.Floors.RestoredGeneration < generation)
+	return generation > 0 && (!g.machine.hasState() || g.machine.state.Floors.RestoredGeneration < generation)
 }
 
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
@@ -66,7 +66,7 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(refusal)
 	case request.Command.Seal != nil || request.Command.Nonce == 0:
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
-	case isClientCommand(&request.Command) && s.IsClosedByDivergence(g.state), g.refusesUnconfirmableWrite(&request.Command):
+	case isClientCommand(&request.Command) && s.IsClosedByDivergence(g.machine.state), g.refusesUnconfirmableWrite(&request.Command):
 		caller.Refuse(wire.RefusalUnavailable)
 	// A coordinator with a later catalog may know that the restore has ended.
 	case request.Command.Write != nil && s.directory.Catalog.Restore.RefusesWrites() && request.Command.Write.CatalogVersion <= s.directory.Catalog.Version:

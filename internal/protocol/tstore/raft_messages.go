@@ -16,7 +16,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 		return
 	}
 	converted := &wire.RaftMessage{
-		Group: g.address, Type: int32(kind), Term: message.GetTerm(), Commit: message.GetCommit(), Applied: g.getCheckpoint(),
+		Group: g.address, Type: int32(kind), Term: message.GetTerm(), Commit: message.GetCommit(), Applied: g.machine.getCheckpoint(),
 		Log:      wire.Position{Term: message.GetLogTerm(), Index: message.GetIndex()},
 		IsReject: message.GetReject(), RejectHint: message.GetRejectHint(), SentAt: g.endpoint.GetLocalTimestamp(),
 	}
@@ -58,7 +58,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 // handleRaftMessage steps a peer's message, unless the member is recovering or a recovery rule drops it.
 func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftMessage) {
 	kind := pb.MessageType(received.Type)
-	if received.Term == 0 || sender == g.selfIndex || g.detectDivergence(received.Applied) {
+	if received.Term == 0 || sender == g.selfIndex || g.divergence.detectDivergence(received.Applied) {
 		return
 	}
 	isFromLeader := (kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap) && received.Term >= g.raft.term
@@ -83,7 +83,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 			return
 		}
 		for index, entry := range received.Entries {
-			if entry.Position.Index != received.Log.Index+1+uint64(index) || g.state == nil && received.Log.Index == 0 {
+			if entry.Position.Index != received.Log.Index+1+uint64(index) || !g.machine.hasState() && received.Log.Index == 0 {
 				return
 			}
 			message.Entries = append(message.Entries, encodeEntry(entry))
@@ -146,18 +146,18 @@ func (g *group) fetchSnapshot(sender int, message *pb.Message, checkpoint wire.C
 // installState gives an empty log the state from which the group starts. A MsgSnap without a term or a
 // sender keeps the member's term and vote.
 func (g *group) installState(state *index.State) {
-	if g.state == nil {
+	if !g.machine.hasState() {
 		g.raft.stepSnapshot(&pb.Message{Type: pb.MsgSnap.Enum()}, state)
 	}
 }
 
 func (g *group) appendToLog(request *pb.Message, base *index.State) {
-	if g.overwritesStoredCommit(request.GetEntries()) {
+	if g.divergence.overwritesStoredCommit(request.GetEntries()) {
 		g.leaveGroup("an append contradicts an entry that an earlier process has applied")
 		return
 	}
 	if base != nil {
-		g.replaceState(base.Clone())
+		g.machine.replaceState(base.Clone())
 	}
 	g.log.write(request, base, func() {
 		if base != nil {
@@ -174,14 +174,14 @@ func (g *group) appendToLog(request *pb.Message, base *index.State) {
 
 func (g *group) applyCommitted(request *pb.Message) {
 	for _, entry := range request.GetEntries() {
-		g.applyEntry(decodeEntry(entry))
+		g.machine.applyEntry(decodeEntry(entry))
 		g.raft.recordApplied(entry.GetIndex())
 	}
 	g.raft.deliverResponses(request.GetResponses())
 	// A snapshot must be at an entry that Raft has handed over, and the state may be ahead of those.
-	isAtRaftIndex := g.state.Applied.Index == g.raft.appliedIndex
-	if isAtRaftIndex && g.state.Successor == nil && !g.raft.isStopped() {
-		g.log.compact(g.state, g.getCompactionBytes(), g.listCatchUpIndexes)
+	isAtRaftIndex := g.machine.state.Applied.Index == g.raft.appliedIndex
+	if isAtRaftIndex && !g.machine.isSealed() && !g.raft.isStopped() {
+		g.log.compact(g.machine.state, g.store.getCompactionBytes(g), g.listCatchUpIndexes)
 	}
 	g.finishApplying()
 }

@@ -83,7 +83,7 @@ func (g *group) completeReader(reader Reader, refusal *wire.Refusal) {
 	if refusal != nil {
 		reader.Done(nil, refusal)
 	} else {
-		reader.Done(g.state, nil)
+		reader.Done(g.machine.state, nil)
 	}
 }
 

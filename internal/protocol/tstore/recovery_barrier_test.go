@@ -34,8 +34,8 @@ func TestBarrierInfersCommitWithoutLeader(t *testing.T) {
 	s.exchangeMessages(nodeList{1, 2, 3, 4}, pb.MsgApp)
 	s.stopMembers(1)
 	read := s.runRead(nodeList{2, 3, 4})
-	if g := s.getGroup(2); !read.isServed || g.getApplied() != g.log.last {
-		t.Fatalf("isServed = %t at %+v, expected a read at %+v", read.isServed, g.getApplied(), g.log.last)
+	if g := s.getGroup(2); !read.isServed || g.machine.getApplied() != g.log.last {
+		t.Fatalf("isServed = %t at %+v, expected a read at %+v", read.isServed, g.machine.getApplied(), g.log.last)
 	}
 	s.requireProgress()
 }
@@ -85,7 +85,7 @@ func TestBarrierInfersNoCommitFromMixedTerms(t *testing.T) {
 	s.runRead(nodeList{1, 2, 5})
 	s.runRead(nodeList{5, 1, 2})
 	for _, id := range (nodeList{1, 5}) {
-		if applied := s.getGroup(id).getApplied(); applied.Index != 2 {
+		if applied := s.getGroup(id).machine.getApplied(); applied.Index != 2 {
 			t.Fatalf("member %d has applied %+v, expected index 2", id, applied)
 		}
 	}

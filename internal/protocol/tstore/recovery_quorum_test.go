@@ -48,7 +48,7 @@ func TestEmptyDisksFormNoQuorum(t *testing.T) {
 // Members 1 and 2 install the initial state on new disks, so their logs are as new as those of 4 and 5.
 func TestNewDiskStaysBlankAfterAnInstall(t *testing.T) {
 	s := startScriptedGroup(t, 5, 5)
-	initialState := s.getGroup(1).state.Clone()
+	initialState := s.getGroup(1).machine.state.Clone()
 	s.requireElection(1, nodeList{1, 2, 3})
 	s.requireCommittedWrite(nodeList{1, 2, 3})
 	s.dropMessages()

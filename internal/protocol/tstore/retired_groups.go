@@ -30,13 +30,6 @@ type appliedLog struct {
 	termEnds []wire.Position
 }
 
-func (g *group) getAppliedLog() appliedLog {
-	if g.state == nil {
-		return appliedLog{address: g.address}
-	}
-	return appliedLog{g.address, g.checkpoints, g.state.Successor != nil, g.state.TermEnds}
-}
-
 func (l appliedLog) getLastCheckpoint() wire.Checkpoint {
 	if len(l.checkpoints) == 0 {
 		return wire.Checkpoint{}
@@ -78,20 +71,20 @@ func (s *Store) retainAppliedLog(log appliedLog) {
 func (s *Store) compareCheckpoint(address wire.GroupAddress, other wire.Checkpoint) wire.Checkpoint {
 	var log appliedLog
 	if g := s.findGroup(address); g != nil {
-		log = g.getAppliedLog()
+		log = g.machine.getAppliedLog()
 	} else if index := slices.IndexFunc(s.retiredLogs, func(log appliedLog) bool { return log.address == address }); index >= 0 {
 		log = s.retiredLogs[index]
 	}
 	if log.contradictsCheckpoint(other) || s.directory.IsFork(address) {
-		s.reportDivergence(address.Shard)
+		s.divergences.reportDivergence(address.Shard)
 	}
 	return log.getLastCheckpoint()
 }
 
-// compareUnsealedState sends the last checkpoint of a retired group to its members and to the shard's current ones.
-func (g *group) compareUnsealedState() {
-	s, request := g.store, &wire.DiagnosisRequest{Group: g.address, Applied: g.log.applied}
-	if g.getAppliedLog().isSealed || request.Applied.Position.Index == 0 {
+// compareUnsealedState sends the last checkpoint of g, which is retired, to its members and to the shard's current ones.
+func (s *Store) compareUnsealedState(g *group) {
+	request := &wire.DiagnosisRequest{Group: g.address, Applied: g.log.applied}
+	if g.machine.isSealed() || request.Applied.Position.Index == 0 {
 		return
 	}
 	missingNodes := slices.Concat(g.nodes, excludeNodes(s.directory.GetMembers(g.address.Shard), g.nodes...))

@@ -60,7 +60,7 @@ func (g *group) isRotationDue() bool {
 	switch {
 	case g.store.IsLayoutFrozen:
 		return false
-	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.state.Floors.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
+	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.machine.state.Floors.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
 		return true
 	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.endpoint.Clock.Now() < g.zones.candidateExpiry) && age >= minAgeWhenMissing:
 		return true
@@ -90,7 +90,7 @@ func (g *group) getSuccessorOrder() wire.DrawOrder {
 // considerRotation starts a rotation if one is due: probe, pre-copy, then seal.
 func (g *group) considerRotation() {
 	rotation, now := &g.rotation, g.endpoint.Clock.Now()
-	if rotation.isSealing || rotation.race.IsRunning() || now < rotation.nextAttemptAt || g.getApplied().Term != g.raft.term {
+	if rotation.isSealing || rotation.race.IsRunning() || now < rotation.nextAttemptAt || g.machine.getApplied().Term != g.raft.term {
 		return
 	}
 	if now < rotation.planDeadline && !g.store.IsLayoutFrozen {
@@ -113,7 +113,7 @@ func (g *group) considerRotation() {
 	}
 	var probe wire.ProbeRequest
 	if g.needsEveryActiveNode() {
-		probe = wire.ProbeRequest{IsRequiredMember: true, Shard: g.address.Shard, StateSize: g.estimateStateSize()}
+		probe = wire.ProbeRequest{IsRequiredMember: true, Shard: g.address.Shard, StateSize: g.machine.estimateStateSize()}
 	}
 	rotation.race = g.store.newProbeRaceWithMinimum(minReplyCount, probe, func(members []wire.Member) {
 		if len(members) >= minSize {
@@ -241,7 +241,7 @@ func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp, order
 // encodeSeal returns the seal that follows the synced log and batch. It applies those to a copy of the state,
 // so that the seal has the digest and the watermark of the leader's state, whichever member publishes it.
 func (g *group) encodeSeal(successor *wire.Descriptor, batch []*pb.Entry) *pb.Entry {
-	state, command := g.state.Clone(), &wire.Command{Seal: successor}
+	state, command := g.machine.state.Clone(), &wire.Command{Seal: successor}
 	var unapplied []*pb.Entry
 	if state.Applied.Index < g.log.last.Index {
 		unapplied = g.log.getEntries(state.Applied.Index, g.log.last.Index)
@@ -254,4 +254,19 @@ func (g *group) encodeSeal(successor *wire.Descriptor, batch []*pb.Entry) *pb.En
 		successor.Recoveries = g.listRecoveries(successor.Group.ID, state.Applied)
 	}
 	return &pb.Entry{Data: wire.EncodeCommand(command)}
+}
+
+// listRecoveries returns Descriptor.Recoveries for the successor that this leader proposes at the position seal.
+func (g *group) listRecoveries(successorID wire.GroupID, seal wire.Position) []wire.RecoveryRecord {
+	if !g.recovery.isUnverified() {
+		return g.descriptor.Recoveries
+	}
+	record := wire.RecoveryRecord{
+		Epoch: g.address.Epoch, SuccessorID: successorID, TermEnds: keepLastElements(append(slices.Clone(g.machine.state.TermEnds), seal), wire.MaxTermEndCount),
+	}
+	return keepLastElements(append(slices.Clone(g.descriptor.Recoveries), record), wire.MaxRecoveryRecordCount)
+}
+
+func keepLastElements[Element any](elements []Element, maxCount int) []Element {
+	return elements[max(0, len(elements)-maxCount):]
 }

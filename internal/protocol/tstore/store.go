@@ -89,9 +89,8 @@ type Store struct {
 	sentResults *simplelru.LRU[proposalID, *wire.Result]
 	// retiredLogs holds the checkpoints of the groups that have left groups, newest first.
 	retiredLogs []appliedLog
-	// divergedEpochs holds the divergences that client is committing in their shards.
-	divergedEpochs map[wire.ShardID]wire.Epoch
-	client         *groupclient.Client
+	divergences divergenceReporter
+	client      *groupclient.Client
 	// survivorStates holds the states of the scans in progress.
 	survivorStates     []*SurvivorState
 	survivorStateTimer env.Timer
@@ -108,12 +107,15 @@ type Store struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
 		endpoint: endpoint, directory: shards, config: config, nonVotingReplicas: map[wire.ShardID]*nonVotingReplica{},
-		syncLatency:    hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
-		divergedEpochs: map[wire.ShardID]wire.Epoch{}, probedStateSizes: map[wire.ShardID]int{},
+		syncLatency:      hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
+		probedStateSizes: map[wire.ShardID]int{},
 	}
 	// NewLRU fails only for a size that is not positive.
 	s.sentResults, _ = simplelru.NewLRU[proposalID, *wire.Result](maxSentResultCount, nil)
 	s.client = groupclient.New(endpoint, shards, GetMaxLinger)
+	s.divergences = divergenceReporter{
+		endpoint: endpoint, directory: shards, client: s.client, onDivergence: config.Observer.OnDivergence, pendingEpochs: map[wire.ShardID]wire.Epoch{},
+	}
 	return s
 }
 
@@ -130,7 +132,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 		}
 		s.openGroup(log)
 	}
-	s.directory.OnChange, s.directory.OnFork = s.handleDescriptor, s.reportDivergence
+	s.directory.OnChange, s.directory.OnFork = s.handleDescriptor, s.divergences.reportDivergence
 	for shard := range s.directory.GetShardCount() + 1 {
 		descriptor := s.directory.GetDescriptor(wire.ShardID(shard))
 		s.handleDescriptor(descriptor, s.endpoint.Self)
@@ -148,7 +150,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 		}
 	}
 	s.registerHandlers()
-	return s.resumePendingReports()
+	return s.divergences.resumePendingReports()
 }
 
 func (s *Store) registerHandlers() {
@@ -229,7 +231,20 @@ func (s *Store) GetGroupCount() (count int) {
 // GetLedState returns the state of shard if this node leads its current group, and otherwise nil.
 func (s *Store) GetLedState(shard wire.ShardID) *index.State {
 	if g := s.findGroup(s.directory.GetDescriptor(shard).Group); g != nil && g.raft.isLeader() {
-		return g.state
+		return g.machine.state
 	}
 	return nil
+}
+
+// ListRecoveringShards returns the shards whose current group has this node from before its restart, until the node
+// has recovered there and a leader has brought its log up to its floor.
+func (s *Store) ListRecoveringShards() (shards []wire.ShardID) {
+	for _, g := range s.groups {
+		floor := g.recovery.getVotingFloor()
+		isLagging := g.log.last.IsBefore(floor) || g.machine.getApplied().GetNewer(g.log.acknowledged).IsBefore(floor)
+		if isBehind := g.recovery.isRecovering || isLagging; isBehind && g.recovery.hasRestarted && !g.isRetired {
+			shards = append(shards, g.address.Shard)
+		}
+	}
+	return shards
 }

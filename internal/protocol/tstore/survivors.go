@@ -33,17 +33,17 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 		return
 	}
 	for _, g := range slices.Clone(s.groups) {
-		if g.address.Shard != shard || g.state == nil || g.handover.isDeleted || g.address.Epoch < reply.Source.Group.Epoch {
+		if g.address.Shard != shard || !g.machine.hasState() || g.handover.isDeleted || g.address.Epoch < reply.Source.Group.Epoch {
 			continue
 		}
-		if g.applyThrough(g.log.applied.Position); g.address == request.Group {
-			g.applyThrough(request.Committed)
+		if g.machine.applyThrough(g.log.applied.Position); g.address == request.Group {
+			g.machine.applyThrough(request.Committed)
 		}
-		reply.Committed, reply.Last = g.log.applied.Position.GetNewer(g.state.Applied), g.log.last
-		reply.UndecidedChanges = g.listUndecidedChanges()
+		reply.Committed, reply.Last = g.log.applied.Position.GetNewer(g.machine.state.Applied), g.log.last
+		reply.UndecidedChanges = g.machine.listUndecidedChanges()
 		reply.Source = wire.ResetSource{
-			Group: g.address, Checkpoint: g.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.state.Floors.Version, Watermark: g.state.Watermark,
-			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.state.IsRestoring(), RetainsDerivedResults: true,
+			Group: g.address, Checkpoint: g.machine.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.machine.state.Floors.Version, Watermark: g.machine.state.Watermark,
+			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.machine.state.IsRestoring(), RetainsDerivedResults: true,
 		}
 	}
 	reply.Descriptor = s.directory.GetDescriptor(shard)
@@ -127,7 +127,7 @@ func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource,
 
 // fetchResetSource asks random nodes of the descriptor's source, until this member has a state from one or from its leader.
 func (g *group) fetchResetSource() {
-	if g.state != nil || g.isRetired {
+	if g.machine.hasState() || g.isRetired {
 		return
 	}
 	source := g.descriptor.Source
@@ -137,4 +137,14 @@ func (g *group) fetchResetSource() {
 		}
 		g.endpoint.Clock.RunAfter(sourceRetryDelay, g.fetchResetSource)
 	})
+}
+
+// selectUndecidedRanges omits the changes whose entries precede applied, or cannot follow it.
+func selectUndecidedRanges(changes []wire.UndecidedChange, applied wire.Position) (ranges []wire.KeyRange) {
+	for _, change := range changes {
+		if change.Position.Index > applied.Index && change.Position.Term >= applied.Term {
+			ranges = append(ranges, change.Keys)
+		}
+	}
+	return ranges
 }

@@ -79,8 +79,8 @@ func (s *Store) runWhenIdle(usedAt *time.Duration, timeout time.Duration, callba
 // handleStateRequest serves committed state, so a recovering or retired member serves it too.
 func (s *Store) handleStateRequest(caller rpc.Caller, request *wire.StateRequest) {
 	pin, pieceIndex := s.findPin(request.Group, request.Checkpoint), int(request.PieceIndex)
-	if g := s.findGroup(request.Group); g != nil && g.state != nil && request.Checkpoint == (wire.Checkpoint{}) {
-		pin = s.pinState(g.address, g.state)
+	if g := s.findGroup(request.Group); g != nil && g.machine.hasState() && request.Checkpoint == (wire.Checkpoint{}) {
+		pin = s.pinState(g.address, g.machine.state)
 	}
 	if pin == nil || pieceIndex >= len(pin.cursors)+maxPendingPieceCount {
 		caller.Refuse(wire.RefusalUnavailable)

@@ -108,7 +108,7 @@ func (g *group) confirmResults() {
 		return
 	}
 	g.proposals.unconfirmed = nil
-	request, hasConfirmed := &wire.CheckpointSyncRequest{Group: g.address, Applied: g.getCheckpoint()}, make([]bool, len(g.nodes))
+	request, hasConfirmed := &wire.CheckpointSyncRequest{Group: g.address, Applied: g.machine.getCheckpoint()}, make([]bool, len(g.nodes))
 	race := &rpc.Race{Class: wire.ClassWrite, Delay: 2 * g.log.getSyncAllowance(), Deadline: g.endpoint.Clock.Now() + zoneConfirmationTimeout}
 	race.OnTimeout = func() {
 		for _, effect := range effects {
@@ -151,12 +151,12 @@ func (g *group) handleCheckpointSync(caller rpc.Caller, _ int, request *wire.Che
 	// An append of the same batch of messages must reach the disk first.
 	g.raft.processReady()
 	log.runAfterSync(func() {
-		if g.isRetired || g.recovery.isRecovering || g.detectDivergence(request.Applied) {
+		if g.isRetired || g.recovery.isRecovering || g.divergence.detectDivergence(request.Applied) {
 			return
 		}
-		g.applyThrough(position)
+		g.machine.applyThrough(position)
 		hasEntries := log.getTerm(position.Index) == position.Term || log.base != nil && log.base.Applied.Index >= position.Index
-		if hasEntries && !g.isRetired && !g.detectDivergence(request.Applied) && log.applied.Position.Index >= position.Index {
+		if hasEntries && !g.isRetired && !g.divergence.detectDivergence(request.Applied) && log.applied.Position.Index >= position.Index {
 			log.writeCheckpoint(func() {
 				caller.Reply(&wire.CheckpointSyncReply{IsDiskFull: g.endpoint.Disk.GetSpaceLevel() > env.SpaceLow})
 			})
@@ -168,7 +168,7 @@ func (g *group) handleCheckpointSync(caller rpc.Caller, _ int, request *wire.Che
 // known to hold the state outside it. The node then keeps its own for a reset.
 func (g *group) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
 	roster := g.directory.Catalog.Roster
-	return g.state != nil && slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
+	return g.machine.hasState() && slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
 		isOutside := func(node wire.NodeID) bool { return roster.GetZone(node) != zone }
 		return isOutside(g.endpoint.Self) && (!later.IsEstablished || !slices.ContainsFunc(later.GetNodes(), isOutside))
 	}) && !slices.ContainsFunc(g.store.groups, func(other *group) bool {
