@@ -52,7 +52,5 @@ func (g *group) scheduleAppend(appendAt time.Duration) {
 		g.proposals.timer.Stop()
 	}
 	g.proposals.timer = g.endpoint.Clock.RunAfter(appendAt-g.endpoint.Clock.Now(), g.raft.scheduleReady)
-	if g.raft.commit >= g.leader.lastIndex {
-		g.leader.heartbeatAt = max(g.leader.heartbeatAt, min(appendAt+activeHeartbeatInterval, g.leader.lastHeartbeatAt+idleHeartbeatInterval))
-	}
+	g.leader.expectAppend(appendAt)
 }

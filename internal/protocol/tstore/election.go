@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -29,12 +28,27 @@ const (
 	minWakeInterval = 300 * time.Millisecond
 )
 
-// electionState decides when a follower gives up its leader.
+// stateInstaller obtains the state from which a group starts.
+type stateInstaller interface {
+	startInstall(source wire.NodeID)
+	isInstalling() bool
+}
+
+// election decides when a follower gives up its leader.
 //
 // Reads need no leader, so an idle group exchanges one heartbeat a second. Heartbeats prove little anyway:
 // a flooded leader still sends them. A follower instead expects the commit index to advance whenever its
 // log has an undecided entry or a member has sent a wake notice, and gives up the leader if it stalls.
-type electionState struct {
+//
+// These times affect only liveness. Raft and the rules of recovery keep any election safe.
+type election struct {
+	*membership
+	log       *raftLog
+	raft      *raftNode
+	machine   *stateMachine
+	recovery  *recovery
+	installer stateInstaller
+
 	leaderContactAt time.Duration
 	// leaderIndex is the last known leader. The members after it campaign in turn.
 	leaderIndex int
@@ -57,189 +71,178 @@ type electionState struct {
 	isResuming bool
 }
 
-// initializeElection lets the first member campaign at once, so that coordinators can guess the leader.
-func (g *group) initializeElection() {
-	g.election = electionState{leaderContactAt: g.openedAt, leaderIndex: len(g.nodes) - 1, stallAt: g.openedAt, stallSyncTimeout: g.log.syncLatency.GetTimeout()}
-	if g.selfIndex > 0 {
-		g.election.stallAt += g.getStallTimeout()
+// open lets the first member campaign at once, so that coordinators can guess the leader.
+func (e *election) open() {
+	e.leaderContactAt, e.leaderIndex = e.openedAt, len(e.nodes)-1
+	e.stallAt, e.stallSyncTimeout = e.openedAt, e.log.syncLatency.GetTimeout()
+	if e.selfIndex > 0 {
+		e.stallAt += e.getStallTimeout()
 	}
 }
 
-func (g *group) getStallTimeout() time.Duration {
-	factor := min(maxStallFactor, 1+g.election.idleTermCount/2)
-	return minStallTimeout*time.Duration(factor) + 2*g.log.getSyncAllowance() + 2*g.endpoint.GetBackoff()
+func (e *election) getStallTimeout() time.Duration {
+	factor := min(maxStallFactor, 1+e.idleTermCount/2)
+	return minStallTimeout*time.Duration(factor) + 2*e.log.getSyncAllowance() + 2*e.endpoint.GetBackoff()
 }
 
 // getStallExtension applies a sudden slowdown of this member's own disk to a stall timeout that is already running.
-func (g *group) getStallExtension() time.Duration {
+func (e *election) getStallExtension() time.Duration {
 	const minGrowth = 500 * time.Millisecond
-	if growth := g.log.syncLatency.GetTimeout() - g.election.stallSyncTimeout; growth >= minGrowth {
+	if growth := e.log.syncLatency.GetTimeout() - e.stallSyncTimeout; growth >= minGrowth {
 		return 2 * growth
 	}
 	return 0
 }
 
-func (g *group) getLeaderExpiry() time.Duration {
-	expiry := g.election.leaderContactAt + idleLeaderTimeout
-	if g.election.stallAt != 0 {
-		expiry = min(expiry, g.election.stallAt+g.getStallExtension())
+func (e *election) getLeaderExpiry() time.Duration {
+	expiry := e.leaderContactAt + idleLeaderTimeout
+	if e.stallAt != 0 {
+		expiry = min(expiry, e.stallAt+e.getStallExtension())
 	}
 	// In an overload any leader is slow, and none would last long enough to commit a seal.
-	if count := g.election.overdueTermCount; count > 0 && expiry-g.election.termStartedAt < maxShortTerm {
+	if count := e.overdueTermCount; count > 0 && expiry-e.termStartedAt < maxShortTerm {
 		expiry += minOverdueGrace << min(count-1, maxOverdueDoublings)
 	}
 	return expiry
 }
 
-// recordNewLeader must be called for each term whose leader this member learns.
-func (g *group) recordNewLeader() {
-	e, now := &g.election, g.endpoint.Clock.Now()
-	if e.overdueTermCount++; !g.isRotationOverdue() || now-e.termStartedAt >= maxShortTerm || e.isAfterRecovery {
+func (e *election) recordNewTerm() { e.idleTermCount++ }
+
+// hasNewLeader reports a leader of a term for which recordNewLeader has not been called.
+func (e *election) hasNewLeader() bool { return e.raft.hasLeader() && e.raft.term != e.contactTerm }
+
+// recordNewLeader gives the leader of the current term one whole timeout to commit, counted from the first contact with it.
+func (e *election) recordNewLeader(isRotationOverdue bool) {
+	now := e.endpoint.Clock.Now()
+	wasShortTerm := now-e.termStartedAt < maxShortTerm && !e.isAfterRecovery
+	if e.overdueTermCount++; !isRotationOverdue || !wasShortTerm {
 		e.overdueTermCount = 0
 	}
-	e.termStartedAt, e.isAfterRecovery = now, false
+	e.termStartedAt, e.isAfterRecovery, e.contactTerm, e.stallAt = now, false, e.raft.term, 0
+	e.expectCommit(0)
 }
 
-func (g *group) getCampaignTime() time.Duration {
-	rank := (g.selfIndex - g.election.leaderIndex - 1 + len(g.nodes)) % len(g.nodes)
-	turn := g.getLeaderExpiry() + time.Duration(rank+1)*g.endpoint.RoundTrip.GetTimeout()
+// recordRecovery must be called when this member has recovered. The terms of that recovery do not lengthen its timeout.
+func (e *election) recordRecovery() {
+	e.idleTermCount = 0
+	e.expectCommit(0)
+	e.holdCampaign()
+}
+
+func (e *election) getCampaignTime() time.Duration {
+	rank := (e.selfIndex - e.leaderIndex - 1 + len(e.nodes)) % len(e.nodes)
+	turn := e.getLeaderExpiry() + time.Duration(rank+1)*e.endpoint.RoundTrip.GetTimeout()
 	// A flooded member would be a poor leader, so all others come first.
-	if g.endpoint.IsImpaired() {
+	if e.endpoint.IsImpaired() {
 		turn += impairedCampaignDelay
 	}
-	if g.raft.term == 0 && g.selfIndex == 0 || g.election.isResuming {
-		turn = g.openedAt
+	if isFirstLeader := e.raft.term == 0 && e.selfIndex == 0; isFirstLeader || e.isResuming {
+		turn = e.openedAt
 	}
-	return max(turn, g.election.holdUntil)
+	return max(turn, e.holdUntil)
 }
 
 // expectElection must be called when a recovery has ended the term of a leader. That leader has not failed, so it
 // campaigns at once. The others follow after the stall timeout.
-func (g *group) expectElection(wasLeader bool) {
-	g.election.stallAt, g.election.isAfterRecovery = 0, true
-	g.expectCommit(0)
+func (e *election) expectElection(wasLeader bool) {
+	e.stallAt, e.isAfterRecovery = 0, true
+	e.expectCommit(0)
 	if wasLeader {
 		// The other members ignore a pre-vote that overtakes their Raise.
-		g.election.isResuming, g.election.holdUntil = true, g.endpoint.Clock.Now()+g.endpoint.RoundTrip.GetTimeout()
+		e.isResuming, e.holdUntil = true, e.endpoint.Clock.Now()+e.endpoint.RoundTrip.GetTimeout()
 	}
 }
 
 // holdCampaign spreads the next attempts of all members over a span that grows with the group.
-func (g *group) holdCampaign() {
-	timeout := g.getStallTimeout()
-	g.election.holdUntil = g.endpoint.Clock.Now() + timeout/4 + g.endpoint.DrawDuration(timeout*time.Duration(1+len(g.nodes)/8))
+func (e *election) holdCampaign() {
+	timeout := e.getStallTimeout()
+	e.holdUntil = e.endpoint.Clock.Now() + timeout/4 + e.endpoint.DrawDuration(timeout*time.Duration(1+len(e.nodes)/8))
 }
 
 // extendCandidacy must be called when the vote requests leave. On slow disks, the candidate's own sync has used up the
 // delay of holdCampaign, and another campaign would discard the votes that are still being synced.
-func (g *group) extendCandidacy() {
-	g.election.holdUntil = max(g.election.holdUntil, g.endpoint.Clock.Now()+2*g.log.syncLatency.GetTimeout())
+func (e *election) extendCandidacy() {
+	e.holdUntil = max(e.holdUntil, e.endpoint.Clock.Now()+2*e.log.syncLatency.GetTimeout())
 }
 
-func (g *group) startCampaign() {
+// startCampaign needs a state to lead with, and a log at the floor: a member supports no older log, its own included.
+func (e *election) startCampaign() {
 	// While this member's own disk is behind, a stall is no evidence against the leader.
-	if g.log.isSyncing() {
-		g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval
+	if e.log.isSyncing() {
+		e.holdUntil = e.endpoint.Clock.Now() + syncPollInterval
 		return
 	}
-	g.holdCampaign()
-	g.election.isResuming = false
-	if !g.machine.hasState() {
-		g.startInstall(g.endpoint.Self)
-		if g.isInstalling() && g.selfIndex == 0 {
-			g.election.holdUntil = g.endpoint.Clock.Now() + syncPollInterval
+	e.holdCampaign()
+	e.isResuming = false
+	if !e.machine.hasState() {
+		e.installer.startInstall(e.endpoint.Self)
+		if e.installer.isInstalling() && e.selfIndex == 0 {
+			e.holdUntil = e.endpoint.Clock.Now() + syncPollInterval
 		}
-	} else if !g.log.last.IsBefore(g.recovery.getVotingFloor()) {
-		g.raft.callNode(func(node *raft.RawNode) { _ = node.Campaign() })
+	} else if !e.log.last.IsBefore(e.recovery.getVotingFloor()) {
+		e.raft.callNode(func(node *raft.RawNode) { _ = node.Campaign() })
 	}
 }
 
 // postponeCampaign gives the candidate that this member has just supported the time to win.
-func (g *group) postponeCampaign(isVote bool) {
-	delay := 2 * g.log.getSyncAllowance()
+func (e *election) postponeCampaign(isVote bool) {
+	delay := 2 * e.log.getSyncAllowance()
 	if isVote {
-		delay = g.getStallTimeout()
+		delay = e.getStallTimeout()
 	}
-	g.election.holdUntil = max(g.election.holdUntil, g.endpoint.Clock.Now()+delay+g.endpoint.DrawDuration(delay))
+	e.holdUntil = max(e.holdUntil, e.endpoint.Clock.Now()+delay+e.endpoint.DrawDuration(delay))
 }
 
 // forgetExpiredLeader ends the lease under which CheckQuorum makes a follower ignore vote requests.
-func (g *group) forgetExpiredLeader() {
-	if g.raft.role == raft.StateFollower && g.raft.hasLeader() && g.endpoint.Clock.Now() >= g.getLeaderExpiry() && !g.log.isSyncing() {
-		g.raft.callNode(func(node *raft.RawNode) { _ = node.ForgetLeader() })
+func (e *election) forgetExpiredLeader() {
+	isFollowing := e.raft.role == raft.StateFollower && e.raft.hasLeader()
+	hasLeaderExpired := e.endpoint.Clock.Now() >= e.getLeaderExpiry() && !e.log.isSyncing()
+	if isFollowing && hasLeaderExpired {
+		e.raft.callNode(func(node *raft.RawNode) { _ = node.ForgetLeader() })
 	}
 }
 
-func (g *group) recordLeaderContact(leader int) {
-	g.election.leaderContactAt, g.election.leaderIndex = g.endpoint.Clock.Now(), leader
-	g.recovery.recordLeaderContact()
-	if leader != g.selfIndex {
-		g.election.isResuming = false
-		g.rotation.race.Finish()
+func (e *election) recordLeaderContact(leader int) {
+	e.leaderContactAt, e.leaderIndex = e.endpoint.Clock.Now(), leader
+	if leader != e.selfIndex {
+		e.isResuming = false
 	}
 }
 
-func (g *group) recordCommitProgress() {
-	if g.raft.commit > wire.InitialPosition.Index {
-		g.election.stallAt, g.election.idleTermCount, g.election.committedAt = 0, 0, g.endpoint.Clock.Now()
+// deferToOtherMembers makes the other members campaign first, even if they miss a wake notice.
+func (e *election) deferToOtherMembers() {
+	e.holdUntil = e.endpoint.Clock.Now() + idleLeaderTimeout + idleHeartbeatInterval
+}
+
+func (e *election) recordCommitProgress() {
+	if e.raft.commit > wire.InitialPosition.Index {
+		e.stallAt, e.idleTermCount, e.committedAt = 0, 0, e.endpoint.Clock.Now()
 	}
 }
 
 // expectCommit starts the stall timeout after delay, unless it would end earlier anyway.
-func (g *group) expectCommit(delay time.Duration) {
-	if stallAt := g.endpoint.Clock.Now() + delay + g.getStallTimeout(); g.election.stallAt == 0 || stallAt < g.election.stallAt {
-		g.election.stallAt, g.election.stallSyncTimeout = stallAt, g.log.syncLatency.GetTimeout()
+func (e *election) expectCommit(delay time.Duration) {
+	if stallAt := e.endpoint.Clock.Now() + delay + e.getStallTimeout(); e.stallAt == 0 || stallAt < e.stallAt {
+		e.stallAt, e.stallSyncTimeout = stallAt, e.log.syncLatency.GetTimeout()
 	}
 }
 
-func (g *group) watchUndecidedEntries() {
-	if g.log.last.Index > g.raft.commit {
-		g.expectCommit(GetMaxLinger(len(g.nodes)))
+func (e *election) watchUndecidedEntries() {
+	if e.log.last.Index > e.raft.commit {
+		e.expectCommit(GetMaxLinger(len(e.nodes)))
 	}
 }
 
-func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
-	if isNewTerm {
-		g.election.idleTermCount++
-	}
-	if wasLeader {
-		g.stopLeading()
-		g.recordLeaderContact(g.selfIndex)
-	}
-	if g.raft.isLeader() {
-		g.startLeading()
-	}
-	// Each term's leader gets one whole timeout to commit, counted from the first contact with it.
-	if wasLeader || g.raft.hasLeader() && g.raft.term != g.election.contactTerm {
-		g.recordNewLeader()
-		g.election.contactTerm, g.election.stallAt = g.raft.term, 0
-		g.expectCommit(0)
-	}
+// hasCommittedWithin reports that the commit index has advanced in the last duration.
+func (e *election) hasCommittedWithin(duration time.Duration) bool {
+	return e.endpoint.Clock.Now() < e.committedAt+duration
 }
 
-// wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.
-func (g *group) wakeGroup() {
-	now := g.endpoint.Clock.Now()
-	if now < g.election.nextWakeAt || now < g.election.committedAt+activeHeartbeatInterval+g.endpoint.GetBackoff() {
-		return
-	}
-	g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
-	g.handleWakeNotice(rpc.Caller{}, g.selfIndex, nil)
+// isWakeDue reports that neither a commit nor a wake notice has come recently.
+func (e *election) isWakeDue() bool {
+	return e.endpoint.Clock.Now() >= e.nextWakeAt && !e.hasCommittedWithin(activeHeartbeatInterval+e.endpoint.GetBackoff())
 }
 
-// WakeLocalGroup reports a delayed write of shard to its group, if this node is a member.
-func (s *Store) WakeLocalGroup(shard wire.ShardID) {
-	if g, _ := s.findActiveGroup(s.directory.GetDescriptor(shard).Group); g != nil {
-		g.wakeGroup()
-	}
-}
-
-func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
-	g.election.nextWakeAt = g.endpoint.Clock.Now() + minWakeInterval + 2*g.endpoint.GetBackoff()
-	if g.raft.isLeader() {
-		g.proposeProgress()
-		return
-	}
-	g.expectCommit(0)
-	g.scheduleTimer()
+func (e *election) recordWakeNotice() {
+	e.nextWakeAt = e.endpoint.Clock.Now() + minWakeInterval + 2*e.endpoint.GetBackoff()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -31,14 +32,15 @@ type group struct {
 	// forwardedCount counts the forwarded proposals that wait for the leader.
 	forwardedCount int
 
-	election  electionState
-	recovery  recovery
-	reads     readState
-	proposals proposalState
-	leader    leaderState
-	rotation  rotationState
-	handover  handoverState
-	zones     zoneState
+	election     election
+	recovery     recovery
+	reads        readState
+	proposals    proposalState
+	leader       leader
+	writeIDFloor writeIDFloor
+	rotation     rotationState
+	handover     handoverState
+	zones        zoneState
 }
 
 func (s *Store) openGroup(log *raftLog) *group {
@@ -49,15 +51,17 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g.divergence = divergenceDetector{membership: m, log: log, machine: &g.machine, reporter: &s.divergences}
 	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: &g.divergence, clocks: s, listener: g}
 	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
+	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: g}
+	g.leader = leader{membership: m, log: log, raft: &g.raft}
+	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: g, createdAt: s.createdAt, minClockOrigin: &s.minClockOrigin, changedAt: m.openedAt}
 	if log.base != nil {
 		g.machine.replaceState(log.base.Clone())
 	}
 	g.raft.open()
-	g.initializeElection()
+	g.election.open()
 	g.recovery.open()
 	g.initializeReads()
 	g.rotation.hasRestarted = make([]bool, len(g.nodes))
-	g.leader.floorChangedAt = g.openedAt
 	s.groups = append(s.groups, g)
 	g.scheduleTimer()
 	return g
@@ -69,18 +73,16 @@ func (g *group) handleRecoveryStart() {
 	}
 }
 
-func (g *group) handleTermEndedByRaise(wasLeader bool) { g.expectElection(wasLeader) }
+func (g *group) handleTermEndedByRaise(wasLeader bool) { g.election.expectElection(wasLeader) }
 
 func (g *group) handleRecoveryEnd() {
-	g.election.idleTermCount = 0
-	g.expectCommit(0)
-	g.holdCampaign()
+	g.election.recordRecovery()
 	g.scheduleTimer()
 }
 
 func (g *group) handleStateChange(hasNewFloor bool) {
 	if hasNewFloor {
-		g.leader.floorChangedAt = g.endpoint.Clock.Now()
+		g.writeIDFloor.recordChange()
 	}
 	g.divergence.advanceStoredCheckpoint()
 }
@@ -141,7 +143,7 @@ func (g *group) scheduleTimer() {
 	case g.recovery.isRecovering:
 		deadline = g.recovery.startAt
 	default:
-		deadline = g.getCampaignTime()
+		deadline = g.election.getCampaignTime()
 		if g.recovery.hasRestarted {
 			deadline = min(deadline, g.recovery.startAt)
 		}
@@ -166,8 +168,84 @@ func (g *group) handleTimer() {
 		}
 	case g.recovery.hasRestarted && now >= g.recovery.startAt:
 		g.recovery.startRounds()
-	case !g.recovery.isRecovering && now >= g.getCampaignTime():
-		g.startCampaign()
+	case !g.recovery.isRecovering && now >= g.election.getCampaignTime():
+		g.election.startCampaign()
 	}
 	g.scheduleTimer()
+}
+
+// recordLeaderContact must be called for each message of a leader, and when this member stops leading.
+func (g *group) recordLeaderContact(leader int) {
+	g.election.recordLeaderContact(leader)
+	g.recovery.recordLeaderContact()
+	if leader != g.selfIndex {
+		g.rotation.race.Finish()
+	}
+}
+
+func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
+	if isNewTerm {
+		g.election.recordNewTerm()
+	}
+	if wasLeader {
+		g.announcePrecopy()
+		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader})
+		g.recordLeaderContact(g.selfIndex)
+	}
+	if g.raft.isLeader() {
+		g.leader.startTerm()
+		g.writeIDFloor.startTerm()
+		g.initializeRotation()
+		g.recovery.postponeRounds()
+	}
+	if wasLeader || g.election.hasNewLeader() {
+		g.election.recordNewLeader(g.isRotationOverdue())
+	}
+}
+
+// wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.
+func (g *group) wakeGroup() {
+	if g.election.isWakeDue() {
+		g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
+		g.handleWakeNotice(rpc.Caller{}, g.selfIndex, nil)
+	}
+}
+
+func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
+	g.election.recordWakeNotice()
+	if g.raft.isLeader() {
+		g.proposeProgress()
+		return
+	}
+	g.election.expectCommit(0)
+	g.scheduleTimer()
+}
+
+func (g *group) runLeaderTick() {
+	if g.leader.sendHeartbeats(); !g.raft.isLeader() {
+		return
+	}
+	g.writeIDFloor.advanceIfDue()
+	g.writeIDFloor.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
+	g.probeOtherZones()
+	g.considerRotation()
+	g.store.Hooks.OnLeaderProgress(g.machine.state)
+}
+
+// handleRecoveringNotice counts a restarted member. A leader whose majority is recovering steps down, because it
+// can commit nothing.
+func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.RecoveringNotice) {
+	if !g.raft.isLeader() {
+		return
+	}
+	if hasChanged := g.leader.recordRecoveryStatus(sender, !notice.HasRecovered); hasChanged {
+		g.scheduleTimer()
+	}
+	g.rotation.hasRestarted[sender] = true
+	g.rotation.hasOtherDisk = g.rotation.hasOtherDisk || notice.HasOtherDisk
+	if g.leader.hasVotingMajority() {
+		g.considerRotation()
+	} else {
+		g.raft.raiseTerm(g.raft.term + 1)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/tracker"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -206,4 +208,28 @@ func (s *Store) countPrecopies() (count int) {
 		}
 	}
 	return count
+}
+
+// checkEstablished releases the predecessor once majority + 2k members hold an entry of this group. Then
+// a recovery quorum includes a member with the state, even after k disks are lost. One of them must be outside each
+// critical zone, if any member is.
+func (g *group) checkEstablished() {
+	known := g.directory.GetDescriptor(g.address.Shard)
+	if !g.raft.isLeader() || known.IsEstablished {
+		return
+	}
+	holderCount, isHolder := 0, make([]bool, len(g.nodes))
+	g.raft.visitProgress(func(member int, progress tracker.Progress) {
+		if isHolder[member] = progress.Match > wire.InitialPosition.Index; isHolder[member] {
+			holderCount++
+		}
+	})
+	_, lacksOutsideHolder := g.findExclusiveZone(func(member int) bool { return isHolder[member] })
+	_, lacksOutsideMember := g.findExclusiveZone(func(int) bool { return true })
+	if holderCount >= g.quorums.Handover && (!lacksOutsideHolder || lacksOutsideMember) {
+		established := *known
+		established.IsEstablished = true
+		g.directory.Learn(&established, g.endpoint.Self)
+		g.store.announceToGroups(&established)
+	}
 }

@@ -145,9 +145,8 @@ func (p *precopy) finish() {
 
 // drawPrecopySources returns the members that answer the leader, in random order.
 func (g *group) drawPrecopySources() (sources []wire.NodeID) {
-	heardAfter := g.endpoint.Clock.Now() - missingTimeout
 	for _, member := range g.endpoint.Random.Perm(len(g.nodes)) {
-		if progress := &g.leader.members[member]; member == g.selfIndex || !progress.isRecovering && progress.heardAt >= heardAfter {
+		if g.leader.isServing(member) {
 			sources = append(sources, g.nodes[member])
 		}
 	}

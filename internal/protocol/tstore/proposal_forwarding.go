@@ -18,7 +18,7 @@ const (
 // load of a stalled or congested one.
 func (g *group) canForwardProposal() bool {
 	return !g.raft.isLeader() && g.raft.hasLeader() && g.forwardedCount < maxForwardedCount &&
-		g.endpoint.Clock.Now() < g.election.committedAt+forwardingTimeout && g.endpoint.GetBackoff() == 0
+		g.election.hasCommittedWithin(forwardingTimeout) && g.endpoint.GetBackoff() == 0
 }
 
 // forwardProposal sends one attempt, because the proposer repeats its own. A proposer that has the wrong leader is

@@ -114,7 +114,7 @@ func (g *group) proposeProgress() {
 	if len(g.proposals.queue) > 0 {
 		g.extendLinger(false)
 		g.raft.scheduleReady()
-	} else if g.raft.commit >= g.leader.lastIndex {
+	} else if !g.leader.hasUndecidedEntries() {
 		g.queueProposal(&wire.Command{}, nil)
 	}
 }
@@ -135,10 +135,7 @@ func (g *group) flushProposals() {
 			entries = append(entries, g.encodeSeal(g.proposals.seal, entries))
 		}
 		g.proposals.queue, g.proposals.seal = nil, nil
-		g.leader.lastIndex += uint64(len(entries))
-		g.leader.heartbeatAt = min(now+g.getActiveHeartbeatInterval(), g.leader.lastHeartbeatAt+idleHeartbeatInterval)
-		g.pollPausedMembers()
-		g.raft.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(g.selfIndex)), Entries: entries})
+		g.leader.appendEntries(entries)
 	}
 }
 

@@ -105,6 +105,12 @@ func (n *raftNode) visitProgress(visit func(member int, progress tracker.Progres
 	n.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { visit(int(id-1), progress) })
 }
 
+// sendHeartbeat sends one heartbeat outside a tick. Its commit index must not exceed matchIndex, the last entry that member
+// is known to share with this leader.
+func (n *raftNode) sendHeartbeat(member int, matchIndex uint64) {
+	n.listener.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(getRaftID(member)), Term: new(n.term), Commit: new(min(matchIndex, n.commit))})
+}
+
 // callNode calls into the RawNode, and reports its new status. The library panics on input that
 // contradicts its log, which takes more old disks than the group tolerates. That must not stop the node's
 // other groups, and this member must not guess, so it never steps a message again.

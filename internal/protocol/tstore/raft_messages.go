@@ -12,7 +12,7 @@ import (
 // sendRaftMessage converts and sends a message of the RawNode, unless a rule of this package drops it.
 func (g *group) sendRaftMessage(message *pb.Message) {
 	member, kind := int(message.GetTo()-1), message.GetType()
-	if g.isRetired || kind == pb.MsgApp && len(message.GetEntries()) == 0 && !g.takeAppendProbe(member) {
+	if g.isRetired || kind == pb.MsgApp && len(message.GetEntries()) == 0 && !g.leader.takeAppendProbe(member) {
 		return
 	}
 	converted := &wire.RaftMessage{
@@ -30,7 +30,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 				envelope.Class = wire.ClassWrite
 			}
 		}
-		if g.raft.isLeader() && !g.leader.members[member].appendLimiter.takeSend(converted.Entries, g.endpoint.Clock.Now()) {
+		if !g.leader.takeAppend(member, converted.Entries) {
 			return
 		}
 	case pb.MsgAppResp:
@@ -39,14 +39,14 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 		envelope.Class = wire.ClassBackground
 	case pb.MsgSnap:
 		converted.Snapshot = &g.store.pinState(g.address, g.log.base).checkpoint
-		g.watchSnapshot(member)
+		g.leader.watchSnapshot(member)
 	case pb.MsgVote, pb.MsgPreVote:
 		if converted.Log.IsBefore(g.recovery.getVotingFloor()) {
 			return
 		}
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
 		if !converted.IsReject {
-			g.postponeCampaign(kind == pb.MsgVoteResp)
+			g.election.postponeCampaign(kind == pb.MsgVoteResp)
 		}
 	}
 	if kind == pb.MsgVote || kind == pb.MsgVoteResp {
@@ -96,15 +96,18 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		}
 		return
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if g.rejectsAcceptedEntry(sender, received) {
-			return
+		if g.raft.isLeader() {
+			if g.leader.rejectsAcceptedEntry(sender, received) {
+				return
+			}
+			g.leader.recordResponse(sender, received)
+			g.writeIDFloor.correctGenesisFloor(received.SentAt)
 		}
-		g.recordResponse(sender, received)
 	case pb.MsgVote, pb.MsgPreVote, pb.MsgVoteResp, pb.MsgPreVoteResp:
 		if !g.recovery.passesFence(kind, received.FenceSet) || !g.recovery.passesFloor(kind, received.Log) {
 			return
 		}
-		g.forgetExpiredLeader()
+		g.election.forgetExpiredLeader()
 	case pb.MsgHeartbeat:
 	default:
 		return
@@ -117,17 +120,17 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 
 func (g *group) handleRaftStatus(previous raftStatus) {
 	if g.raft.commit > previous.commit {
-		g.recordCommitProgress()
+		g.election.recordCommitProgress()
 	}
 	if isNewTerm := g.raft.term != previous.term; isNewTerm || g.raft.leaderID != previous.leaderID {
 		g.handleLeaderChange(previous.role == raft.StateLeader, isNewTerm)
 	}
 }
 
-func (g *group) handleCandidacySynced() { g.extendCandidacy() }
+func (g *group) handleCandidacySynced() { g.election.extendCandidacy() }
 
 func (g *group) handleRaftIdle() {
-	g.watchUndecidedEntries()
+	g.election.watchUndecidedEntries()
 	g.scheduleTimer()
 }
 
@@ -181,7 +184,7 @@ func (g *group) applyCommitted(request *pb.Message) {
 	// A snapshot must be at an entry that Raft has handed over, and the state may be ahead of those.
 	isAtRaftIndex := g.machine.state.Applied.Index == g.raft.appliedIndex
 	if isAtRaftIndex && !g.machine.isSealed() && !g.raft.isStopped() {
-		g.log.compact(g.machine.state, g.store.getCompactionBytes(g), g.listCatchUpIndexes)
+		g.log.compact(g.machine.state, g.store.getCompactionBytes(g), g.leader.listCatchUpIndexes)
 	}
 	g.finishApplying()
 }

@@ -99,7 +99,7 @@ func (s *scriptedGroup) campaignUntilTerm(term uint64, nodes nodeList) {
 		for _, id := range nodes {
 			s.runOnMember(id, func(g *group) { g.raft.callNode(func(node *raft.RawNode) { _ = node.ForgetLeader() }) })
 		}
-		s.runOnMember(candidate, (*group).startCampaign)
+		s.runOnMember(candidate, func(g *group) { g.election.startCampaign() })
 		s.exchangeMessages(nodes, preVoteKinds...)
 	}
 }

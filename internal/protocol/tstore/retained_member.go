@@ -28,7 +28,7 @@ func (g *group) completeSuccessor(probed []wire.Member) (members []wire.Member, 
 	}
 	switch now, missingIndex := g.endpoint.Clock.Now(), g.descriptor.FindMember(missingNodes[0]); {
 	case missingIndex >= 0:
-		if missingIndex != g.selfIndex && g.leader.members[missingIndex].heardAt < now-missingTimeout {
+		if g.leader.isMissing(missingIndex) {
 			return append(probed, g.descriptor.Members[missingIndex]), 1
 		}
 	case g.rotation.joinedNodeDeadline == 0:
@@ -42,5 +42,5 @@ func (g *group) completeSuccessor(probed []wire.Member) (members []wire.Member, 
 // mayBeSilentSinceSeal reports that member may have been retained, and has not answered this leader. A descriptor
 // lists the members without a pre-copy last.
 func (g *group) mayBeSilentSinceSeal(member int) bool {
-	return member == len(g.nodes)-1 && g.leader.members[member].clockOffset == 0 && !g.isEstablished()
+	return member == len(g.nodes)-1 && !g.leader.hasAnswered(member) && !g.isEstablished()
 }

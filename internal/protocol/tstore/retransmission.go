@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -53,21 +51,6 @@ func getEntriesSize(entries []wire.Entry) (size int) {
 		size += getEntrySize(entry)
 	}
 	return size
-}
-
-// pollPausedMembers sends a heartbeat to each member to which Raft sends no append until it responds. Appends
-// postpone the group's heartbeat, so one lost probe would otherwise leave that member behind for a second.
-func (g *group) pollPausedMembers() {
-	now := g.endpoint.Clock.Now()
-	if now < g.leader.nextPollAt {
-		return
-	}
-	g.leader.nextPollAt = now + g.getActiveHeartbeatInterval()*3/4
-	g.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.MsgAppFlowPaused && id != getRaftID(g.selfIndex) && now-g.leader.members[id-1].heardAt < missingTimeout {
-			g.sendRaftMessage(&pb.Message{Type: pb.MsgHeartbeat.Enum(), To: new(id), Term: new(g.raft.term), Commit: new(min(progress.Match, g.raft.commit))})
-		}
-	})
 }
 
 // reorderBuffer holds the appends that have overtaken an earlier one, which usually waits for a lost fragment.

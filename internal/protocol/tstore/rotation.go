@@ -227,7 +227,7 @@ func (s *Store) reserveMembership() bool {
 func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp, order wire.DrawOrder) {
 	epoch, window := g.address.Epoch+1, wire.Epoch(g.config.WatermarkWindow)
 	g.rotation.isSealing = true
-	g.advanceWriteIDFloor()
+	g.writeIDFloor.advanceFloor()
 	g.proposals.seal = &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
 		Members: members, DrawnAt: drawnAt, Order: order, Predecessor: g.address, PredecessorNodes: g.nodes,
@@ -269,4 +269,16 @@ func (g *group) listRecoveries(successorID wire.GroupID, seal wire.Position) []w
 
 func keepLastElements[Element any](elements []Element, maxCount int) []Element {
 	return elements[max(0, len(elements)-maxCount):]
+}
+
+// countUnhealthyMembers counts a restarted member after its recovery too, because its disk may be one of the k old ones.
+func (g *group) countUnhealthyMembers() (restartedCount, missingCount int) {
+	for member := range g.leader.members {
+		if g.rotation.hasRestarted[member] {
+			restartedCount++
+		} else if g.leader.isMissing(member) {
+			missingCount++
+		}
+	}
+	return restartedCount, missingCount
 }

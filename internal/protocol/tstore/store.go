@@ -248,3 +248,10 @@ func (s *Store) ListRecoveringShards() (shards []wire.ShardID) {
 	}
 	return shards
 }
+
+// WakeLocalGroup reports a delayed write of shard to its group, if this node is a member.
+func (s *Store) WakeLocalGroup(shard wire.ShardID) {
+	if g, _ := s.findActiveGroup(s.directory.GetDescriptor(shard).Group); g != nil {
+		g.wakeGroup()
+	}
+}

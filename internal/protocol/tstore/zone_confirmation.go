@@ -64,7 +64,7 @@ func (g *group) findExclusiveZone(predicate func(member int) bool) (zone string,
 // findIsolatedZone returns a critical zone outside which no member answers this leader.
 func (g *group) findIsolatedZone() (zone string, exists bool) {
 	return g.findExclusiveZone(func(member int) bool {
-		return member == g.selfIndex || g.endpoint.Clock.Now()-g.leader.members[member].heardAt <= missingTimeout && !g.mayBeSilentSinceSeal(member)
+		return member == g.selfIndex || !g.leader.isMissing(member) && !g.mayBeSilentSinceSeal(member)
 	})
 }
 

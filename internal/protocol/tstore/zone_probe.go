@@ -104,8 +104,7 @@ func (g *group) stepDownIfIsolated() {
 	}
 	if _, isIsolated := g.findIsolatedZone(); isIsolated {
 		g.raft.raiseTerm(g.raft.term + 1)
-		// The other members must campaign first, even if they miss the wake notice.
-		g.election.holdUntil = g.endpoint.Clock.Now() + idleLeaderTimeout + idleHeartbeatInterval
+		g.election.deferToOtherMembers()
 		g.wakeGroup()
 	}
 }

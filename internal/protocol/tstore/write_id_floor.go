@@ -1,0 +1,96 @@
+package tstore
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// floorStepCount is the number of steps in which the write ID floor crosses one retention period.
+	floorStepCount   = 64
+	minFloorInterval = 500 * time.Millisecond
+	// maxCreationTimeLead is how far the cluster's creation time may be ahead of the members' clocks without a correction.
+	maxCreationTimeLead = time.Minute
+)
+
+// commandQueue takes the commands that a leader proposes itself, with a nil caller.
+type commandQueue interface {
+	queueProposal(command *wire.Command, caller *rpc.Caller)
+}
+
+// writeIDFloor makes a leader propose the floor below which its shard evicts results and applies no write ID.
+type writeIDFloor struct {
+	*membership
+	machine   *stateMachine
+	leader    *leader
+	proposals commandQueue
+	// createdAt is the creation time of the cluster, and minClockOrigin points to that field of the Store.
+	createdAt      wire.Timestamp
+	minClockOrigin *wire.Timestamp
+
+	// changedAt is when this member last saw the floor change, or received the state.
+	changedAt time.Duration
+	// hasProposedCorrection limits correctGenesisFloor to one proposal in a term.
+	hasProposedCorrection bool
+}
+
+func (f *writeIDFloor) startTerm() { f.hasProposedCorrection = false }
+
+func (f *writeIDFloor) recordChange() { f.changedAt = f.endpoint.Clock.Now() }
+
+// advanceIfDue also catches up between steps, because a group that rotates within one step advances the floor in no other way.
+func (f *writeIDFloor) advanceIfDue() {
+	age := f.endpoint.Clock.Now() - f.changedAt
+	isStepDue := age >= f.config.ResultRetention/floorStepCount
+	if isStepDue || age >= minFloorInterval && f.getCatchUpFloor() > f.machine.state.Floors.WriteIDTime {
+		f.advanceFloor()
+	}
+}
+
+// advanceFloor proposes to expire the write IDs that are older than the retention period.
+//
+// The floor follows a wall time that a majority of the members' clocks have reached, so no minority of
+// wrong clocks can advance it. It also moves at most 1.25 times as fast as monotonic time, unless many
+// recorded write IDs confirm that it lags.
+func (f *writeIDFloor) advanceFloor() {
+	now := f.endpoint.Clock.Now()
+	clocks := f.leader.listMemberClocks()
+	if len(clocks) < f.majority {
+		return
+	}
+	current := f.machine.state.Floors.WriteIDTime
+	maxFloor := max(current.Add((now-f.changedAt)*5/4), f.getCatchUpFloor())
+	floor := min(clocks[len(clocks)-f.majority].Add(-f.config.ResultRetention), maxFloor)
+	if floor > current {
+		f.proposals.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: floor}}, nil)
+	} else {
+		f.changedAt = now
+	}
+}
+
+// getCatchUpFloor returns how far the write ID floor may advance at once. A floor never returns, so it follows a
+// forward step of the cluster time that this process has observed only if the shard would otherwise fill.
+func (f *writeIDFloor) getCatchUpFloor() wire.Timestamp {
+	// A CatchUpTime that is further ahead comes from a wrong clock.
+	if now, until := f.endpoint.GetTimestamp(), f.machine.state.Floors.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
+		return f.machine.state.Floors.WriteIDTime
+	}
+	steadyFloor := f.minClockOrigin.Add(f.endpoint.Clock.Now() - f.config.ResultRetention)
+	return max(f.machine.state.GetCatchUpFloor(), min(f.machine.state.GetClientCatchUpFloor(), steadyFloor))
+}
+
+// correctGenesisFloor lowers the first write ID floor if it came from a fast clock. memberTime is one member's wall time.
+func (f *writeIDFloor) correctGenesisFloor(memberTime wire.Timestamp) {
+	retention := f.config.ResultRetention
+	genesisFloor, minCorrectTime := f.createdAt.Add(-retention), f.createdAt.Add(-maxCreationTimeLead)
+	if memberTime >= minCorrectTime || f.hasProposedCorrection || !f.machine.state.HasGenesisFloor(genesisFloor) {
+		return
+	}
+	if clocks := f.leader.listMemberClocks(); len(clocks) >= f.majority && clocks[f.majority-1] < minCorrectTime {
+		f.hasProposedCorrection = true
+		f.proposals.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: clocks[f.majority-1].Add(-retention), ReplacedWriteIDTime: genesisFloor}}, nil)
+	}
+}
