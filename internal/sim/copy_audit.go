@@ -12,6 +12,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 func (o *operator) getClusterStatus(via wire.NodeID) (adminapi.ClusterStatus, error) {
@@ -87,11 +88,11 @@ func (o *operator) waitForRepairs() {
 			return fmt.Errorf("nodes %v are not ready", ids)
 		}
 		for _, shard := range status.Shards {
-			if !status.HasCopies(shard, status.GetCopyCount()/2+1) {
+			if !safety.HasCopies(status, shard, status.GetCopyCount()/2+1) {
 				return fmt.Errorf("a shard lacks copies: %+v", shard)
 			}
 		}
-		return cmp.Or(err, status.CheckCopies())
+		return cmp.Or(err, safety.CheckCopies(status))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 // startWithTwoOutsideNodes returns a cluster of 64 nodes with two outside the large zone, and the check for a stop of the first.
@@ -34,7 +35,7 @@ func startWithTwoOutsideNodes(t *testing.T, isReserved bool) (_ *fixture, checkS
 		for shard, group := range f.GetNode(0).GetNodeStatus().Directory {
 			status.Shards = append(status.Shards, adminapi.ShardStatus{Shard: wire.ShardID(shard), IsAvailable: true, Members: group.Members, ActiveMembers: group.Members})
 		}
-		return status.CheckGroupZonesCanSpare(outside[:1])
+		return safety.CheckGroupZonesCanSpare(status, outside[:1])
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 // The exit codes of "status --check" follow the convention of monitoring plugins.
@@ -107,14 +108,14 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{servingErr, checkCritical}
 	case len(nodeFaults) > 0:
 		return exitError{errors.New(nodeFaults[0]), checkWarning}
-	case status.CheckCopies() != nil:
-		return exitError{status.CheckCopies(), checkWarning}
+	case safety.CheckCopies(status) != nil:
+		return exitError{safety.CheckCopies(status), checkWarning}
 	case degradedCount > 0:
 		return exitError{fmt.Errorf("%d of %d shards are degraded", degradedCount, len(status.Shards)), checkWarning}
 	case status.DescribeRotationError() != "":
 		return exitError{errors.New("no group can complete a handover"), checkWarning}
-	case status.CheckReachableCopies() != nil:
-		return exitError{status.CheckReachableCopies(), checkWarning}
+	case safety.CheckReachableCopies(status) != nil:
+		return exitError{safety.CheckReachableCopies(status), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
 	case maxExposureAge > 0 && status.UncertainShardCount > 0:

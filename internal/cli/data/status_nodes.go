@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 const maxListedNodes = 10
@@ -49,11 +50,11 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 	if len(status.NodeHealth) > 0 && len(trusted) == 0 {
 		return errors.New("every node that answered has an expired TLS certificate")
 	}
-	if err := errors.Join(status.CheckDisksAcceptWrites(), status.CheckZonesAcceptWrites(), status.CheckGroupsConfirmWrites()); err != nil {
+	if err := errors.Join(safety.CheckDisksAcceptWrites(status), safety.CheckZonesAcceptWrites(status), safety.CheckGroupsConfirmWrites(status)); err != nil {
 		return err
 	}
 	blockedIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked })
-	if status.CheckDisksAcceptWrites(blockedIDs...) != nil || status.CheckZonesAcceptWrites(blockedIDs...) != nil {
+	if safety.CheckDisksAcceptWrites(status, blockedIDs...) != nil || safety.CheckZonesAcceptWrites(status, blockedIDs...) != nil {
 		return fmt.Errorf("too few disks or zones can take a large value, because %s cannot reach their peers over TCP", formatNodeList(blockedIDs))
 	}
 	return nil

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 func addClusterFileFlag(command *cobra.Command) *string {
@@ -229,8 +229,8 @@ func (s *session) checkReplacement(ctx context.Context, request *adminapi.AddNod
 	if len(undrained) == 0 {
 		return nil
 	}
-	if limit := placement.GetUndrainedLimit(len(selectIDs(roster, isActive))); len(undrained) > limit {
-		return fmt.Errorf("%d nodes would lose their disks at once, and the limit in this cluster is %d: replace fewer at a time", len(undrained), limit)
+	if err := safety.CheckReplacementLimit(len(selectIDs(roster, isActive)), undrained); err != nil {
+		return err
 	}
 	if acceptsDataLoss {
 		if err := s.checkWaivedNodes(ctx, undrained); err != nil {

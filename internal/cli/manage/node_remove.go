@@ -1,7 +1,6 @@
 package manage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 const (
@@ -110,7 +110,7 @@ func (s *session) checkLostShards(ctx context.Context, selection adminapi.NodeSe
 	if err != nil {
 		return err
 	}
-	if err := status.CheckSurvivorsRemain(selection); err != nil {
+	if err := safety.CheckSurvivorsRemain(status, selection); err != nil {
 		return notMetError{err}
 	}
 	// The copies of an available shard are waived while no draining node is reachable, which a partition also causes.
@@ -141,13 +141,13 @@ func (s *session) startDrain(ctx context.Context, selection adminapi.NodeSelecti
 // waitUntilDrainable returns the error of checkRemainingNodes, and waits while only reserved stops prevent the drain of ids.
 func (s *session) waitUntilDrainable(ctx context.Context, ids []wire.NodeID) error {
 	status, err := s.checkRemainingNodes(ctx, ids)
-	if err != nil || status.CheckDrainWithReservedStops(ids) == nil {
+	if err != nil || safety.CheckDrainWithReservedStops(status, ids) == nil {
 		return err
 	}
 	if err := s.waitUntil(ctx, func() (bool, string, error) {
 		health, err := callAdmin(ctx, s, (*adminapi.Client).GetClusterHealth)
 		status := adminapi.ClusterStatus{NodeHealth: health.Nodes}
-		if conflict := status.CheckDrainWithReservedStops(ids); conflict != nil && len(status.ListReservedStops(ids)) > 0 {
+		if conflict := safety.CheckDrainWithReservedStops(status, ids); conflict != nil && len(safety.ListReservedStops(status, ids)) > 0 {
 			return false, conflict.Error(), err
 		}
 		return true, "no reserved stop prevents the drain", err
@@ -177,7 +177,7 @@ func (s *session) checkRemainingNodes(ctx context.Context, ids []wire.NodeID) (s
 			downIDs = append(downIDs, node.ID)
 		}
 	}
-	if checkError := cmp.Or(status.MarkUnreachable(downIDs).CheckRemainingNodeCount(ids), status.CheckDrain(ids)); checkError != nil {
+	if checkError := safety.CheckDrainWithProbes(status, ids, downIDs); checkError != nil {
 		return status, notMetError{checkError}
 	}
 	return status, nil
@@ -197,7 +197,7 @@ func (s *session) waitUntilDrained(ctx context.Context, settings adminapi.Settin
 	}
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatusWithHealth)
-		if checkError := status.OmitLostShards(s.lostShards).CheckRemainingHolders(); checkError != nil {
+		if checkError := safety.NewRemoval(status, s.lostShards).CheckRemainingHolders(); checkError != nil {
 			return false, checkError.Error(), err
 		}
 		return true, "the remaining nodes have verified their copies", err
@@ -214,11 +214,11 @@ func (s *session) waitForCopies(ctx context.Context) error {
 		if err != nil {
 			return false, "", err
 		}
-		status = status.OmitLostShards(s.lostShards)
-		status.NodeHealth = slices.DeleteFunc(status.NodeHealth, func(node adminapi.NodeHealth) bool { return !node.IsReachable || node.IsDraining || node.IsDiskFull })
-		pendingCount, targetCount := 0, max(1, min(status.GetCopyCount(), len(status.NodeHealth)))
+		removal := safety.NewRemoval(status, s.lostShards)
+		status = removal.Status
+		pendingCount, targetCount := 0, removal.GetAttainableCopyCount()
 		for _, shard := range status.Shards {
-			if status.HasCopies(shard, targetCount) {
+			if removal.HasCopies(shard, targetCount) {
 				confirmedCounts[shard.Shard] = max(confirmedCounts[shard.Shard], targetCount)
 			} else if confirmedCounts[shard.Shard] < targetCount {
 				pendingCount++

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 var writeDefaults = adminapi.TokenSpecification{Roles: []string{"write"}, RateLimit: 7}
@@ -66,27 +65,6 @@ func FuzzParseNodeIDs(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestRollingRestartStopsWhenNodesStayDown(t *testing.T) {
-	nodes := make([]probedNode, 100)
-	for index := range nodes {
-		nodes[index] = probedNode{Node: adminapi.Node{ID: wire.NodeID(index)}, IsReady: true}
-	}
-	id := wire.NodeID(0)
-	for ; checkDownShare(nodes, []wire.NodeID{id}) == nil; id++ {
-		nodes[id].IsReady = false
-	}
-	if id != 12 || checkDownShare(nodes, []wire.NodeID{0}) != nil {
-		t.Fatalf("stopped %d of 100 nodes, expected 12, and that a node which is down may still be stopped", id)
-	}
-}
-
-func TestOnlyTheRefillingNodeMayStopDuringARefill(t *testing.T) {
-	status := adminapi.ClusterStatus{NodeHealth: []adminapi.NodeHealth{{ID: 3, IsReachable: true, IsReady: true, IsRefilling: true}}}
-	if checkGroupsCanSpare(status, []wire.NodeID{1}) == nil || checkGroupsCanSpare(status, []wire.NodeID{3}) != nil {
-		t.Fatal("expected a refusal for node 1, and none for node 3")
-	}
 }
 
 func TestSummaryTruncatesNoNodeID(t *testing.T) {

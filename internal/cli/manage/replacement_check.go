@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 // copyCountStallTimeout ends the wait for a count that makes no progress. A page without a reachable copy is never counted.
@@ -23,34 +23,25 @@ func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, a
 		if err != nil {
 			return false, "", err
 		}
-		checkError := checkGroupsCanSpare(status, ids)
-		if checkError == nil {
-			if conflict := checkWithReservedStops(status, ids, func(stopped []wire.NodeID) error { return checkGroupsCanSpare(status, stopped) }); conflict != nil {
-				return false, conflict.Error(), nil
-			}
+		verdict := safety.EvaluateReplacement(status, ids)
+		checkError := verdict.Err
+		switch {
+		case verdict.ReservationErr != nil:
+			return false, verdict.ReservationErr.Error(), nil
+		case checkError == nil:
 			return true, "it is safe to replace nodes " + formatNodeIDs(ids), nil
-		}
-		isWaivable := !status.HasReachableNode(ids) && checkGroupsCanSpare(omitCopyCounts(status), ids) == nil
-		if isWaivable && acceptsDataLoss {
+		case verdict.IsWaivable && acceptsDataLoss:
 			return true, fmt.Sprintf("%v: restore a backup if keys stay unavailable", checkError), nil
 		}
 		if count := status.SummarizeCopies().UncountedPageCount; count != lastUncountedCount {
 			lastUncountedCount, progressedAt = count, time.Now()
 		}
-		if errors.Is(checkError, adminapi.ErrCopiesUncounted) && time.Since(progressedAt) < copyCountStallTimeout {
+		if errors.Is(checkError, safety.ErrCopiesUncounted) && time.Since(progressedAt) < copyCountStallTimeout {
 			return false, checkError.Error(), nil
 		}
-		if isWaivable {
+		if verdict.IsWaivable {
 			checkError = fmt.Errorf("%w. These nodes may have the last copies: bring them back, or pass --accept-data-loss if their disks are lost", checkError)
 		}
 		return false, "", notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", formatNodeIDs(ids), checkError)}
 	})
-}
-
-func omitCopyCounts(status adminapi.ClusterStatus) adminapi.ClusterStatus {
-	status.Shards = slices.Clone(status.Shards)
-	for index := range status.Shards {
-		status.Shards[index].Copies = adminapi.CopySummary{HolderVersion: status.HolderVersion}
-	}
-	return status
 }

@@ -20,6 +20,15 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 )
 
+// newStatusWithZones has one node in the zone of each letter of zones. Only the first reachableCount are reachable.
+func newStatusWithZones(zones string, reachableCount int) adminapi.ClusterStatus {
+	status := adminapi.ClusterStatus{NodeCount: len(zones)}
+	for id, zone := range zones {
+		status.NodeHealth = append(status.NodeHealth, adminapi.NodeHealth{ID: wire.NodeID(id), Zone: string(zone), IsReachable: id < reachableCount})
+	}
+	return status
+}
+
 func runOKToStop(t *testing.T, status adminapi.ClusterStatus, staleRosterCount int64, arguments ...string) error {
 	return runWithStatus(t, newOKToStopCommand(), status, staleRosterCount, arguments...)
 }

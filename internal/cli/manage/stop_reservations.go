@@ -3,11 +3,11 @@ package manage
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 const (
@@ -27,17 +27,12 @@ type stopPreparation struct {
 	nextStartAt time.Time
 }
 
-// checkWithReservedStops requires that check accepts ids, both alone and with the nodes whose stops are reserved.
-func checkWithReservedStops(status adminapi.ClusterStatus, ids []wire.NodeID, check func([]wire.NodeID) error) error {
-	return status.CheckWithReservedStops(ids, func(reserved []wire.NodeID) error { return check(slices.Concat(ids, reserved)) })
-}
-
 // approveStop checks the stop of ids, and reserves it for duration unless that is zero. It repeats the check if another
 // stop was reserved, or a node changed, in between.
 func (s *session) approveStop(ctx context.Context, ids []wire.NodeID, duration time.Duration, preparation *stopPreparation) (checkError, _ error) {
 	for range maxReservationAttempts {
 		stopVersion, stopError, err := s.checkStop(ctx, ids)
-		if duration != 0 && errors.Is(stopError, adminapi.ErrNoOutsideMember) {
+		if duration != 0 && errors.Is(stopError, safety.ErrNoOutsideMember) {
 			return stopError, s.prepareStop(ctx, ids, stopVersion, preparation)
 		}
 		if stopError != nil || err != nil || duration == 0 {

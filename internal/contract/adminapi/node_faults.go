@@ -2,12 +2,10 @@ package adminapi
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -41,33 +39,4 @@ func (status ClusterStatus) SelectNodes(isSelected func(NodeHealth) bool) (ids [
 		}
 	}
 	return ids
-}
-
-// CheckDisksAcceptWrites returns an error if full or stalled disks leave too few nodes for a write, without stopped.
-func (status ClusterStatus) CheckDisksAcceptWrites(stopped ...wire.NodeID) error {
-	usableCount, unusableCount := 0, 0
-	for _, node := range status.NodeHealth {
-		switch {
-		case !node.IsReachable || node.IsDraining:
-		case node.IsDiskFull || node.IsDiskStalled:
-			unusableCount++
-		case !slices.Contains(stopped, node.ID):
-			usableCount++
-		}
-	}
-	nodeCount := status.GetActiveNodeCount()
-	if requiredCount := placement.GetRequiredCopyCount(nodeCount, placement.MaxCopyCount); unusableCount > 0 && usableCount < requiredCount {
-		return fmt.Errorf("a write needs %d disks, but %d are full or stalled, which leaves %d", requiredCount, unusableCount, usableCount)
-	}
-	return nil
-}
-
-// CheckDisksCanSpare is CheckDisksAcceptWrites, unless no node of ids accepts writes now.
-func (status ClusterStatus) CheckDisksCanSpare(ids []wire.NodeID) error {
-	if !slices.ContainsFunc(status.NodeHealth, func(node NodeHealth) bool {
-		return slices.Contains(ids, node.ID) && node.IsReachable && !node.IsDiskFull && !node.IsDiskStalled
-	}) {
-		return nil
-	}
-	return status.CheckDisksAcceptWrites(ids...)
 }

@@ -67,22 +67,13 @@ func (status ClusterStatus) GetActiveNodeCount() int {
 }
 
 // OmitLostShards returns the status without those of lostShards that are unavailable data shards. Shards is
-// then no longer indexed by shard. If every draining node is unreachable, it also waives the copies of the available ones:
-// a page with no other holder is never counted or repaired, and a restore can replace it only after the removal.
+// then a copy, which is no longer indexed by shard.
 func (status ClusterStatus) OmitLostShards(lostShards []wire.ShardID) ClusterStatus {
 	shardCount := len(status.Shards)
-	isLost := func(shard ShardStatus) bool {
-		return shard.Shard != wire.SystemShard && slices.Contains(lostShards, shard.Shard)
-	}
-	status.Shards = slices.DeleteFunc(slices.Clone(status.Shards), func(shard ShardStatus) bool { return !shard.IsAvailable && isLost(shard) })
+	status.Shards = slices.DeleteFunc(slices.Clone(status.Shards), func(shard ShardStatus) bool {
+		return !shard.IsAvailable && shard.Shard != wire.SystemShard && slices.Contains(lostShards, shard.Shard)
+	})
 	status.UnavailableShardCount -= shardCount - len(status.Shards)
-	isDrainUnreachable := slices.ContainsFunc(status.NodeHealth, func(node NodeHealth) bool { return node.IsDraining }) &&
-		!slices.ContainsFunc(status.NodeHealth, func(node NodeHealth) bool { return node.IsDraining && node.IsReachable })
-	for index := range status.Shards {
-		if shard := &status.Shards[index]; isDrainUnreachable && isLost(*shard) {
-			shard.Copies, shard.areCopiesWaived = CopySummary{}, true
-		}
-	}
 	return status
 }
 
@@ -151,8 +142,6 @@ type ShardStatus struct {
 	// OutageEpoch is the last epoch in which most members were stopped at once. If the clocks were set back meanwhile,
 	// the placement times up to that epoch are too late.
 	OutageEpoch wire.Epoch `json:"outage_epoch"`
-	// areCopiesWaived is set by OmitLostShards.
-	areCopiesWaived bool
 }
 
 // IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.

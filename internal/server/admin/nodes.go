@@ -15,10 +15,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
-
-// minNodeCount is the smallest cluster that survives the loss of a node.
-const minNodeCount = 3
 
 // stepNames is indexed by the bit of wire.NodeSteps.
 var stepNames = []string{adminapi.StepJoin, adminapi.StepPublishKey, adminapi.StepSaveKeys, adminapi.StepSwitchKey}
@@ -99,7 +97,7 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 	}
 	_, err = s.updateCluster(ctx, actor, func(catalog api.Catalog) (update api.CatalogUpdate, err error) {
 		if err := config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)); err != nil {
-			return update, adminapi.ErrRefused.WithDetail("%v", err)
+			return update, newRefusal(err)
 		}
 		if err := checkReleasedKeys(catalog, nodes); err != nil {
 			return update, err
@@ -284,10 +282,7 @@ func (s *Service) DrainNodes(ctx context.Context, actor wire.Token, selection ad
 		// Catalog.StopVersion, so that no check from before the drain can reserve a stop.
 		update.Stops = &catalog.Stops
 		health, err := s.GetClusterHealth(ctx, actor)
-		if checkError := (adminapi.ClusterStatus{NodeHealth: health.Nodes}).CheckDrainWithReservedStops(selection.IDs); err == nil && checkError != nil {
-			err = adminapi.ErrRefused.WithDetail("%v", checkError)
-		}
-		return update, err
+		return update, cmp.Or(err, newRefusal(safety.CheckDrainWithReservedStops(adminapi.ClusterStatus{NodeHealth: health.Nodes}, selection.IDs)))
 	})
 	if err == nil && s.raiseCatalogFloors(ctx, version, selection.LostShards...) > 0 {
 		// Until then, a coordinator with an old roster could place a new value on the draining nodes.
@@ -301,13 +296,13 @@ func planDrain(catalog api.Catalog, selection adminapi.NodeSelection, now wire.T
 		node.IsDraining, node.PendingSteps = true, node.PendingSteps&^wire.StepJoin
 	})
 	activeCount, remainingCount := countActiveNodes(catalog.Nodes, nil), countActiveNodes(catalog.Nodes, selection.IDs)
-	switch {
+	switch countError := safety.CheckShrinking(remainingCount); {
 	case err != nil:
 		return update, err
 	case remainingCount == activeCount:
 		update.Settings = new(correctCutoffs(catalog.Settings, now))
-	case remainingCount < minNodeCount:
-		return update, adminapi.ErrRefused.WithDetail("the node count would be %d, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
+	case countError != nil:
+		return update, newRefusal(countError)
 	case catalog.Settings.IsRelocationPaused:
 		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
 	default:
@@ -329,10 +324,10 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 			return api.CatalogUpdate{}, err
 		}
 		status.SetNodeHealth(health.Nodes)
-		if err := cmp.Or(status.CheckSurvivorsRemain(selection), status.CheckRemovalKeepsWrites(selection.IDs)); err != nil {
-			return api.CatalogUpdate{}, adminapi.ErrRefused.WithDetail("%v", err)
+		if err := cmp.Or(safety.CheckSurvivorsRemain(status, selection), safety.CheckRemovalKeepsWrites(status, selection.IDs)); err != nil {
+			return api.CatalogUpdate{}, newRefusal(err)
 		}
-		update, err := planRemoval(catalog, status.OmitLostShards(selection.LostShards), selection)
+		update, err := planRemoval(catalog, status, selection)
 		if err == nil {
 			err = s.attachOwnRemovalOutcome(ctx, &update, selection)
 		}
@@ -361,14 +356,16 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 			}
 		}
 	}
-	requiredCount := placement.GetRequiredCopyCount(status.GetActiveNodeCount(), status.GetCopyCount())
-	for _, shard := range status.Shards {
-		if len(update.DeleteNodes) > 0 && (!status.HasCopies(shard, requiredCount) || shard.HasAnyMember(update.DeleteNodes)) {
-			return update, adminapi.ErrRefused.WithDetail("shard %d has not confirmed that it has left the draining nodes", shard.Shard)
-		}
+	if len(update.DeleteNodes) == 0 {
+		return update, nil
 	}
-	if err := status.CheckRemainingHolders(); err != nil && len(update.DeleteNodes) > 0 {
-		return update, adminapi.ErrRefused.WithDetail("%v", err)
+	return update, newRefusal(safety.NewRemoval(status, selection.LostShards).CheckDrained(update.DeleteNodes))
+}
+
+// newRefusal converts the error of a safety check, which may be nil.
+func newRefusal(checkError error) error {
+	if checkError == nil {
+		return nil
 	}
-	return update, nil
+	return adminapi.ErrRefused.WithDetail("%v", checkError)
 }

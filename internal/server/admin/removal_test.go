@@ -50,7 +50,7 @@ func TestUnreachableHoldersOfALostPageCanBeRemoved(t *testing.T) {
 		NodeHealth: []adminapi.NodeHealth{{ID: 0, IsDraining: true}, {ID: 1, IsReachable: true, IsRefilling: true, RefillingShards: []wire.ShardID{1}}},
 	}
 	planWithLostShard := func(shard wire.ShardID) error {
-		_, err := planRemoval(catalog, status.OmitLostShards([]wire.ShardID{shard}), adminapi.NodeSelection{IDs: []wire.NodeID{0}})
+		_, err := planRemoval(catalog, status, adminapi.NodeSelection{IDs: []wire.NodeID{0}, LostShards: []wire.ShardID{shard}})
 		return err
 	}
 	if err := planWithLostShard(1); err != nil {

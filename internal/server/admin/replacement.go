@@ -5,8 +5,8 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/safety"
 )
 
 // listReplacedNodes returns the active nodes whose ID update gives to a new node.
@@ -28,11 +28,7 @@ func checkReplacementLimit(catalog api.Catalog, health adminapi.ClusterHealth, r
 			pending = append(pending, node.ID)
 		}
 	}
-	ids := mergeNodeLists([][]wire.NodeID{replaced, pending})
-	if limit := placement.GetUndrainedLimit(countActiveNodes(catalog.Nodes, nil)); len(ids) > limit {
-		return adminapi.ErrRefused.WithDetail("nodes %v would lack their data at once, and the limit in this cluster is %d: wait until the others have joined and refilled", ids, limit)
-	}
-	return nil
+	return newRefusal(safety.CheckReplacementLimit(countActiveNodes(catalog.Nodes, nil), mergeNodeLists([][]wire.NodeID{replaced, pending})))
 }
 
 // hasZoneChange reports whether update moves an active node to another zone.
@@ -43,23 +39,6 @@ func hasZoneChange(catalog api.Catalog, update api.CatalogUpdate) bool {
 	})
 }
 
-// checkReplacementZones refuses zones with which writes would need a node that is unusable, or one of replaced, which is active before it runs.
 func checkReplacementZones(health adminapi.ClusterHealth, update api.CatalogUpdate, replaced []wire.NodeID) error {
-	current := adminapi.ClusterStatus{NodeHealth: slices.Clone(health.Nodes)}
-	afterStops := current.MarkUnreachable(current.ListReservedStops(nil))
-	for _, status := range slices.Concat(current.ListWriteViews(), afterStops.ListWriteViews()) {
-		acceptsWrites := status.CheckZonesAcceptWrites(replaced...) == nil
-		var oldZones, newZones []string
-		for _, node := range update.PutNodes {
-			if index := slices.IndexFunc(health.Nodes, func(old adminapi.NodeHealth) bool { return old.ID == node.ID && old.Zone != node.Zone }); index >= 0 {
-				oldZones, newZones = append(oldZones, health.Nodes[index].Zone), append(newZones, node.Zone)
-				status.NodeHealth[index].Zone = node.Zone
-			}
-		}
-		if acceptsWrites && status.CheckZonesAcceptWrites(replaced...) != nil {
-			return adminapi.ErrRefused.WithDetail("with the zones %q instead of %q, writes would need a node that is down, full, reserved for a stop or being replaced: "+
-				"set the old zones in the roster file, and correct them once it is ready", newZones, oldZones)
-		}
-	}
-	return nil
+	return newRefusal(safety.CheckZoneChanges(adminapi.ClusterStatus{NodeHealth: health.Nodes}, update.PutNodes, replaced))
 }

@@ -1,4 +1,4 @@
-package manage
+package safety
 
 import (
 	"strings"
@@ -32,7 +32,7 @@ func TestStopMustLeaveAUsableNodeInASecondZone(t *testing.T) {
 		{"aabb", 3, true, false},
 	} {
 		status, ids := newStatusWithZones(test.zones, test.reachableCount), []wire.NodeID{2}
-		err, rosterErr := checkGroupsCanSpare(status, ids), checkRosterZonesCanSpare(status, ids)
+		err, rosterErr := checkGroupsCanSpare(status, ids), CheckStopIsPossible(status, ids)
 		if (err != nil) != test.isRefused || test.isRefused && (rosterErr != nil) != test.isPermanent {
 			t.Errorf("%+v: got %v, and %v with every node healthy", test, err, rosterErr)
 		}
@@ -67,5 +67,12 @@ func TestFullNodeOfTheSecondZoneCanBeStopped(t *testing.T) {
 	status.NodeHealth[2].IsDiskFull = true
 	if err := checkGroupsCanSpare(status, []wire.NodeID{2}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOnlyTheRefillingNodeMayStopDuringARefill(t *testing.T) {
+	status := adminapi.ClusterStatus{NodeHealth: []adminapi.NodeHealth{{ID: 3, IsReachable: true, IsReady: true, IsRefilling: true}}}
+	if checkGroupsCanSpare(status, []wire.NodeID{1}) == nil || checkGroupsCanSpare(status, []wire.NodeID{3}) != nil {
+		t.Fatal("expected a refusal for node 1, and none for node 3")
 	}
 }

@@ -1,8 +1,9 @@
-package adminapi
+package safety
 
 import (
 	"testing"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -26,13 +27,13 @@ func TestRemovalMustLeaveZonesAndDisksForWrites(t *testing.T) {
 		{"aaaaa", "ffuuu", []wire.NodeID{0}, false},
 	} {
 		for _, isDraining := range []bool{false, true} {
-			var status ClusterStatus
+			var status adminapi.ClusterStatus
 			for id, state := range test.states {
-				status.NodeHealth = append(status.NodeHealth, NodeHealth{ID: wire.NodeID(id), Zone: test.zones[id : id+1], IsReachable: state != 'd', IsDiskFull: state == 'f'})
+				status.NodeHealth = append(status.NodeHealth, adminapi.NodeHealth{ID: wire.NodeID(id), Zone: test.zones[id : id+1], IsReachable: state != 'd', IsDiskFull: state == 'f'})
 				status.NodeHealth[id].AreStreamsBlocked = state == 't'
 			}
 			status.NodeHealth[test.ids[0]].IsDraining = isDraining
-			if err := status.CheckRemovalKeepsWrites(test.ids); (err != nil) != test.isRefused {
+			if err := CheckRemovalKeepsWrites(status, test.ids); (err != nil) != test.isRefused {
 				t.Errorf("%+v with isDraining %t: got %v", test, isDraining, err)
 			}
 		}

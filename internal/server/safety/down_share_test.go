@@ -1,0 +1,34 @@
+package safety
+
+import (
+	"testing"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+func TestDownLimitAppliesToANodeWhosePublicURLDoesNotAnswer(t *testing.T) {
+	const downCount = 4
+	nodes, health := make([]Probe, 32), make([]adminapi.NodeHealth, 32)
+	for index := range nodes {
+		nodes[index] = Probe{ID: wire.NodeID(index), IsReady: index > downCount}
+		health[index] = adminapi.NodeHealth{ID: wire.NodeID(index), IsReachable: index >= downCount}
+	}
+	if checkDownShare(applyHealth(nodes, health), []wire.NodeID{downCount}) == nil {
+		t.Fatal("the stop of a fifth node of 32 was approved")
+	}
+}
+
+func TestRollingRestartStopsWhenNodesStayDown(t *testing.T) {
+	nodes := make([]Probe, 100)
+	for index := range nodes {
+		nodes[index] = Probe{ID: wire.NodeID(index), IsReady: true, IsRunning: true}
+	}
+	id := wire.NodeID(0)
+	for ; checkDownShare(nodes, []wire.NodeID{id}) == nil; id++ {
+		nodes[id] = Probe{ID: id}
+	}
+	if id != 12 || checkDownShare(nodes, []wire.NodeID{0}) != nil {
+		t.Fatalf("stopped %d of 100 nodes, expected 12, and that a node which is down may still be stopped", id)
+	}
+}
