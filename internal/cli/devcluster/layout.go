@@ -40,7 +40,7 @@ type Options struct {
 	MemoryLimit int64
 	CacheSize   int64
 	LogLevel    slog.Level
-	// AllowPlaintextTokens is needed to write to nodes that are not on loopback, because they have no TLS.
+	// AllowPlaintextTokens is needed to start nodes that are not on loopback, because they have no TLS.
 	AllowPlaintextTokens bool
 }
 

@@ -37,6 +37,7 @@ is overwritten.`,
 	flags.StringVar(&options.PeerListen, "peer-listen", "", "address to bind for peers (default: --address)")
 	flags.StringVar(&options.PublicListen, "public-listen", config.DefaultPublicListen, "address to bind for clients")
 	flags.StringVar(&options.AdminListen, "admin-listen", config.DefaultAdminListen, "address to bind for administration and metrics")
+	flags.BoolVar(&options.AllowPlaintextTokens, "allow-plaintext-tokens", false, "serve plain HTTP outside loopback: behind a proxy that terminates TLS, or on a test network")
 	requireFlag(command, "address")
 	return command
 }
@@ -66,5 +67,9 @@ func runNodeInit(command *cobra.Command, options node.InitializeOptions) (err er
 	fmt.Fprintf(command.ErrOrStderr(), "The roster entry is also in %s. Once the cluster file is at %s, run:\n  shiftkv serve --config %s\n",
 		filepath.Join(options.Directory, node.RosterEntryFileName), cmp.Or(options.ClusterFile, filepath.Join(options.Directory, config.DefaultClusterFile)),
 		filepath.Join(options.Directory, node.ConfigFileName))
+	listeners := config.Node{PublicListen: options.PublicListen, AdminListen: options.AdminListen, AllowPlaintextTokens: options.AllowPlaintextTokens}
+	if err := listeners.CheckPlaintextListeners(); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "Edit that file first, or the node will refuse to start:\n%v\n", err)
+	}
 	return nil
 }

@@ -36,8 +36,8 @@ type Node struct {
 	CacheSize int64
 	PublicTLS TLSFiles
 	AdminTLS  TLSFiles
-	// AllowPlaintextTokens accepts tokens on connections that use neither TLS nor loopback. It is off because
-	// the network could read them. Set it behind a proxy that terminates TLS (journal/release-review.md).
+	// AllowPlaintextTokens permits listeners, and tokens, with neither TLS nor loopback. It is off because the network
+	// could read the tokens and alter reads. Set it behind a proxy that terminates TLS (journal/bug-plaintext-reads.md).
 	AllowPlaintextTokens bool
 	// MaxConnections limits the connections of the public listener. Zero derives it from MemoryLimit.
 	MaxConnections int

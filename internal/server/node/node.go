@@ -54,6 +54,10 @@ var _ api.Backend = (*Node)(nil)
 // cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
 // memory limit and the timer slack for the whole process.
 func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
+	// This precedes the opening of the data directory, after which an earlier release would refuse it.
+	if err := configuration.CheckPlaintextListeners(); err != nil {
+		return nil, &ConfigurationError{Cause: err}
+	}
 	loaded, err := loadIdentity(configuration)
 	if err != nil {
 		return nil, &ConfigurationError{Cause: err}
