@@ -31,4 +31,4 @@ Each rotation selects new relays, which need the state again. Reads that concent
 
 **Options.** The transfers to 512 relays take the members' links about 8 s, so no limit on forwarding alone meets 2 s. Relays would have to fetch from each other, or follow a state without results.
 
-**Test.** `TestShardWithALargeStateBecomesHot` is an expected failure, with an A3 of about 4.4.
+**Test.** `TestHotShardWithAFullState` is an expected failure, with an A3 of about 4.4.

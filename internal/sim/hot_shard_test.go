@@ -87,7 +87,7 @@ func runSkewedReads(t *testing.T, scenario string) {
 		t.Logf("%s: median %v, %v; A3 %.2f; for each read %.2f requests, %.2f relayed, %.2f at replicas", name, reads.getQuantile(0.5), reads,
 			loadRatio, load.readRequestCount/readCount, float64(after.RelayedReads-before.RelayedReads)/readCount,
 			float64(after.ReplicaReads-before.ReplicaReads)/readCount)
-		t.Logf("  the busiest node received %v", phase.listFrequentMessages(load.busiestNode))
+		t.Logf("  the busiest node received %v", phase.listFrequentMessages(load.busiestNode, *floodDuration))
 		phase.logTraffic(*floodDuration)
 		if reads.countMisses() > 0 || loadRatio > 4 {
 			t.Errorf("%s: expected no miss and a load ratio of at most 4", name)

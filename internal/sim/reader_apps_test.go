@@ -38,8 +38,19 @@ func (f *fixture) createReaderApps() []readerApp {
 	return apps
 }
 
-// startAppRead passes done the latency, which is appTimeout for a miss.
+// appRead is a read of key. Its callbacks may be nil.
+type appRead struct {
+	key       string
+	onAttempt func(wire.NodeID)
+	onResult  func(api.ReadResult)
+}
+
 func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(time.Duration)) {
+	f.sendAppRead(app, appRead{key: sim.GetKeyName(key)}, done)
+}
+
+// sendAppRead passes done the latency, which is appTimeout for a miss.
+func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Duration)) {
 	startedAt, attemptCount, isDone := f.Now(), 0, false
 	call := hedging.NewCall(app.selector, &app.class, 0, startedAt)
 	finish := func() {
@@ -54,15 +65,21 @@ func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(t
 			index := attemptCount
 			attemptCount++
 			app.attemptCount++
+			if read.onAttempt != nil {
+				read.onAttempt(wire.NodeID(node))
+			}
 			kind := call.GetKind(index)
 			sendRead := func(operations api.Operations, done func(api.ReadResult, error)) {
 				if kind == hedging.EarlyHedge && operations.ShouldDeclineHedge() {
 					done(api.ReadResult{}, errHedgeDeclined)
 					return
 				}
-				operations.Read(api.ReadRequest{Key: sim.GetKeyName(key), Origin: api.Origin{Client: app.address, IsRepeat: kind != hedging.FirstAttempt}}, done)
+				operations.Read(api.ReadRequest{Key: read.key, Origin: api.Origin{Client: app.address, IsRepeat: kind != hedging.FirstAttempt}}, done)
 			}
-			sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, func(_ api.ReadResult, err error) {
+			sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, func(result api.ReadResult, err error) {
+				if err == nil && read.onResult != nil {
+					read.onResult(result)
+				}
 				switch {
 				case isDone:
 				case err == nil:

@@ -187,18 +187,18 @@ func runScalePhase(f *fixture, name string, healthy, flooded []wire.NodeID) floa
 				maxRate, busiest = rate, healthy[node]
 			}
 		}
-		f.t.Logf("  %s/s: mean %.0f, maximum %.0f at a node that received %v", counter, meanRates[counter], maxRate, p.listFrequentMessages(busiest))
+		f.t.Logf("  %s/s: mean %.0f, maximum %.0f at a node that received %v", counter, meanRates[counter], maxRate, p.listFrequentMessages(busiest, *scalePhaseDuration))
 	}
 	p.logTraffic(*scalePhaseDuration)
 	return meanRates["peer requests"]
 }
 
-func (p *scalePhase) listFrequentMessages(receiver wire.NodeID) (rates []string) {
+func (p *scalePhase) listFrequentMessages(receiver wire.NodeID, duration time.Duration) (rates []string) {
 	for _, kind := range p.traffic {
 		if kind.name == "" {
 			continue
 		}
-		if rate := float64(kind.receivedCounts[receiver]) / scalePhaseDuration.Seconds(); rate > 40 {
+		if rate := float64(kind.receivedCounts[receiver]) / duration.Seconds(); rate > 40 {
 			rates = append(rates, fmt.Sprintf("%s=%.0f/s", kind.name, rate))
 		}
 	}

@@ -52,6 +52,9 @@ func NewInitialLayout(genesis *wire.Genesis, startsAt wire.Timestamp, localNodes
 	return l
 }
 
+// SetGroupSize replaces the default size of the first groups, for a cluster with Tuning.GroupSize.
+func (l *InitialLayout) SetGroupSize(size int) { l.roster.GroupSize = size }
+
 // shardBuilder draws the same seeds on every machine, whatever nodes are local.
 type shardBuilder struct {
 	*InitialLayout

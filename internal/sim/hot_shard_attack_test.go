@@ -1,0 +1,217 @@
+package sim_test
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
+)
+
+var (
+	hotNodeCount     = flag.Int("hot.nodes", 0, "run TestHotShardWithAFullState with this node count and the default group size")
+	hotSecondCount   = flag.Int("hot.seconds", loadWindowSeconds, "the virtual duration of the attack of TestHotShardWithAFullState")
+	hotEpochDuration = flag.Duration("hot.epoch", 20*time.Second, "the epoch of TestHotShardWithAFullState, whose attack starts after 17 s")
+)
+
+// hotShardAttack draws the keys of an attack. expected is nil for an absent key.
+type hotShardAttack struct {
+	name    string
+	drawKey func(*hotShardRun) (key string, expected []byte)
+}
+
+var hotShardAttacks = []hotShardAttack{
+	{"absent", func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(r.Random.IntN(keysPerShard)) }},
+	{"values", func(r *hotShardRun) (string, []byte) {
+		return r.getStoredKey(r.Random.IntN(keysPerShard/objectValueStride) * objectValueStride)
+	}},
+	{"recent", func(r *hotShardRun) (string, []byte) {
+		return r.getStoredKey(r.content.recentPositions[r.Random.IntN(len(r.content.recentPositions))])
+	}},
+	// The most-written key is in the first page.
+	{"one-page", func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(0) }},
+	{"16-pages", func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(r.Random.IntN(16) * (keysPerShard / 16)) }},
+	{"moving-page", func(r *hotShardRun) (string, []byte) {
+		const stride = 100_003
+		return r.drawAbsentKey(int(r.Now()/(100*time.Millisecond)) * stride % keysPerShard)
+	}},
+}
+
+// hotShardRun is a cluster at the design load, whose most-read shard has a full state.
+type hotShardRun struct {
+	*scalePhase
+	content *hotShardContent
+	apps    []readerApp
+	// latencies is indexed by the kind of the read.
+	latencies      map[string]appLoad
+	pendingCount   int
+	absentKeyCount int
+	// clientRequestCounts is indexed by node. So is mergedCounts, which counts all operations of a batch but the first.
+	clientRequestCounts, mergedCounts []int
+	// samples has the counters of the healthy nodes after each second.
+	samples []map[string][]float64
+}
+
+// drawAbsentKey returns a key that no read has had, and that sorts directly after the one at position.
+func (r *hotShardRun) drawAbsentKey(position int) (key string, expected []byte) {
+	r.absentKeyCount++
+	return r.content.completeKey(r.content.keys[position] + "/" + strconv.Itoa(r.absentKeyCount) + "-"), nil
+}
+
+func (r *hotShardRun) getStoredKey(position int) (key string, expected []byte) {
+	return r.content.keys[position], r.content.getCurrentValue(position)
+}
+
+func startHotShardRun(t *testing.T, nodeCount, shardCount, groupSize int) *hotShardRun {
+	content := newHotShardContent(shardCount)
+	config := sim.Config{
+		Seed: *profileSeedFlag, NodeCount: nodeCount, ShardCount: shardCount, CacheSize: 16 << 20,
+		Settings: wire.Settings{EpochDuration: *hotEpochDuration, RelocationPeriod: 24 * time.Hour, IsRelocationPaused: true},
+		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation {
+			return content.buildRecords(t, genesis, groupSize)
+		},
+	}
+	config.Tuning.GroupSize = groupSize
+	f := &fixture{t: t, Cluster: sim.NewCluster(config)}
+	f.MaxEventCount = math.MaxInt
+	f.Network.Conditions.Latency = simenv.Latency{Min: time.Millisecond / 2, Max: 3 * time.Millisecond / 2}
+	f.RunFor(15 * time.Second)
+	f.limitCapacity()
+	return &hotShardRun{
+		scalePhase: &scalePhase{fixture: f}, content: content, apps: f.createReaderApps(), latencies: map[string]appLoad{},
+		clientRequestCounts: make([]int, nodeCount), mergedCounts: make([]int, nodeCount),
+	}
+}
+
+// runSecond sends the design load, and as many reads of attack unless that is nil.
+func (r *hotShardRun) runSecond(attack *hotShardAttack) {
+	rate := normalReadRate * r.Config.NodeCount
+	if attack != nil {
+		rate *= 2
+	}
+	for endsAt := r.Now() + time.Second; r.Now() < endsAt && r.GetFailure() == nil; r.RunFor(time.Second / time.Duration(rate)) {
+		read, kind := appRead{key: sim.GetKeyName(r.drawKey())}, "other shards"
+		read.onAttempt = func(node wire.NodeID) { r.clientRequestCounts[node]++ }
+		switch {
+		case attack == nil:
+			kind = "before the attack"
+		case r.Random.IntN(2) == 0:
+			key, expected := attack.drawKey(r)
+			read.key, kind, read.onResult = key, "attack", func(result api.ReadResult) {
+				if !bytes.Equal(result.Value, expected) || (result.Version == 0) != (expected == nil) {
+					r.Fail(fmt.Errorf("key %q has version %d and value %q, expected %q", key, result.Version, result.Value, expected))
+				}
+			}
+		case wire.GetShard(read.key, r.Config.ShardCount) == r.content.shard:
+			kind = "honest, of the hot shard"
+		}
+		r.pendingCount++
+		r.sendAppRead(&r.apps[r.Random.IntN(len(r.apps))], read, func(latency time.Duration) {
+			r.latencies[kind], r.pendingCount = append(r.latencies[kind], latency), r.pendingCount-1
+		})
+	}
+}
+
+func (r *hotShardRun) sampleCounters() {
+	sample := r.getTotals()
+	for position, node := range r.healthy {
+		requestCount := sample["peer requests"][position] + float64(r.clientRequestCounts[node])
+		sample["requests"] = append(sample["requests"], requestCount)
+		sample["messages"] = append(sample["messages"], requestCount-float64(r.mergedCounts[node]))
+	}
+	r.samples = append(r.samples, sample)
+}
+
+// getLoadRatio returns the highest ratio of a node's counter to the mean in any window of secondCount, and that mean as a rate.
+func (r *hotShardRun) getLoadRatio(counter string, secondCount int) (ratio, meanRate float64, busiest wire.NodeID) {
+	for start := range len(r.samples) - secondCount {
+		counts, total := slices.Clone(r.samples[start+secondCount][counter]), 0.0
+		for position := range counts {
+			counts[position] -= r.samples[start][counter][position]
+			total += counts[position]
+		}
+		if mean, maximum := total/float64(len(counts)), slices.Max(counts); maximum/mean > ratio {
+			ratio, meanRate, busiest = maximum/mean, mean/float64(secondCount), r.healthy[slices.Index(counts, maximum)]
+		}
+	}
+	return ratio, meanRate, busiest
+}
+
+func (r *hotShardRun) runAttack(attack hotShardAttack) {
+	nodes := r.ListNodes()
+	r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	r.healthy = nodes[len(nodes)/10:]
+	r.startDesignWrites(r.healthy, r.drawKey)
+	for range 2 {
+		r.runSecond(nil)
+	}
+	for _, node := range nodes[:len(nodes)/10] {
+		r.GetMachine(node).LossRate = 1
+	}
+	r.Network.Filter = r.inspectMessage
+	r.sampleCounters()
+	for second := range *hotSecondCount {
+		r.runSecond(&attack)
+		r.sampleCounters()
+		ratio, meanRate, _ := r.getLoadRatio("requests", second+1)
+		epoch := r.GetNode(r.healthy[0]).GetNodeStatus().Directory[r.content.shard].Epoch
+		r.t.Logf("second %d: epoch %d, %d reads pending; so far %.0f requests/s a node, and a ratio of %.2f", second+1, epoch, r.pendingCount, meanRate, ratio)
+	}
+	r.Network.Filter = nil
+	r.waitUntil("the last read", func() bool { return r.pendingCount == 0 })
+}
+
+func (r *hotShardRun) checkGates() (violation error) {
+	for _, kind := range []string{"before the attack", "attack", "honest, of the hot shard", "other shards"} {
+		reads := r.latencies[kind]
+		slices.Sort(reads)
+		if r.t.Logf("%s: median %v, %v", kind, reads.getQuantile(0.5), reads); reads.countMisses() > 0 {
+			violation = errors.Join(violation, fmt.Errorf("%s: %d reads missed 2 s, expected none", kind, reads.countMisses()))
+		}
+	}
+	duration := time.Duration(*hotSecondCount) * time.Second
+	for _, counter := range []string{"requests", "messages", "CPU ms", "sent KB", "received KB"} {
+		ratio, meanRate, busiest := r.getLoadRatio(counter, min(*hotSecondCount, loadWindowSeconds))
+		r.t.Logf("%s: ratio %.2f to a mean of %.0f/s, at a node that received %v", counter, ratio, meanRate, r.listFrequentMessages(busiest, duration))
+		if counter == "requests" && ratio > 4 {
+			violation = errors.Join(violation, fmt.Errorf("A3 is %.2f, expected at most 4", ratio))
+		}
+	}
+	r.logTraffic(duration)
+	return violation
+}
+
+// The attacker blocks 10% of the nodes, and at the same instant doubles the reads with keys of one shard. Without
+// -hot.nodes, a small group gives 192 nodes the ratio of nodes to members that 1,024 have.
+func TestHotShardWithAFullState(t *testing.T) {
+	t.Parallel()
+	nodeCount, shardCount, groupSize := 192, 32, 5
+	if *hotNodeCount != 0 {
+		nodeCount, shardCount = *hotNodeCount, placement.GetShardCount(*hotNodeCount)
+		groupSize = placement.GetGroupSize(nodeCount, shardCount)
+	}
+	for _, attack := range hotShardAttacks {
+		t.Run(attack.name, func(t *testing.T) {
+			if *hotNodeCount == 0 && attack.name != "absent" {
+				t.Skip("-hot.nodes is not set")
+			}
+			run := startHotShardRun(t, nodeCount, shardCount, groupSize)
+			run.runAttack(attack)
+			knownbug.ExpectFailure(t, "bug-hot-shard-outgrows-its-group", run.checkGates())
+		})
+	}
+}
+
+func (r *hotShardRun) inspectMessage(sent simenv.Message) simenv.Verdict { return r.countMessage(sent) }
