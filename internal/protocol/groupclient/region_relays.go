@@ -67,16 +67,3 @@ func (c *Client) selectRegionRelays(shard wire.ShardID, group wire.GroupID) []re
 	}
 	return pairs
 }
-
-// ListEarlierRelays returns the unsuspected relays of this node's region that precede it in their fixed order.
-func (c *Client) ListEarlierRelays(shard wire.ShardID, group wire.GroupID) (relays []wire.NodeID) {
-	for _, pair := range c.selectRegionRelays(shard, group) {
-		if slices.Contains(pair[:], c.endpoint.Self) {
-			break
-		}
-		if !c.endpoint.IsSuspected(pair[0]) {
-			relays = append(relays, pair[0])
-		}
-	}
-	return relays
-}

@@ -125,7 +125,7 @@ func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
 		}
 		r.batcher.FinishBatch()
 	}
-	if s.shouldReplicate(r, merged) && s.store.PrepareReplica(s.groups, shard) {
+	if s.shouldReplicate(r, merged) && s.store.PrepareReplica(shard) {
 		s.store.SyncReplica(s.groups, shard, uint32(len(reads)), s.getDeadline(replicaSyncTimeout), answerReads)
 	} else {
 		answerReads(nil, false)

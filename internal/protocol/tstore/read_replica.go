@@ -15,7 +15,7 @@ const syncWidthNodeCount = 64
 
 // PrepareReplica reports whether this node can serve reads of shard as a replica. If it cannot, it starts
 // to fetch the state.
-func (s *Store) PrepareReplica(client *groupclient.Client, shard wire.ShardID) bool {
+func (s *Store) PrepareReplica(shard wire.ShardID) bool {
 	m, descriptor := s.useNonVotingReplica(shard), s.directory.GetDescriptor(shard)
 	switch members := s.directory.GetMembers(shard); {
 	case m.getAppliedIndex(descriptor.Group) > 0:
@@ -24,12 +24,7 @@ func (s *Store) PrepareReplica(client *groupclient.Client, shard wire.ShardID) b
 	case m.getAppliedIndex(descriptor.Predecessor) > 0 && m.goal.group != descriptor.Group && (m.goal.group != descriptor.Predecessor || m.goal.successor == nil):
 		s.fetchInitialState(descriptor, s.endpoint.Self, ignoreState)
 	default:
-		// Only the first relay of each region loads the members. A relay without the state refuses at once.
-		sources := members
-		if peers := client.ListEarlierRelays(shard, descriptor.Group.ID); len(peers) > 0 {
-			sources = peers
-		}
-		s.fetchState(fetchGoal{group: descriptor.Group}, s.endpoint.OrderCandidates(sources, s.endpoint.Random.IntN(len(sources))), ignoreState)
+		s.fetchState(fetchGoal{group: descriptor.Group}, s.endpoint.OrderCandidates(members, s.endpoint.Random.IntN(len(members))), ignoreState)
 	}
 	return false
 }

@@ -81,8 +81,6 @@ func (s *Store) handleStateRequest(caller rpc.Caller, request *wire.StateRequest
 	pin, pieceIndex := s.findPin(request.Group, request.Checkpoint), int(request.PieceIndex)
 	if g := s.findGroup(request.Group); g != nil && g.machine.hasState() && request.Checkpoint == (wire.Checkpoint{}) {
 		pin = s.pinState(g.address, g.machine.state)
-	} else if m := s.nonVotingReplicas[request.Group.Shard]; m != nil && m.getAppliedIndex(request.Group) > 0 && request.Checkpoint == (wire.Checkpoint{}) {
-		pin = s.pinState(request.Group, m.state)
 	}
 	if pin == nil || pieceIndex >= len(pin.cursors)+maxPendingPieceCount {
 		caller.Refuse(wire.RefusalUnavailable)
