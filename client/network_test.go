@@ -162,8 +162,8 @@ func sendStatus(status int) behaviour {
 }
 
 func sendOutcome(outcome string) behaviour {
-	return func(writer http.ResponseWriter, _ *http.Request) {
-		response := publicapi.WriteResponse{Outcome: outcome}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		response := publicapi.WriteResponse{Outcome: outcome, WriteID: request.Header.Get(publicapi.WriteIDHeader)}
 		if outcome == publicapi.OutcomeSaved {
 			response.Version = 7
 		}
@@ -172,14 +172,14 @@ func sendOutcome(outcome string) behaviour {
 }
 
 func sendProblem(problem *publicapi.Problem, outcome string) behaviour {
-	return func(writer http.ResponseWriter, _ *http.Request) {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set(publicapi.ProblemHeader, problem.Type)
 		if problem == publicapi.ErrOverloaded || problem == publicapi.ErrShardFull {
 			writer.Header().Set("Retry-After", "1")
 		}
 		writer.WriteHeader(problem.Status)
 		extended := *problem
-		extended.Outcome = outcome
+		extended.Outcome, extended.WriteID = outcome, request.Header.Get(publicapi.WriteIDHeader)
 		_ = json.NewEncoder(writer).Encode(extended)
 	}
 }

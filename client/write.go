@@ -161,7 +161,7 @@ func awaitWrite(call *call, until time.Time) (WriteResult, error) {
 		result, isFinal := reply.getWriteResult(call.request.writeID)
 		switch {
 		case reply.request != call.request:
-		case reply.hasOtherWriteID(call.request.writeID):
+		case reply.hasOtherWriteID():
 			return WriteResult{Outcome: OutcomeUnknown, WriteID: call.request.writeID}, errOtherWriteID
 		case isFinal && result.Outcome == OutcomeSaved:
 			call.recordAnswer(reply)
@@ -189,7 +189,7 @@ func awaitResolution(call *call, writeID string) (WriteResult, error) {
 		}
 		result, isFinal := reply.getWriteResult(writeID)
 		switch {
-		case reply.hasOtherWriteID(writeID):
+		case reply.hasOtherWriteID():
 			return unknown, errOtherWriteID
 		case isFinal && result.Outcome == OutcomeUnknown:
 			return unknown, cmp.Or(reply.problem, publicapi.ErrWriteIDExpired)
@@ -235,16 +235,18 @@ func (reply *reply) isResolvedConflict() bool {
 	return json.Unmarshal(reply.body, &response) == nil && response.IsConflict
 }
 
-var errOtherWriteID = errors.New("the node used another write ID, so this one cannot be resolved: a proxy has removed " + publicapi.WriteIDCopyHeader)
+var errOtherWriteID = errors.New("the node did not receive the write ID, so it cannot be resolved: a proxy has removed " + publicapi.WriteIDCopyHeader)
 
-func (reply *reply) hasOtherWriteID(writeID string) bool {
+// hasOtherWriteID reports that a write attempt got an outcome without its ID, which a node repeats if it has received it.
+func (reply *reply) hasOtherWriteID() bool {
 	var response publicapi.WriteResponse
 	if reply.problem != nil {
-		response.WriteID = reply.problem.WriteID
+		response.Outcome, response.WriteID = reply.problem.Outcome, reply.problem.WriteID
 	} else if json.Unmarshal(reply.body, &response) != nil {
 		return false
 	}
-	return response.WriteID != "" && !strings.EqualFold(response.WriteID, writeID)
+	sentID := reply.request.writeID
+	return sentID != "" && response.Outcome != "" && !strings.EqualFold(response.WriteID, sentID)
 }
 
 // mayTakeEffect reports whether this attempt of a write may have reached the shard, or may yet. A node's refusal does not

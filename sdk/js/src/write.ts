@@ -158,8 +158,9 @@ function decodeResult({ request, reply }: CompletedAttempt): Result | undefined 
   }
   const fields = parseJSONObject(reply.body);
   const sentId = request.headers[WRITE_ID_HEADER];
-  if (sentId && fields.write_id && String(fields.write_id).toLowerCase() !== sentId.toLowerCase()) {
-    const message = `the node used another write ID, so this one cannot be resolved: a proxy has removed ${WRITE_ID_HEADER}`;
+  // A node repeats the ID that it has received with each outcome.
+  if (sentId && fields.outcome && String(fields.write_id).toLowerCase() !== sentId.toLowerCase()) {
+    const message = `the node did not receive the write ID, so it cannot be resolved: a proxy has removed ${WRITE_ID_HEADER}`;
     return { outcome: "unknown", error: new ShiftKVError("unexpected-response", message) };
   }
   const version = parseVersion(fields.version);

@@ -183,17 +183,22 @@ test("a caller's write ID that resolves as saved is confirmed by the write itsel
   });
 });
 
-test("a response for another write ID makes the outcome unknown", async (t) => {
-  const { client, runUntilSettled } = createFakeNetwork(t, ({ method }) =>
-    method === "PUT"
-      ? Response.json({ outcome: "saved", version: "9", write_id: createWriteId() })
-      : createOutcomeResponse("failed"),
-  );
-  await assert.rejects(runUntilSettled(client.put("key", "value")), {
-    outcome: "unknown",
-    code: "unexpected-response",
+for (const [name, writeId] of [
+  ["another", createWriteId()],
+  ["no", undefined],
+]) {
+  test(`a response with ${name} write ID makes the outcome unknown`, async (t) => {
+    const { client, runUntilSettled } = createFakeNetwork(t, ({ method }) =>
+      method === "PUT"
+        ? Response.json({ outcome: "saved", version: "9", write_id: writeId })
+        : createOutcomeResponse("failed"),
+    );
+    await assert.rejects(runUntilSettled(client.put("key", "value")), {
+      outcome: "unknown",
+      code: "unexpected-response",
+    });
   });
-});
+}
 
 test("a write states its length and repeats its ID", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, reportSaved);

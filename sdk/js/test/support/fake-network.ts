@@ -34,7 +34,7 @@ export function createFakeNetwork(t: TestContext, handleRequest: Handler, config
         };
         init.signal!.addEventListener("abort", () => reject(init.signal!.reason));
         Promise.resolve(handleRequest(request, requests.push(request) - 1)).then(
-          (response) => response && resolve(addBindingHeaders(response, request)),
+          (response) => response && resolve(addBindingHeaders(addWriteId(response, request), request)),
           reject,
         );
       }),
@@ -83,11 +83,25 @@ export const sleepFor = (duration: number) => new Promise((resolve) => setTimeou
 export const createValueResponse = (value: string, version = "7", headers = {}) =>
   new Response(value, { headers: { ETag: `"${version}"`, "Shiftkv-Size": String(value.length), ...headers } });
 
-export const createOutcomeResponse = (outcome: string, version?: string) => Response.json({ outcome, version });
+/** The bodies of the responses that repeat the write ID of their request. */
+const outcomeBodies = new WeakMap<Response, object>();
+
+function createJSONResponse(body: object, init?: ResponseInit): Response {
+  const response = Response.json(body, init);
+  outcomeBodies.set(response, body);
+  return response;
+}
+
+function addWriteId(response: Response, { headers }: SentRequest): Response {
+  const [body, writeId] = [outcomeBodies.get(response), headers.get("Shiftkv-Write-Id")];
+  return body && writeId ? Response.json({ ...body, write_id: writeId }, response) : response;
+}
+
+export const createOutcomeResponse = (outcome: string, version?: string) => createJSONResponse({ outcome, version });
 
 export function createProblemResponse(status: number, name: string, outcome?: string, headers = {}): Response {
   const type = `urn:shiftkv:problem:${name}`;
-  return Response.json(
+  return createJSONResponse(
     { type, title: name, status, outcome },
     { status, headers: { "Shiftkv-Problem": type, ...headers } },
   );
