@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 )
 
 func requireStatus(t *testing.T, expected int, method, url, token string) {
@@ -43,13 +42,12 @@ func TestTokensMaintenanceAndAuditLog(t *testing.T) {
 	}
 
 	c.runCommand("relocation pause")
-	cutoff := time.Now().Format(time.RFC3339Nano)
 	waitUntil(t, "the metrics show the pause", func() bool {
 		_, metrics := sendRequest(http.MethodGet, c.getAdminURL(0)+"/metrics", c.token, "")
 		return strings.Contains(metrics, "shiftkv_relocation_paused 1\n") && strings.Contains(metrics, "shiftkv_unavailable_shards 0\n") &&
 			strings.Contains(metrics, "\nshiftkv_exposure_age_seconds ") && strings.Contains(metrics, "\nshiftkv_oldest_group_age_seconds ")
 	})
-	c.runCommand("relocation start")
+	cutoff := c.recordCutoff()
 	c.runCommand("rotate")
 	requireContains(t, c.startCommand(c.token, "exposure --cutoff", cutoff).requireExit(t, 2, ""), "2 of 3 shards are hidden", "paused")
 	c.runCommand("relocation resume")

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 )
 
 // requireContinuedPolling runs a command through a proxy that replaces pattern in each response and keeps relocation
@@ -41,16 +40,19 @@ func TestRelocationWaitIgnoresAMemberWithStaleSettings(t *testing.T) {
 	c.requireContinuedPolling("relocation start --wait", `("(pending_relocation_count|settings_version)":"?)\d+`, `${1}0`)
 }
 
-func TestExposureAddsTheLeadOfTheClusterTime(t *testing.T) {
+func TestExposureDoesNotTrustPlacementTimes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	urls := c.startAdminProxy(func(request adminRequest) (int, []byte) {
-		status, body := request.sendTo(c, 0)
-		return status, regexp.MustCompile(`\d{4}-\d\d-\d\dT[^"]+`).ReplaceAllFunc(body, func(text []byte) []byte {
-			parsed, _ := time.Parse(time.RFC3339, string(text))
-			return parsed.Add(time.Hour).AppendFormat(nil, time.RFC3339Nano)
-		})
-	})
-	cutoff := time.Now().Add(time.Minute).Format(time.RFC3339)
-	requireContains(t, c.startCommandAt(urls, c.token, "exposure --cutoff", cutoff).requireExit(t, 2, "as it was at the cutoff"), "ahead of this machine's")
+	requirePut(t, c.getURL(0), c.token, "key", strings.Repeat("v", 8000))
+	c.runCommand("relocation pause")
+	cutoff := c.recordCutoff()
+	c.runCommand("rotate")
+	c.requireContinuedPolling("exposure --wait --cutoff "+cutoff, `("(oldest_placement|group_drawn)_at":)"\d{4}`, `${1}"2200`)
+}
+
+// The proxy reports that no page is pending, and that no group has rotated for the request.
+func TestRelocationWaitsForTheRotationThatOrdersItsPlacements(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.requireContinuedPolling("relocation start --wait", `("(pending_relocation_count|rotation_version)":"?)\d+`, `${1}0`)
 }

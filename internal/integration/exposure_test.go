@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -8,18 +9,46 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 )
 
-func TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved(t *testing.T) {
+// recordCutoff starts a relocation of all data, and returns the cutoff that the command prints.
+func (c *testCluster) recordCutoff() string {
+	c.t.Helper()
+	command := c.startCommand(c.token, "relocation start")
+	command.requireExit(c.t, 0, "shiftkv exposure --cutoff ")
+	return regexp.MustCompile(`--cutoff (\S+)`).FindStringSubmatch(command.stderr.String())[1]
+}
+
+func TestExposureNeverCertifiesATypedTime(t *testing.T) {
 	t.Parallel()
-	cutoff := time.Now().Add(-time.Minute).Format(time.RFC3339)
+	beforeCreation := time.Now().Add(-time.Minute).Format(time.RFC3339)
+	c := startCluster(t, 1)
+	requirePut(t, c.getURL(0), c.token, "key", strings.Repeat("v", 8000))
+	requireAdvice := func(cutoff, order, message string) {
+		t.Helper()
+		requireContains(t, c.startCommand(c.token, "exposure --wait --cutoff", cutoff).requireExit(t, 2, message), "Advisory", order+" the cutoff")
+		requireContains(t, c.startCommand(c.token, "exposure --json --cutoff", cutoff).requireExit(t, 2, message),
+			`"is_recorded":false,"is_exposed":true`, `"hidden_shard_count":0`)
+	}
+	// The zero time equals the cutoff of settings that have none.
+	for _, cutoff := range []string{beforeCreation, "0001-01-01T00:00:00Z", "1970-01-01T00:00:00Z"} {
+		requireAdvice(cutoff, "after", `"shiftkv relocation start" records one`)
+	}
+	recorded := c.recordCutoff()
+	c.runCommand("exposure --wait --cutoff", recorded)
+	requireAdvice(beforeCreation, "after", "The last recorded cutoff is "+recorded)
+	requireAdvice(time.Now().Add(time.Hour).Format(time.RFC3339), "before", "has not recorded")
+}
+
+func TestRecordedCutoffSurvivesAnOutageAndLaterCutoffs(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	requirePut(t, c.getURL(0), c.token, "key", strings.Repeat("v", 8000))
 	c.runCommand("relocation pause")
-	c.runCommand("exposure --wait --cutoff", cutoff)
+	cutoff := c.recordCutoff()
 	c.restartWithSettings(3, "")
+	c.recordCutoff()
 	c.runCommand("rotate")
-	requireContains(t, c.startCommand(c.token, "exposure --cutoff", cutoff).requireExit(t, 2, "as it was at the cutoff"), "Cannot tell for 1,")
+	requireContains(t, c.startCommand(c.token, "exposure --cutoff", cutoff).requireExit(t, 2, "as it was at the cutoff"), "paused")
 	c.runCommand("relocation resume")
-	c.runCommand("relocation start")
 	c.runCommand("exposure --wait --cutoff", cutoff)
 }
 
@@ -31,10 +60,9 @@ func TestRelocationWithACutoffMovesPlacementsFromBeforeAnOutage(t *testing.T) {
 	requirePut(t, c.getURL(0), c.token, "key", strings.Repeat("v", 8000))
 	c.restartWithSettings(3, "")
 	c.runCommand("rotate")
-	c.startCommand(c.token, "exposure --cutoff", cutoff).requireExit(t, 2, "as it was at the cutoff")
-	c.runCommand("relocation start --wait --cutoff", cutoff)
-	c.runCommand("rotate")
-	c.runCommand("exposure --cutoff", cutoff)
+	command := c.startCommand(c.token, "relocation start --wait --cutoff", cutoff)
+	command.requireExit(t, 0, "")
+	c.runCommand("exposure --cutoff", regexp.MustCompile(`--cutoff (\S+)`).FindStringSubmatch(command.stderr.String())[1])
 }
 
 // Another relayout is requested before each poll, so no status shows the newest one as complete.

@@ -2,7 +2,6 @@ package integration
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -144,9 +143,9 @@ func TestPrefixDoesNotCancelTheRelocationOfAllData(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	requirePut(t, c.getURL(0), c.token, "manifests/a", strings.Repeat("v", 8000))
-	for _, command := range []string{"relocation pause", "relocation start", "relocation start --prefix keys/"} {
-		c.runCommand(command)
-	}
-	_, settings := sendRequest(http.MethodGet, c.getAdminURL(0)+"/v1/settings", c.token, "")
-	requireContains(t, settings, `"relocate_prefix":""`)
+	c.runCommand("relocation pause")
+	cutoff := c.recordCutoff()
+	c.runCommand("relocation start --prefix keys/")
+	c.runCommand("relocation resume")
+	c.runCommand("exposure --wait --cutoff", cutoff)
 }

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -37,35 +37,46 @@ func startFastClockFixture(t *testing.T) *fixture {
 	f.SetLayoutFrozen(false)
 	settings := f.Config.Settings
 	settings.RotateBefore = wire.NewTimestamp(f.GetWallTime().Add(time.Minute + wire.MaxClockSkew))
+	settings.RotationVersion = f.readCurrentCatalog().Version + 1
 	f.updateCatalog(api.CatalogUpdate{Settings: &settings})
-	f.pollUntil("the rotation", func() bool { return f.getStatus().GroupDrawnAt >= settings.RotateBefore })
+	f.pollUntil("the rotation", func() bool { return f.getStatus().RotationVersion >= settings.RotationVersion })
 	f.SetLayoutFrozen(true)
 	return f
 }
 
-func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
-	synctest.Test(t, checkExposureAfterAClockStepDuringAnOutage)
+// requireExposedUntilMoved records a cutoff of the true time in a frozen layout, and calls changeClocks. The shard must
+// report the relayout as complete only after its group and the values of writes have moved.
+func (f *fixture) requireExposedUntilMoved(writes []*sim.Write, changeClocks func()) {
+	f.t.Helper()
+	f.SetLayoutFrozen(true)
+	epoch, version := f.getEpoch(), f.requestRelayout(wire.NewTimestamp(f.GetWallTime().Add(wire.CutoffMargin)))
+	f.setRelocationPaused(true) // A restart ends the freeze.
+	changeClocks()
+	status := f.getStatus()
+	f.require(status.RelayoutVersion < version, "the cutoff is certified although no value has moved: %+v", status)
+	f.requireMovedValues(writes, func() {
+		f.SetLayoutFrozen(false)
+		f.setRelocationPaused(false)
+		f.pollUntil("the relayout", func() bool { return f.getStatus().RelayoutVersion >= version })
+	})
+	f.require(f.getEpoch() > epoch, "the group of epoch %d has not rotated", epoch)
 }
 
-func checkExposureAfterAClockStepDuringAnOutage(t *testing.T) {
+func (f *fixture) setRelocationPaused(isPaused bool) {
+	settings := f.readCurrentCatalog().Settings
+	settings.IsRelocationPaused = isPaused
+	f.updateCatalog(api.CatalogUpdate{Settings: &settings})
+}
+
+func TestPlacementIsExposedAfterAClockStepDuringAnOutage(t *testing.T) {
 	f := startFastClockFixture(t)
-	f.require(f.readCurrentCatalog().Settings.IsRelocationPaused, "relocation is not paused")
-	f.putKeys(1, objectSize)
-	for _, node := range f.ListNodes() {
-		f.Crash(node)
-		f.StepClock(node, -time.Minute)
-	}
-	cutoff := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew))
-	f.RunFor(2 * time.Minute)
-	for _, node := range f.ListNodes() {
-		f.Restart(node)
-	}
-	f.RunFor(10 * time.Second)
-	status := f.getStatus()
-	f.require(status.OldestPlacementAt < cutoff || status.OldestEpoch <= status.OutageEpoch, "the value counts as placed after the cutoff: %+v", status)
-	survey, err := f.GetClusterStatus(0)
-	f.require(err == nil && survey.UnavailableShardCount == 0, "GetClusterStatus returned %+v, %v", survey, err)
-	f.require(survey.Shards[status.Shard].HasUncertainTimes() && survey.UncertainShardCount > 0, "the exposure age is not flagged as a lower bound: %+v", survey)
+	f.requireExposedUntilMoved(f.putKeys(1, objectSize), func() {
+		f.Crash(f.ListNodes()...)
+		f.stepClocks(-time.Minute, f.ListNodes()...)
+		f.RunFor(2 * time.Minute)
+		f.Restart(f.ListNodes()...)
+		f.RunFor(10 * time.Second)
+	})
 }
 
 func TestPlacementIsExposedAfterClockStepsInARow(t *testing.T) {
@@ -74,19 +85,18 @@ func TestPlacementIsExposedAfterClockStepsInARow(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(schedule.step, " every ", schedule.interval), func(t *testing.T) {
 			f := startFastClockFixture(t)
-			cutoff := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew))
-			for range time.Minute / schedule.step {
-				f.stepClocks(-schedule.step, f.ListNodes()...)
-				f.RunFor(schedule.interval)
-			}
-			f.RunFor(2 * time.Minute)
-			placedAt := f.getStatus().OldestPlacementAt
-			f.require(placedAt < cutoff, "the frozen group counts as drawn %d ms after the cutoff", placedAt-cutoff)
+			f.requireExposedUntilMoved(f.putKeys(1, objectSize), func() {
+				for range time.Minute / schedule.step {
+					f.stepClocks(-schedule.step, f.ListNodes()...)
+					f.RunFor(schedule.interval)
+				}
+				f.RunFor(2 * time.Minute)
+			})
 		})
 	}
 }
 
-// The clocks lose 900 parts in a million, which is within the allowance for the drift of a monotonic clock.
+// The clocks lose 900 parts in a million, which no node can distinguish from the drift of its monotonic clock.
 func TestPlacementIsExposedAfterTheClocksWereSlewed(t *testing.T) {
 	f := startClockFixture(t)
 	const lead, step = 6 * time.Second, 90 * time.Millisecond
@@ -94,26 +104,20 @@ func TestPlacementIsExposedAfterTheClocksWereSlewed(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	version := f.requestRelayout(wire.NewTimestamp(f.GetWallTime().Add(lead)))
 	f.pollUntil("the relayout", func() bool { return f.getStatus().RelayoutVersion >= version })
-	f.SetLayoutFrozen(true)
-	cutoff := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew))
-	for range lead / step {
-		f.stepClocks(-step, f.ListNodes()...)
-		f.RunFor(100 * time.Second)
-	}
-	var violation error
-	if status := f.getStatus(); status.OldestPlacementAt >= cutoff && status.OldestEpoch > status.OutageEpoch {
-		violation = errors.New("the frozen group counts as drawn after the cutoff")
-	}
-	knownbug.ExpectFailure(t, "bug-unobserved-clock-step", violation)
+	f.requireExposedUntilMoved(f.putKeys(1, objectSize), func() {
+		for range lead / step {
+			f.stepClocks(-step, f.ListNodes()...)
+			f.RunFor(100 * time.Second)
+		}
+	})
 }
 
 func TestPlacementUnderFastClocksIsExposedAfterTheirTimeHasPassed(t *testing.T) {
 	f := startFastClockFixture(t)
+	writes := f.putKeys(1, objectSize)
 	f.stepClocks(-time.Minute, f.ListNodes()...)
-	epoch, cutoff := f.getEpoch(), f.requireCorrectClusterTime(0).Add(wire.MaxClockSkew)
-	f.RunFor(2 * time.Minute)
-	f.require(f.getEpoch() == epoch && f.getStatus().OldestPlacementAt < cutoff,
-		"the group of epoch %d counts as drawn after the cutoff %d, although it has not moved", epoch, cutoff)
+	f.requireCorrectClusterTime(0)
+	f.requireExposedUntilMoved(writes, func() { f.RunFor(2 * time.Minute) })
 }
 
 // requestRelayout commits the settings of an offboarding with the given cutoff, and returns their version.
@@ -165,18 +169,15 @@ func TestRelayoutMovesEverythingWhateverItsCutoffTime(t *testing.T) {
 }
 
 func TestRelocationAfterAClockStepMovesValuesWhoseTimeHasPassed(t *testing.T) {
-	f := startClockFixture(t)
-	f.stepClocks(time.Minute, f.ListNodes()...)
-	f.RunFor(10 * time.Second)
-	writes := f.putKeys(40, objectSize)
-	f.stepClocks(-time.Minute, f.ListNodes()...)
-	cutoff := f.requireCorrectClusterTime(0).Add(wire.MaxClockSkew)
-	f.RunFor(2 * time.Minute)
-	settings := f.readCurrentCatalog().Settings
-	f.require((settings.ClockLead-time.Minute).Abs() < time.Second, "ClockLead = %v, expected that 5 nodes count the step of 1m once", settings.ClockLead)
-	f.requireMovedValues(writes, func() {
-		settings.IsRelocationPaused, settings.RelocateBefore = false, cutoff
-		f.updateCatalog(api.CatalogUpdate{Settings: &settings})
-		f.pollUntil("the relocation", func() bool { return f.getStatus().OldestPlacementAt >= cutoff })
-	})
+	for _, prefix := range []string{"", sim.GetKeyName(0)[:1]} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startClockFixture(t)
+			f.stepClocks(time.Minute, f.ListNodes()...)
+			f.RunFor(10 * time.Second)
+			writes := f.putKeys(40, objectSize)
+			f.stepClocks(-time.Minute, f.ListNodes()...)
+			f.requireCorrectClusterTime(0)
+			f.requireMovedValues(writes, func() { f.runRelocation(adminapi.MaintenanceRequest{Prefix: prefix}) })
+		})
+	}
 }

@@ -38,11 +38,10 @@ func (f *fixture) requireCorrectClusterTime(via wire.NodeID) wire.Timestamp {
 // requireRelayout takes a cutoff through node via, and expects that everything has moved once the status says so.
 func (f *fixture) requireRelayout(via wire.NodeID, writes []*sim.Write) {
 	f.t.Helper()
-	exposed, epoch, settings := f.listCopies(), f.getEpoch(), f.Config.Settings
+	exposed, epoch := f.listCopies(), f.getEpoch()
 	cutoff := f.requireCorrectClusterTime(via).Add(wire.MaxClockSkew)
 	f.require(f.getStatus().OldestPlacementAt < cutoff, "the shard is hidden before anything has moved")
-	settings.IsRelocationPaused, settings.RotateBefore, settings.RelocateBefore = false, cutoff, cutoff
-	f.updateCatalog(api.CatalogUpdate{Settings: &settings})
+	f.requestRelayout(cutoff)
 	for deadline := f.Now() + time.Minute; f.getStatus().OldestPlacementAt < cutoff; f.RunFor(time.Second) {
 		f.require(f.Now() < deadline, "status = %+v, expected no placement before %d", f.getStatus(), cutoff)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// The values of RewriteRequest.RelocateBefore that relocate no value and every value.
+// The values of RewriteRequest.Relocation.Time that relocate no value and every value.
 const (
 	flushOnly   wire.Timestamp = 0
 	relocateAll                = index.NeverPlaced
@@ -20,7 +20,7 @@ const (
 // startRewrite asks worker to rewrite the first page, as a leader would. It returns the rule for the reply.
 func (f *fixture) startRewrite(worker wire.NodeID, relocateBefore wire.Timestamp) *rule {
 	f.t.Helper()
-	return f.startRequest(worker, &wire.RewriteRequest{View: *f.getView(), RelocateBefore: relocateBefore})
+	return f.startRequest(worker, &wire.RewriteRequest{View: *f.getView(), Relocation: wire.PlacementLimit{Time: relocateBefore}})
 }
 
 func (f *fixture) requireRewriteResult(replies *rule, isCommitted bool) {

@@ -1,13 +1,12 @@
 package sim_test
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -55,11 +54,7 @@ func TestRelocationMovesValuesFromBeforeAClockStepDuringAnOutage(t *testing.T) {
 				if test.hasCutoff {
 					request.Cutoff = cutoff
 				}
-				f.requireMovedValues(writes, func() {
-					f.runRelocation(request)
-					status := f.getStatus()
-					f.require(status.OldestEpoch > status.OutageEpoch, "epoch %d remains after the outage in epoch %d", status.OldestEpoch, status.OutageEpoch)
-				})
+				f.requireMovedValues(writes, func() { f.runRelocation(request) })
 			})
 		})
 	}
@@ -72,20 +67,29 @@ func TestRelocationAfterAnOutageMovesOnlyItsPrefixAndOnlyOnce(t *testing.T) {
 		f.runRelocation(adminapi.MaintenanceRequest{Prefix: sim.GetKeyName(0), Cutoff: cutoff})
 		f.require(f.getEntry(0).PlacedAt != first && f.getEntry(39).PlacedAt == last, "expected key 0 to move, and key 39 to stay")
 
-		assumed := f.runRelocation(adminapi.MaintenanceRequest{Cutoff: cutoff})
+		f.runRelocation(adminapi.MaintenanceRequest{Cutoff: cutoff})
 		first = f.getEntry(0).PlacedAt
-		later := f.runRelocation(adminapi.MaintenanceRequest{Cutoff: cutoff})
-		f.require(later.ClockStepVersion == assumed.ClockStepVersion, "a request without uncertain times has assumed a step")
 		f.restartAll()
 		f.RunFor(time.Minute)
 		f.require(f.getEntry(0).PlacedAt == first, "key 0 has moved again")
 	})
 }
 
-func (f *fixture) requireNoUncertainTimes() {
+// rotateAfterOutage restarts every node, and waits for the rotation that follows.
+func (f *fixture) rotateAfterOutage() {
+	epoch := f.getEpoch()
+	f.restartAll()
+	f.SetLayoutFrozen(false)
+	f.pollUntil("the rotation after the outage", func() bool { return f.getStatus().Epoch > epoch })
+	f.RunFor(10 * time.Second)
+}
+
+// requirePlacedSince fails unless each of the first keyCount keys has a placement time of at least since.
+func (f *fixture) requirePlacedSince(keyCount history.KeyIndex, since wire.Timestamp) {
 	f.t.Helper()
-	status := f.getStatus()
-	f.require(status.OldestEpoch > status.OutageEpoch, "epoch %d remains after the outage in epoch %d", status.OldestEpoch, status.OutageEpoch)
+	for key := range keyCount {
+		f.require(f.getEntry(key).PlacedAt >= since, "key %d has not moved", key)
+	}
 }
 
 func TestRelocationAfterAnOutageCompletesWhileRotationIsStalled(t *testing.T) {
@@ -100,16 +104,14 @@ func checkRelocationWithStalledRotation(t *testing.T, request adminapi.Maintenan
 	synctest.Test(t, func(t *testing.T) {
 		f := startClockFixture(t)
 		writes := f.putKeys(40, objectSize)
-		f.restartAll()
-		f.SetLayoutFrozen(false)
-		f.pollUntil("the rotation after the outage", func() bool { status := f.getStatus(); return status.Epoch > status.OutageEpoch })
-		f.RunFor(10 * time.Second)
+		f.rotateAfterOutage()
 		f.Crash(3, 4)
-		epoch := f.getStatus().Epoch
+		epoch, requestedAt := f.getStatus().Epoch, wire.NewTimestamp(f.GetWallTime())
 		settings := f.runRelocation(request)
-		f.require(settings.ClockStepVersion == settings.RelocationVersion, "the request has assumed no step: %+v", settings)
-		f.require(f.getStatus().Epoch == epoch, "the group of epoch %d has rotated", epoch)
-		f.requireNoUncertainTimes()
+		status := f.getStatus()
+		f.require(status.Epoch == epoch, "the group of epoch %d has rotated", epoch)
+		f.require(status.RelayoutVersion < settings.RelayoutVersion, "the cutoff is certified without a rotation: %+v", status)
+		f.requirePlacedSince(40, requestedAt)
 		f.requireValues(writes)
 	})
 }
@@ -117,24 +119,20 @@ func checkRelocationWithStalledRotation(t *testing.T, request adminapi.Maintenan
 func TestRelocationAfterAnOutageNeverNeedsARotation(t *testing.T) {
 	for name, stallRotationAfterOutage := range map[string]func(*fixture){
 		"no rotation since the outage": func(f *fixture) {
+			epoch := f.getEpoch()
 			probes := dropMessages(f, func(message, *wire.ProbeRequest) bool { return true })
 			f.Crash(f.ListNodes()...)
 			f.Restart(f.ListNodes()...)
 			f.RunFor(10 * time.Second)
 			f.Crash(3, 4)
 			f.removeRules(probes)
-			status := f.getStatus()
-			f.require(status.Epoch == status.OutageEpoch, "epoch %d follows the outage in epoch %d", status.Epoch, status.OutageEpoch)
+			f.require(f.getStatus().Epoch == epoch, "the group of epoch %d has rotated since the outage", epoch)
 		},
 		"measured step": func(f *fixture) {
 			f.RunFor(time.Minute)
 			f.stepClocks(-5*time.Second, f.ListNodes()...)
 			f.RunFor(2 * time.Minute)
-			f.require(f.readCurrentCatalog().Settings.ClockStepVersion != 0, "no step was committed")
-			f.restartAll()
-			f.SetLayoutFrozen(false)
-			f.pollUntil("the rotation after the outage", func() bool { status := f.getStatus(); return status.Epoch > status.OutageEpoch })
-			f.RunFor(10 * time.Second)
+			f.rotateAfterOutage()
 			f.Crash(3, 4)
 		},
 	} {
@@ -143,13 +141,11 @@ func TestRelocationAfterAnOutageNeverNeedsARotation(t *testing.T) {
 				f := startClockFixture(t)
 				f.putKeys(40, objectSize)
 				stallRotationAfterOutage(f)
-				f.requestMaintenance(adminapi.MaintenanceRequest{Relocate: true, Pause: new(false)})
+				requestedAt := f.requestMaintenance(adminapi.MaintenanceRequest{Relocate: true, Pause: new(false)}).RelocateBefore
 				f.RunFor(3 * time.Minute)
-				var violation error
-				if status := f.getStatus(); status.PendingRelocationCount > 0 {
-					violation = fmt.Errorf("%d pages are pending in epoch %d, after an outage in epoch %d", status.PendingRelocationCount, status.Epoch, status.OutageEpoch)
-				}
-				knownbug.ExpectFailure(t, "bug-unobserved-clock-step", violation)
+				status := f.getStatus()
+				f.require(status.PendingRelocationCount == 0, "%d pages are pending in epoch %d", status.PendingRelocationCount, status.Epoch)
+				f.requirePlacedSince(40, wire.NewTimestamp(requestedAt))
 				f.Restart(3, 4)
 				f.pollUntil("the relocation with all nodes", func() bool { return f.getStatus().PendingRelocationCount == 0 })
 			})
@@ -161,33 +157,40 @@ func TestRelocationAfterAnOutageMovesValuesWithACutoffOfZeroOrLess(t *testing.T)
 	for _, seconds := range []int64{0, -1} {
 		synctest.Test(t, func(t *testing.T) {
 			f, writes, _ := startOutageFixture(t)
-			f.requireMovedValues(writes, func() {
-				f.runRelocation(adminapi.MaintenanceRequest{Cutoff: time.Unix(seconds, 0)})
-				f.requireNoUncertainTimes()
-			})
+			f.requireMovedValues(writes, func() { f.runRelocation(adminapi.MaintenanceRequest{Cutoff: time.Unix(seconds, 0)}) })
 		})
 	}
 }
 
 func TestMeasuredClockStepNeitherEndsNorRepeatsARelocationAfterAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, _, cutoff := startOutageFixture(t)
-		commitStep := func() {
-			version := f.readCurrentCatalog().Settings.ClockStepVersion
+		f, writes, cutoff := startOutageFixture(t)
+		stepClocksBack := func() {
 			f.stepClocks(-5*time.Second, f.ListNodes()...)
 			f.RunFor(2 * time.Minute)
-			f.require(f.readCurrentCatalog().Settings.ClockStepVersion > version, "no step was committed after version %d", version)
 		}
 		f.requestMaintenance(adminapi.MaintenanceRequest{Relocate: true, Cutoff: cutoff, Pause: new(true)})
-		commitStep()
+		stepClocksBack()
 		f.require(f.getStatus().PendingRelocationCount > 0, "no page of the paused relocation is pending")
-		f.requestMaintenance(adminapi.MaintenanceRequest{Pause: new(false)})
-		f.pollUntil("the relocation", func() bool { return f.getStatus().PendingRelocationCount == 0 })
-		f.requireNoUncertainTimes()
+		f.requireMovedValues(writes, func() {
+			f.requestMaintenance(adminapi.MaintenanceRequest{Pause: new(false)})
+			f.pollUntil("the relocation", func() bool { return f.getStatus().PendingRelocationCount == 0 })
+		})
+		f.SetLayoutFrozen(false)
 
 		f.RunFor(time.Minute) // A placement time that the step puts in the future would count as old.
 		placedAt := f.getEntry(0).PlacedAt
-		commitStep()
+		stepClocksBack()
 		f.require(f.getEntry(0).PlacedAt == placedAt, "key 0 has moved again")
+	})
+}
+
+func TestPrefixDoesNotCancelTheRelocationOfAllData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startClockFixture(t)
+		f.requireMovedValues(f.putKeys(40, objectSize), func() {
+			f.requestMaintenance(adminapi.MaintenanceRequest{Relocate: true, Pause: new(true)})
+			f.runRelocation(adminapi.MaintenanceRequest{Prefix: sim.GetKeyName(0)})
+		})
 	})
 }

@@ -19,22 +19,19 @@ func TestPlacementIsExposedAfterARollingRebootCorrectsTheClocks(t *testing.T) {
 			f.stepClocks(time.Minute, f.ListNodes()...)
 			f.RunFor(10 * time.Second)
 			f.rotate(2)
-			f.putKeys(1, objectSize)
-			cutoff := wire.NewTimestamp(f.GetWallTime().Add(wire.MaxClockSkew))
-			for _, step := range []time.Duration{-time.Minute, 0} {
-				dropped := dropMessages(f, func(message, *wire.ClockRequest) bool { return test.dropsClockRequests })
-				for _, node := range f.ListNodes() {
-					f.Crash(node)
-					f.StepClock(node, step)
-					f.Restart(node)
-					f.RunFor(10 * time.Second)
+			f.requireExposedUntilMoved(f.putKeys(1, objectSize), func() {
+				for _, step := range []time.Duration{-time.Minute, 0} {
+					dropped := dropMessages(f, func(message, *wire.ClockRequest) bool { return test.dropsClockRequests })
+					for _, node := range f.ListNodes() {
+						f.Crash(node)
+						f.StepClock(node, step)
+						f.Restart(node)
+						f.RunFor(10 * time.Second)
+					}
+					f.removeRules(dropped)
+					f.RunFor(2 * time.Minute)
 				}
-				f.removeRules(dropped)
-				f.RunFor(2 * time.Minute)
-				status, lead := f.getStatus(), f.readCurrentCatalog().Settings.ClockLead
-				f.require(status.OldestPlacementAt < cutoff, "the value counts as placed after the cutoff: %+v", status)
-				f.require((lead-time.Minute).Abs() < time.Second, "ClockLead = %v, expected 1m", lead)
-			}
+			})
 		})
 	}
 }

@@ -59,7 +59,7 @@ func TestRelocationThatWasPlacedBeforeADrainIsRejected(t *testing.T) {
 	f.putKeys(3, objectSize)
 	worker := f.getNonMembers()[0]
 	proposals := f.holdProposals(worker)
-	f.startRequest(worker, &wire.RewriteRequest{View: *f.getView(), RelocateBefore: wire.NewTimestamp(f.GetWallTime())})
+	f.startRequest(worker, &wire.RewriteRequest{View: *f.getView(), Relocation: wire.PlacementLimit{Time: wire.NewTimestamp(f.GetWallTime())}})
 	command := f.waitForCommand(proposals)
 	f.drainWithFloor(f.getNonMembers()[1])
 	status := f.propose(command)

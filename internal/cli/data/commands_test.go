@@ -113,17 +113,9 @@ func TestTokenPrecedenceAndUnknownOutcome(t *testing.T) {
 	expectRun(t, 0, "v", "get", "a", "--timeout", "10s")
 }
 
-func TestExposureAgeIsALowerBoundAfterAnOutage(t *testing.T) {
-	backend, _ := startCluster(t)
-	expectRun(t, 0, "Exposure age:  1h0m", "status", "--check", "--max-exposure-age", "2h")
-	backend.Submit(func(api.Operations) { backend.Shards[1].OutageEpoch = backend.Shards[1].OldestEpoch })
-	expectRun(t, checkWarning, "at least 1h0m", "status", "--check", "--max-exposure-age", "2h")
-	expectRun(t, 0, `"uncertain_shard_count":1`, "status", "--check", "--json")
-}
-
 func TestStatus(t *testing.T) {
 	backend, node := startCluster(t)
-	expectRun(t, 0, "Exposure age:  1h0m", "status", "--check")
+	expectRun(t, 0, "Exposure age:  1h0m", "status", "--check", "--max-exposure-age", "2h")
 	expectRun(t, 0, `"exposure_age_seconds":36`, "status", "--json", "--admin-url", node.AdminURL)
 	expectRun(t, checkWarning, "", "status", "--check", "--max-exposure-age", "30m")
 	backend.Submit(func(api.Operations) { backend.Shards[1].ActiveMembers = backend.Shards[1].Members[:2] })

@@ -30,6 +30,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the health of every shard, and the exposure age",
 		Long: `Show the health of every shard, and the exposure age: the age of the oldest live placement.
+That age is advisory, because it follows from the nodes' clocks. Only "shiftkv exposure" certifies a cutoff.
 
 With --check, the exit code is 0 (healthy), 1 (the cluster serves, but needs attention), 2 (some reads or writes
 cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
@@ -37,7 +38,7 @@ cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
 	}
 	flags := addCommonFlags(command)
 	isCheck := command.Flags().Bool("check", false, "report the health in the exit code")
-	maxExposureAge := command.Flags().Duration("max-exposure-age", 0, "with --check, warn if the exposure age may exceed this")
+	maxExposureAge := command.Flags().Duration("max-exposure-age", 0, "with --check, warn if the advisory exposure age exceeds this")
 	showsAllShards := command.Flags().Bool("shards", false, "list healthy shards too")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		status, err := fetchStatus(command.Context(), flags)
@@ -118,9 +119,6 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 		return exitError{safety.CheckReachableCopies(status), checkWarning}
 	case maxExposureAge > 0 && exposureAge > maxExposureAge:
 		return exitError{fmt.Errorf("the exposure age %s exceeds --max-exposure-age %s", exposureAge, maxExposureAge), checkWarning}
-	case maxExposureAge > 0 && status.UncertainShardCount > 0:
-		return exitError{fmt.Errorf(`the exposure age may exceed --max-exposure-age %s: %d shards have placements from before an outage, `+
-			`in which the clocks may have been set back; "shiftkv relocation start" moves them`, maxExposureAge, status.UncertainShardCount), checkWarning}
 	default:
 		return nil
 	}
@@ -129,7 +127,7 @@ func checkStatus(status adminapi.ClusterStatus, maxExposureAge time.Duration) er
 func printStatus(output io.Writer, status adminapi.ClusterStatus, showsAllShards bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	degradedCount, qualifier := countDegradedShards(status), ""
-	if status.UnavailableShardCount+status.UncertainShardCount > 0 {
+	if status.UnavailableShardCount > 0 {
 		qualifier = "at least "
 	}
 	printSizes(table, status)

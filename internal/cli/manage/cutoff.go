@@ -3,81 +3,89 @@ package manage
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
-// layoutCutoff is the point after which groups and objects must have been placed. A version that is not zero names
-// a request, and replaces the comparison of times.
-type layoutCutoff struct {
-	time                             time.Time
-	rotationVersion, relayoutVersion wire.Version
-	// isLocal means that time is from the operator's clock, and not from the cluster's.
-	isLocal bool
-}
-
-// getRelocationCutoff returns the cutoff of the last relocation that settings hold.
-func getRelocationCutoff(settings adminapi.Settings) layoutCutoff {
-	return layoutCutoff{time: settings.RelocateBefore}.resolveTime(settings, time.Time{})
-}
-
-// resolveTime gives the cutoff of the last relayout its versions. It converts any other local time to a cluster time
-// that is ahead. localTime is when settings were received.
-func (cutoff layoutCutoff) resolveTime(settings adminapi.Settings, localTime time.Time) layoutCutoff {
-	if cutoff.rotationVersion == 0 && settings.RelayoutVersion != 0 && cutoff.time.Equal(settings.RelayoutCutoff) {
-		cutoff.rotationVersion, cutoff.relayoutVersion = settings.RelayoutVersion, settings.RelayoutVersion
-	} else if lead := settings.ClusterTime.Sub(localTime); cutoff.isLocal && lead > admin.CutoffMargin {
-		cutoff.time = cutoff.time.Add(lead)
-	}
-	return cutoff
-}
-
-// resolveLocalCutoff parses the value of --cutoff, and converts it to the cluster time.
-func (s *session) resolveLocalCutoff(ctx context.Context, text string) (time.Time, error) {
-	cutoff, err := parseCutoff(text)
+func parseCutoff(text string) (time.Time, error) {
+	cutoff, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return cutoff, err
+		return cutoff, fmt.Errorf("invalid --cutoff %q: expected an RFC 3339 time with a zone, such as 2027-01-31T17:00:00Z", text)
 	}
-	settings, err := callAdmin(ctx, s, (*adminapi.Client).GetSettings)
-	return layoutCutoff{time: cutoff, isLocal: true}.resolveTime(settings, time.Now()).time, err
+	return cutoff, nil
 }
 
-func (cutoff layoutCutoff) isShardRotated(shard adminapi.ShardStatus) bool {
-	if cutoff.rotationVersion != 0 {
-		return shard.RotationVersion >= cutoff.rotationVersion
+func formatCutoff(cutoff time.Time) string { return cutoff.UTC().Format(time.RFC3339Nano) }
+
+// findRelayoutVersion returns the version of a relayout that is not before the one that recorded cutoff, or zero if none
+// recorded it. The time serves only as a name, so it is compared for equality alone.
+func findRelayoutVersion(settings adminapi.Settings, cutoff time.Time) wire.Version {
+	if cutoff.Equal(settings.RelayoutCutoff) || slices.ContainsFunc(settings.EarlierCutoffs, cutoff.Equal) {
+		return settings.RelayoutVersion
 	}
-	return shard.HasAnswered() && !shard.GroupDrawnAt.Before(cutoff.time)
+	return 0
 }
 
-// hasUncertainTimes reports that a placement of shard precedes an outage, so its time cannot be compared with the operator's.
-func (cutoff layoutCutoff) hasUncertainTimes(shard adminapi.ShardStatus) bool {
-	return cutoff.isLocal && cutoff.relayoutVersion == 0 && shard.HasUncertainTimes()
+// layoutStatus is the status of the shards, including the system shard, and the settings that were read after it.
+type layoutStatus struct {
+	adminapi.ClusterStatus
+	settings adminapi.Settings
 }
 
-// isShardHidden takes an epoch whose group was drawn after the cutoff, or zero. RelayoutVersion shows only the newest
-// request, so later ones would otherwise delay the result without bound.
-func (cutoff layoutCutoff) isShardHidden(shard adminapi.ShardStatus, settings adminapi.Settings, rotatedEpoch wire.Epoch) bool {
-	if cutoff.relayoutVersion != 0 {
-		return shard.IsAvailable && (shard.RelayoutVersion >= cutoff.relayoutVersion || rotatedEpoch != 0 && shard.OldestEpoch >= rotatedEpoch)
+func (s *session) getLayoutStatus(ctx context.Context) (layoutStatus, error) {
+	return callAdmin(ctx, s, func(client *adminapi.Client, ctx context.Context) (layoutStatus, error) {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return layoutStatus{}, err
+		}
+		settings, err := client.GetSettings(ctx)
+		return layoutStatus{status.OmitLostShards(s.lostShards), settings}, err
+	})
+}
+
+// countRotatedShards counts the groups that were drawn after the request with the given version.
+func (layout layoutStatus) countRotatedShards(version wire.Version) (count int) {
+	for _, shard := range layout.Shards {
+		if shard.HasAnswered() && shard.RotationVersion >= version {
+			count++
+		}
 	}
-	return shard.SettingsVersion >= settings.ClockStepVersion && shard.IsPlacedSince(cutoff.time)
+	return count
 }
 
-// shardRelayout names the work of one shard for one request.
-type shardRelayout struct {
-	shard   wire.ShardID
+func (layout layoutStatus) countPendingPages() (count int) {
+	for _, shard := range layout.Shards {
+		count += shard.PendingRelocationCount
+	}
+	return count
+}
+
+// relayoutWatch follows one relayout through successive polls.
+type relayoutWatch struct {
 	version wire.Version
+	// rotatedEpochs has the first epoch in which each shard was seen with a group that was drawn after the relayout.
+	// A shard reports only the newest relayout as complete, so later ones would otherwise delay the result without bound.
+	rotatedEpochs map[wire.ShardID]wire.Epoch
 }
 
-// trackRotatedEpoch returns the first epoch in which this session saw shard rotated after the relayout of cutoff, or zero.
-func (s *session) trackRotatedEpoch(cutoff layoutCutoff, shard adminapi.ShardStatus) wire.Epoch {
-	if cutoff.relayoutVersion == 0 || !shard.IsAvailable || !cutoff.isShardRotated(shard) {
-		return 0
+func newRelayoutWatch(version wire.Version) relayoutWatch {
+	return relayoutWatch{version: version, rotatedEpochs: map[wire.ShardID]wire.Epoch{}}
+}
+
+// countHiddenShards counts the shards whose group and objects were all placed after the relayout. It compares no time.
+func (watch relayoutWatch) countHiddenShards(layout layoutStatus) (count int) {
+	for _, shard := range layout.Shards {
+		if !shard.IsAvailable || shard.RotationVersion < watch.version {
+			continue
+		}
+		watch.rotatedEpochs[shard.Shard] = cmp.Or(watch.rotatedEpochs[shard.Shard], shard.Epoch)
+		if shard.RelayoutVersion >= watch.version || shard.OldestEpoch >= watch.rotatedEpochs[shard.Shard] {
+			count++
+		}
 	}
-	key := shardRelayout{shard.Shard, cutoff.relayoutVersion}
-	s.rotatedEpochs[key] = cmp.Or(s.rotatedEpochs[key], shard.Epoch)
-	return s.rotatedEpochs[key]
+	return count
 }

@@ -86,10 +86,10 @@ it is ready. Repeating the command is safe, for example with --wait.`,
 		if err != nil || settings.IsRelocationPaused {
 			return err
 		}
-		if err := s.waitForCopies(ctx); err != nil || settings.RelocatePrefix != "" {
+		if err := s.waitForCopies(ctx); err != nil {
 			return err
 		}
-		return s.waitUntilHidden(ctx, getRelocationCutoff(settings))
+		return s.waitUntilHidden(ctx, settings.RelayoutVersion)
 	})
 }
 

@@ -111,11 +111,11 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 			return errors.Join(err, incomplete)
 		}
 	}
-	cutoff := settings.RelocateBefore
+	cutoff := settings.RelayoutCutoff
 	s.reportf("Step 4 of 4: move what was placed under the old keys. To follow it after an interruption, run:\n"+
 		"  shiftkv exposure --cutoff %s --wait", formatCutoff(cutoff))
 	if err = s.finishRevocation(ctx, revocation); err == nil {
-		err = s.waitUntilHidden(ctx, getRelocationCutoff(settings))
+		err = s.waitUntilHidden(ctx, settings.RelayoutVersion)
 	}
 	if err == nil {
 		err = s.checkNoNodesAdded(ctx, selectedKeys)

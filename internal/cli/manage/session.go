@@ -37,8 +37,6 @@ type session struct {
 	lostShards []wire.ShardID
 	// pinnedClient, unless nil, receives every request.
 	pinnedClient *adminapi.Client
-	// rotatedEpochs is the state of trackRotatedEpoch.
-	rotatedEpochs map[shardRelayout]wire.Epoch
 }
 
 type runFunc func(ctx context.Context, s *session, arguments []string) error
@@ -57,7 +55,7 @@ func setRunner(command *cobra.Command, run runFunc) *cobra.Command {
 		}
 		ctx, stop := signals.NewCommandContext(command.Context())
 		defer stop()
-		err = run(ctx, &session{settings: settings, output: command.OutOrStdout(), progress: command.ErrOrStderr(), rotatedEpochs: map[shardRelayout]wire.Epoch{}}, arguments)
+		err = run(ctx, &session{settings: settings, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, arguments)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("interrupted, and the cluster continues what it has started: %w", err)
 		}

@@ -172,12 +172,12 @@ type ShardRestore struct {
 type MaintenanceRequest struct {
 	Rotate   bool `json:"rotate"`
 	Relocate bool `json:"relocate"`
-	// Prefix limits Relocate, and replaces the prefix of any earlier request. During a relocation of all data, it
-	// becomes the first of FirstPrefixes instead.
+	// Prefix limits Relocate, and replaces the prefix of any earlier request. A relocation of all data continues after it.
+	// Relocate also rotates, and without a prefix it is a relayout.
 	Prefix string `json:"prefix"`
 	// FirstPrefixes are the keys that Relocate moves first, in order.
 	FirstPrefixes []string `json:"first_prefixes,omitempty"`
-	// Cutoff selects what was placed before it. The default is now, plus an allowance for clock skew.
+	// Cutoff must not be in the future. It limits nothing: a request covers every placement that precedes it.
 	Cutoff time.Time `json:"cutoff,omitzero"`
 	// Pause, unless nil, pauses or resumes relocation.
 	Pause *bool `json:"pause,omitempty"`
@@ -196,8 +196,8 @@ type Settings struct {
 	RelocationVersion wire.Version `json:"relocation_version,string"`
 	RelayoutVersion   wire.Version `json:"relayout_version,string"`
 	RelayoutCutoff    time.Time    `json:"relayout_cutoff,omitzero"`
-	// ClockStepVersion orders the last backward step of the cluster time likewise.
-	ClockStepVersion wire.Version `json:"clock_step_version,string"`
+	// EarlierCutoffs are the cutoffs of the last relayouts before that of RelayoutCutoff, newest first.
+	EarlierCutoffs []time.Time `json:"earlier_cutoffs,omitempty"`
 	// ClusterTime is set only in the response to GET.
 	ClusterTime time.Time `json:"cluster_time,omitzero"`
 }

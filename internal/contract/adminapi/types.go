@@ -37,10 +37,8 @@ type ClusterStatus struct {
 	// ShardCount is the number of data shards.
 	ShardCount            int `json:"shard_count"`
 	UnavailableShardCount int `json:"unavailable_shard_count"`
-	// UncertainShardCount counts the shards for which HasUncertainTimes is true.
-	UncertainShardCount int `json:"uncertain_shard_count"`
-	// ExposureAgeSeconds is the age of the oldest live placement. It is a lower bound unless
-	// UnavailableShardCount and UncertainShardCount are zero.
+	// ExposureAgeSeconds is the age of the oldest live placement in the available shards. It is advisory, because it
+	// follows from the nodes' clocks.
 	ExposureAgeSeconds float64 `json:"exposure_age_seconds"`
 	IsRelocationPaused bool    `json:"relocation_paused"`
 	// IsPlacementOmitted means that no shard lists its members: the token has a prefix, or the system shard is unavailable.
@@ -139,19 +137,6 @@ type ShardStatus struct {
 	SettingsVersion wire.Version `json:"settings_version,string"`
 	// OldestEpoch is the least epoch of the group and its objects.
 	OldestEpoch wire.Epoch `json:"oldest_epoch"`
-	// OutageEpoch is the last epoch in which most members were stopped at once. If the clocks were set back meanwhile,
-	// the placement times up to that epoch are too late.
-	OutageEpoch wire.Epoch `json:"outage_epoch"`
-}
-
-// IsPlacedSince reports whether the shard is known to have no group or object that was placed before cutoff.
-func (shard ShardStatus) IsPlacedSince(cutoff time.Time) bool {
-	return shard.IsAvailable && !shard.OldestPlacementAt.Before(cutoff)
-}
-
-// HasUncertainTimes reports whether a placement of the shard precedes an outage, so its time may be too late.
-func (shard ShardStatus) HasUncertainTimes() bool {
-	return shard.IsAvailable && shard.OldestEpoch <= shard.OutageEpoch
 }
 
 // HasAnyMember reports whether one of ids is in the shard's group.

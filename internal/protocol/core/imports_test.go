@@ -24,6 +24,7 @@ var layers = [][]string{
 	{"wire"},
 	{"placement"},
 	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
+	{"clustertime"},
 	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission"},
 	{"directory", "storage", "auth", "httpapi/listener"},
 	{"groupclient"},
@@ -34,7 +35,7 @@ var layers = [][]string{
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "rpc", "directory", "groupclient", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "clustertime", "rpc", "directory", "groupclient", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{

@@ -137,8 +137,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 	rpc.Handle(endpoint, n.handleReportRequest)
 	shards.StartGossip()
 	n.lease.StartRenewals()
-	store.OnClockStep = n.commitClockStep
-	store.StartClockMeasurements()
+	startClusterTime(endpoint, shards)
 	n.monitorAbsences(nil)
 	n.startReadinessCheck()
 	return n, n.startRefill(&config.Genesis)
@@ -188,7 +187,9 @@ func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, err
 }
 
 // MeasureClusterTime implements api.Operations.
-func (n *Node) MeasureClusterTime(done func(wire.Timestamp, error)) { n.store.MeasureClusterTime(done) }
+func (n *Node) MeasureClusterTime(done func(wire.Timestamp, error)) {
+	n.endpoint.MeasureClusterTime(done)
+}
 
 // GetNodeStatus implements api.Operations.
 func (n *Node) GetNodeStatus() api.NodeStatus {

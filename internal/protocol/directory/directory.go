@@ -25,8 +25,6 @@ type Directory struct {
 	OnChange func(descriptor *wire.Descriptor, source wire.NodeID)
 	// OnFork runs when a descriptor proves that shard has had two groups in one epoch.
 	OnFork func(shard wire.ShardID)
-	// MeasuredStepVersion is Settings.ClockStepVersion at the start of this node's last measurement of the cluster time.
-	MeasuredStepVersion wire.Version
 
 	endpoint     *rpc.Endpoint
 	descriptors  []*wire.Descriptor
@@ -49,13 +47,18 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 		Catalog: catalog, endpoint: endpoint, createdAt: genesis.CreatedAt, histories: make([]groupHistory, genesis.ShardCount+1),
 		descriptors: make([]*wire.Descriptor, genesis.ShardCount+1), members: make([][]wire.NodeID, genesis.ShardCount+1),
 	}
-	catalog.onChange = d.learnResetGroups
+	d.requests.clock = endpoint.Clock
+	catalog.onChange = func() {
+		d.requests.observeSettings(catalog.Settings)
+		d.learnResetGroups()
+	}
 	for shard := range d.descriptors {
 		d.storeDescriptor(DrawGenesisGroup(genesis, catalog.Roster, wire.ShardID(shard)))
 	}
 	if err := catalog.load(genesis); err != nil {
 		return nil, err
 	}
+	d.requests.observeSettings(catalog.Settings)
 	return d, endpoint.Disk.Scan([]byte{descriptorDiskPrefix}, func(key, value []byte) error {
 		descriptor := new(wire.Descriptor)
 		if err := wire.DecodeDiskRecord(value, descriptor); err != nil {

@@ -1,64 +1,35 @@
 package directory
 
-import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
 
-// GetOrderedBounds is GetPlacementBounds for the objects of a shard whose group has order.
-func (d *Directory) GetOrderedBounds(order wire.DrawOrder) wire.PlacementBounds {
-	bounds := d.GetPlacementBounds()
-	bounds.RelayoutEpoch, bounds.ClockStepEpoch, bounds.ClockLead = order.RelayoutEpoch, order.ClockStepEpoch, d.Catalog.Settings.ClockLead
-	return bounds
-}
-
-// GetPendingStepEpoch returns the first epoch after the shard's last outage while descriptor has yet to rotate for a
-// clock step, and otherwise zero. It is at most the epoch of descriptor, so earlier objects can move before that rotation.
-func (d *Directory) GetPendingStepEpoch(descriptor *wire.Descriptor) wire.Epoch {
-	recovery, _ := descriptor.FindRecoveryBefore(descriptor.Group.Epoch)
-	if recovery.Epoch == 0 || descriptor.Order.RotationVersion >= d.Catalog.Settings.ClockStepVersion {
-		return 0
-	}
-	return recovery.Epoch + 1
-}
-
-// HasMissedClockStep reports whether the catalog has a step that may follow this node's last measurement.
-func (d *Directory) HasMissedClockStep() bool {
-	return d.Catalog.Settings.ClockStepVersion != d.MeasuredStepVersion
-}
-
-// GetPlacementTime returns the time to record for an object or the successor of descriptor. No step that its Order covers is
-// subtracted from that time, so a node that may not have measured since such a step cannot exceed DrawnAt.
-func (d *Directory) GetPlacementTime(descriptor *wire.Descriptor) wire.Timestamp {
-	placedAt := d.endpoint.GetPlacementTime(descriptor.DrawnAt)
-	if order := descriptor.Order; order.ClockStepEpoch != 0 && (d.HasMissedClockStep() || d.Catalog.Version < order.RotationVersion) {
-		return min(placedAt, descriptor.DrawnAt)
-	}
-	return placedAt
-}
-
-// GetSuccessorOrder returns the order of a group that is drawn now for epoch. No request counts while HasMissedClockStep.
+// GetSuccessorOrder returns the order of a group that is drawn now for epoch.
 func (d *Directory) GetSuccessorOrder(predecessor *wire.Descriptor, epoch wire.Epoch) wire.DrawOrder {
-	if d.HasMissedClockStep() {
-		return predecessor.Order
-	}
-	d.updateDueRequests()
 	return predecessor.Order.AddRequests(d.requests.due, epoch)
 }
 
-// rotationRequests holds two earlier states of the settings. Each request raises RotateBefore, so with frequent
-// ones, the current cutoff never passes.
+// rotationRequests delays each request to rotate until its cutoff has passed. This node learns of a request after its
+// commit, so wire.CutoffMargin of monotonic time from then on suffices, whatever any wall clock shows.
 type rotationRequests struct {
-	// due is the newest state whose cutoff was seen to pass, and pending is the next one that is awaited.
-	due, pending wire.Settings
+	clock env.Clock
+	// due is the newest state of the settings whose delay has ended.
+	due wire.Settings
+	// newestVersion is the greatest RotationVersion whose delay has started.
+	newestVersion wire.Version
 }
 
-func (d *Directory) updateDueRequests() {
-	if settings := d.Catalog.Settings; d.isRequestDue(settings) {
-		d.requests = rotationRequests{due: settings, pending: settings}
-	} else if d.isRequestDue(d.requests.pending) {
-		d.requests = rotationRequests{due: d.requests.pending, pending: settings}
+// observeSettings starts the delay of a new request. It does not extend that of an earlier one, so frequent
+// requests cannot starve a rotation.
+func (r *rotationRequests) observeSettings(settings wire.Settings) {
+	if settings.RotationVersion <= r.newestVersion {
+		return
 	}
-}
-
-// isRequestDue reports that the cutoff of settings has passed, or is too far ahead to be from a correct clock.
-func (d *Directory) isRequestDue(settings wire.Settings) bool {
-	return d.endpoint.HasPassed(settings.RotateBefore) || d.endpoint.HasClusterTime() && settings.RotateBefore > d.endpoint.GetTimestamp().Add(3*wire.MaxClockSkew)
+	r.newestVersion = settings.RotationVersion
+	r.clock.RunAfter(wire.CutoffMargin, func() {
+		if settings.RotationVersion > r.due.RotationVersion {
+			r.due = settings
+		}
+	})
 }

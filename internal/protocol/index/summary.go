@@ -23,10 +23,6 @@ type Range struct {
 	// OldestEpoch and OldestPlacedAt are the minimums over the objects that the range refers to.
 	OldestEpoch    wire.Epoch
 	OldestPlacedAt wire.Timestamp
-	// PrecedesRelayout means that OldestEpoch is below PlacementBounds.RelayoutEpoch.
-	PrecedesRelayout bool
-	// PrecedesClockStep means that OldestEpoch is below PlacementBounds.ClockStepEpoch, and at most its OutageEpoch.
-	PrecedesClockStep bool
 }
 
 // GetRanges summarizes every page, in key order, with the placement times as they are stored.
@@ -41,7 +37,7 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 	for index, page := range pages {
 		ranges[index] = Range{Page: page, OldestEpoch: math.MaxUint64, OldestPlacedAt: NeverPlaced}
 		if page.RecordCount > 0 {
-			ranges[index].OldestEpoch, ranges[index].OldestPlacedAt = page.OldestEpoch, bounds.GetEarliestTime(page.OldestEpoch, page.OldestPlacedAt)
+			ranges[index].OldestEpoch, ranges[index].OldestPlacedAt = page.OldestEpoch, bounds.Correct(page.OldestPlacedAt)
 		}
 		if index > 0 {
 			ranges[index-1].End = page.Start
@@ -60,20 +56,23 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 		current.RecentSize += GetRecordSize(record) - GetFreshValueSize(record)
 		if record.Value != nil {
 			current.OldestEpoch = min(current.OldestEpoch, record.Value.Epoch)
-			current.OldestPlacedAt = min(current.OldestPlacedAt, bounds.GetEarliestTime(record.Value.Epoch, record.Value.PlacedAt))
+			current.OldestPlacedAt = min(current.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))
 		}
 	})
-	for index := range ranges {
-		ranges[index].PrecedesRelayout = ranges[index].OldestEpoch < bounds.RelayoutEpoch
-		ranges[index].PrecedesClockStep = ranges[index].OldestEpoch < min(bounds.ClockStepEpoch, bounds.OutageEpoch+1)
-	}
 	return ranges
 }
 
-// NeedsUrgentRelocation reports whether settings ask to relocate the range ahead of the periodic scan.
-func (r *Range) NeedsUrgentRelocation(settings wire.Settings) bool {
-	isOld := r.OldestPlacedAt < settings.RelocateBefore || r.PrecedesClockStep && settings.RelocationVersion == settings.ClockStepVersion
-	return r.PrecedesRelayout || r.OverlapsPrefix(settings.RelocatePrefix) && isOld
+// GetUrgentLimit returns the part of goal that applies to the range.
+func (r *Range) GetUrgentLimit(goal wire.RelocationGoal) wire.PlacementLimit {
+	if r.OverlapsPrefix(goal.Prefix) {
+		return goal.AllKeys.Merge(goal.PrefixKeys)
+	}
+	return goal.AllKeys
+}
+
+// NeedsUrgentRelocation reports whether goal selects an object of the range.
+func (r *Range) NeedsUrgentRelocation(goal wire.RelocationGoal) bool {
+	return r.GetUrgentLimit(goal).Selects(r.OldestEpoch, r.OldestPlacedAt)
 }
 
 // OverlapsPrefix reports whether the range can hold a key that starts with prefix.

@@ -28,7 +28,7 @@ func (m *Maintainer) flushDeletedKeys(s *schedule, state *index.State, ranges []
 	}
 	slices.SortStableFunc(due, func(first, second index.Range) int { return second.TombstoneCount - first.TombstoneCount })
 	for ; len(due) > 0 && s.flushCount < maxFlushJobs/2; due = due[1:] {
-		m.startJob(s, state, due[0].Page, 0)
+		m.startJob(s, state, due[0].Page, noValue)
 	}
 }
 

@@ -160,16 +160,16 @@ func (m *Maintainer) serveRewrite(caller rpc.Caller, view *wire.View, reply wire
 func (m *Maintainer) handleRewrite(caller rpc.Caller, request *wire.RewriteRequest) {
 	m.serveRewrite(caller, &request.View, &wire.Acknowledgement{}, func(r *rewrite, done func(error)) {
 		// A relocation has several deletions for each holder, while a flush shares notices only with other flushes.
-		if request.RelocateBefore == 0 {
+		if request.Relocation.IsZero() {
 			r.collector = caller.Node
 		}
-		r.relocateValues(request.RelocateBefore, func(isComplete bool) {
+		r.relocateValues(request.Relocation, func(isComplete bool) {
 			r.commitPages(func(err error) {
 				switch {
 				case err != nil:
-				case !isComplete && request.RelocateBefore != 0:
+				case !isComplete && !request.Relocation.IsZero():
 					err = api.ErrUnavailable
-				case request.RelocateBefore == 0:
+				case request.Relocation.IsZero():
 					m.endpoint.Counters.Flushes++
 				default:
 					m.endpoint.Counters.Relocations++

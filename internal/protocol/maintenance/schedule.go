@@ -28,6 +28,9 @@ const (
 	priorityShare = 0.25
 )
 
+// A periodic relocation copies everyValue of its page, and a flush noValue.
+var everyValue, noValue = wire.PlacementLimit{Time: index.NeverPlaced}, wire.PlacementLimit{}
+
 // schedule is a leader's plan for one shard and one epoch.
 type schedule struct {
 	epoch wire.Epoch
@@ -107,16 +110,7 @@ func (m *Maintainer) getRecentBudget(state *index.State) int {
 // getIdleRanges returns the ranges that no rewrite is using.
 func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Duration) []index.Range {
 	maps.DeleteFunc(s.busyUntil, func(_ wire.Seed, until time.Duration) bool { return now >= until })
-	descriptor := m.directory.GetDescriptor(state.Shard)
-	bounds := m.directory.GetOrderedBounds(descriptor.Order)
-	recovery, _ := descriptor.FindRecoveryBefore(descriptor.Group.Epoch)
-	bounds.OutageEpoch = recovery.Epoch
-	ranges := state.GetCorrectedRanges(bounds)
-	if stepEpoch := m.directory.GetPendingStepEpoch(descriptor); stepEpoch != 0 {
-		for position := range ranges {
-			ranges[position].PrecedesClockStep = ranges[position].OldestEpoch < stepEpoch
-		}
-	}
+	ranges := state.GetCorrectedRanges(m.directory.GetPlacementBounds())
 	return slices.DeleteFunc(ranges, func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
 }
 
@@ -143,9 +137,9 @@ func (m *Maintainer) scheduleFlushes(s *schedule, state *index.State) {
 		}
 		// A page that is always being flushed is never idle for the relocation scan.
 		if s.relocationCount < maxRelocationJobs && m.takeScanTurn(s, summary, true) {
-			m.startJob(s, state, summary.Page, index.NeverPlaced)
+			m.startJob(s, state, summary.Page, everyValue)
 		} else {
-			m.startJob(s, state, summary.Page, 0)
+			m.startJob(s, state, summary.Page, noValue)
 		}
 	}
 }
@@ -184,7 +178,7 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 	for _, summary := range ranges {
 		// No flush or relocation selects an empty page, so it is merged into the next one here.
 		if summary.Page.RecordCount == 0 && summary.End != "" && s.flushCount < maxFlushJobs/2 {
-			m.startJob(s, state, summary.Page, 0)
+			m.startJob(s, state, summary.Page, noValue)
 		}
 	}
 	m.flushDeletedKeys(s, state, ranges)
@@ -200,14 +194,14 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 		case s.relocationCount >= maxRelocationJobs:
 			return
 		case m.takeScanTurn(s, summary, position == 0):
-			m.startJob(s, state, summary.Page, index.NeverPlaced)
+			m.startJob(s, state, summary.Page, everyValue)
 		case m.getAge(summary) > settings.EpochDuration && readCount > 0 && (mostRead == nil || readCount > s.readCounts[mostRead.Object.Seed]):
 			mostRead = summary.Page
 		}
 	}
 	if mostRead != nil && s.priorityCredit >= 1 {
 		s.priorityCredit--
-		m.startJob(s, state, mostRead, index.NeverPlaced)
+		m.startJob(s, state, mostRead, everyValue)
 	}
 }
 
@@ -227,18 +221,18 @@ func (m *Maintainer) getJobView(s *schedule, state *index.State, page *wire.Page
 }
 
 // startJob has a random node rewrite page, so that the leader does not carry the shard's whole traffic.
-func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, relocateBefore wire.Timestamp) {
+func (m *Maintainer) startJob(s *schedule, state *index.State, page *wire.Page, relocation wire.PlacementLimit) {
 	if s.busyUntil[page.Object.Seed] != 0 {
 		return
 	}
-	request := &wire.RewriteRequest{View: *m.getJobView(s, state, page), RelocateBefore: relocateBefore}
+	request := &wire.RewriteRequest{View: *m.getJobView(s, state, page), Relocation: relocation}
 	markBusy := func(duration time.Duration) {
 		for _, page := range request.View.Pages {
 			s.busyUntil[page.Object.Seed] = m.endpoint.Clock.Now() + duration
 		}
 	}
 	timeout, jobCount := flushTimeout, &s.flushCount
-	if relocateBefore != 0 {
+	if !relocation.IsZero() {
 		timeout, jobCount = relocateTimeout, &s.relocationCount
 	}
 	markBusy(timeout)

@@ -17,6 +17,7 @@ type urgentAttempt struct {
 // urgentPage is a page that the settings ask to relocate now, with the criteria of its priority.
 type urgentPage struct {
 	page         *wire.Page
+	limit        wire.PlacementLimit
 	attemptCount int
 	// prefixIndex is the index of the page's first prefix in Settings.FirstPrefixes, or their count if it has none.
 	prefixIndex int
@@ -28,15 +29,15 @@ func compareUrgency(first, second urgentPage) int {
 	return cmp.Or(first.attemptCount-second.attemptCount, first.prefixIndex-second.prefixIndex, second.readCount-first.readCount)
 }
 
-// selectUrgentPages returns the most urgent pages of ranges, at most limit. Ties keep the order of ranges.
-func (s *schedule) selectUrgentPages(ranges []index.Range, settings wire.Settings, limit int) (selected []urgentPage) {
+// selectUrgentPages returns the most urgent pages of ranges that goal selects, at most limit. Ties keep the order of ranges.
+func (s *schedule) selectUrgentPages(ranges []index.Range, goal wire.RelocationGoal, settings wire.Settings, limit int) (selected []urgentPage) {
 	prefixes := settings.FirstPrefixes.GetPrefixes()
 	for _, summary := range ranges {
-		if !summary.NeedsUrgentRelocation(settings) {
+		if !summary.NeedsUrgentRelocation(goal) {
 			continue
 		}
 		candidate := urgentPage{
-			page: summary.Page, attemptCount: s.urgentAttemptCounts[urgentAttempt{summary.Page.Start, settings.RelocateBefore}],
+			page: summary.Page, limit: summary.GetUrgentLimit(goal), attemptCount: s.urgentAttemptCounts[urgentAttempt{summary.Page.Start, settings.RelocateBefore}],
 			prefixIndex: slices.IndexFunc(prefixes, summary.OverlapsPrefix), readCount: s.readCounts[summary.Page.Object.Seed],
 		}
 		if candidate.prefixIndex < 0 {
@@ -55,12 +56,16 @@ func (m *Maintainer) startUrgentJobs(s *schedule, state *index.State, ranges []i
 	if s.relocationCount >= maxRelocationJobs {
 		return
 	}
-	if !m.endpoint.HasPassed(settings.RelocateBefore) {
-		ranges = slices.DeleteFunc(slices.Clone(ranges), func(summary index.Range) bool { return !summary.PrecedesRelayout })
+	goal := m.directory.GetDescriptor(state.Shard).GetRelocationGoal(settings)
+	// A cutoff that has yet to pass would select the new copies too.
+	for _, limit := range []*wire.PlacementLimit{&goal.AllKeys, &goal.PrefixKeys} {
+		if !m.endpoint.HasPassed(limit.Time) {
+			limit.Time = 0
+		}
 	}
-	for _, urgent := range s.selectUrgentPages(ranges, settings, maxRelocationJobs-s.relocationCount) {
+	for _, urgent := range s.selectUrgentPages(ranges, goal, settings, maxRelocationJobs-s.relocationCount) {
 		s.nextScanAt = m.endpoint.Clock.Now() + planInterval
 		s.urgentAttemptCounts[urgentAttempt{urgent.page.Start, settings.RelocateBefore}]++
-		m.startJob(s, state, urgent.page, settings.RelocateBefore)
+		m.startJob(s, state, urgent.page, urgent.limit)
 	}
 }

@@ -19,7 +19,7 @@ func TestUrgentPagesAreOrderedByPrefixThenReadsAndFailuresLast(t *testing.T) {
 	s := &schedule{readCounts: map[wire.Seed]int{{'a'}: 9, {'d'}: 2, {'e'}: 1}, urgentAttemptCounts: map[urgentAttempt]int{{"a", 6}: 1, {"f", 5}: 1}}
 	for limit, expected := range map[int]string{2: "fe", 9: "fedbca"} {
 		order := ""
-		for _, urgent := range s.selectUrgentPages(ranges, settings, limit) {
+		for _, urgent := range s.selectUrgentPages(ranges, new(wire.Descriptor).GetRelocationGoal(settings), settings, limit) {
 			order += urgent.page.Start
 		}
 		if order != expected {

@@ -76,17 +76,12 @@ func (r *rewrite) isOffRoots(record *wire.Record) bool {
 	return isRecent && !r.maintainer.objects.IsPlacedAround(record.Key, record.Value)
 }
 
-// relocateValues copies, under fresh seeds, the values that were placed before placedBefore or are off their roots. A
+// relocateValues copies, under fresh seeds, the values that limit selects or that are off their roots. A
 // value that cannot be copied now keeps its reference, so one blocked value does not expose the others.
-func (r *rewrite) relocateValues(placedBefore wire.Timestamp, done func(isComplete bool)) {
+func (r *rewrite) relocateValues(limit wire.PlacementLimit, done func(isComplete bool)) {
 	bounds := r.maintainer.directory.GetPlacementBounds()
-	var minEpoch wire.Epoch
-	if descriptor := r.maintainer.directory.GetDescriptor(r.view.Shard); placedBefore != 0 {
-		// The placement times of earlier epochs do not prove that a value may stay.
-		minEpoch = max(descriptor.Order.RelayoutEpoch, descriptor.Order.ClockStepEpoch, r.maintainer.directory.GetPendingStepEpoch(descriptor))
-	}
 	batches := selectBatches(r.records, func(record *wire.Record) bool {
-		return record.Value != nil && (record.Value.Epoch < minEpoch || bounds.Correct(record.Value.PlacedAt) < placedBefore || r.isOffRoots(record))
+		return record.Value != nil && (limit.Selects(record.Value.Epoch, bounds.Correct(record.Value.PlacedAt)) || r.isOffRoots(record))
 	})
 	// The page's seed selects the first batch, so that successive partial relocations cover all of them.
 	clock, first := r.maintainer.endpoint.Clock, int(binary.BigEndian.Uint16(r.view.Pages[0].Object.Seed[:]))

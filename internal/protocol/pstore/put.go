@@ -63,7 +63,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 	roster, descriptor := s.directory.Catalog.Roster, s.directory.GetDescriptor(operation.Shard)
 	reference := &wire.Reference{
 		Digest: sha256.Sum256(data), Size: uint32(len(data)), Seed: s.DrawSeed(),
-		Epoch: descriptor.Group.Epoch, PlacedAt: s.directory.GetPlacementTime(descriptor),
+		Epoch: descriptor.Group.Epoch, PlacedAt: s.endpoint.GetPlacementTime(descriptor.DrawnAt),
 	}
 	p := &put{
 		store: s, reference: reference, holderSet: roster.Holders,

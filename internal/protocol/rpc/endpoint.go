@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/clustertime"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -16,6 +17,7 @@ import (
 // A message to the node itself is delivered without encoding, so no handler may modify a message.
 type Endpoint struct {
 	env.Env
+	*clustertime.Tracker
 	Self        wire.NodeID
 	Incarnation wire.Incarnation
 	Counters    api.Counters
@@ -31,7 +33,6 @@ type Endpoint struct {
 	repeats       hedging.Limiter
 	nextPingAt    time.Duration
 	activePeers   []wire.NodeID
-	clusterClock  clusterClock
 	bundles       map[wire.NodeID]*bundle
 	deferredSync  deferredSyncDisk
 }
@@ -54,6 +55,7 @@ type call struct {
 func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 	e := &Endpoint{
 		Env:         environment,
+		Tracker:     clustertime.NewTracker(environment),
 		Self:        self,
 		Incarnation: wire.Incarnation(environment.Random.Uint64() | 1),
 		RoundTrip:   hedging.Latency{Minimum: 15 * time.Millisecond, Maximum: 250 * time.Millisecond, DeviationCount: 4},

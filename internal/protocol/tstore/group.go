@@ -53,7 +53,7 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
 	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: g}
 	g.leader = leader{membership: m, log: log, raft: &g.raft}
-	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: g, createdAt: s.createdAt, minClockOrigin: &s.minClockOrigin, changedAt: m.openedAt}
+	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: g, createdAt: s.createdAt, changedAt: m.openedAt}
 	if log.base != nil {
 		g.machine.replaceState(log.base.Clone())
 	}

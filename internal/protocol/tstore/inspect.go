@@ -35,14 +35,9 @@ func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 
 func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 	s.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
-		g, settings := s.findGroup(request.Group), s.directory.Catalog.Settings
-		// Every current placement may precede a request for which the group has yet to rotate.
-		bounds := s.directory.GetOrderedBounds(g.descriptor.Order.AddRequests(settings, g.address.Epoch+1))
-		bounds.OutageEpoch = g.getOutageEpoch()
-		drawnAt := bounds.Correct(g.descriptor.DrawnAt)
+		g := s.findGroup(request.Group)
 		status := &wire.ShardStatus{
-			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, GroupDrawnAt: drawnAt,
-			OldestPlacementAt: bounds.GetEarliestTime(g.address.Epoch, drawnAt), PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
+			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
 			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.hasLeader(),
 		}
 		status.WriteIDFloor = state.Floors.WriteIDTime
@@ -53,26 +48,7 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		if status.HasLeader {
 			status.Leader = g.nodes[g.raft.getLeaderIndex()]
 		}
-		status.RotationVersion, status.SettingsVersion = g.descriptor.Order.RotationVersion, max(settings.RotationVersion, settings.RelocationVersion)
-		if g.address.Epoch >= bounds.RelayoutEpoch {
-			status.RelayoutVersion = settings.RelayoutVersion
-		}
-		status.OldestEpoch, status.OutageEpoch = g.address.Epoch, bounds.OutageEpoch
-		for _, summary := range state.GetCorrectedRanges(bounds) {
-			status.OldestEpoch = min(status.OldestEpoch, summary.OldestEpoch)
-			if summary.PrecedesRelayout {
-				status.RelayoutVersion = 0
-			}
-			status.OldestPlacementAt = min(status.OldestPlacementAt, summary.OldestPlacedAt)
-			status.PagedKeyCount += summary.Page.RecordCount
-			status.RecentCount += summary.RecentCount
-			if summary.NeedsUrgentRelocation(s.directory.Catalog.Settings) {
-				status.PendingRelocationCount++
-			}
-		}
-		if status.RelayoutVersion < settings.RelayoutVersion {
-			status.OldestPlacementAt = min(status.OldestPlacementAt, settings.RelayoutCutoff-1)
-		}
+		s.describePlacements(status, g.descriptor, state)
 		status.IsFull, status.HasDrainingPredecessor = state.IsFull(), s.directory.Catalog.Roster.HasDrainingNode(g.descriptor.PredecessorNodes)
 		status.Copies = state.GetCopyShortfall(s.directory.Catalog.Roster.Holders).GetSummary()
 		g.findActiveMembers(func(active []wire.NodeID) {
@@ -80,6 +56,29 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 			caller.Reply(status)
 		})
 	})
+}
+
+// describePlacements sets the fields of status that follow from the draw of the group and the objects of its state.
+func (s *Store) describePlacements(status *wire.ShardStatus, descriptor *wire.Descriptor, state *index.State) {
+	settings, bounds := s.directory.Catalog.Settings, s.directory.GetPlacementBounds()
+	status.RotationVersion, status.SettingsVersion = descriptor.Order.RotationVersion, max(settings.RotationVersion, settings.RelocationVersion)
+	status.GroupDrawnAt = bounds.Correct(descriptor.DrawnAt)
+	status.OldestEpoch, status.OldestPlacementAt = descriptor.Group.Epoch, status.GroupDrawnAt
+	goal := descriptor.GetRelocationGoal(settings)
+	for _, summary := range state.GetCorrectedRanges(bounds) {
+		status.OldestEpoch, status.OldestPlacementAt = min(status.OldestEpoch, summary.OldestEpoch), min(status.OldestPlacementAt, summary.OldestPlacedAt)
+		status.PagedKeyCount += summary.Page.RecordCount
+		status.RecentCount += summary.RecentCount
+		if summary.NeedsUrgentRelocation(goal) {
+			status.PendingRelocationCount++
+		}
+	}
+	// This is the verdict of "exposure" and "offboard", so it must compare no time.
+	if status.RotationVersion >= settings.RelayoutVersion && status.OldestEpoch >= descriptor.Order.RelayoutEpoch {
+		status.RelayoutVersion = settings.RelayoutVersion
+	} else if settings.RelayoutVersion != 0 {
+		status.OldestPlacementAt = min(status.OldestPlacementAt, settings.RelayoutCutoff-1)
+	}
 }
 
 // findActiveMembers passes done the members that answer a barrier request within a few round trips, and do not lag.

@@ -8,7 +8,7 @@ import (
 )
 
 // Logs are shipped off the machine, and need no token. An event that only a member can have belongs in api.Counters.
-func TestOnlyTheClockWarningIsLoggedAboveDebugLevel(t *testing.T) {
+func TestNothingIsLoggedAboveDebugLevel(t *testing.T) {
 	logCall := regexp.MustCompile(`[lL]ogger\.(?:Info|Warn|Error)\w*\(.*`)
 	paths, _ := filepath.Glob("*.go")
 	var calls []string
@@ -19,7 +19,7 @@ func TestOnlyTheClockWarningIsLoggedAboveDebugLevel(t *testing.T) {
 		}
 		calls = append(calls, logCall.FindAllString(string(source), -1)...)
 	}
-	if len(calls) != 1 {
-		t.Errorf("found the log calls %q, expected only that of the wall clock", calls)
+	if len(calls) != 0 || len(paths) == 0 {
+		t.Errorf("found the log calls %q in %d files, expected none", calls, len(paths))
 	}
 }

@@ -88,8 +88,6 @@ type divergenceChecker interface {
 
 // clockBaselines passes the last measurement of the cluster time to a restarted process.
 type clockBaselines interface {
-	getClockBaseline() wire.ClockBaseline
-	inheritClockBaseline(wire.ClockBaseline)
 }
 
 // open must follow raftNode.open. A process cannot detect an old disk, so every process other than the
@@ -254,7 +252,6 @@ func (r *recovery) requestReply(race *rpc.Race, node wire.NodeID, request wire.V
 	race.Call(node, request, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.RecoveryReply:
-			r.clocks.inheritClockBaseline(reply.ClockBaseline)
 			if reply.IsDiverged {
 				r.divergence.reportDivergence()
 			} else {
@@ -297,7 +294,6 @@ func (r *recovery) answerRequest(request *wire.RecoveryRequest, done func(*wire.
 			Term: term, Disk: r.endpoint.Disk.GetID(), Last: r.log.last, Committed: r.log.applied.Position,
 			IsCurrent:             !r.isRecovering && !r.log.last.IsBefore(r.floor),
 			HasUnverifiedRecovery: r.isUnverified(),
-			ClockBaseline:         r.clocks.getClockBaseline(),
 		})
 	})
 }

@@ -73,14 +73,7 @@ func (g *group) isRotationDue() bool {
 // isRotationScheduled reports that the epoch has ended, or that an administrator has requested a rotation.
 func (g *group) isRotationScheduled() bool {
 	settings, age := g.directory.Catalog.Settings, g.getAge()
-	switch {
-	case g.getSuccessorOrder() != g.descriptor.Order:
-		return true
-	case g.endpoint.HasPassed(settings.RotateBefore) && !g.directory.HasMissedClockStep() &&
-		g.directory.GetPlacementBounds().Correct(g.descriptor.DrawnAt) < settings.RotateBefore:
-		return true
-	}
-	return age >= time.Duration(float64(settings.EpochDuration)*g.rotation.epochShare)
+	return g.getSuccessorOrder() != g.descriptor.Order || age >= time.Duration(float64(settings.EpochDuration)*g.rotation.epochShare)
 }
 
 func (g *group) getSuccessorOrder() wire.DrawOrder {
@@ -105,7 +98,7 @@ func (g *group) considerRotation() {
 		return
 	}
 	rotation.nextAttemptAt = now + rotationRetryDelay
-	drawnAt, order := g.directory.GetPlacementTime(g.descriptor), g.getSuccessorOrder()
+	drawnAt, order := g.endpoint.GetPlacementTime(g.descriptor.DrawnAt), g.getSuccessorOrder()
 	minSize := g.getMinSuccessorSize()
 	minReplyCount := minSize
 	if g.canRetainMember() {

@@ -94,13 +94,6 @@ type Store struct {
 	// survivorStates holds the states of the scans in progress.
 	survivorStates     []*SurvivorState
 	survivorStateTimer env.Timer
-	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
-	hasLoggedClockError bool
-	clockSteps          clockSteps
-	// minClockOrigin is the least measured cluster time at monotonic time zero, so it excludes forward steps. It starts at zero.
-	minClockOrigin wire.Timestamp
-	// OnClockStep runs after this node has measured a backward step of the cluster time.
-	OnClockStep func()
 }
 
 // New returns a store that has not started.
@@ -167,7 +160,6 @@ func (s *Store) registerHandlers() {
 	rpc.Handle(s.endpoint, s.handleStateRequest)
 	rpc.Handle(s.endpoint, s.handleProbe)
 	rpc.Handle(s.endpoint, s.handlePrecopy)
-	rpc.Handle(s.endpoint, s.handleClock)
 	rpc.Handle(s.endpoint, s.handleStatus)
 	rpc.Handle(s.endpoint, s.handleView)
 	rpc.Handle(s.endpoint, s.handleDiagnosis)

@@ -27,9 +27,8 @@ type writeIDFloor struct {
 	machine   *stateMachine
 	leader    *leader
 	proposals commandQueue
-	// createdAt is the creation time of the cluster, and minClockOrigin points to that field of the Store.
-	createdAt      wire.Timestamp
-	minClockOrigin *wire.Timestamp
+	// createdAt is the creation time of the cluster.
+	createdAt wire.Timestamp
 
 	// changedAt is when this member last saw the floor change, or received the state.
 	changedAt time.Duration
@@ -78,7 +77,7 @@ func (f *writeIDFloor) getCatchUpFloor() wire.Timestamp {
 	if now, until := f.endpoint.GetTimestamp(), f.machine.state.Floors.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
 		return f.machine.state.Floors.WriteIDTime
 	}
-	steadyFloor := f.minClockOrigin.Add(f.endpoint.Clock.Now() - f.config.ResultRetention)
+	steadyFloor := f.endpoint.GetSteadyTimestamp().Add(-f.config.ResultRetention)
 	return max(f.machine.state.GetCatchUpFloor(), min(f.machine.state.GetClientCatchUpFloor(), steadyFloor))
 }
 

@@ -108,10 +108,9 @@ type Settings struct {
 	// RelocationPeriod is the time in which relocation covers all data.
 	RelocationPeriod   time.Duration
 	IsRelocationPaused bool
-	// RotateBefore makes every group that was drawn before this time rotate now.
-	RotateBefore Timestamp
-	// RelocateBefore makes the objects that were placed before this time, and whose keys start with
-	// RelocatePrefix, relocate now, ahead of the periodic scan and of its rate limit.
+	// RotateBefore and RelocateBefore are the cutoffs of the last requests to rotate and to relocate. The latter
+	// request covers the keys that start with RelocatePrefix.
+	RotateBefore   Timestamp
 	RelocateBefore Timestamp
 	RelocatePrefix string
 	// RepairBefore exempts the missing copies of objects that were placed before this time from the rate limit.
@@ -125,13 +124,15 @@ type Settings struct {
 	// its DrawOrder has RotationVersion, whatever the clocks showed.
 	RotationVersion   Version
 	RelocationVersion Version
-	// RelayoutVersion is the RotationVersion of the last request to move every group and object, and RelayoutCutoff its time.
+	// RelayoutVersion is the RotationVersion of the last request to move every group and object, and RelayoutCutoff its cutoff.
 	RelayoutVersion Version
 	RelayoutCutoff  Timestamp
-	// ClockLead is the sum of the backward steps of the cluster time. ClockStepVersion is the RotationVersion of the last.
-	// If it equals RelocationVersion, that request has assumed a step of unknown size, and moves what precedes an outage.
-	ClockLead        time.Duration
-	ClockStepVersion Version
+	// Reserved keeps the positions of the later fields. Formats before version 7 stored a duration here.
+	Reserved int64
+	// PrefixVersion is the RotationVersion of the last request to relocate a prefix.
+	PrefixVersion Version
+	// EarlierCutoffs has the previous values of RelayoutCutoff, newest first, and then zeros.
+	EarlierCutoffs [15]Timestamp
 }
 
 // Genesis is the content of the cluster file: the initial catalog and the constants of a cluster.

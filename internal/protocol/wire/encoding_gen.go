@@ -1196,68 +1196,11 @@ func (z Class) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ClockBaseline) MarshalMsg(b []byte) (o []byte, err error) {
+func (z ClockReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, int64(z.Time))
-	o = msgp.AppendDuration(o, z.Age)
-	o = msgp.AppendDuration(o, z.Lead)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ClockBaseline) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 int64
-		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Time")
-			return
-		}
-		z.Time = Timestamp(zb0002)
-	}
-	z.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age")
-		return
-	}
-	z.Lead, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lead")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ClockBaseline) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ClockReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 1
+	o = append(o, 0x91)
 	o = msgp.AppendInt64(o, int64(z.WallTime))
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, int64(z.Baseline.Time))
-	o = msgp.AppendDuration(o, z.Baseline.Age)
-	o = msgp.AppendDuration(o, z.Baseline.Lead)
 	return
 }
 
@@ -1269,8 +1212,8 @@ func (z *ClockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
 		return
 	}
 	{
@@ -1282,42 +1225,13 @@ func (z *ClockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.WallTime = Timestamp(zb0002)
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Baseline")
-		return
-	}
-	if zb0003 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-		return
-	}
-	{
-		var zb0004 int64
-		zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Baseline", "Time")
-			return
-		}
-		z.Baseline.Time = Timestamp(zb0004)
-	}
-	z.Baseline.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Baseline", "Age")
-		return
-	}
-	z.Baseline.Lead, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Baseline", "Lead")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ClockReply) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize
+func (z ClockReply) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 
@@ -3053,7 +2967,7 @@ func (z DrawOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.RotationVersion))
 	o = msgp.AppendUint64(o, uint64(z.RelayoutEpoch))
-	o = msgp.AppendUint64(o, uint64(z.ClockStepEpoch))
+	o = msgp.AppendUint64(o, uint64(z.PrefixEpoch))
 	return
 }
 
@@ -3094,10 +3008,10 @@ func (z *DrawOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0004 uint64
 			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ClockStepEpoch")
+				err = msgp.WrapError(err, "PrefixEpoch")
 				return
 			}
-			z.ClockStepEpoch = Epoch(zb0004)
+			z.PrefixEpoch = Epoch(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7323,6 +7237,56 @@ func (z *PingRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PlacementLimit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	o = msgp.AppendInt64(o, int64(z.Time))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PlacementLimit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		z.Epoch = Epoch(zb0002)
+	}
+	{
+		var zb0003 int64
+		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		z.Time = Timestamp(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PlacementLimit) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -8583,8 +8547,8 @@ func (z *RecoveryRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, uint64(z.Disk))
 	// array header, size 2
@@ -8597,11 +8561,6 @@ func (z *RecoveryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Committed.Index)
 	o = msgp.AppendBool(o, z.IsCurrent)
 	o = msgp.AppendBool(o, z.HasUnverifiedRecovery)
-	o, err = z.ClockBaseline.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ClockBaseline")
-		return
-	}
 	o = msgp.AppendBool(o, z.IsDiverged)
 	return
 }
@@ -8614,8 +8573,8 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8704,11 +8663,6 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasUnverifiedRecovery")
 		return
 	}
-	bts, err = z.ClockBaseline.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ClockBaseline")
-		return
-	}
 	z.IsDiverged, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsDiverged")
@@ -8720,7 +8674,7 @@ func (z *RecoveryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecoveryReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.ClockBaseline.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -9950,7 +9904,11 @@ func (z *RewriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "View")
 		return
 	}
-	o = msgp.AppendInt64(o, int64(z.RelocateBefore))
+	o, err = z.Relocation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Relocation")
+		return
+	}
 	return
 }
 
@@ -9971,14 +9929,10 @@ func (z *RewriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "View")
 		return
 	}
-	{
-		var zb0002 int64
-		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RelocateBefore")
-			return
-		}
-		z.RelocateBefore = Timestamp(zb0002)
+	bts, err = z.Relocation.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Relocation")
+		return
 	}
 	o = bts
 	return
@@ -9986,7 +9940,7 @@ func (z *RewriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RewriteRequest) Msgsize() (s int) {
-	s = 1 + z.View.Msgsize() + msgp.Int64Size
+	s = 1 + z.View.Msgsize() + z.Relocation.Msgsize()
 	return
 }
 
@@ -10202,8 +10156,8 @@ func (z *Seed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendDuration(o, z.EpochDuration)
 	o = msgp.AppendDuration(o, z.RelocationPeriod)
 	o = msgp.AppendBool(o, z.IsRelocationPaused)
@@ -10218,8 +10172,12 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RelocationVersion))
 	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
 	o = msgp.AppendInt64(o, int64(z.RelayoutCutoff))
-	o = msgp.AppendDuration(o, z.ClockLead)
-	o = msgp.AppendUint64(o, uint64(z.ClockStepVersion))
+	o = msgp.AppendInt64(o, z.Reserved)
+	o = msgp.AppendUint64(o, uint64(z.PrefixVersion))
+	o = msgp.AppendArrayHeader(o, uint32(15))
+	for za0001 := range z.EarlierCutoffs {
+		o = msgp.AppendInt64(o, int64(z.EarlierCutoffs[za0001]))
+	}
 	return
 }
 
@@ -10380,9 +10338,9 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ClockLead, bts, err = msgp.ReadDurationBytes(bts)
+		z.Reserved, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ClockLead")
+			err = msgp.WrapError(err, "Reserved")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -10392,10 +10350,34 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0011 uint64
 			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ClockStepVersion")
+				err = msgp.WrapError(err, "PrefixVersion")
 				return
 			}
-			z.ClockStepVersion = Version(zb0011)
+			z.PrefixVersion = Version(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierCutoffs")
+			return
+		}
+		if zb0012 != uint32(15) {
+			err = msgp.ArrayError{Wanted: uint32(15), Got: zb0012}
+			return
+		}
+		for za0001 := range z.EarlierCutoffs {
+			{
+				var zb0013 int64
+				zb0013, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierCutoffs", za0001)
+					return
+				}
+				z.EarlierCutoffs[za0001] = Timestamp(zb0013)
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -10414,7 +10396,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.RelocatePrefix) + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.FirstPrefixes)) + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (15 * (msgp.Int64Size))
 	return
 }
 
@@ -10449,8 +10431,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 30
-	o = append(o, 0xdc, 0x0, 0x1e)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
@@ -10490,7 +10472,6 @@ func (z *ShardStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.RelayoutVersion))
 	o = msgp.AppendUint64(o, uint64(z.SettingsVersion))
 	o = msgp.AppendUint64(o, uint64(z.OldestEpoch))
-	o = msgp.AppendUint64(o, uint64(z.OutageEpoch))
 	return
 }
 
@@ -10502,8 +10483,8 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 30 {
-		err = msgp.ArrayError{Wanted: 30, Got: zb0001}
+	if zb0001 != 29 {
+		err = msgp.ArrayError{Wanted: 29, Got: zb0001}
 		return
 	}
 	{
@@ -10741,22 +10722,13 @@ func (z *ShardStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.OldestEpoch = Epoch(zb0019)
 	}
-	{
-		var zb0020 uint64
-		zb0020, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "OutageEpoch")
-			return
-		}
-		z.OutageEpoch = Epoch(zb0020)
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardStatus) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Members) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.ActiveMembers) * (msgp.Uint16Size)) + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.IntSize + msgp.Uint64Size + z.Copies.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -31,7 +31,10 @@ func newSample(example Value) Value {
 }
 
 // releasedFieldNames has the name that each renamed field had when the golden files of released formats were written.
-var releasedFieldNames = map[string]string{"CopySequences": "Receipts", "ValueOffload": "Settlement"}
+var releasedFieldNames = map[string]string{
+	"CopySequences": "Receipts", "ValueOffload": "Settlement",
+	"Reserved": "ClockLead", "PrefixVersion": "ClockStepVersion", "PrefixEpoch": "ClockStepEpoch",
+}
 
 func fillValue(value reflect.Value, path string) {
 	hash := xxhash.Sum64String(path) | 1

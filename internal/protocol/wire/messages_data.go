@@ -144,8 +144,8 @@ type View struct {
 // RewriteRequest asks a node to merge View into new pages, and to commit the swap.
 type RewriteRequest struct {
 	View View
-	// RelocateBefore selects the values to copy under fresh seeds. It is zero for a flush.
-	RelocateBefore Timestamp
+	// Relocation selects the values to copy under fresh seeds. It is zero for a flush.
+	Relocation PlacementLimit
 }
 
 // StatusRequest asks a member for its ShardStatus.
@@ -166,7 +166,7 @@ type ShardStatus struct {
 	GroupDrawnAt Timestamp
 	// OldestPlacementAt is the placement time of the oldest live object, or GroupDrawnAt if that is older.
 	OldestPlacementAt Timestamp
-	// PendingRelocationCount counts the pages that Settings.RelocateBefore has yet to move.
+	// PendingRelocationCount counts the pages that the RelocationGoal selects.
 	PendingRelocationCount int
 	PageCount              int
 	// PagedKeyCount counts the keys in pages, and RecentCount the records that are not in a page yet.
@@ -202,8 +202,6 @@ type ShardStatus struct {
 	SettingsVersion Version
 	// OldestEpoch is the least epoch of the group and its objects.
 	OldestEpoch Epoch
-	// OutageEpoch is the last epoch in which most members were stopped at once, so none may have seen a step of the clocks.
-	OutageEpoch Epoch
 }
 
 // GossipRequest lists the revision of each of the sender's descriptors. A peer with newer ones sends them.

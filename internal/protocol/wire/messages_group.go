@@ -128,7 +128,6 @@ type RecoveryReply struct {
 	IsCurrent bool
 	// HasUnverifiedRecovery reports that some member has recovered from disks alone.
 	HasUnverifiedRecovery bool
-	ClockBaseline         ClockBaseline
 	// IsDiverged reports that the responder's state contradicts RecoveryRequest.Applied. The other fields are then zero.
 	IsDiverged bool
 }

@@ -3,6 +3,7 @@ package wire
 import "time"
 
 //msgp:ignore PlacementBounds
+//msgp:tuple PlacementLimit
 
 // MaxClockSkew bounds the difference between the cluster times of two nodes.
 const MaxClockSkew = 3 * time.Second
@@ -11,13 +12,6 @@ const MaxClockSkew = 3 * time.Second
 type PlacementBounds struct {
 	Earliest Timestamp
 	Latest   Timestamp
-	// The times of the epochs before ClockStepEpoch may be too late by up to ClockLead.
-	ClockStepEpoch Epoch
-	ClockLead      time.Duration
-	// The times of the epochs up to OutageEpoch may be too late by any amount.
-	OutageEpoch Epoch
-	// The objects of the epochs before RelayoutEpoch must move, whatever their times are.
-	RelayoutEpoch Epoch
 }
 
 // Correct returns placedAt, or Earliest if placedAt is after Latest. Such a time came from a wrong clock, so
@@ -29,10 +23,21 @@ func (b PlacementBounds) Correct(placedAt Timestamp) Timestamp {
 	return placedAt
 }
 
-// GetEarliestTime is Correct for a placement of the given epoch, which also subtracts ClockLead if that applies.
-func (b PlacementBounds) GetEarliestTime(epoch Epoch, placedAt Timestamp) Timestamp {
-	if placedAt = b.Correct(placedAt); epoch < b.ClockStepEpoch {
-		return max(1, placedAt.Add(-b.ClockLead))
-	}
-	return placedAt
+// PlacementLimit selects the objects of the epochs before Epoch, and those that were placed before Time.
+type PlacementLimit struct {
+	Epoch Epoch
+	Time  Timestamp
+}
+
+// IsZero reports whether the limit selects no object.
+func (limit PlacementLimit) IsZero() bool { return limit == PlacementLimit{} }
+
+// Selects reports whether an object with the given epoch and placement time is below the limit.
+func (limit PlacementLimit) Selects(epoch Epoch, placedAt Timestamp) bool {
+	return epoch < limit.Epoch || placedAt < limit.Time
+}
+
+// Merge returns the limit that selects the objects of both.
+func (limit PlacementLimit) Merge(other PlacementLimit) PlacementLimit {
+	return PlacementLimit{Epoch: max(limit.Epoch, other.Epoch), Time: max(limit.Time, other.Time)}
 }

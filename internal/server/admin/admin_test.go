@@ -145,40 +145,16 @@ func TestJoinsRelocateDataOnlyIfTheRosterDoublesWithinOnePeriod(t *testing.T) {
 				t.Fatal(err)
 			}
 			catalog.Nodes, catalog.Settings = append(catalog.Nodes, update.PutNodes...), *update.Settings
-			if catalog.Settings.RelocateBefore == now.Add(CutoffMargin) {
+			if catalog.Settings.RelocateBefore == now.Add(wire.CutoffMargin) {
 				relocatedCounts = append(relocatedCounts, nodeCount)
 			}
 			hasLargerGroups := placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount)
-			if catalog.Settings.RepairBefore != now.Add(CutoffMargin) || hasLargerGroups && catalog.Settings.RotateBefore != now.Add(CutoffMargin) {
+			if catalog.Settings.RepairBefore != now.Add(wire.CutoffMargin) || hasLargerGroups && catalog.Settings.RotateBefore != now.Add(wire.CutoffMargin) {
 				t.Fatalf("at %d nodes, got %+v, expected repairs, and a rotation if the group size rises", nodeCount, catalog.Settings)
 			}
 		}
 		if !slices.Equal(relocatedCounts, expected) {
 			t.Errorf("with a join every %v, data was relocated at %v nodes, expected %v", interval, relocatedCounts, expected)
-		}
-	}
-}
-
-func TestEveryRequestCorrectsFutureCutoffs(t *testing.T) {
-	future, expected := testTime.Add(time.Hour), testTime.Add(CutoffMargin)
-	catalog := api.Catalog{
-		Nodes:    []wire.Node{{ID: 0}, {ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, IsDraining: true}},
-		Settings: wire.Settings{RotateBefore: future, RelocateBefore: future},
-	}
-	rotation, rotationErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Rotate: true}, testTime, 1)
-	// A drain may depend on the stored cutoff, so an earlier one must not replace it.
-	earlier, earlierErr := planCutoffs(catalog.Settings, adminapi.MaintenanceRequest{Relocate: true, Cutoff: testTime.Add(-time.Minute).ToTime()}, testTime, 1)
-	drain, drainErr := planDrain(catalog, adminapi.NodeSelection{IDs: []wire.NodeID{3}}, testTime)
-	repeated, repeatedErr := planDrain(catalog, adminapi.NodeSelection{IDs: []wire.NodeID{4}}, testTime)
-	join, joinErr := PlanJoin(catalog, catalog.Nodes[4], 1, func() (wire.Timestamp, error) { return testTime, nil })
-	if err := errors.Join(rotationErr, earlierErr, drainErr, repeatedErr, joinErr); err != nil {
-		t.Fatal(err)
-	}
-	for name, settings := range map[string]*wire.Settings{
-		"rotation": &rotation, "earlier cutoff": &earlier, "drain": drain.Settings, "repeated drain": repeated.Settings, "join": join.Settings,
-	} {
-		if settings.RotateBefore != expected || settings.RelocateBefore != expected {
-			t.Errorf("%s: got %+v, expected both cutoffs at %d", name, settings, expected)
 		}
 	}
 }

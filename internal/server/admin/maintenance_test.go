@@ -1,51 +1,53 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/auth"
-	"github.com/jorvik-press/shiftkv/internal/server/httpapi/fakebackend"
 )
 
-// surveyCountingBackend counts the queries of the system shard's status. Its catalog has a relocation of all data in version 7.
-type surveyCountingBackend struct {
-	*fakebackend.Backend
-	surveyCount int
-}
-
-func (backend *surveyCountingBackend) Submit(task func(api.Operations)) {
-	backend.Backend.Submit(func(api.Operations) { task(backend) })
-}
-
-func (backend *surveyCountingBackend) GetCatalog(isCurrent bool, done func(api.Catalog, error)) {
-	backend.Backend.GetCatalog(isCurrent, func(catalog api.Catalog, err error) {
-		catalog.Version, catalog.Settings = 7, wire.Settings{RelocateBefore: wire.NewTimestamp(time.Now().Add(-2 * time.Hour)), RelocationVersion: 7}
-		done(catalog, err)
-	})
-}
-
-func (backend *surveyCountingBackend) GetShardStatus(shard wire.ShardID, done func(api.ShardStatus, error)) {
-	if shard == wire.SystemShard {
-		backend.surveyCount++
+func planRequests(t *testing.T, settings wire.Settings, requests ...adminapi.MaintenanceRequest) wire.Settings {
+	t.Helper()
+	for index, request := range requests {
+		var err error
+		if settings, err = planMaintenance(settings, request, testTime.Add(time.Duration(index)*time.Second), wire.Version(index+1)); err != nil {
+			t.Fatal(err)
+		}
 	}
-	backend.Backend.GetShardStatus(shard, done)
+	return settings
 }
 
-func TestPrefixRequestSurveysOnceAndKeepsARelocationThatTheSurveyLacks(t *testing.T) {
-	for surveyedVersion, expectedPrefix := range map[wire.Version]string{6: "", 7: "a/"} {
-		backend := &surveyCountingBackend{Backend: fakebackend.New()}
-		for _, shard := range backend.Shards {
-			shard.SettingsVersion = surveyedVersion
-		}
-		actor := wire.Token{Hash: auth.HashSecret(fakebackend.AdminSecret), Roles: wire.AllRoles}
-		settings, err := (&Service{Backend: backend}).RequestMaintenance(t.Context(), actor, adminapi.MaintenanceRequest{Relocate: true, Prefix: "a/"})
-		if err != nil || backend.surveyCount != 1 || settings.RelocatePrefix != expectedPrefix {
-			t.Errorf("SettingsVersion %d: got %d surveys, prefix %q and error %v, expected 1 survey and prefix %q",
-				surveyedVersion, backend.surveyCount, settings.RelocatePrefix, err, expectedPrefix)
-		}
+func TestRequestReplacesFutureCutoffsAndIgnoresAnEarlierOne(t *testing.T) {
+	future, expected := testTime.Add(time.Hour), testTime.Add(wire.CutoffMargin)
+	settings := planRequests(t, wire.Settings{RotateBefore: future, RelocateBefore: future, RelayoutCutoff: future},
+		adminapi.MaintenanceRequest{Relocate: true, Cutoff: testTime.Add(-time.Minute).ToTime()})
+	if settings.RotateBefore != expected || settings.RelocateBefore != expected || settings.RelayoutCutoff != expected {
+		t.Errorf("got %+v, expected every cutoff at %d", settings, expected)
+	}
+	if _, err := planMaintenance(settings, adminapi.MaintenanceRequest{Relocate: true, Cutoff: future.ToTime()}, testTime, 2); err == nil {
+		t.Error("planMaintenance accepted a cutoff in the future")
+	}
+}
+
+func TestPrefixRequestKeepsTheRelayoutAndPrecedesItsPrefixes(t *testing.T) {
+	settings := planRequests(t, wire.Settings{},
+		adminapi.MaintenanceRequest{Relocate: true, FirstPrefixes: []string{"a/", "b/"}}, adminapi.MaintenanceRequest{Relocate: true, Prefix: "b/"})
+	if settings.RelayoutVersion != 1 || settings.PrefixVersion != 2 || !slices.Equal(settings.FirstPrefixes.GetPrefixes(), []string{"b/", "a/"}) {
+		t.Errorf("got %+v, expected the relayout of version 1, and the prefix b/ of version 2 before a/", settings)
+	}
+}
+
+func TestSettingsKeepTheNewestRecordedCutoffs(t *testing.T) {
+	const requestCount = 20
+	settings := describeSettings(planRequests(t, wire.Settings{}, slices.Repeat([]adminapi.MaintenanceRequest{{Relocate: true}}, requestCount)...))
+	var expected []time.Time
+	for index := range len(wire.Settings{}.EarlierCutoffs) + 1 {
+		expected = append(expected, testTime.Add(time.Duration(requestCount-1-index)*time.Second+wire.CutoffMargin).ToTime())
+	}
+	if actual := append([]time.Time{settings.RelayoutCutoff}, settings.EarlierCutoffs...); !slices.EqualFunc(actual, expected, time.Time.Equal) {
+		t.Errorf("got the cutoffs %v, expected %v", actual, expected)
 	}
 }

@@ -200,7 +200,7 @@ func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime f
 	if err != nil {
 		return update, err
 	}
-	settings, nodeCount := new(correctCutoffs(catalog.Settings, now)), countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID})+1
+	settings, nodeCount := new(catalog.Settings), countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID})+1
 	if settings.GrowthStartedAt.Add(settings.RelocationPeriod) < now {
 		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount-1, now
 	}
@@ -210,7 +210,7 @@ func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime f
 	} else if placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount) {
 		settings = requestRotation(*settings, now, catalog.Version+1)
 	}
-	settings.RepairBefore = now.Add(CutoffMargin)
+	settings.RepairBefore = now.Add(wire.CutoffMargin)
 	// The end of an absence also makes the shards count their copies again, which a new zone needs.
 	update.Settings, update.EndAbsences = settings, []wire.NodeID{node.ID}
 	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
@@ -300,7 +300,7 @@ func planDrain(catalog api.Catalog, selection adminapi.NodeSelection, now wire.T
 	case err != nil:
 		return update, err
 	case remainingCount == activeCount:
-		update.Settings = new(correctCutoffs(catalog.Settings, now))
+		update.Settings = new(catalog.Settings)
 	case countError != nil:
 		return update, newRefusal(countError)
 	case catalog.Settings.IsRelocationPaused:

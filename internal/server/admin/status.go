@@ -75,9 +75,6 @@ func (s *Service) GetClusterStatus(ctx context.Context, _ wire.Token) (adminapi.
 	s.diagnoseUnavailableShards(ctx, &status)
 	markRestoringShards(&status, catalog.Restore)
 	for index, shard := range status.Shards {
-		if shard.HasUncertainTimes() {
-			status.UncertainShardCount++
-		}
 		if !shard.IsAvailable {
 			if index < len(node.Directory) && !shard.HasAnswered() {
 				status.Shards[index].Members = node.Directory[index].Members
@@ -133,7 +130,6 @@ func (s *Service) getShardStatus(ctx context.Context, shard wire.ShardID) admina
 		RelayoutVersion:        status.RelayoutVersion,
 		SettingsVersion:        status.SettingsVersion,
 		OldestEpoch:            status.OldestEpoch,
-		OutageEpoch:            status.OutageEpoch,
 	}
 }
 

@@ -74,7 +74,7 @@ func (sink metricSink) addSurvey(survey adminapi.ClusterStatus) {
 	// An unavailable shard may have the oldest placement.
 	if survey.UnavailableShardCount == 0 {
 		sink.addGauge("exposure_age_seconds", "Age of the oldest live placement, at this node's last survey. Aggregate with max. "+
-			"It is a lower bound while shiftkv_uncertain_shards is positive.", survey.ExposureAgeSeconds)
+			"It is advisory, because it follows from the nodes' clocks.", survey.ExposureAgeSeconds)
 	}
 	fullCount := 0
 	for _, shard := range survey.Shards {
@@ -83,7 +83,6 @@ func (sink metricSink) addSurvey(survey adminapi.ClusterStatus) {
 		}
 	}
 	sink.addGauge("unavailable_shards", "Shards that did not answer this node's last survey.", float64(survey.UnavailableShardCount))
-	sink.addGauge("uncertain_shards", "Shards with placement times from before an outage, at this node's last survey.", float64(survey.UncertainShardCount))
 	sink.addGauge("diverged_shards", "Shards with an unacknowledged divergence, at this node's last survey.", float64(len(survey.ListDivergedShards())))
 	sink.addGauge("full_shards", "Shards that refuse the writes of at least one token, at this node's last survey.", float64(fullCount))
 }

@@ -35,7 +35,6 @@ func TestEachShardFaultRaisesOnlyItsGauge(t *testing.T) {
 		"shiftkv_unavailable_shards": func(backend *fakebackend.Backend) { backend.Shards[1], backend.Status.IsReady = nil, false },
 		"shiftkv_diverged_shards":    func(backend *fakebackend.Backend) { backend.Shards[1].DivergedEpoch = 2 },
 		"shiftkv_full_shards":        func(backend *fakebackend.Backend) { backend.Shards[1].IsFull = true },
-		"shiftkv_uncertain_shards":   func(backend *fakebackend.Backend) { backend.Shards[1].OutageEpoch = 2 },
 	}
 	for raisedName, injectFault := range faults {
 		gauges, expected := gatherClusterGauges(t, injectFault), map[string]float64{raisedName: 1}

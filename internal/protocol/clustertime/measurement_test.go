@@ -1,4 +1,4 @@
-package tstore
+package clustertime
 
 import (
 	"math/rand/v2"
@@ -11,7 +11,7 @@ func TestMinorityCannotMoveMajorityTime(t *testing.T) {
 	const trueTime = wire.Timestamp(1_800_000_000_000)
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
-		nodeCount := 1 + random.IntN(clockSampleSize)
+		nodeCount := 1 + random.IntN(sampleSize)
 		var clocks []wire.Timestamp
 		// The wrong clocks agree with each other, which is the worst case.
 		offset := (random.Int64N(2001) - 1000) << random.IntN(30)
@@ -22,9 +22,10 @@ func TestMinorityCannotMoveMajorityTime(t *testing.T) {
 		for range correctCount {
 			clocks = append(clocks, trueTime)
 		}
-		result, exists := findMajorityTime(clocks, nodeCount)
-		if exists && result.ToTime().Sub(trueTime.ToTime()).Abs() > maxClockSpread/2 || !exists && correctCount > nodeCount/2 {
-			t.Fatalf("findMajorityTime returned %d and %t, expected %d", result, exists, trueTime)
+		bounds, exists := findMajorityBounds(clocks, nodeCount)
+		result, exists := bounds.getMidpoint(), exists && bounds.isNarrow()
+		if exists && result.ToTime().Sub(trueTime.ToTime()).Abs() > maxSpread/2 || !exists && correctCount > nodeCount/2 {
+			t.Fatalf("the measurement is %d and %t, expected %d", result, exists, trueTime)
 		}
 	}
 }
