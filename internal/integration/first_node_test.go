@@ -1,16 +1,51 @@
 package integration
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"syscall"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/server/admin"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/node"
 )
 
-// growAndRollBackFirstNode returns a cluster that has grown from one node to three, and has overwritten a key since.
+// addNodesAsInFormat6 commits the addition that a cluster of one accepted before format 7, and updates the cluster file.
+// It runs node 0, which must be stopped, in this process.
+func (c *testCluster) addNodesAsInFormat6(rosterPath string) {
+	t := c.t
+	entries, err := config.LoadRoster(rosterPath)
+	requireNoError(t, err)
+	var update api.CatalogUpdate
+	for index, entry := range entries {
+		added := entry.ToNode(wire.NodeID(1 + index))
+		added.IsDraining, added.PendingSteps = true, wire.StepJoin
+		update.PutNodes, update.AwaitFirstJoins = append(update.PutNodes, added), append(update.AwaitFirstJoins, added.ID)
+		update.PutInitialKeys = append(update.PutInitialKeys, api.InitialKey{Key: entry.PublicKey, Node: added.ID})
+	}
+	configuration, err := config.LoadNode(c.getNodePath(0, "config.yaml"))
+	requireNoError(t, err)
+	first, err := node.Start(configuration, slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	defer func() {
+		stopped, cancel := context.WithCancel(t.Context())
+		cancel()
+		requireNoError(t, first.Wait(stopped))
+	}()
+	c.waitUntilReady(0)
+	_, err = (&admin.Service{Backend: first}).CommitUpdate(t.Context(), 0, update)
+	requireNoError(t, err)
+	c.startCommandAt(c.getAdminURL(0), c.token, "cluster export --output "+c.getPath("cluster.yaml")).requireExit(t, 0, "")
+}
+
+// growAndRollBackFirstNode returns a cluster that an earlier release has grown from one node to three, and has overwritten a key since.
 // Node 0 is stopped, and its whole directory is from before the growth.
 func growAndRollBackFirstNode(t *testing.T) *testCluster {
 	c := startCluster(t, 1)
@@ -18,12 +53,13 @@ func growAndRollBackFirstNode(t *testing.T) *testCluster {
 	c.nodes[0].stop(t)
 	requireNoError(t, os.CopyFS(c.getPath("snapshot"), os.DirFS(c.getNodePath(0, "data"))))
 	oldClusterFile := c.readFile(c.getNodePath(0, "cluster.yaml"))
-	c.startNode(0)
-	c.waitUntilReady(0)
-	c.runCommand("node add", c.writeFile("new.yaml", c.initializeNode(1)+c.initializeNode(2)), "--output", c.getPath("cluster.yaml"))
-	for _, slot := range []int{1, 2} {
+	c.addNodesAsInFormat6(c.writeFile("new.yaml", c.initializeNode(1)+c.initializeNode(2)))
+	for slot := range 3 {
 		c.copyClusterFile(slot)
 		c.startNode(slot)
+	}
+	for slot := range 3 {
+		c.waitUntilReady(slot)
 	}
 	waitUntil(t, "the groups have three members", func() bool {
 		c.runCommand("rotate")
@@ -57,8 +93,8 @@ func TestIsolatedFirstNodeFromBeforeGrowthServesNoOldValue(t *testing.T) {
 	t.Parallel()
 	c := growAndRollBackFirstNode(t)
 	signalAddedNodes := func(signal syscall.Signal) {
-		for _, node := range c.nodes[1:3] {
-			requireNoError(t, node.command.Process.Signal(signal))
+		for _, added := range c.nodes[1:3] {
+			requireNoError(t, added.command.Process.Signal(signal))
 		}
 	}
 	signalAddedNodes(syscall.SIGSTOP)

@@ -24,9 +24,9 @@ func (c *testCluster) formatAdditionWithLastKey(slot int) string {
 
 func TestKeyBetweenTwoReplacementsIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
+	c := startCluster(t, 3)
 	c.runCommand("node rekey")
-	addition := c.formatAdditionWithLastKey(1)
+	addition := c.formatAdditionWithLastKey(3)
 	c.runCommand("node rekey")
-	c.startCommand(c.token, addition).requireExit(t, 1, "a retired key of node 0")
+	c.startCommand(c.token, addition).requireExit(t, 1, "a retired key of node 2")
 }

@@ -53,7 +53,7 @@ func (s *scenario) addOperator(random *rand.Rand) {
 		config.NodeCount, tuning.GroupSize = minResetNodeCount+random.IntN(4), drawElement(random, 3, 3, 4, 5, 5)
 		s.Operator.ProcedureCount, s.Operator.MinNodeCount, s.Operator.MaxLostNodeCount = 2, minResetNodeCount-2, tuning.GroupSize/2+1
 	} else {
-		config.NodeCount, tuning.GroupSize = drawElement(random, 1, 2, 3, 3, 3, 4, 5, 5, 6, 7, 9), drawElement(random, 3, 5, 5, 7, 11)
+		config.NodeCount, tuning.GroupSize = drawElement(random, 2, 3, 3, 3, 3, 4, 5, 5, 6, 7, 9), drawElement(random, 3, 5, 5, 7, 11)
 		s.Operator.MinNodeCount = max(3, config.NodeCount-2)
 	}
 	// admin.Service assumes the default copy count.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/lease"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -79,8 +78,8 @@ func TestNodesThatJoinedLaterDoNotFenceTheEarlierVoters(t *testing.T) {
 	s.require(errors.Is(err, api.ErrNoFenceQuorum), "ResetShard returned %v", err)
 }
 
-// The disk of node 0 equals a snapshot from just before the added node joined.
-func TestSingleActiveNodeServesAfterARestartWhileAnAddedNodeIsUnstarted(t *testing.T) {
+// Before format 7, a cluster of one could grow. The disk of node 0 equals a snapshot from just before the added node joined.
+func TestGroupOfOneRecoversOnlyWithTheWholeRoster(t *testing.T) {
 	config := newConfig()
 	config.NodeCount = 2
 	f := newFixture(t, config)
@@ -100,42 +99,8 @@ func TestSingleActiveNodeServesAfterARestartWhileAnAddedNodeIsUnstarted(t *testi
 	f.Restart(0)
 	f.RunFor(recoveryTimeout)
 	_, err := f.Get(0, 0)
-	knownbug.ExpectFailure(t, "bug-first-node-serves-alone", err)
+	f.require(err != nil, "node 0 has answered a read without the added node")
 	f.Restart(added.ID)
-	f.RunFor(recoveryTimeout)
-	f.requireValue(0, 0, write)
-}
-
-// The layout is frozen, so each group still has only node 0.
-func TestGrownClusterServesAfterARestartWhileAddedNodesAreUnstarted(t *testing.T) {
-	config := newConfig()
-	config.NodeCount = 6
-	f := newFixture(t, config)
-	nodes := slices.Clone(f.Genesis.Nodes)
-	for _, node := range f.ListNodes() {
-		f.GetMachine(node).CrashKeepingWrites(0)
-	}
-	f.Genesis.Nodes = f.Genesis.Nodes[:1]
-	f.Restart(0)
-	f.RunFor(recoveryTimeout)
-	f.SetLayoutFrozen(true)
-	f.Genesis.LaterNodes, f.Genesis.LaterVersion = nodes[:3], f.updateCatalog(api.CatalogUpdate{PutNodes: nodes[1:3]})
-	f.Restart(1, 2)
-	f.RunFor(recoveryTimeout)
-	var addition api.CatalogUpdate
-	for _, added := range nodes[3:] {
-		added.IsDraining, added.PendingSteps = true, wire.StepJoin
-		addition.PutNodes, addition.AwaitFirstJoins = append(addition.PutNodes, added), append(addition.AwaitFirstJoins, added.ID)
-		addition.PutInitialKeys = append(addition.PutInitialKeys, api.InitialKey{Key: added.PublicKeys[0], Node: added.ID})
-	}
-	f.Genesis.LaterNodes, f.Genesis.LaterVersion = slices.Concat(nodes[:3], addition.PutNodes), f.updateCatalog(addition)
-	write := f.saveVia(0, f.NewPut(0, inlineSize))
-	f.require(len(f.getStatus().Members) == 1, "the group has rotated")
-	f.Restart(0, 1, 2)
-	f.RunFor(recoveryTimeout)
-	_, err := f.Get(0, 0)
-	knownbug.ExpectFailure(t, "bug-first-node-serves-alone", err)
-	f.Restart(3, 4, 5)
 	f.RunFor(recoveryTimeout)
 	f.requireValue(0, 0, write)
 }

@@ -103,6 +103,9 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 			return update, err
 		}
 		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
+		if hasNewNode := len(update.PutInitialKeys) > 0; err == nil && hasNewNode {
+			err = newRefusal(safety.CheckGrowth(countActiveNodes(catalog.Nodes, nil)))
+		}
 		RecordRetiredKeys(catalog, &update)
 		err = cmp.Or(err, checkRetiredKeys(catalog, update.PutInitialKeys))
 		if replaced := listReplacedNodes(catalog, update); err == nil && len(replaced) > 0 {

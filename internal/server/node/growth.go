@@ -10,8 +10,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// A node whose disk and cluster file both date from a roster of one knows no peer to ask. IDs only grow, so it has the
-// lowest ID of any later roster, and the next nodes send it beacons. See journal/bug-first-node-serves-alone.md.
+// Before format 7, a cluster of one could grow, and copies of its first node's files may still exist. A node with those
+// files knows no peer to ask. IDs only grow, so it has the lowest ID of any later roster, and the next nodes send it
+// beacons. No other cluster has ever had a roster of one, or sends beacons. See journal/bug-first-node-serves-alone.md.
 const (
 	beaconInterval    = 400 * time.Millisecond
 	beaconSenderCount = 8
@@ -32,9 +33,9 @@ func (n *Node) getCatalog(ctx context.Context) (api.Catalog, error) {
 	return api.Call(ctx, n, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(false, done) })
 }
 
-// sendBeacons returns when ctx ends.
-func (n *Node) sendBeacons(ctx context.Context, self wire.NodeID) {
-	for sleepUntilDone(ctx, beaconInterval) {
+// sendBeacons returns when ctx ends, or at once if the cluster was created with several nodes.
+func (n *Node) sendBeacons(ctx context.Context, genesis wire.Genesis, self wire.NodeID) {
+	for len(genesis.Nodes) == 1 && sleepUntilDone(ctx, beaconInterval) {
 		catalog, _ := n.getCatalog(ctx) // After an error, the roster is empty.
 		nodes := catalog.Nodes[:min(len(catalog.Nodes), 1+beaconSenderCount)]
 		if slices.IndexFunc(nodes, func(node wire.Node) bool { return node.ID == self }) > 0 {

@@ -158,7 +158,7 @@ func (n *Node) startAgent(self wire.NodeID, agent *rosterAgent) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { agent.run(ctx) })
-	running.Go(func() { n.sendBeacons(ctx, self) })
+	running.Go(func() { n.sendBeacons(ctx, agent.service.Genesis, self) })
 	n.stopAgent = func() {
 		cancel()
 		if n.store.GetFailure() == nil { // After a failure, the agent may be blocked on the event loop.

@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"errors"
 	"fmt"
 )
 
@@ -11,6 +12,17 @@ const minNodeCount = 3
 func CheckShrinking(remainingCount int) error {
 	if remainingCount < minNodeCount {
 		return fmt.Errorf("the node count would be %d, and the minimum is %d: add nodes first", remainingCount, minNodeCount)
+	}
+	return nil
+}
+
+// CheckGrowth returns an error if a cluster with activeCount active nodes cannot take a new node. The files of a
+// cluster of one name no peer, so a node that returned with them after the growth would serve old values alone.
+// CheckShrinking keeps every larger cluster from getting there.
+func CheckGrowth(activeCount int) error {
+	if activeCount == 1 {
+		return errors.New(`a cluster of one node cannot grow or replace its node, because that node could later serve old values alone: ` +
+			`run "shiftkv backup create", create a new cluster with all the nodes, and run "shiftkv backup restore" there`)
 	}
 	return nil
 }
