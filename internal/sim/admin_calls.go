@@ -73,8 +73,8 @@ func (o *orderedOperations) DiagnoseShard(request api.DiagnosisRequest, done fun
 	o.calls = append(o.calls, shardCall{request.Shard, func() { o.Operations.DiagnoseShard(request, done) }})
 }
 
-func (o *orderedOperations) RaiseFloors(shard wire.ShardID, floors api.Floors, done func(error)) {
-	o.calls = append(o.calls, shardCall{shard, func() { o.Operations.RaiseFloors(shard, floors, done) }})
+func (o *orderedOperations) UpdateMetadata(shard wire.ShardID, update wire.MetadataUpdate, done func(error)) {
+	o.calls = append(o.calls, shardCall{shard, func() { o.Operations.UpdateMetadata(shard, update, done) }})
 }
 
 // adminAction is a method of admin.Service.

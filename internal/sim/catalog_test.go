@@ -49,9 +49,9 @@ func TestRevokedTokenIsRefusedOnNodeWithStaleCatalog(t *testing.T) {
 	views := dropMessages(f, func(sent message, view *wire.View) bool { return sent.to == stale && view.Shard == wire.SystemShard })
 	version := f.updateCatalog(api.CatalogUpdate{DeleteTokens: []wire.Digest{token.Hash}})
 	_, err := runCall(f, f.getLeader(), func(operations api.Operations, done func(struct{}, error)) {
-		operations.RaiseFloors(dataShard, api.Floors{CatalogVersion: version}, func(err error) { done(struct{}{}, err) })
+		operations.UpdateMetadata(dataShard, &wire.CatalogFloor{CatalogVersion: version}, func(err error) { done(struct{}{}, err) })
 	})
-	f.require(err == nil, "RaiseFloors: %v", err)
+	f.require(err == nil, "UpdateMetadata: %v", err)
 	f.rotate(1)
 
 	rejections := recordMessages(f, func(_ message, result *wire.Result) bool { return result.Status == wire.StatusCatalogOutdated })

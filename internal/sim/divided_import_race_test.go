@@ -238,21 +238,21 @@ func (r *dividedRace) stepRandomProcess() (isRunning bool) {
 
 // restoreKey closes every shard, stores key and opens them.
 func (r *dividedRace) restoreKey(key *racedKey, generation wire.Generation) {
-	raiseFloors := func(floors api.Floors) {
+	raiseFloors := func(floors wire.MetadataUpdate) {
 		for _, shard := range r.listShards() {
 			_ = callUntilDecided(r.Cluster, func() func(api.Operations, func(error)) { // Only imports are refused.
-				return func(operations api.Operations, done func(error)) { operations.RaiseFloors(shard, floors, done) }
+				return func(operations api.Operations, done func(error)) { operations.UpdateMetadata(shard, floors, done) }
 			})
 		}
 	}
-	raiseFloors(api.Floors{Version: r.Genesis.GetGenerationStart(generation), RestoringGeneration: generation})
+	raiseFloors(&wire.RestoreStart{Version: r.Genesis.GetGenerationStart(generation), RestoringGeneration: generation})
 	retryCall(r.Cluster, func() func(api.Operations, func(api.ImportResult, error)) {
 		request := api.ImportRequest{
 			ID: r.drawWriteID(), Entries: []api.ImportEntry{{Key: key.Key, Value: []byte("restored")}}, RestoreGeneration: generation, TokenHash: r.Genesis.Tokens[0].Hash,
 		}
 		return func(operations api.Operations, done func(api.ImportResult, error)) { operations.Import(request, done) }
 	}, false)
-	raiseFloors(api.Floors{RestoredGeneration: generation})
+	raiseFloors(&wire.RestoreEnd{RestoredGeneration: generation})
 	r.isRestored, key.hasWriteAttempt, key.hasSavedWrite = true, true, true
 	r.t.Logf("%v: restored %s", r.Now(), key.Key)
 }

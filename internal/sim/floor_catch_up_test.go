@@ -13,7 +13,7 @@ import (
 // startShiftedFixture returns 3 nodes whose data shard has 30,000 results, with the timestamps that getTimestamp returns.
 func startShiftedFixture(t *testing.T, memoryLimit int64, floorLag time.Duration, getTimestamp func(wire.WriteID) wire.Timestamp) *fixture {
 	config := newLargeStateConfig(t, 3, 30_000, 0, func(snapshot *wire.State) {
-		snapshot.Floors.WriteIDTime = snapshot.Floors.WriteIDTime.Add(-floorLag)
+		snapshot.Metadata.WriteIDTime = snapshot.Metadata.WriteIDTime.Add(-floorLag)
 		for index, result := range snapshot.Results {
 			snapshot.Results[index].ID = result.ID.WithTimestamp(getTimestamp(result.ID))
 		}

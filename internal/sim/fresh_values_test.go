@@ -89,7 +89,7 @@ func TestWritesStayMergedWhileTheLeaderStalls(t *testing.T) {
 }
 
 func requireMergedWritesDuringStall(f *fixture) {
-	proposals := recordMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.Write != nil })
+	proposals := recordMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.GetKind() == wire.KindWrite })
 	stalled := dropMessages[*wire.ProposeRequest](f, nil)
 	load := f.scheduleWrites(400, time.Second, func() *sim.Write { return f.NewPut(0, objectSize) })
 	f.RunFor(1200 * time.Millisecond)

@@ -92,7 +92,7 @@ func TestRepeatedWriteKeepsOneValue(t *testing.T) {
 
 func TestDuplicateProposalKeepsItsStoredValue(t *testing.T) {
 	f := startFixture(t, newConfig())
-	proposals := recordMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.Write != nil })
+	proposals := recordMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.GetKind() == wire.KindWrite })
 	write := f.saveVia(f.getNonMembers()[0], f.NewPut(0, objectSize))
 	for pageCount := range 2 {
 		f.propose(f.waitForCommand(proposals))
@@ -120,7 +120,7 @@ func TestValueOfAnUnansweredProposalStaysUntilItsWriteIsSettled(t *testing.T) {
 
 func TestClosedShardStoresOneRefusedValueUntilItsIDExpires(t *testing.T) {
 	f := startFixture(t, newConfig())
-	f.propose(wire.Command{Floors: &wire.Floors{RestoringGeneration: 1}})
+	f.propose(wire.Command{Body: &wire.RestoreStart{RestoringGeneration: 1}})
 	for key := range history.KeyIndex(20) {
 		_, err := f.Attempt(f.getLeader(), f.NewPut(key, objectSize))
 		f.require(errors.Is(err, api.ErrRestoring), "the write returned %v", err)
@@ -137,7 +137,7 @@ func TestClosedShardStoresOneRefusedValueUntilItsIDExpires(t *testing.T) {
 func TestRestoreDeletesKeysOnFullDisks(t *testing.T) {
 	f := startFixture(t, newConfig())
 	writes, script := f.putKeys(2, objectSize), resetScript{fixture: f, via: f.getLeader()}
-	script.raiseFloors(api.Floors{RestoringGeneration: 1, Version: f.Genesis.GetGenerationStart(1)})
+	script.raiseFloors(&wire.RestoreStart{RestoringGeneration: 1, Version: f.Genesis.GetGenerationStart(1)})
 	f.setSpaceLevel(env.SpaceLow, f.ListNodes())
 	request := api.ImportRequest{
 		ID: script.newWrite("").ID, Entries: []api.ImportEntry{{Key: writes[0].Request.Key}}, IsDelete: true, RestoreGeneration: 1, TokenHash: f.Genesis.Tokens[0].Hash,

@@ -37,6 +37,8 @@ func listFields(value reflect.Value) (fields []reflect.Value) {
 		return fields
 	case reflect.Array:
 		return listFields(value.Index(0))
+	case reflect.Interface:
+		return listFields(value.Elem().Elem())
 	case reflect.Pointer:
 		if !value.IsNil() {
 			fields = listFields(value.Elem())

@@ -122,7 +122,7 @@ func sampleMessages(t testing.TB) (samples []messageSample) {
 		case *wire.Refusal:
 			name += fmt.Sprint(body.Reason)
 		case *wire.ProposeRequest:
-			name += fmt.Sprint(body.Command.Write != nil, body.Command.Swap != nil, body.Command.Catalog != nil)
+			name += fmt.Sprint(body.Command.GetKind())
 		}
 		switch counts[name]++; counts[name] {
 		case 1, 4, 16, 64, 256:

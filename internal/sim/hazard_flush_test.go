@@ -105,7 +105,7 @@ func TestConditionalWriteRejectsLookupInReplacedPage(t *testing.T) {
 	f.flush()
 	proposals := f.holdProposals(via)
 	attempt := f.startAttempt(via, f.NewPut(0, objectSize).RequireVersion(writes[0].Result.Version))
-	lookup := f.waitForCommand(proposals).Write
+	lookup := f.waitForCommand(proposals).Body.(*wire.Write)
 	f.require(lookup.PageSeed != wire.Seed{} && lookup.PageVersion == writes[0].Result.Version, "the lookup did not use the page: %+v", lookup)
 	writes = f.putKeys(1, objectSize)
 	f.flush()
@@ -148,11 +148,11 @@ func TestImportDuringWriteKeepsTheWrite(t *testing.T) {
 			f := startFixture(t, newConfig())
 			via := f.getNonMembers()[0]
 			proposals := dropMessages(f, func(sent message, request *wire.ProposeRequest) bool {
-				return sent.from == via && request.Command.Swap != nil
+				return sent.from == via && request.Command.GetKind() == wire.KindImportSwap
 			})
 			var imported future[api.ImportResult]
 			f.StartImport(via, []history.KeyIndex{0, 1, 2}, objectSize, imported.complete)
-			f.require(len(f.waitForCommand(proposals).Swap.ImportedKeys) == 3, "the held swap does not import 3 keys")
+			f.require(len(f.waitForCommand(proposals).Body.(*wire.Swap).ImportedKeys) == 3, "the held swap does not import 3 keys")
 			writes := f.putKeys(1, objectSize)
 			if isFlushed {
 				f.flush()

@@ -8,6 +8,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
@@ -71,13 +72,13 @@ func (c *hotShardContent) getCurrentValue(position int) []byte {
 // fillState adds the results of the hottest shard, and fills recent to its budget.
 func (c *hotShardContent) fillState(genesis *wire.Genesis, snapshot *wire.State) {
 	snapshot.Results = drawResults(genesis, hottestResultCount)
-	snapshot.Floors.Version++
+	snapshot.Metadata.Version++
 	random := simenv.NewRandom(1, 1)
 	for size := 0; size < int(index.GetRecentBudget(float64(len(snapshot.Pages)))); {
 		if position := random.IntN(len(c.keys)); !c.isRecent[position] {
 			c.isRecent[position], c.recentPositions = true, append(c.recentPositions, position)
-			record := wire.Record{Key: c.keys[position], Version: snapshot.Floors.Version, Inline: c.getCurrentValue(position)}
-			snapshot.Recent, size = append(snapshot.Recent, record), size+index.GetRecordSize(&record)
+			record := wire.Record{Key: c.keys[position], Version: snapshot.Metadata.Version, Inline: c.getCurrentValue(position)}
+			snapshot.Recent, size = append(snapshot.Recent, record), size+page.GetRecordSize(&record)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func TestMalformedCatalogRecordDoesNotPanic(t *testing.T) {
 			leader := f.GetShardProgress(wire.SystemShard).Leader
 			redirect := f.sendRequest(leader, &wire.ViewRequest{}).(*wire.Refusal)
 			change := &wire.CatalogChange{ID: f.NewDelete(0).Request.ID, Records: records}
-			reply := f.sendRequest(leader, &wire.ProposeRequest{Group: redirect.Descriptor.Group, Command: wire.Command{Nonce: 1, Catalog: change}})
+			reply := f.sendRequest(leader, &wire.ProposeRequest{Group: redirect.Descriptor.Group, Command: wire.Command{Nonce: 1, Body: change}})
 			_, isCommitted := reply.(*wire.Result)
 			f.require(isCommitted, "reply = %+v, expected a result", reply)
 			f.SetLayoutFrozen(false)

@@ -30,7 +30,7 @@ func (s resetScript) loseAndOpenShard() {
 	s.Crash(members...)
 	generation := s.removeNodesAndReset(members)
 	s.waitForFence()
-	s.raiseFloors(api.Floors{RestoredGeneration: generation, WriteIDTime: s.newLeadingID(0).GetTimestamp()})
+	s.raiseFloors(&wire.RestoreEnd{RestoredGeneration: generation, WriteIDTime: s.newLeadingID(0).GetTimestamp()})
 }
 
 // runImportPart sends the commands of "shiftkv import --part", and returns the result of reporting inputDigest.
@@ -141,7 +141,7 @@ func TestCopyOfAWriteWithoutIDHasNoEffectAfterARestore(t *testing.T) {
 	s.require(sendCopy() == nil, "the first copy failed")
 	s.RunFor(2 * time.Minute)
 	generation := s.getStatus().Version.GetGeneration() + 1
-	s.raiseFloors(api.Floors{Version: s.Genesis.GetGenerationStart(generation), RestoringGeneration: generation, WriteIDTime: s.newLeadingID(0).GetTimestamp()})
+	s.raiseFloors(&wire.RestoreStart{Version: s.Genesis.GetGenerationStart(generation), RestoringGeneration: generation, WriteIDTime: s.newLeadingID(0).GetTimestamp()})
 	s.finishRestore(generation)
 	s.saveValue("key", []byte("later"))
 	err := sendCopy()

@@ -57,15 +57,15 @@ func (s resetScript) importKey(value []byte, generation wire.Generation) error {
 	return err
 }
 
-func (s resetScript) raiseFloors(floors api.Floors) {
+func (s resetScript) raiseFloors(floors wire.MetadataUpdate) {
 	_, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(struct{}, error)) {
-		operations.RaiseFloors(dataShard, floors, func(err error) { done(struct{}{}, err) })
+		operations.UpdateMetadata(dataShard, floors, func(err error) { done(struct{}{}, err) })
 	})
-	s.require(err == nil, "RaiseFloors: %v", err)
+	s.require(err == nil, "UpdateMetadata: %v", err)
 }
 
 func (s resetScript) finishRestore(generation wire.Generation) {
-	s.raiseFloors(api.Floors{RestoredGeneration: generation})
+	s.raiseFloors(&wire.RestoreEnd{RestoredGeneration: generation})
 }
 
 func (s resetScript) requireClientsRefused() {
@@ -165,7 +165,7 @@ func TestLaggingMemberAnswersNoReadOfClosedShard(t *testing.T) {
 	s, lagging := resetScript{fixture: f, via: f.getLeader(), survivors: f.ListNodes()}, f.getFollowers()[0]
 	generation := f.getStatus().Version.GetGeneration() + 1
 	stopped := f.stopReplication(lagging)
-	s.raiseFloors(api.Floors{Version: wire.Version(generation) << wire.VersionGenerationShift, RestoringGeneration: generation})
+	s.raiseFloors(&wire.RestoreStart{Version: wire.Version(generation) << wire.VersionGenerationShift, RestoringGeneration: generation})
 	s.requireClientsRefused()
 	f.removeRules(stopped)
 	f.require(s.importKey([]byte("v"), generation) == nil, "the import failed")

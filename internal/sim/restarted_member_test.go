@@ -149,7 +149,7 @@ func TestLaggingMemberCatchesUpWithAFastLog(t *testing.T) {
 
 func TestRestartedNodeIsReadyWhileARestoreClosesItsShard(t *testing.T) {
 	f := startFixture(t, newConfig())
-	f.propose(wire.Command{Floors: &wire.Floors{RestoringGeneration: 1}})
+	f.propose(wire.Command{Body: &wire.RestoreStart{RestoringGeneration: 1}})
 	f.require(f.getStatus().IsRestoring, "the shard is open")
 	node := f.getFollowers()[0]
 	f.Restart(node)

@@ -43,12 +43,12 @@ func (r *restoreRace) startWrites() {
 	}
 }
 
-func (r *restoreRace) raiseFloors(floors api.Floors, shardCount int) {
+func (r *restoreRace) raiseFloors(floors wire.MetadataUpdate, shardCount int) {
 	for shard := range shardCount {
 		r.startWrites()
 		retryCall(r.Cluster, func() func(api.Operations, func(struct{}, error)) {
 			return func(operations api.Operations, done func(struct{}, error)) {
-				operations.RaiseFloors(wire.ShardID(shard+1), floors, func(err error) { done(struct{}{}, err) })
+				operations.UpdateMetadata(wire.ShardID(shard+1), floors, func(err error) { done(struct{}{}, err) })
 			}
 		}, true)
 	}
@@ -62,7 +62,7 @@ func (r *restoreRace) closeShards(shardCount int) {
 		write.isEarlier = true
 	}
 	now := r.drawWriteID().GetTimestamp()
-	r.raiseFloors(api.Floors{Version: r.Genesis.GetGenerationStart(r.generation), RestoringGeneration: r.generation, WriteIDTime: now}, shardCount)
+	r.raiseFloors(&wire.RestoreStart{Version: r.Genesis.GetGenerationStart(r.generation), RestoringGeneration: r.generation, WriteIDTime: now}, shardCount)
 }
 
 // newRestoreAttempt deletes the keys if label is empty.
@@ -92,7 +92,7 @@ func (r *restoreRace) runUntilOpen() {
 	r.isClosed = true
 	r.startWrites()
 	retryCall(r.Cluster, func() func(api.Operations, func(api.ImportResult, error)) { return r.newRestoreAttempt(restoredLabel) }, true)
-	r.raiseFloors(api.Floors{RestoredGeneration: r.generation}, r.Config.ShardCount)
+	r.raiseFloors(&wire.RestoreEnd{RestoredGeneration: r.generation}, r.Config.ShardCount)
 	r.startWrites()
 }
 

@@ -50,8 +50,8 @@ func (f *fixture) drainWithFloor(ids ...wire.NodeID) {
 		update.PutNodes = append(update.PutNodes, f.Genesis.Nodes[id])
 		update.PutNodes[index].IsDraining = true
 	}
-	floors := &wire.Floors{CatalogVersion: f.updateCatalog(update)}
-	f.require(f.propose(wire.Command{Floors: floors}) == wire.StatusApplied, "the floor was not raised")
+	floors := &wire.CatalogFloor{CatalogVersion: f.updateCatalog(update)}
+	f.require(f.propose(wire.Command{Body: floors}) == wire.StatusApplied, "the floor was not raised")
 }
 
 func TestRelocationThatWasPlacedBeforeADrainIsRejected(t *testing.T) {
@@ -73,7 +73,7 @@ func TestValueOffloadThatWasPlacedBeforeADrainStoresNothing(t *testing.T) {
 	drained := f.getNonMembers()[0]
 	record.Inline, record.Value = nil, &wire.Reference{Epoch: f.getEpoch(), Holders: wire.NewHolders([]wire.NodeID{drained})}
 	f.drainWithFloor(drained)
-	status := f.propose(wire.Command{ValueOffload: &wire.ValueOffload{ID: write.Request.ID, Records: []wire.Record{record}, CatalogVersion: oldVersion}})
+	status := f.propose(wire.Command{Body: &wire.ValueOffload{ID: write.Request.ID, Records: []wire.Record{record}, CatalogVersion: oldVersion}})
 	f.require(status == wire.StatusApplied, "the value offload returned %v", status)
 	f.requireValue(f.getLeader(), 0, write)
 }
@@ -81,7 +81,9 @@ func TestValueOffloadThatWasPlacedBeforeADrainStoresNothing(t *testing.T) {
 func TestImportThatWasPlacedBeforeADrainIsPlacedAgain(t *testing.T) {
 	f := startFixture(t, newCopiesConfig(10))
 	via, drained := f.getNonMembers()[0], f.getNonMembers()[1]
-	swaps := dropMessages(f, func(_ message, request *wire.ProposeRequest) bool { return request.Command.Swap != nil })
+	swaps := dropMessages(f, func(_ message, request *wire.ProposeRequest) bool {
+		return request.Command.GetKind() == wire.KindImportSwap
+	})
 	var attempt future[api.ImportResult]
 	f.StartImport(via, []history.KeyIndex{0}, objectSize, attempt.complete)
 	f.waitForCommand(swaps)

@@ -48,7 +48,7 @@ func (s resetScript) restoreKeys(generation wire.Generation, keys ...string) wir
 
 func (s resetScript) closeShard() wire.Generation {
 	generation := s.getStatus().Version.GetGeneration() + 1
-	s.raiseFloors(api.Floors{Version: s.Genesis.GetGenerationStart(generation), RestoringGeneration: generation})
+	s.raiseFloors(&wire.RestoreStart{Version: s.Genesis.GetGenerationStart(generation), RestoringGeneration: generation})
 	return generation
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -68,8 +69,8 @@ func buildScaleRecords(t *testing.T, genesis *wire.Genesis) map[wire.NodeID][]en
 			snapshot.Results = drawResults(genesis, resultCount)
 			random := simenv.NewRandom(1, 1)
 			for size := 0; resultCount > 0 && size < int(index.GetRecentBudget(float64(len(snapshot.Pages)))); {
-				record := wire.Record{Key: content.GetKey(random.IntN(keyCount)), Version: snapshot.Floors.Version, Inline: content.GetValue(0)}
-				snapshot.Recent, size = append(snapshot.Recent, record), size+index.GetRecordSize(&record)
+				record := wire.Record{Key: content.GetKey(random.IntN(keyCount)), Version: snapshot.Metadata.Version, Inline: content.GetValue(0)}
+				snapshot.Recent, size = append(snapshot.Recent, record), size+page.GetRecordSize(&record)
 			}
 		}
 		err := layout.BuildShard(wire.ShardID((int(wire.GetShard(sim.GetKeyName(firstScaleKey), shardCount))-1+offset)%shardCount+1), content,

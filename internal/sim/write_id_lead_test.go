@@ -32,7 +32,8 @@ func TestWriteWithASmallLeadIsSavedWithoutTheSystemShard(t *testing.T) {
 	for _, lead := range []time.Duration{2100 * time.Millisecond, 4 * time.Second, 5 * time.Second} {
 		request, startTime := s.newLeadingWrite(lead), s.Now()
 		earlyMessages := recordMessages(s.fixture, func(_ message, proposal *wire.ProposeRequest) bool {
-			return proposal.Command.Write != nil && proposal.Command.Write.ID == request.ID && s.Now()-startTime < lead-unrecordedLead
+			write, isWrite := proposal.Command.Body.(*wire.Write)
+			return isWrite && write.ID == request.ID && s.Now()-startTime < lead-unrecordedLead
 		})
 		result, err := s.write(request)
 		duration := s.Now() - startTime

@@ -40,7 +40,7 @@ func TestWriteIDFloorCatchesUpAfterOutage(t *testing.T) {
 	const resultCount = 60_000
 	for _, epoch := range []time.Duration{time.Minute, 10 * time.Second} {
 		config := newLargeStateConfig(t, 3, resultCount, 0, func(snapshot *wire.State) {
-			snapshot.Floors.WriteIDTime = snapshot.Floors.WriteIDTime.Add(-24 * time.Hour)
+			snapshot.Metadata.WriteIDTime = snapshot.Metadata.WriteIDTime.Add(-24 * time.Hour)
 		})
 		config.NodeCount, config.Settings.EpochDuration = 3, epoch
 		f := startFixture(t, config)

@@ -32,7 +32,7 @@ func newExchange(canaryKey string, shardCount int) *exchange {
 	binary.BigEndian.PutUint64(write.ID[8:], rand.Uint64())
 	shard := wire.GetShard(canaryKey, shardCount)
 	e := &exchange{
-		shardCount: shardCount, canary: wire.Command{Nonce: rand.Uint64() | 1, Write: write},
+		shardCount: shardCount, canary: wire.Command{Nonce: rand.Uint64() | 1, Body: write},
 		object: wire.ObjectID{Shard: shard, Epoch: 1, Seed: wire.Seed(write.ID)}, group: wire.GroupAddress{Shard: shard},
 	}
 	e.streamPayload = encodeRequest(&wire.PutRequest{Object: e.object, Data: make([]byte, streamValueSize)})
@@ -49,7 +49,7 @@ func (e *exchange) encodeRequests() [][]byte {
 	defer e.mutex.Unlock()
 	return [][]byte{
 		encodeRequest(&wire.GossipRequest{Revisions: make([]uint64, e.shardCount+1), GroupTags: make([]byte, e.shardCount+1)}),
-		encodeRequest(&wire.ViewRequest{Group: e.group, Key: e.canary.Write.Record.Key}),
+		encodeRequest(&wire.ViewRequest{Group: e.group, Key: e.canary.Body.(*wire.Write).Record.Key}),
 		encodeRequest(&wire.StatusRequest{Group: e.group}),
 		encodeRequest(&wire.ProposeRequest{Group: e.group, Command: e.canary}),
 		encodeRequest(&wire.PutRequest{Object: e.object, Data: []byte("canary")}),

@@ -141,9 +141,6 @@ type ResetRequest struct {
 	RequiresAllSurvivors bool
 }
 
-// Floors are lower bounds in a shard's state. A zero field has no effect.
-type Floors = wire.Floors
-
 // ShardStatus describes a shard.
 type ShardStatus = wire.ShardStatus
 
@@ -212,6 +209,8 @@ type Counters struct {
 	FailedPrecopies    uint64
 	InvalidStates      uint64
 	InconsistentGroups uint64
+	// UnknownCommands counts the groups in which this node has stopped at a committed entry that it cannot decode.
+	UnknownCommands uint64
 	// BudgetRefusals counts the reads above the forwarding budget, and CongestionRefusals the requests that were refused
 	// because peers answer slowly or not at all.
 	BudgetRefusals     uint64

@@ -52,11 +52,11 @@ type Operations interface {
 	GetCatalog(isLinearizable bool, done func(Catalog, error))
 	// UpdateCatalog commits update atomically, and returns the new catalog version.
 	UpdateCatalog(update CatalogUpdate, done func(wire.Version, error))
-	// RaiseFloors commits floors in one data shard.
-	RaiseFloors(shard wire.ShardID, floors Floors, done func(error))
+	// UpdateMetadata commits update in one data shard.
+	UpdateMetadata(shard wire.ShardID, update wire.MetadataUpdate, done func(error))
 	// ResetShard starts a new group from the newest surviving state of a data shard, or an empty one. It fails with
 	// ErrMembersRemain while the roster has a majority of the old group. The shard then accepts only an
-	// administrator's imports, until RaiseFloors commits the returned generation as RestoredGeneration.
+	// administrator's imports, until a wire.RestoreEnd has the returned generation.
 	ResetShard(request ResetRequest, done func(wire.Generation, error))
 	// SalvagePage runs one step that prepares a page for the imports of a restore. It drops a page that has no copy left.
 	// In a state that a reset has kept, it also drops such values, and renews the others. The caller authorizes it.

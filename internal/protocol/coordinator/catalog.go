@@ -57,7 +57,7 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 	}
 	binary.BigEndian.PutUint64(change.ID[:], uint64(c.endpoint.GetTimestamp())<<16)
 	binary.BigEndian.PutUint64(change.ID[8:], c.endpoint.Random.Uint64())
-	c.groups.Propose(wire.SystemShard, wire.ClassMaintenance, wire.Command{Catalog: change}, c.getDeadline(bulkTimeout), func(result wire.Result, err error) {
+	c.groups.Propose(wire.SystemShard, wire.ClassMaintenance, wire.Command{Body: change}, c.getDeadline(bulkTimeout), func(result wire.Result, err error) {
 		if err == nil {
 			_, err = getWriteResult(result)
 		}
@@ -65,12 +65,11 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 	})
 }
 
-// RaiseFloors implements api.Operations.
-func (c *Coordinator) RaiseFloors(shard wire.ShardID, floors api.Floors, done func(error)) {
+// UpdateMetadata implements api.Operations.
+func (c *Coordinator) UpdateMetadata(shard wire.ShardID, update wire.MetadataUpdate, done func(error)) {
 	if !c.isDataShard(shard) {
 		done(api.ErrUnknownShard)
 		return
 	}
-	floors.RetainsDerivedResults = true
-	c.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Floors: &floors}, c.getDeadline(bulkTimeout), func(_ wire.Result, err error) { done(err) })
+	c.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: update}, c.getDeadline(bulkTimeout), func(_ wire.Result, err error) { done(err) })
 }

@@ -66,7 +66,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
 			IDScope: wire.ComputeIDScope(request.Key), IDSalt: request.IDSalt,
-			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID), RenewsRecord: true, RenewsTombstone: true,
+			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID),
 		},
 	}
 	if err := c.CheckWriteIDs(request.ID); err != nil {
@@ -202,7 +202,7 @@ func (w *write) propose() {
 	}
 	c, command := w.coordinator, w.command
 	command.Fingerprint, w.hasProposed = w.computeFingerprint(), true
-	proposal := wire.Command{Write: &command, Token: wire.GetTokenTag(w.request.TokenHash)}
+	proposal := wire.Command{Body: &command, Token: wire.GetTokenTag(w.request.TokenHash)}
 	propose := c.groups.Propose
 	if w.restartCount == 0 && c.hasLargeGroups() {
 		propose = c.proposeThroughRelay
@@ -291,7 +291,7 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 			ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key),
 			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID),
 		}
-		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Cancel: cancel}
+		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Body: cancel}
 		c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, command, deadline, func(result wire.Result, err error) {
 			if err != nil {
 				done(unknown, err)

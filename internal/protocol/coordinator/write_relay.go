@@ -69,7 +69,7 @@ func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string, tried []w
 func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	copySequences, onCommitted := c.objects.GetCopySequences(shard)
 	command.Nonce, command.CopySequences = c.groups.DrawNonce(), copySequences
-	request := &wire.RelayWriteRequest{Write: *command.Write, Token: command.Token, CopySequences: copySequences, Nonce: command.Nonce}
+	request := &wire.RelayWriteRequest{Write: *command.Body.(*wire.Write), Token: command.Token, CopySequences: copySequences, Nonce: command.Nonce}
 	proposeDirectly := func() {
 		c.groups.Propose(shard, class, command, deadline, func(result wire.Result, err error) {
 			if err == nil && result.Status.ImpliesCommit() {
@@ -147,7 +147,7 @@ func getValuePriority(request *wire.RelayWriteRequest) wire.Version {
 
 // mergeWrites returns a command with the value of writes[0] only.
 func mergeWrites(writes []relayedWrite) wire.Command {
-	command := wire.Command{Write: &writes[0].Write, Token: writes[0].Token, CopySequences: slices.Clone(writes[0].CopySequences)}
+	command := wire.Command{Body: &writes[0].Write, Token: writes[0].Token, CopySequences: slices.Clone(writes[0].CopySequences)}
 	if len(writes) == 1 {
 		command.Nonce = writes[0].Nonce
 	}

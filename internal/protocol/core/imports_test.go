@@ -22,7 +22,8 @@ const (
 // that is not listed belongs to the surface, above all of them.
 var layers = [][]string{
 	{"wire"},
-	{"placement"},
+	{"placement", "page"},
+	{"legacy"},
 	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
 	{"clustertime"},
 	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission"},
@@ -35,12 +36,13 @@ var layers = [][]string{
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "placement", "clustertime", "rpc", "directory", "groupclient", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
 	"groupclient": protocolPackages, "readserver": protocolPackages, "coordinator": protocolPackages, "maintenance": protocolPackages,
+	"legacy":  {"index"},
 	"core":    {"node", "sim", "lab/pregenerate"},
 	"node":    {"cli", "lab", "cmd", "integration"},
 	"cli":     {"cli", "lab", "cmd", "integration"},

@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -75,9 +76,9 @@ type shardBuilder struct {
 func (l *InitialLayout) BuildShard(shard wire.ShardID, content InitialContent, storeRecords func(wire.NodeID, []env.Mutation) error) error {
 	descriptor := directory.DrawGenesisGroup(l.genesis, l.roster, shard)
 	snapshot := index.NewGenesisState(shard, nil, l.startsAt, index.DefaultResultRetention).GetSnapshot()
-	snapshot.Floors.Version = max(snapshot.Floors.Version, l.genesis.FirstVersion) + 1
+	snapshot.Metadata.Version = max(snapshot.Metadata.Version, l.genesis.FirstVersion) + 1
 	b := &shardBuilder{
-		InitialLayout: l, shard: shard, content: content, version: snapshot.Floors.Version,
+		InitialLayout: l, shard: shard, content: content, version: snapshot.Metadata.Version,
 		random: rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint16(slices.Clone(l.genesis.ClusterID[:]), uint16(shard)))),
 		copies: map[wire.NodeID][]env.Mutation{}, hasLocalMember: l.hasLocalNode(descriptor.GetNodes()),
 	}
@@ -153,24 +154,24 @@ func (b *shardBuilder) appendPages(pages []wire.Page, start, end int) []wire.Pag
 			record.Inline = b.content.GetValue(start + offset)
 		}
 	}
-	for _, run := range index.SplitRecords(records, index.DefaultPageSize) {
-		page := wire.Page{
+	for _, run := range page.SplitRecords(records, index.DefaultPageSize) {
+		row := wire.Page{
 			RecordCount: len(run), OldestEpoch: 1, OldestPlacedAt: b.genesis.CreatedAt, MinCopyCount: uint8(b.roster.CopyCount), CountedVersion: 1,
 		}
 		if start > 0 {
-			page.Start = index.GetShortestSeparator(b.content.GetKey(start-1), run[0].Key)
+			row.Start = page.GetShortestSeparator(b.content.GetKey(start-1), run[0].Key)
 		}
-		page.Object = *b.placeObject(run[0].Key)
-		isPageNeeded := b.hasLocalMember || b.hasLocalNode(page.Object.Holders.GetNodes())
+		row.Object = *b.placeObject(run[0].Key)
+		isPageNeeded := b.hasLocalMember || b.hasLocalNode(row.Object.Holders.GetNodes())
 		for offset, record := range run {
 			if record.Value != nil && (isPageNeeded || b.hasLocalNode(record.Value.Holders.GetNodes())) {
 				b.storeObject(record.Value, b.content.GetValue(start+offset))
 			}
 		}
 		if isPageNeeded {
-			b.storeObject(&page.Object, index.EncodePage(run))
+			b.storeObject(&row.Object, page.Encode(run))
 		}
-		pages, start = append(pages, page), start+len(run)
+		pages, start = append(pages, row), start+len(run)
 	}
 	return pages
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -25,9 +26,9 @@ const (
 // hasCapacity reports whether they then fit into the catalog without using reservedCatalogSize.
 func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record, hasCapacity bool) {
 	excessSize := -CreationSizeLimit
-	c.visitRecords("", func(record wire.Record) { excessSize += index.GetRecordSize(&record) })
+	c.visitRecords("", func(record wire.Record) { excessSize += page.GetRecordSize(&record) })
 	for _, record := range records {
-		excessSize += index.GetRecordSize(&record)
+		excessSize += page.GetRecordSize(&record)
 	}
 	if excessSize <= 0 {
 		return records, true
@@ -36,8 +37,8 @@ func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record,
 	droppableSize, sizes := -keptTombstoneSize, map[wire.Version]int{}
 	c.visitRecords("", func(record wire.Record) {
 		if compaction.DropsRecord(&record) {
-			droppableSize += index.GetRecordSize(&record)
-			sizes[record.Version] += index.GetRecordSize(&record)
+			droppableSize += page.GetRecordSize(&record)
+			sizes[record.Version] += page.GetRecordSize(&record)
 		}
 	})
 	droppedSize := 0
@@ -59,13 +60,13 @@ func (c *Catalog) HasCapacityForReplacement(records []wire.Record) bool {
 	size, addedSize := 0, 0
 	c.visitRecords("", func(record wire.Record) {
 		if !strings.HasPrefix(record.Key, index.AuditKeyPrefix) {
-			size += index.GetRecordSize(&record)
+			size += page.GetRecordSize(&record)
 		}
 	})
 	for _, record := range records {
-		addedSize += index.GetRecordSize(&record)
+		addedSize += page.GetRecordSize(&record)
 		if stored, exists := c.records.Get(record.Key); exists {
-			addedSize -= index.GetRecordSize(&stored)
+			addedSize -= page.GetRecordSize(&stored)
 		}
 	}
 	return addedSize <= 0 || size+addedSize <= ReplacementSizeLimit

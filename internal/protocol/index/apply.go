@@ -2,8 +2,11 @@ package index
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -26,44 +29,68 @@ type Effect struct {
 	Superseded []*wire.Reference
 	// Unstored holds values that neither this entry nor a later one stores. An earlier one may have.
 	Unstored []wire.Record
+	// Changed, unless nil, covers the keys that a write or an import has changed.
+	Changed *wire.KeyRange
 }
 
-// Apply applies the committed entry after s.Applied. It is deterministic, and total: an entry that it
-// cannot decode changes nothing but the applied position.
-func (s *State) Apply(entry wire.Entry) Effect {
-	if s.Successor != nil {
-		return Effect{Result: wire.Result{Status: wire.StatusSealed}}
+// Apply applies the committed entry after s.Applied, deterministically. It fails, and changes nothing, if this program
+// does not know the entry's command or one of its fields. Another member may apply that entry, so the caller must
+// neither skip it nor treat s as current.
+func (s *State) Apply(entry wire.Entry) (effect Effect, err error) {
+	switch {
+	case s.Successor != nil:
+		effect.Result.Status = wire.StatusSealed
+	case len(entry.Command) == 0:
+		// Raft appends an empty entry for each leader. It has no format, so old entries may still follow.
+		s.advancePosition(entry.Position)
+	case legacy.IsCommand(entry.Command):
+		return s.replayLegacyEntry(entry)
+	default:
+		command, err := wire.DecodeCommand(entry.Command)
+		if err != nil {
+			return effect, err
+		}
+		s.advancePosition(entry.Position)
+		s.upgradeLegacyState()
+		effect = s.applyCommand(command)
 	}
-	s.advancePosition(entry.Position)
-	command, err := wire.DecodeCommand(entry.Command)
-	if err != nil {
-		return Effect{Result: wire.Result{Status: wire.StatusMalformed}}
-	}
+	return effect, nil
+}
+
+// applyCommand has a case for every wire.CommandKind.
+func (s *State) applyCommand(command *wire.Command) Effect {
 	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.Len(), s.recentSize
 	s.resultLimit = int(command.ResultLimit)
 	s.storeCopySequences(command.CopySequences...)
-	s.applyPageCopies(command.PageCopies)
-	switch {
-	case command.Write != nil:
-		s.applyWrites(command, &effect)
-		s.findUnstoredValues(command, &effect)
+	switch body := command.Body.(type) {
+	case *wire.NoOp:
+	case *wire.Write:
+		version := s.Metadata.Version
+		if s.applyWrites(body, command, &effect); s.Metadata.Version != version {
+			effect.Changed = new(wire.NewSingleKeyRange(body.Record.Key))
+		}
+		s.findUnstoredValues(body, command.Merged, &effect)
+		// Each of the writes has charged its own token.
 		return effect
-	case command.ValueOffload != nil:
-		effect.Result = s.applyValueOffload(command.ValueOffload, &effect)
-	case command.Cancel != nil:
-		effect.Result = s.applyCancel(command.Cancel, command.Token)
-	case command.Swap != nil:
-		effect.Result.Status = s.applySwapOnce(command.Swap, command.Token, &effect)
-	case command.Import != nil:
-		effect.Result = s.applyImportCommand(command.Import, command.Token)
-	case command.Floors != nil:
-		s.replaceGenesisFloor(command.Floors)
-		s.applyFloors(command.Floors)
+	case *wire.Cancel:
+		effect.Result = s.applyCancel(body, command.Token)
+	case *wire.Swap:
+		effect.Result.Status = s.applySwapOnce(body, command.Token, &effect)
+	case *wire.ValueOffload:
+		effect.Result = s.applyValueOffload(body, &effect)
+	case *wire.CopyUpdate:
+		s.applyPageCopies(body.Pages)
+	case *wire.ImportCommand:
+		effect.Result = s.applyImportCommand(body, command.Token)
+	case *wire.CatalogChange:
+		effect.Result = s.applyCatalogChange(body)
+	case *wire.Seal:
+		effect.Result.Status = s.applySeal(&body.Successor)
+	case wire.MetadataUpdate:
+		s.applyMetadataUpdate(body)
 		s.applyFloorsToImports()
-	case command.Catalog != nil:
-		effect.Result = s.applyCatalogChange(command.Catalog)
-	case command.Seal != nil:
-		effect.Result.Status = s.applySeal(command.Seal)
+	default:
+		panic(fmt.Sprintf("the state machine has no rule for %T, which is in the table of command kinds", body))
 	}
 	s.chargeToken(command.Token, resultCount, recentSize)
 	return effect
@@ -83,7 +110,7 @@ func applyIDScope(id wire.WriteID, key string, scope uint64) wire.WriteID {
 
 // findResult returns the result of an ID that has one or has expired.
 func (s *State) findResult(id wire.WriteID) (recorded wire.WriteRecord, hasResult bool) {
-	if id.GetTimestamp() < s.Floors.WriteIDTime {
+	if id.GetTimestamp() < s.Metadata.WriteIDTime {
 		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
 	}
 	return s.results.Get(wire.WriteRecord{ID: id})
@@ -118,52 +145,25 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 	if recorded, hasResult := s.findResult(change.ID); hasResult {
 		return getResult(recorded)
 	}
-	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Floors.Version || !s.hasTokens(change.RequiredTokens) ||
+	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Metadata.Version || !s.hasTokens(change.RequiredTokens) ||
 		change.ChecksConflicts && s.hasCatalogConflict(change) || s.exceedsSizeLimit(change) {
 		return s.recordResult(wire.WriteRecord{ID: change.ID, Status: wire.StatusPreconditionFailed})
 	}
 	addedSize, records := 0, slices.Concat(change.Records, s.getLineageTombstones(change), s.getAuditRecords(change.AuditEntry, GetAuditRing(change.IsAuditEntryRestricted)))
 	for index := range records {
 		if record := &records[index]; !record.IsTombstone && s.FindRecent(record.Key) == nil {
-			addedSize += GetRecordSize(record)
+			addedSize += page.GetRecordSize(record)
 		}
 	}
 	if change.SizeLimit == 0 && addedSize > 0 && s.recentSize+addedSize > MaxCatalogSize {
 		return wire.Result{Status: wire.StatusFull}
 	}
-	s.Floors.Version++
+	s.Metadata.Version++
 	for _, record := range records {
-		record.Version = s.Floors.Version
+		record.Version = s.Metadata.Version
 		s.storeCatalogRecord(&record)
 	}
-	return s.recordResult(wire.WriteRecord{ID: change.ID, Version: s.Floors.Version})
-}
-
-func (s *State) applyFloors(floors *wire.Floors) {
-	s.applyDerivedIDTime(floors)
-	s.Floors.CatalogVersion = max(s.Floors.CatalogVersion, floors.CatalogVersion)
-	s.Floors.Version = max(s.Floors.Version, floors.Version)
-	s.Floors.RestoringGeneration = max(s.Floors.RestoringGeneration, floors.RestoringGeneration)
-	s.Floors.RestoredGeneration = max(s.Floors.RestoredGeneration, floors.RestoredGeneration)
-	if !s.IsRestoring() {
-		s.salvage = nil
-	}
-	s.Floors.DivergedEpoch = max(s.Floors.DivergedEpoch, min(floors.DivergedEpoch, s.Epoch))
-	if s.Shard == wire.SystemShard {
-		s.Floors.Version = max(s.Floors.Version, s.Floors.DivergedEpoch.GetFirstCatalogVersion())
-	}
-	s.Floors.AcknowledgedEpoch = max(s.Floors.AcknowledgedEpoch, floors.AcknowledgedEpoch)
-	if s.Floors.WriteIDTime = max(s.Floors.WriteIDTime, floors.WriteIDTime); floors.RetainsDerivedResults {
-		s.renewDerivedResults()
-	}
-	for {
-		oldest, exists := s.results.Min()
-		if !exists || oldest.ID.GetTimestamp() >= s.Floors.WriteIDTime {
-			return
-		}
-		s.results.PopMin()
-		s.itemHashSum -= s.hashItem(&oldest)
-	}
+	return s.recordResult(wire.WriteRecord{ID: change.ID, Version: s.Metadata.Version})
 }
 
 // applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
@@ -184,8 +184,7 @@ func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effe
 	if s.isSwapOfEndedRun(swap) {
 		return wire.StatusImportEnded
 	}
-	// An import of format version 1 has no token, and had no limit.
-	if token != 0 && !s.hasRoomForResult(token) {
+	if !s.hasRoomForResult(token) {
 		return wire.StatusFull
 	}
 	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap, effect)}).Status
@@ -208,10 +207,10 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 		return wire.StatusBelowWatermark
 	}
 	isImport := len(swap.ImportedKeys) > 0
-	if (isImport || swap.CatalogVersion != 0) && swap.CatalogVersion < s.Floors.CatalogVersion {
+	if swap.CatalogVersion < s.Metadata.CatalogVersion {
 		return wire.StatusCatalogOutdated
 	}
-	if isImport && swap.Version.GetGeneration() < s.Floors.RestoringGeneration {
+	if isImport && swap.Version.GetGeneration() < s.Metadata.RestoringGeneration {
 		return wire.StatusOutdated
 	}
 	var merged []*wire.Record
@@ -242,15 +241,16 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 		s.storePage(&page)
 	}
 	if isImport {
-		// States with equal counters must have equal keys. An import of an earlier format has no run.
+		// States with equal counters must have equal keys. A restore has no run.
 		if swap.ImportRun != (wire.ImportRunID{}) {
-			s.Floors.Version++
+			s.Metadata.Version++
 		}
-		s.Floors.Version = max(s.Floors.Version, swap.Version+1)
+		s.Metadata.Version = max(s.Metadata.Version, swap.Version+1)
 		s.recordImportSwap(swap)
 		for _, hash := range swap.ImportedKeys {
 			s.deleteKeyMarker(hash)
 		}
+		effect.Changed = &wire.KeyRange{Start: start, End: end}
 	}
 	return wire.StatusApplied
 }

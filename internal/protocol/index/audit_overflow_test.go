@@ -11,9 +11,9 @@ import (
 func TestAuditFloodThroughManyTokensDisplacesOnlyItsOwnEntries(t *testing.T) {
 	state, ring := NewGenesisState(wire.SystemShard, nil, 0, DefaultResultRetention), AuditRing{AuditKeyPrefix, 64}
 	appendEntry := func(path string) {
-		state.Floors.Version++
+		state.Metadata.Version++
 		for _, record := range state.getAuditRecords([]byte("{}"+AuditOwnerSeparator+path), ring) {
-			record.Version = state.Floors.Version
+			record.Version = state.Metadata.Version
 			state.storeRecord(&record)
 		}
 	}

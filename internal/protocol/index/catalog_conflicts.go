@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -12,7 +13,7 @@ const HolderKeyPrefix = "subject/holder/"
 
 // hasCatalogConflict implements wire.CatalogChange.ChecksConflicts.
 func (s *State) hasCatalogConflict(change *wire.CatalogChange) bool {
-	hasConflict := change.PlannedVersion > s.Floors.Version || s.Floors.Version.ReplacesCatalog(change.PlannedVersion)
+	hasConflict := change.PlannedVersion > s.Metadata.Version || s.Metadata.Version.ReplacesCatalog(change.PlannedVersion)
 	checkRecord := func(record *wire.Record) {
 		hasConflict = hasConflict || record != nil && record.Version > change.PlannedVersion
 	}
@@ -40,20 +41,20 @@ func (s *State) exceedsSizeLimit(change *wire.CatalogChange) bool {
 	for _, record := range change.Records {
 		if compaction := DecodeTombstoneCompaction(&record); compaction.Version != 0 {
 			for _, dropped := range s.selectDroppedRecords(compaction) {
-				addedSize -= GetRecordSize(dropped)
+				addedSize -= page.GetRecordSize(dropped)
 			}
 			continue
 		}
-		addedSize += GetRecordSize(&record)
+		addedSize += page.GetRecordSize(&record)
 		if stored := s.FindRecent(record.Key); stored != nil {
-			addedSize -= GetRecordSize(stored)
+			addedSize -= page.GetRecordSize(stored)
 		}
 	}
 	size := s.recentSize + addedSize
 	if addedSize <= 0 || size <= change.SizeLimit {
 		return false
 	}
-	s.visitRecent(AuditKeyPrefix, getKeyAfterPrefix(AuditKeyPrefix), func(record *wire.Record) { size -= GetRecordSize(record) })
+	s.visitRecent(AuditKeyPrefix, getKeyAfterPrefix(AuditKeyPrefix), func(record *wire.Record) { size -= page.GetRecordSize(record) })
 	return size > change.SizeLimit
 }
 

@@ -13,7 +13,7 @@ func TestCatalogChangeConflictsOnlyWithWhatItMayHaveRead(t *testing.T) {
 	} {
 		state := NewGenesisState(wire.SystemShard, nil, 0, DefaultResultRetention)
 		change := &wire.CatalogChange{
-			ID: wire.WriteID{1}, PlannedVersion: state.Floors.Version, ChecksConflicts: true,
+			ID: wire.WriteID{1}, PlannedVersion: state.Metadata.Version, ChecksConflicts: true,
 			Records: []wire.Record{{Key: "token/own"}}, DependencyKeys: []string{"subject/holder/OWN"},
 		}
 		state.applyCatalogChange(&wire.CatalogChange{ID: wire.WriteID{2}, Records: []wire.Record{{Key: key, IsTombstone: true}}})

@@ -28,7 +28,7 @@ func TestDigestCoversEveryPartOfTheState(t *testing.T) {
 		"a page":        func(snapshot *wire.State) { snapshot.Pages[1].RecordCount++ },
 		"a record":      func(snapshot *wire.State) { snapshot.Recent[1].Version++ },
 		"a result":      func(snapshot *wire.State) { snapshot.Results[1].Status++ },
-		"a floor":       func(snapshot *wire.State) { snapshot.Floors.Version++ },
+		"a floor":       func(snapshot *wire.State) { snapshot.Metadata.Version++ },
 		"the watermark": func(snapshot *wire.State) { snapshot.Watermark++ },
 	} {
 		snapshot := newSnapshot(3)

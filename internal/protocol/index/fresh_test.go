@@ -11,11 +11,11 @@ func TestValueOffloadSupersedesExactlyTheUnreferencedValues(t *testing.T) {
 	const size = DefaultInlineValueSize + 1
 	settle := func(seed byte) *wire.Command {
 		record := wire.Record{Key: "a", Version: 2, Value: &wire.Reference{Seed: wire.Seed{seed}, Epoch: wire.Epoch(seed)}}
-		return &wire.Command{ValueOffload: &wire.ValueOffload{ID: wire.WriteID{14: seed}, Records: []wire.Record{record}}}
+		return &wire.Command{Body: &wire.ValueOffload{ID: wire.WriteID{14: seed}, Records: []wire.Record{record}}}
 	}
 	flush := func(freshVersions ...wire.Version) *wire.Command {
 		pages := []wire.Page{{RecordCount: 1, OldestEpoch: 2}}
-		return &wire.Command{Swap: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: pages, Version: 2, FreshVersions: freshVersions}}
+		return &wire.Command{Body: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: pages, Version: 2, FreshVersions: freshVersions}}
 	}
 	for name, test := range map[string]struct {
 		commands          []*wire.Command
@@ -37,7 +37,7 @@ func TestValueOffloadSupersedesExactlyTheUnreferencedValues(t *testing.T) {
 			applyCommand(state, newWriteCommand(1, "a", size))
 			var seeds []byte
 			for _, command := range test.commands {
-				for _, value := range state.Apply(wire.Entry{Command: wire.EncodeCommand(command)}).Superseded {
+				for _, value := range applyEntry(state, wire.Entry{Command: wire.EncodeCommand(command)}).Superseded {
 					seeds = append(seeds, value.Seed[0])
 				}
 			}

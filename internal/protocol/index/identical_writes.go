@@ -11,7 +11,7 @@ import (
 
 // findIdenticalResult is findRecordedIdenticalResult, but returns an expired result if a reset may have lost one.
 func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord, isFound bool) {
-	if identical, isFound = s.findRecordedIdenticalResult(id); !isFound && id.GetTimestamp() < s.Floors.DerivedIDTime {
+	if identical, isFound = s.findRecordedIdenticalResult(id); !isFound && id.GetTimestamp() < s.Metadata.DerivedIDTime {
 		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
 	}
 	return identical, isFound
@@ -25,7 +25,7 @@ func (s *State) findRecordedIdenticalResult(id wire.WriteID) (identical wire.Wri
 	if !hasResults {
 		return identical, false
 	}
-	pivot, oldest := id, max(id.GetTimestamp().Add(-window), s.Floors.WriteIDTime)
+	pivot, oldest := id, max(id.GetTimestamp().Add(-window), s.Metadata.WriteIDTime)
 	clear(pivot[wire.DerivedIDPrefixSize:])
 	for timestamp := id.GetTimestamp().Add(window); timestamp >= oldest && !isFound; timestamp = timestamp.Add(-wire.DerivedIDInterval) {
 		if pivot = pivot.WithTimestamp(timestamp); timestamp <= newest.ID.GetTimestamp() {
@@ -41,7 +41,7 @@ func (s *State) findRecordedIdenticalResult(id wire.WriteID) (identical wire.Wri
 // renewDerivedResults copies the newest result of each request without an ID from below the write ID floor into the
 // floor's interval. A floor that jumps would otherwise let a copy of such a request pass as a new one.
 func (s *State) renewDerivedResults() {
-	floor := wire.WriteID{}.WithTimestamp(s.Floors.WriteIDTime)
+	floor := wire.WriteID{}.WithTimestamp(s.Metadata.WriteIDTime)
 	s.results.Copy().Descend(wire.WriteRecord{ID: floor}, func(record wire.WriteRecord) bool {
 		if record.ID.MayBeDerived() {
 			record.ID = record.ID.WithTimestamp(floor.GetIntervalEnd())
@@ -110,10 +110,10 @@ func (s *State) needsNewCopies(record *wire.Record) bool {
 
 // replaceCopies stores record at the key's current version. A swap with the superseded reference must not remove record
 // from recent, so a new revision rejects that swap where isRecordMerged cannot tell.
-func (s *State) replaceCopies(write *wire.Write, record *wire.Record, effect *Effect) {
+func (s *State) replaceCopies(record *wire.Record, effect *Effect) {
 	previous := s.storeRecord(record)
 	effect.addSuperseded(previous)
-	if !write.RenewsRecord || previous != nil && record.Value == nil && GetFreshValueSize(record) == 0 {
+	if previous != nil && record.Value == nil && GetFreshValueSize(record) == 0 {
 		page := *s.FindPage(record.Key)
 		page.Revision++
 		s.storePage(&page)
@@ -128,7 +128,7 @@ func isRecordMerged(record *wire.Record, swap *wire.Swap) bool {
 	if record.Version > swap.Version {
 		return false
 	}
-	isListed := !swap.ListsMergedValues || record.Value == nil && GetFreshValueSize(record) == 0
+	isListed := record.Value == nil && GetFreshValueSize(record) == 0
 	if !isListed && record.Value != nil {
 		_, isListed = slices.BinarySearch(swap.MergedSeedPrefixes, GetSeedPrefix(record.Value))
 	}
@@ -138,11 +138,11 @@ func isRecordMerged(record *wire.Record, swap *wire.Swap) bool {
 // needsNewTombstone reports whether write repeats a delete whose tombstone was flushed, or replaced by another one. The key
 // is absent, but it may have had later versions, so the version of the identical request would be out of order.
 func (s *State) needsNewTombstone(write *wire.Write, identical wire.WriteRecord, current wire.Version) bool {
-	if !write.RenewsRecord || !write.Record.IsTombstone || !s.mayRepeatSuccess(write, identical) {
+	if !write.Record.IsTombstone || !s.mayRepeatSuccess(write, identical) {
 		return false
 	}
 	if recent := s.FindRecent(write.Record.Key); recent != nil {
-		return write.RenewsTombstone && recent.IsTombstone && recent.Version != identical.Version
+		return recent.IsTombstone && recent.Version != identical.Version
 	}
 	return s.isKeyUnchanged(write, identical.Version, current)
 }
@@ -157,7 +157,7 @@ func (s *State) selectCancelStatus(cancel *wire.Cancel) wire.Status {
 		return wire.StatusCancelled
 	}
 	// A restore within the ID's interval may have dropped its result. A command of format 2 has no scope.
-	if cancel.IDScope != 0 && cancel.ID.GetTimestamp().Add(-wire.DerivedIDInterval) < s.Floors.WriteIDTime {
+	if cancel.IDScope != 0 && cancel.ID.GetTimestamp().Add(-wire.DerivedIDInterval) < s.Metadata.WriteIDTime {
 		return wire.StatusIDExpired
 	}
 	identical, isFound := s.findIdenticalResult(applyIDScope(cancel.ID, cancel.Key, cancel.IDScope))

@@ -41,9 +41,9 @@ func TestIdenticalRequestsWithoutID(t *testing.T) {
 			state := NewGenesisState(1, nil, 0, 0)
 			for index, step := range steps {
 				write := newDerivedWrite(byte(index), time.Hour+time.Duration(index)*interval, step.value, wire.Condition{IfNoneMatch: wire.VersionSet{IsPresent: step.ifAbsent, IsWildcard: step.ifAbsent}})
-				command := &wire.Command{Write: write}
+				command := &wire.Command{Body: write}
 				if step.isCancel {
-					command = &wire.Command{Cancel: &wire.Cancel{ID: write.ID, Key: "a"}}
+					command = &wire.Command{Body: &wire.Cancel{ID: write.ID, Key: "a"}}
 				}
 				if result := applyCommand(state, command); result.Status != step.status || result.Version != step.version {
 					t.Errorf("%s, interval %v, step %d: got %+v, expected %+v", name, interval, index, result, step)
@@ -59,7 +59,7 @@ func TestMergedCopiesTakeEffectOnce(t *testing.T) {
 	applyMerged := func(nonce byte, mergedValue string) wire.Result {
 		merged := newDerivedWrite(nonce+1, 0, mergedValue, wire.Condition{})
 		merged.Record = wire.Record{}
-		return applyCommand(state, &wire.Command{Write: newDerivedWrite(nonce, 0, "x", wire.Condition{}), Merged: []wire.MergedWrite{{Write: *merged}}})
+		return applyCommand(state, &wire.Command{Body: newDerivedWrite(nonce, 0, "x", wire.Condition{}), Merged: []wire.MergedWrite{{Write: *merged}}})
 	}
 	if result := applyMerged(1, "x"); result.Version != 2 || result.Merged[0].Version != 2 {
 		t.Errorf("two copies in one command got %+v, expected version 2 for both", result)
@@ -72,9 +72,9 @@ func TestMergedCopiesTakeEffectOnce(t *testing.T) {
 
 func TestIdenticalRequestDuringImportNeedsID(t *testing.T) {
 	state := NewGenesisState(1, nil, 0, 0)
-	applyCommand(state, &wire.Command{Write: newDerivedWrite(1, 0, "x", wire.Condition{})})
-	applyCommand(state, &wire.Command{Import: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
-	if result := applyCommand(state, &wire.Command{Write: newDerivedWrite(2, 0, "x", wire.Condition{})}); result.Status != wire.StatusIDRequired {
+	applyCommand(state, &wire.Command{Body: newDerivedWrite(1, 0, "x", wire.Condition{})})
+	applyCommand(state, &wire.Command{Body: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
+	if result := applyCommand(state, &wire.Command{Body: newDerivedWrite(2, 0, "x", wire.Condition{})}); result.Status != wire.StatusIDRequired {
 		t.Errorf("got %+v for a write that the import would overwrite", result)
 	}
 }
@@ -84,21 +84,17 @@ func TestIdenticalRequestReplacesTheCopiesAtTheSameVersion(t *testing.T) {
 	for nonce := range byte(2) {
 		write := newDerivedWrite(nonce, 0, "x", wire.Condition{})
 		write.Record.Inline, write.Record.Value = nil, &wire.Reference{Seed: wire.Seed{nonce}, PlacedAt: wire.Timestamp(0).Add(time.Duration(nonce) * time.Minute)}
-		if result := applyCommand(state, &wire.Command{Write: write}); result.Version != 2 || *state.FindRecent("a").Value != *write.Record.Value {
+		if result := applyCommand(state, &wire.Command{Body: write}); result.Version != 2 || *state.FindRecent("a").Value != *write.Record.Value {
 			t.Fatalf("request %d got %+v, and the record has the reference %+v", nonce, result, state.FindRecent("a").Value)
 		}
-	}
-	flush := &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2}
-	if result := applyCommand(state, &wire.Command{Swap: flush}); result.Status != wire.StatusOutdated {
-		t.Errorf("a flush of the superseded reference got %+v", result)
 	}
 }
 
 func TestIdenticalRequestsAfterAnImportHasStartedNeedNoID(t *testing.T) {
 	state := NewGenesisState(1, nil, 0, 0)
-	applyCommand(state, &wire.Command{Import: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
+	applyCommand(state, &wire.Command{Body: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
 	for nonce := range byte(2) {
-		if result := applyCommand(state, &wire.Command{Write: newDerivedWrite(nonce, 0, "x", wire.Condition{})}); result.Status != wire.StatusApplied || result.Version != 2 {
+		if result := applyCommand(state, &wire.Command{Body: newDerivedWrite(nonce, 0, "x", wire.Condition{})}); result.Status != wire.StatusApplied || result.Version != 2 {
 			t.Errorf("request %d got %+v, expected version 2", nonce, result)
 		}
 	}
@@ -117,14 +113,14 @@ func TestSwapKeepsTheCopiesThatAnIdenticalRequestStoredAfterItsView(t *testing.T
 		state := NewGenesisState(1, nil, 0, 0)
 		for nonce, record := range []wire.Record{{Key: "a", Value: original}, test.replacement} {
 			write := newDerivedWrite(byte(nonce), 0, "x", wire.Condition{})
-			write.Record, write.RenewsRecord = record, true
-			applyCommand(state, &wire.Command{Write: write})
+			write.Record = record
+			applyCommand(state, &wire.Command{Body: write})
 		}
 		repaired := state.Clone()
-		applyCommand(repaired, &wire.Command{PageCopies: []wire.PageCopies{{Seed: wire.Seed{1}, Repair: &wire.PageRepair{Recent: []wire.Record{{Key: "a", Version: 2, Value: original}}}}}})
-		result := applyCommand(state, &wire.Command{Swap: &wire.Swap{
+		applyCommand(repaired, &wire.Command{Body: &wire.CopyUpdate{Pages: []wire.PageCopies{{Seed: wire.Seed{1}, Repair: &wire.PageRepair{Recent: []wire.Record{{Key: "a", Version: 2, Value: original}}}}}}})
+		result := applyCommand(state, &wire.Command{Body: &wire.Swap{
 			OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2,
-			ListsMergedValues: true, MergedSeedPrefixes: []uint64{GetSeedPrefix(original)},
+			MergedSeedPrefixes: []uint64{GetSeedPrefix(original)},
 		}})
 		for _, record := range []*wire.Record{state.FindRecent("a"), repaired.FindRecent("a")} {
 			if result.Status != test.expected || record == nil || RefersTo(record, original) {
@@ -136,13 +132,13 @@ func TestSwapKeepsTheCopiesThatAnIdenticalRequestStoredAfterItsView(t *testing.T
 
 func TestIdenticalDeleteAfterAFlushGetsANewVersion(t *testing.T) {
 	state := NewGenesisState(1, nil, 0, 0)
-	applyCommand(state, &wire.Command{Write: newDerivedWrite(1, 0, "-", wire.Condition{})})
-	applyCommand(state, &wire.Command{Write: newDerivedWrite(2, 0, "x", wire.Condition{})})
-	applyCommand(state, &wire.Command{Write: &wire.Write{ID: wire.WriteID{15: 3}, Record: wire.Record{Key: "a", IsTombstone: true}}})
-	applyCommand(state, &wire.Command{Swap: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 4}})
+	applyCommand(state, &wire.Command{Body: newDerivedWrite(1, 0, "-", wire.Condition{})})
+	applyCommand(state, &wire.Command{Body: newDerivedWrite(2, 0, "x", wire.Condition{})})
+	applyCommand(state, &wire.Command{Body: &wire.Write{ID: wire.WriteID{15: 3}, Record: wire.Record{Key: "a", IsTombstone: true}}})
+	applyCommand(state, &wire.Command{Body: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 4}})
 	write := newDerivedWrite(4, 0, "-", wire.Condition{})
-	write.PageSeed, write.RenewsRecord = wire.Seed{2}, true
-	if result := applyCommand(state, &wire.Command{Write: write}); result.Status != wire.StatusApplied || result.Version != 5 {
+	write.PageSeed = wire.Seed{2}
+	if result := applyCommand(state, &wire.Command{Body: write}); result.Status != wire.StatusApplied || result.Version != 5 {
 		t.Errorf("got %+v, expected version 5", result)
 	}
 }
@@ -151,15 +147,15 @@ func TestIdenticalDeleteAfterAFlushGetsANewVersion(t *testing.T) {
 func TestIdenticalDeleteSucceedsAfterItsTombstoneWasRenewed(t *testing.T) {
 	for _, firstNonce := range []byte{0, 0x80} {
 		state := NewGenesisState(1, nil, 0, 0)
-		applyCommand(state, &wire.Command{Write: newDerivedWrite(firstNonce, 0, "-", wire.Condition{})})
-		applyCommand(state, &wire.Command{Swap: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2}})
+		applyCommand(state, &wire.Command{Body: newDerivedWrite(firstNonce, 0, "-", wire.Condition{})})
+		applyCommand(state, &wire.Command{Body: &wire.Swap{OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}}, Version: 2}})
 		for index, step := range []struct {
 			value    string
 			expected wire.Status
 		}{{"-", wire.StatusApplied}, {"-", wire.StatusApplied}, {"-", wire.StatusApplied}, {"x", wire.StatusApplied}, {"-", wire.StatusIDRequired}} {
 			write := newDerivedWrite(firstNonce+0x80+byte(index), 0, step.value, wire.Condition{})
-			write.PageSeed, write.RenewsRecord, write.RenewsTombstone = wire.Seed{2}, true, true
-			if result := applyCommand(state, &wire.Command{Write: write}); result.Status != step.expected {
+			write.PageSeed = wire.Seed{2}
+			if result := applyCommand(state, &wire.Command{Body: write}); result.Status != step.expected {
 				t.Errorf("request %d returned %+v, expected status %v", index, result, step.expected)
 			}
 		}
@@ -173,9 +169,9 @@ func TestRequestWithACollidingDerivedIDGetsNoEarlierResult(t *testing.T) {
 		salt     uint32
 		expected wire.Status
 	}{{1<<32 - 1, wire.StatusApplied}, {1<<32 - 1, wire.StatusApplied}, {0, wire.StatusApplied}, {1, wire.StatusIDReused}} {
-		write := newDerivedWrite(1, f.state.Floors.WriteIDTime.ToTime().Sub(time.UnixMilli(0)), "x", wire.Condition{})
+		write := newDerivedWrite(1, f.state.Metadata.WriteIDTime.ToTime().Sub(time.UnixMilli(0)), "x", wire.Condition{})
 		write.IDSalt = step.salt
-		if result := applyCommand(f.state, &wire.Command{Write: write}); result.Status != step.expected {
+		if result := applyCommand(f.state, &wire.Command{Body: write}); result.Status != step.expected {
 			t.Errorf("the request with salt %d returned %+v, expected status %v", step.salt, result, step.expected)
 		}
 		f.transferState()

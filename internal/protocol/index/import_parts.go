@@ -83,7 +83,7 @@ func (s *State) recordClosedPart(table *wire.ImportTable, closed wire.ImportRun,
 		return
 	}
 	shared := wire.ImportRun{
-		StartVersion: closed.StartVersion, ConfirmedVersion: closed.ConfirmedVersion, RenewedAt: s.Floors.WriteIDTime, Token: closed.Token, HeadDigest: closed.HeadDigest,
+		StartVersion: closed.StartVersion, ConfirmedVersion: closed.ConfirmedVersion, RenewedAt: s.Metadata.WriteIDTime, Token: closed.Token, HeadDigest: closed.HeadDigest,
 	}
 	joinParts(table, &shared, parts)
 	s.recomputeStart(table, &shared, command)

@@ -96,8 +96,8 @@ func TestCompletedImportLendsNoStartToAReimport(t *testing.T) {
 		if sendToBothParts(wire.ImportComplete); hasDuplicate {
 			f.sendPartCommand(duplicate, 2, wire.ImportAbort, 7)
 		}
-		if start := f.sendPartCommand(reimport, 1, wire.ImportOpen, 7); start != f.state.Floors.Version {
-			t.Errorf("with hasDuplicate %t, the new import starts at version %d, expected %d", hasDuplicate, start, f.state.Floors.Version)
+		if start := f.sendPartCommand(reimport, 1, wire.ImportOpen, 7); start != f.state.Metadata.Version {
+			t.Errorf("with hasDuplicate %t, the new import starts at version %d, expected %d", hasDuplicate, start, f.state.Metadata.Version)
 		}
 	}
 }

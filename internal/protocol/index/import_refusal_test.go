@@ -41,7 +41,7 @@ func TestPartsShareTheirStartAfterARefusalForAnAssumedStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newImportFixture(t)
 			f.abandonPartAndRestore()
-			expected := f.state.Floors.Version
+			expected := f.state.Metadata.Version
 			f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusAssumedStartOutdated, actions...)
 			for _, number := range []uint16{2, 1} {
 				f.deleteKey("a")
@@ -50,8 +50,8 @@ func TestPartsShareTheirStartAfterARefusalForAnAssumedStart(t *testing.T) {
 					t.Errorf("part %d starts at version %d, expected %d", number, start, expected)
 				}
 			}
-			if start := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied); start != f.state.Floors.Version {
-				t.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
+			if start := f.runPart(f.newCurrentPartCommand(1, wire.EarlierInputUnknown), wire.StatusApplied); start != f.state.Metadata.Version {
+				t.Errorf("the next import starts at version %d, expected %d", start, f.state.Metadata.Version)
 			}
 		})
 	}
@@ -74,7 +74,7 @@ func TestRefusalOfFormatFiveCountsForAnAssumedStart(t *testing.T) {
 func TestPartsShareTheirStartAfterARefusalOfFormatFive(t *testing.T) {
 	f := newImportFixture(t)
 	f.abandonPartAndRestore()
-	expected := f.state.Floors.Version
+	expected := f.state.Metadata.Version
 	refused := f.newPartCommand(1, 7)
 	refused.RecomputesStart = true
 	f.runPart(refused, wire.StatusImportOutdated, wire.ImportSuspend)
@@ -127,7 +127,7 @@ func TestEvictionKeepsBothTheAssumedAndTheConfirmedStart(t *testing.T) {
 			f.deleteKey("a")
 			assumedStart := f.sendPartCommand(f.newRunID(), 1, wire.ImportOpen, 0)
 			f.deleteKey("b")
-			confirmedStart := f.state.Floors.Version
+			confirmedStart := f.state.Metadata.Version
 			f.runPart(f.newCurrentPartCommand(2, wire.EarlierInputUnknown), wire.StatusApplied, actions...)
 			f.deleteKey("c")
 			for range MaxImportRunCount {
@@ -212,7 +212,7 @@ func TestPartsAreRefusedAfterARunStartsBeforeADelayedCompletion(t *testing.T) {
 			replacement.Action, replacement.ReimportID = wire.ImportEndPrepared, importID
 			f.changeRun(wire.StatusApplied, replacement)
 			for _, key := range []string{"d", "e"} {
-				expected := f.state.Floors.Version
+				expected := f.state.Metadata.Version
 				for _, number := range []uint16{1, 2} {
 					if start := f.runPart(newCommand(number), wire.StatusApplied, wire.ImportPrepare, wire.ImportComplete); start != expected {
 						t.Errorf("part %d starts at version %d, expected %d", number, start, expected)
@@ -248,8 +248,8 @@ func TestPartWhoseRunWasEvictedEndsItsImport(t *testing.T) {
 		f.changeRun(wire.StatusApplied, evicted)
 	}
 	f.deleteKey("b")
-	if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Floors.Version {
-		t.Errorf("the next import starts at version %d, expected %d", start, f.state.Floors.Version)
+	if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Metadata.Version {
+		t.Errorf("the next import starts at version %d, expected %d", start, f.state.Metadata.Version)
 	}
 }
 
@@ -270,8 +270,8 @@ func TestEvictedPartEndsItsImportAfterManyMoreEvictions(t *testing.T) {
 			f.changeRun(wire.StatusApplied, evicted)
 		}
 		f.deleteKey("b")
-		if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Floors.Version {
-			return fmt.Errorf("after %d evictions, the next import starts at version %d, expected %d", evictionCount, start, f.state.Floors.Version)
+		if start := f.changeRun(wire.StatusApplied, f.newCurrentPartCommand(1, wire.EarlierInputUnknown)).Version; start != f.state.Metadata.Version {
+			return fmt.Errorf("after %d evictions, the next import starts at version %d, expected %d", evictionCount, start, f.state.Metadata.Version)
 		}
 		return nil
 	}

@@ -21,7 +21,7 @@ const (
 // copyImportTable returns a table that the caller may modify. Clones of a state share the stored one.
 func (s *State) copyImportTable() *wire.ImportTable {
 	if s.imports == nil {
-		return &wire.ImportTable{MinStartVersion: s.Floors.Version, UpdatedAt: s.Floors.WriteIDTime}
+		return &wire.ImportTable{MinStartVersion: s.Metadata.Version, UpdatedAt: s.Metadata.WriteIDTime}
 	}
 	table := *s.imports
 	table.Runs, table.EvictedParts = slices.Clone(table.Runs), slices.Clone(table.EvictedParts)
@@ -79,8 +79,8 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		}
 		return result
 	case command.Action == wire.ImportRetainTombstones:
-		result.Version, table.RetainedUntil = s.Floors.Version, s.Floors.WriteIDTime.Add(ImportRunTimeout)
-		table.MaxStartVersion = s.Floors.Version
+		result.Version, table.RetainedUntil = s.Metadata.Version, s.Metadata.WriteIDTime.Add(ImportRunTimeout)
+		table.MaxStartVersion = s.Metadata.Version
 	case run != nil && command.Run.Fence < run.Run.Fence:
 		result.Status = wire.StatusImportEnded
 	case command.Action == wire.ImportOpen && command.PrecedesReset:
@@ -150,7 +150,7 @@ func (s *State) openRun(table *wire.ImportTable, command *wire.ImportCommand, to
 	if command.ResendsEntries && command.Run.Fence > run.Run.Fence {
 		run.MinSkippedVersion = 0
 	}
-	run.Run, run.IsSuspended, run.RenewedAt = command.Run, false, s.Floors.WriteIDTime
+	run.Run, run.IsSuspended, run.RenewedAt = command.Run, false, s.Metadata.WriteIDTime
 	if command.HeadDigest != 0 {
 		if run.HeadDigest = command.HeadDigest; run.IsInputAssumed {
 			run.Parts.InputDigest, run.IsInputAssumed, run.IsImportOver = 0, false, false
@@ -197,10 +197,10 @@ func (s *State) createRun(table *wire.ImportTable, command *wire.ImportCommand, 
 	case !s.hasRoomForResult(token):
 		return wire.StatusFull
 	}
-	startVersion := s.Floors.Version
+	startVersion := s.Metadata.Version
 	table.MaxStartVersion = startVersion
 	if command.MaxVersion != 0 {
-		startVersion, table.RetainedUntil = min(startVersion, command.MaxVersion), s.Floors.WriteIDTime.Add(ImportRunTimeout)
+		startVersion, table.RetainedUntil = min(startVersion, command.MaxVersion), s.Metadata.WriteIDTime.Add(ImportRunTimeout)
 	}
 	for _, id := range command.PreviousIDs {
 		recorded, _ := s.findResult(scopeWriteID(id, ""))
@@ -240,7 +240,7 @@ func (s *State) closeRun(table *wire.ImportTable, id wire.WriteID) {
 }
 
 func (s *State) isIdle(run wire.ImportRun) bool {
-	return run.RenewedAt.Add(minEvictionAge) <= s.Floors.WriteIDTime
+	return run.RenewedAt.Add(minEvictionAge) <= s.Metadata.WriteIDTime
 }
 
 // evictRun removes the least recently renewed run of the token with the most runs. A token evicts its own only when idle.
@@ -284,9 +284,9 @@ func (s *State) recordImportSwap(swap *wire.Swap) {
 	}
 	table := s.copyImportTable()
 	if run := findRun(table, swap.ImportRun.ID); run != nil {
-		run.Counts, run.RenewedAt = run.Counts.Add(swap.ImportCounts), s.Floors.WriteIDTime
-	} else if table.RestoredVersion = s.Floors.Version; swap.ImportCounts.CreatedCount+swap.ImportCounts.OverwrittenCount > 0 {
-		table.MinStartVersion = s.Floors.Version
+		run.Counts, run.RenewedAt = run.Counts.Add(swap.ImportCounts), s.Metadata.WriteIDTime
+	} else if table.RestoredVersion = s.Metadata.Version; swap.ImportCounts.CreatedCount+swap.ImportCounts.OverwrittenCount > 0 {
+		table.MinStartVersion = s.Metadata.Version
 	}
 	s.storeImportTable(table)
 }
@@ -297,15 +297,15 @@ func (s *State) applyFloorsToImports() {
 		return
 	}
 	table := s.copyImportTable()
-	lag := max(0, s.Floors.WriteIDTime-table.UpdatedAt.Add(maxFloorStep))
-	table.UpdatedAt, table.RetainedUntil = s.Floors.WriteIDTime, min(table.RetainedUntil+lag, max(table.RetainedUntil, s.Floors.WriteIDTime.Add(ImportRunTimeout)))
+	lag := max(0, s.Metadata.WriteIDTime-table.UpdatedAt.Add(maxFloorStep))
+	table.UpdatedAt, table.RetainedUntil = s.Metadata.WriteIDTime, min(table.RetainedUntil+lag, max(table.RetainedUntil, s.Metadata.WriteIDTime.Add(ImportRunTimeout)))
 	for index := range table.Runs {
 		table.Runs[index].RenewedAt += lag
 	}
 	for index := range table.EvictedParts {
 		table.EvictedParts[index].RenewedAt += lag
 	}
-	isExpired := func(run wire.ImportRun) bool { return run.RenewedAt.Add(ImportRunTimeout) < s.Floors.WriteIDTime }
+	isExpired := func(run wire.ImportRun) bool { return run.RenewedAt.Add(ImportRunTimeout) < s.Metadata.WriteIDTime }
 	// The result of its ID keeps an expired run from being created again.
 	for _, run := range slices.Clone(table.Runs) {
 		if isExpired(run) {
@@ -317,7 +317,7 @@ func (s *State) applyFloorsToImports() {
 	for index := range table.Runs {
 		table.Runs[index].IsSuspended = table.Runs[index].IsSuspended || s.IsRestoring()
 	}
-	if len(table.Runs) == 0 && table.RetainedUntil < s.Floors.WriteIDTime {
+	if len(table.Runs) == 0 && table.RetainedUntil < s.Metadata.WriteIDTime {
 		table = nil
 	}
 	s.storeImportTable(table)

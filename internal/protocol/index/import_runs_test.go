@@ -23,14 +23,14 @@ func newImportFixture(t *testing.T) *importFixture {
 
 func (f *importFixture) newRunID() (run wire.ImportRunID) {
 	f.idCount++
-	binary.BigEndian.PutUint64(run.ID[:], uint64(f.state.Floors.WriteIDTime.Add(DefaultResultRetention))<<16)
+	binary.BigEndian.PutUint64(run.ID[:], uint64(f.state.Metadata.WriteIDTime.Add(DefaultResultRetention))<<16)
 	binary.BigEndian.PutUint64(run.ID[8:], f.idCount)
 	return run
 }
 
 func (f *importFixture) requireStatus(expected wire.Status, command wire.Command) wire.Result {
 	f.Helper()
-	result := f.state.Apply(wire.Entry{Command: wire.EncodeCommand(&command)}).Result
+	result := applyEntry(f.state, wire.Entry{Command: wire.EncodeCommand(&command)}).Result
 	if result.Status != expected {
 		f.Fatalf("status = %d, expected %d", result.Status, expected)
 	}
@@ -39,7 +39,7 @@ func (f *importFixture) requireStatus(expected wire.Status, command wire.Command
 
 func (f *importFixture) changeRun(expected wire.Status, command wire.ImportCommand) wire.Result {
 	f.Helper()
-	return f.requireStatus(expected, wire.Command{Import: &command, Token: 1})
+	return f.requireStatus(expected, wire.Command{Body: &command, Token: 1})
 }
 
 func (f *importFixture) openRun() wire.ImportRunID {
@@ -51,15 +51,15 @@ func (f *importFixture) openRun() wire.ImportRunID {
 
 func (f *importFixture) deleteKey(key string) {
 	f.Helper()
-	f.requireStatus(wire.StatusApplied, wire.Command{Write: &wire.Write{ID: f.newRunID().ID, Record: wire.Record{Key: key, IsTombstone: true}}})
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Write{ID: f.newRunID().ID, Record: wire.Record{Key: key, IsTombstone: true}}})
 }
 
 // importKey also flushes recent.
 func (f *importFixture) importKey(expected wire.Status, run wire.ImportRunID, createdCount int) {
 	f.Helper()
 	id := f.newRunID().ID
-	f.requireStatus(expected, wire.Command{Swap: &wire.Swap{
-		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed(id)}}}, Version: f.state.Floors.Version,
+	f.requireStatus(expected, wire.Command{Body: &wire.Swap{
+		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed(id)}}}, Version: f.state.Metadata.Version,
 		ImportedKeys: []wire.KeyHash{1}, ImportID: id, ImportRun: run, ImportCounts: wire.ImportCounts{StoredCount: 1, CreatedCount: createdCount},
 	}})
 }
@@ -71,13 +71,12 @@ func (f *importFixture) advanceTime(duration time.Duration) {
 }
 
 func (f *importFixture) raiseFloor(duration time.Duration) {
-	f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{WriteIDTime: f.state.Floors.WriteIDTime.Add(duration)}})
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.WriteIDFloor{WriteIDTime: f.state.Metadata.WriteIDTime.Add(duration)}})
 }
 
 // transferState replaces the state with a copy that is built from its pieces.
 func (f *importFixture) transferState() {
-	builder := NewBuilder(f.state.GetHeader())
-	var err error
+	builder, err := NewBuilder(f.state.GetHeader())
 	for cursor := new(PieceCursor); cursor.HasMore() && err == nil; {
 		err = builder.AddPiece(f.state.EncodePiece(cursor))
 	}
@@ -151,7 +150,7 @@ func TestAbandonedImportRunsAreBounded(t *testing.T) {
 		f.openRun()
 	}
 	f.changeRun(wire.StatusFull, wire.ImportCommand{Run: f.newRunID()})
-	f.requireStatus(wire.StatusApplied, wire.Command{Import: &wire.ImportCommand{Run: f.newRunID()}, Token: 2})
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.ImportCommand{Run: f.newRunID()}, Token: 2})
 	f.advanceTime(minEvictionAge)
 	if f.openRun(); len(f.state.imports.Runs) != MaxImportRunCount {
 		t.Errorf("the shard has %d runs", len(f.state.imports.Runs))
@@ -166,10 +165,10 @@ func TestRestoreSuspendsImportRunsAndEndsThemIfItChangesAKey(t *testing.T) {
 	for createdCount, expected := range []wire.Status{wire.StatusApplied, wire.StatusImportOutdated} {
 		f := newImportFixture(t)
 		run := f.openRun()
-		f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{RestoringGeneration: 1, Version: 1 << wire.VersionGenerationShift}})
+		f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreStart{RestoringGeneration: 1, Version: 1 << wire.VersionGenerationShift}})
 		f.changeRun(wire.StatusRestoring, wire.ImportCommand{Run: f.newRunID()})
 		f.importKey(wire.StatusApplied, wire.ImportRunID{}, createdCount)
-		f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{RestoredGeneration: 1}})
+		f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreEnd{RestoredGeneration: 1}})
 		f.importKey(wire.StatusImportEnded, run, 1)
 		f.changeRun(expected, wire.ImportCommand{Run: wire.ImportRunID{ID: run.ID, Fence: 1}})
 	}
@@ -243,8 +242,8 @@ func TestImportPartIgnoresAnInputWithAnotherHead(t *testing.T) {
 	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2}, HeadDigest: 2})
 	f.deleteKey("key")
 	result := f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2, InputDigest: 7}, HeadDigest: 1})
-	if result.Version != f.state.Floors.Version {
-		t.Errorf("start version = %d, expected %d", result.Version, f.state.Floors.Version)
+	if result.Version != f.state.Metadata.Version {
+		t.Errorf("start version = %d, expected %d", result.Version, f.state.Metadata.Version)
 	}
 }
 
@@ -268,7 +267,7 @@ func TestSkipAtAnAssumedStartSucceedsOnlyOnceConfirmed(t *testing.T) {
 			f.changeRun(wire.StatusApplied, slow)
 			f.deleteKey("key")
 			f.changeRun(wire.StatusApplied, fast)
-			f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRecordSkip, Run: fast.Run, SkippedVersion: f.state.Floors.Version})
+			f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRecordSkip, Run: fast.Run, SkippedVersion: f.state.Metadata.Version})
 			fast.Action = wire.ImportComplete
 			f.changeRun(wire.StatusOutdated, fast)
 			f.importKey(wire.StatusImportEnded, fast.Run, 1)

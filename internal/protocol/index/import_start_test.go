@@ -52,9 +52,9 @@ func TestEvictionKeepsTheStartOfADividedImport(t *testing.T) {
 
 // resetShard replaces the state with an empty one of a later generation, in which the IDs of correct clocks have expired.
 func (f *importFixture) resetShard() {
-	floors := wire.Floors{Version: 1 << wire.VersionGenerationShift, WriteIDTime: f.newRunID().ID.GetTimestamp().Add(time.Second)}
+	floors := wire.RestoreStart{Version: 1 << wire.VersionGenerationShift, WriteIDTime: f.newRunID().ID.GetTimestamp().Add(time.Second)}
 	f.state = NewGenesisState(1, nil, 0, 0)
-	f.requireStatus(wire.StatusApplied, wire.Command{Floors: &floors})
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &floors})
 }
 
 func TestResetEndsTheImportsWhoseTombstonesItLoses(t *testing.T) {
@@ -73,28 +73,29 @@ func TestResetEndsTheImportsWhoseTombstonesItLoses(t *testing.T) {
 func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
 	const restoredAt = DefaultResultRetention + 2*time.Minute
 	now := wire.Timestamp(0).Add(restoredAt)
-	for name, floors := range map[string]wire.Floors{
-		"reset":                 {WriteIDTime: now, DerivedIDTime: now.Add(16 * time.Minute), RestoredGeneration: 1},
-		"restore of all shards": {WriteIDTime: now, RetainsDerivedResults: true},
+	for name, update := range map[string]wire.MetadataUpdate{
+		"reset":                 &wire.RestoreEnd{WriteIDTime: now, DerivedIDTime: now.Add(16 * time.Minute), RestoredGeneration: 1},
+		"restore of all shards": &wire.RestoreStart{WriteIDTime: now},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newImportFixture(t)
-			f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(1, DefaultResultRetention, "x", wire.Condition{})})
-			if floors.DerivedIDTime != 0 {
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: newDerivedWrite(1, DefaultResultRetention, "x", wire.Condition{})})
+			_, isReset := update.(*wire.RestoreEnd)
+			if isReset {
 				f.resetShard()
-				f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{RestoringGeneration: 1}})
+				f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreStart{RestoringGeneration: 1}})
 			}
-			f.requireStatus(wire.StatusApplied, wire.Command{Floors: &floors})
-			if floors.RetainsDerivedResults {
-				f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(2, restoredAt, "y", wire.Condition{})})
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: update})
+			if !isReset {
+				f.requireStatus(wire.StatusApplied, wire.Command{Body: newDerivedWrite(2, restoredAt, "y", wire.Condition{})})
 			}
 			f.deleteKey("a")
 			f.transferState()
 			delayed := newDerivedWrite(3, restoredAt+13*time.Minute, "x", wire.Condition{})
-			f.requireStatus(wire.StatusIDRequired, wire.Command{Write: delayed})
-			f.requireStatus(wire.StatusIDExpired, wire.Command{Cancel: &wire.Cancel{ID: delayed.ID, Key: "a", IDScope: delayed.IDScope}})
+			f.requireStatus(wire.StatusIDRequired, wire.Command{Body: delayed})
+			f.requireStatus(wire.StatusIDExpired, wire.Command{Body: &wire.Cancel{ID: delayed.ID, Key: "a", IDScope: delayed.IDScope}})
 			f.advanceTime(15 * time.Minute)
-			f.requireStatus(wire.StatusApplied, wire.Command{Write: newDerivedWrite(4, restoredAt+34*time.Minute, "x", wire.Condition{})})
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: newDerivedWrite(4, restoredAt+34*time.Minute, "x", wire.Condition{})})
 		})
 	}
 }
@@ -104,11 +105,11 @@ func TestImportRaisesTheVersionCounterAfterAConcurrentWrite(t *testing.T) {
 	f := newImportFixture(t)
 	swap := &wire.Swap{
 		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}},
-		ImportedKeys: []wire.KeyHash{1}, ImportID: f.newRunID().ID, ImportRun: f.openRun(), Version: f.state.Floors.Version,
+		ImportedKeys: []wire.KeyHash{1}, ImportID: f.newRunID().ID, ImportRun: f.openRun(), Version: f.state.Metadata.Version,
 	}
 	f.deleteKey("key")
-	version := f.state.Floors.Version
-	if f.requireStatus(wire.StatusApplied, wire.Command{Swap: swap}); f.state.Floors.Version == version {
+	version := f.state.Metadata.Version
+	if f.requireStatus(wire.StatusApplied, wire.Command{Body: swap}); f.state.Metadata.Version == version {
 		t.Errorf("the counter is still %d after the import", version)
 	}
 }
@@ -125,12 +126,12 @@ func TestKilledPartOfACompleteImportDelaysNoOtherImport(t *testing.T) {
 	}
 	command := f.newPartCommand(2, 9)
 	f.changeRun(wire.StatusApplied, command)
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRecordSkip, Run: command.Run, SkippedVersion: f.state.Floors.Version})
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRecordSkip, Run: command.Run, SkippedVersion: f.state.Metadata.Version})
 	command.Action = wire.ImportComplete
 	f.changeRun(wire.StatusOutdated, command)
 	f.advanceTime(minEvictionAge)
 	f.changeRun(wire.StatusImportUnconfirmed, command)
-	if version := f.completePart(1, 10); version != f.state.Floors.Version {
-		t.Errorf("start version = %d once the killed part is idle, expected %d", version, f.state.Floors.Version)
+	if version := f.completePart(1, 10); version != f.state.Metadata.Version {
+		t.Errorf("start version = %d once the killed part is idle, expected %d", version, f.state.Metadata.Version)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -31,13 +32,13 @@ func (s *State) retainTombstone(record *wire.Record) {
 func (s *State) storeTombstone(record *wire.Record) {
 	s.deleteTombstone(record.Key)
 	s.tombstones.Set(record.Key, record)
-	s.tombstoneSize += GetRecordSize(record)
+	s.tombstoneSize += page.GetRecordSize(record)
 	s.itemHashSum += s.hashItem(record)
 }
 
 func (s *State) deleteTombstone(key string) {
 	if record, exists := s.tombstones.Delete(key); exists {
-		s.tombstoneSize -= GetRecordSize(record)
+		s.tombstoneSize -= page.GetRecordSize(record)
 		s.itemHashSum -= s.hashItem(record)
 	}
 }

@@ -15,12 +15,12 @@ func getGenerationMarkerID(resultID wire.WriteID) wire.WriteID {
 }
 
 func (s *State) precedesRestore(result wire.WriteRecord) bool {
-	return result.Status == wire.StatusApplied && result.Version.GetGeneration() < max(s.Epoch.GetGeneration(), s.Floors.RestoringGeneration)
+	return result.Status == wire.StatusApplied && result.Version.GetGeneration() < max(s.Epoch.GetGeneration(), s.Metadata.RestoringGeneration)
 }
 
-func (s *State) recordGenerationMarker(write *wire.Write, result wire.WriteRecord) {
-	if isFormat5 := write.RenewsTombstone; isFormat5 && s.precedesRestore(result) {
-		s.recordResult(wire.WriteRecord{ID: getGenerationMarkerID(result.ID), Version: s.Floors.Version})
+func (s *State) recordGenerationMarker(result wire.WriteRecord) {
+	if s.precedesRestore(result) {
+		s.recordResult(wire.WriteRecord{ID: getGenerationMarkerID(result.ID), Version: s.Metadata.Version})
 	}
 }
 

@@ -21,8 +21,8 @@ func getKeyMarkerID(hash wire.KeyHash, timestamp wire.Timestamp) (id wire.WriteI
 }
 
 func (s *State) findKeyMarker(hash wire.KeyHash) (marker wire.WriteRecord, isFound bool) {
-	oldest := max(1, s.Floors.WriteIDTime, s.Floors.KeyMarkerTime-(keyMarkerIntervalCount-1)*keyMarkerInterval)
-	for timestamp := s.Floors.KeyMarkerTime; timestamp >= oldest && !isFound; timestamp -= keyMarkerInterval {
+	oldest := max(1, s.Metadata.WriteIDTime, s.Metadata.KeyMarkerTime-(keyMarkerIntervalCount-1)*keyMarkerInterval)
+	for timestamp := s.Metadata.KeyMarkerTime; timestamp >= oldest && !isFound; timestamp -= keyMarkerInterval {
 		marker, isFound = s.results.Get(wire.WriteRecord{ID: getKeyMarkerID(hash, timestamp)})
 	}
 	return marker, isFound
@@ -39,15 +39,15 @@ func (s *State) deleteKeyMarker(hash wire.KeyHash) {
 func (s *State) updateKeyMarker(write *wire.Write) {
 	hash := wire.HashKey(write.Record.Key)
 	s.deleteKeyMarker(hash)
-	if !write.RenewsRecord || s.results.Len() >= s.getResultLimit()/8 || !write.ID.IsDerivedFrom(write.Record.Key, write.Fingerprint) {
+	if s.results.Len() >= s.getResultLimit()/8 || !write.ID.IsDerivedFrom(write.Record.Key, write.Fingerprint) {
 		return
 	}
-	s.Floors.KeyMarkerTime = max(s.Floors.KeyMarkerTime, (write.ID.GetTimestamp()/keyMarkerInterval+1)*keyMarkerInterval)
-	s.recordResult(wire.WriteRecord{ID: getKeyMarkerID(hash, s.Floors.KeyMarkerTime), Version: s.Floors.Version})
+	s.Metadata.KeyMarkerTime = max(s.Metadata.KeyMarkerTime, (write.ID.GetTimestamp()/keyMarkerInterval+1)*keyMarkerInterval)
+	s.recordResult(wire.WriteRecord{ID: getKeyMarkerID(hash, s.Metadata.KeyMarkerTime), Version: s.Metadata.Version})
 }
 
 // hasKeyMarker reports whether a marker proves that identical is still the last change of key.
 func (s *State) hasKeyMarker(key string, identical wire.WriteRecord) bool {
 	marker, isFound := s.findKeyMarker(wire.HashKey(key))
-	return isFound && marker.Version == identical.Version && marker.Version.GetGeneration() == s.Floors.Version.GetGeneration()
+	return isFound && marker.Version == identical.Version && marker.Version.GetGeneration() == s.Metadata.Version.GetGeneration()
 }

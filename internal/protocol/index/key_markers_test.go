@@ -12,13 +12,13 @@ func TestIdenticalWriteNeedsItsPageOnlyAfterAChangeOfItsKey(t *testing.T) {
 		"no change": nil,
 		"delete":    func(f *importFixture) { f.deleteKey("a") },
 		"import": func(f *importFixture) {
-			f.requireStatus(wire.StatusApplied, wire.Command{Swap: &wire.Swap{
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Swap{
 				OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}},
-				ImportedKeys: []wire.KeyHash{wire.HashKey("a")}, ImportID: f.newRunID().ID, Version: f.state.Floors.Version,
+				ImportedKeys: []wire.KeyHash{wire.HashKey("a")}, ImportID: f.newRunID().ID, Version: f.state.Metadata.Version,
 			}})
 		},
 		"restore": func(f *importFixture) {
-			f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{Version: 1 << wire.VersionGenerationShift}})
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreStart{Version: 1 << wire.VersionGenerationShift}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -31,8 +31,7 @@ func TestIdenticalWriteNeedsItsPageOnlyAfterAChangeOfItsKey(t *testing.T) {
 			f.flushRecent()
 			f.transferState()
 			write := newDerivedWrite(0, DefaultResultRetention+15*time.Minute, "x", wire.Condition{})
-			write.RenewsRecord = true
-			f.requireStatus(expected, wire.Command{Write: write})
+			f.requireStatus(expected, wire.Command{Body: write})
 		})
 	}
 }

@@ -6,23 +6,19 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// A reset loses the results of the entries after its source. Until Floors.DerivedIDTime, any request without an ID may be
+// A reset loses the results of the entries after its source. Until ShardMetadata.DerivedIDTime, any request without an ID may be
 // a copy of one of those. They follow every kept write, so such a copy can undo only a write from after the reset.
 
-// applyDerivedIDTime precedes the other changes of floors, because it needs the salvage that an opening deletes.
-func (s *State) applyDerivedIDTime(floors *wire.Floors) {
-	if floors.Version.GetGeneration() > s.Floors.Version.GetGeneration() {
-		// Another restore makes the writes since the last reset indistinguishable from earlier ones.
-		s.Floors.StrictDerivedIDTime = s.Floors.DerivedIDTime
-	}
-	if floors.DerivedIDTime == 0 || !s.IsRestoring() {
+// applyDerivedIDTime precedes the other changes of end, because it needs the salvage that an opening deletes.
+func (s *State) applyDerivedIDTime(end *wire.RestoreEnd) {
+	if end.DerivedIDTime == 0 || !s.IsRestoring() {
 		return
 	}
-	s.Floors.DerivedIDTime, s.Floors.OpeningVersion = max(s.Floors.DerivedIDTime, floors.DerivedIDTime), s.Floors.Version
-	s.Floors.StrictDerivedIDTime = max(s.Floors.StrictDerivedIDTime, floors.StrictDerivedIDTime)
+	s.Metadata.DerivedIDTime, s.Metadata.OpeningVersion = max(s.Metadata.DerivedIDTime, end.DerivedIDTime), s.Metadata.Version
+	s.Metadata.StrictDerivedIDTime = max(s.Metadata.StrictDerivedIDTime, end.StrictDerivedIDTime)
 	if !s.copySalvage().KeepsDerivedResults {
 		// A copy may precede a write of the backup.
-		s.Floors.StrictDerivedIDTime = s.Floors.DerivedIDTime
+		s.Metadata.StrictDerivedIDTime = s.Metadata.DerivedIDTime
 	}
 }
 
@@ -30,12 +26,12 @@ func (s *State) applyDerivedIDTime(floors *wire.Floors) {
 // drops the tombstone. It expires with the last derived ID that needs it.
 func (s *State) getDeletionMarkerID(key string) wire.WriteID {
 	hash := sha256.Sum256([]byte(key))
-	return wire.WriteID(hash[:]).WithTimestamp(s.Floors.DerivedIDTime)
+	return wire.WriteID(hash[:]).WithTimestamp(s.Metadata.DerivedIDTime)
 }
 
 // recordDeletionAfterReset follows each acknowledged write of record.
 func (s *State) recordDeletionAfterReset(record *wire.Record) {
-	if !record.IsTombstone || s.Floors.DerivedIDTime == 0 || s.Floors.DerivedIDTime <= s.Floors.WriteIDTime || s.isDeletedAfterReset(record.Key) {
+	if !record.IsTombstone || s.Metadata.DerivedIDTime == 0 || s.Metadata.DerivedIDTime <= s.Metadata.WriteIDTime || s.isDeletedAfterReset(record.Key) {
 		return
 	}
 	s.recordResult(wire.WriteRecord{ID: s.getDeletionMarkerID(record.Key)})
@@ -51,9 +47,9 @@ func (s *State) isDeletedAfterReset(key string) bool {
 // been reported as failed.
 func (s *State) mayApplyLostCopy(write *wire.Write, current wire.Version) bool {
 	timestamp, key := write.ID.GetTimestamp(), write.Record.Key
-	if timestamp >= s.Floors.DerivedIDTime || timestamp < s.Floors.StrictDerivedIDTime || !write.Condition.IsUnconditional() {
+	if timestamp >= s.Metadata.DerivedIDTime || timestamp < s.Metadata.StrictDerivedIDTime || !write.Condition.IsUnconditional() {
 		return false
 	}
 	_, hasResult := s.findRecordedIdenticalResult(applyIDScope(write.ID, key, write.IDScope))
-	return !hasResult && current <= s.Floors.OpeningVersion && !s.isDeletedAfterReset(key)
+	return !hasResult && current <= s.Metadata.OpeningVersion && !s.isDeletedAfterReset(key)
 }

@@ -16,8 +16,8 @@ func (f *importFixture) startResetFromSource(resetAt time.Duration) {
 func (f *importFixture) resetFromSource(resetAt time.Duration, strictUntil wire.Timestamp) {
 	f.startResetFromSource(resetAt)
 	now := wire.Timestamp(0).Add(resetAt)
-	f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{
-		RestoredGeneration: f.state.Epoch.GetGeneration(), WriteIDTime: now, RetainsDerivedResults: true,
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreEnd{
+		RestoredGeneration: f.state.Epoch.GetGeneration(), WriteIDTime: now,
 		DerivedIDTime: now.Add(16 * time.Minute), StrictDerivedIDTime: strictUntil,
 	}})
 	f.transferState()
@@ -28,13 +28,13 @@ func (f *importFixture) sendDerivedWrite(expected wire.Status, sentAt time.Durat
 	f.Helper()
 	f.idCount++
 	write := newDerivedWrite(byte(f.idCount), sentAt, value, wire.Condition{})
-	write.PageSeed, write.PageVersion, write.RenewsRecord = f.state.FindPage("a").Object.Seed, pageVersion, true
-	return f.requireStatus(expected, wire.Command{Write: write}).Version
+	write.PageSeed, write.PageVersion = f.state.FindPage("a").Object.Seed, pageVersion
+	return f.requireStatus(expected, wire.Command{Body: write}).Version
 }
 
 func (f *importFixture) flushRecent() {
-	f.requireStatus(wire.StatusApplied, wire.Command{Swap: &wire.Swap{
-		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, Version: f.state.Floors.Version,
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Swap{
+		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, Version: f.state.Metadata.Version,
 		NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed(f.newRunID().ID)}}},
 	}})
 }
@@ -55,7 +55,7 @@ func TestResetRefusesOnlyTheWritesWithoutIDThatMayUndoAnother(t *testing.T) {
 			version := f.sendDerivedWrite(wire.StatusApplied, resetAt, "n", 0)
 			f.sendDerivedWrite(wire.StatusIDRequired, resetAt, "lost", 0)
 			f.flushRecent()
-			f.requireStatus(wire.StatusLookupRequired, wire.Command{Write: newDerivedWrite(0, resetAt, "lost", wire.Condition{})})
+			f.requireStatus(wire.StatusLookupRequired, wire.Command{Body: newDerivedWrite(0, resetAt, "lost", wire.Condition{})})
 			f.sendDerivedWrite(wire.StatusIDRequired, resetAt+14*time.Minute, "lost", version)
 			f.sendDerivedWrite(wire.StatusApplied, resetAt+16*time.Minute, "lost", version)
 		},
@@ -82,7 +82,7 @@ func TestResetRefusesOnlyTheWritesWithoutIDThatMayUndoAnother(t *testing.T) {
 			f.sendDerivedWrite(wire.StatusApplied, time.Hour+5*time.Minute, "lost", 0)
 		},
 		"lost conflict": func(f *importFixture) {
-			f.requireStatus(wire.StatusIDRequired, wire.Command{Write: newDerivedWrite(0, resetAt, "lost", wire.Condition{IfNoneMatch: wire.VersionSet{IsPresent: true}})})
+			f.requireStatus(wire.StatusIDRequired, wire.Command{Body: newDerivedWrite(0, resetAt, "lost", wire.Condition{IfNoneMatch: wire.VersionSet{IsPresent: true}})})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,19 +100,19 @@ func TestRestoreExpiresSavedResultsAboveItsFloor(t *testing.T) {
 	for name, startRestore := range map[string]func(*importFixture){
 		"reset": func(f *importFixture) { f.startResetFromSource(restoredAt) },
 		"all shards": func(f *importFixture) {
-			floors := wire.Floors{Version: 1 << wire.VersionGenerationShift, RestoringGeneration: 1, WriteIDTime: wire.Timestamp(0).Add(restoredAt)}
-			f.requireStatus(wire.StatusApplied, wire.Command{Floors: &floors})
+			floors := wire.RestoreStart{Version: 1 << wire.VersionGenerationShift, RestoringGeneration: 1, WriteIDTime: wire.Timestamp(0).Add(restoredAt)}
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: &floors})
 		},
 	} {
 		for idName, idTime := range map[string]time.Duration{"old ID": 0, "leading ID": restoredAt + time.Minute} {
 			t.Run(name+", "+idName, func(t *testing.T) {
 				f := newImportFixture(t)
 				write := &wire.Write{ID: wire.WriteID{15: 1}.WithTimestamp(wire.Timestamp(0).Add(idTime)), Record: wire.Record{Key: "a"}, IsIDOld: idTime == 0}
-				f.requireStatus(wire.StatusApplied, wire.Command{Write: write})
+				f.requireStatus(wire.StatusApplied, wire.Command{Body: write})
 				startRestore(f)
-				f.requireStatus(wire.StatusApplied, wire.Command{Floors: &wire.Floors{RestoredGeneration: 1}})
-				f.requireStatus(wire.StatusIDExpired, wire.Command{Write: write})
-				f.requireStatus(wire.StatusIDExpired, wire.Command{Cancel: &wire.Cancel{ID: write.ID, Key: "a"}})
+				f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreEnd{RestoredGeneration: 1}})
+				f.requireStatus(wire.StatusIDExpired, wire.Command{Body: write})
+				f.requireStatus(wire.StatusIDExpired, wire.Command{Body: &wire.Cancel{ID: write.ID, Key: "a"}})
 			})
 		}
 	}

@@ -3,14 +3,18 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const modelKeyCount = 24
+
+func getKeyName(index int) string { return fmt.Sprintf("key-%03d", index) }
 
 // modelRun drives a State and a map with the same commands. A command is prepared from the state of one
 // moment, and applied later, any number of times.
@@ -19,7 +23,7 @@ type modelRun struct {
 	random *rand.Rand
 	state  *State
 	// pages stands for the p-store.
-	pages    map[wire.Seed]PageData
+	pages    map[wire.Seed]page.Data
 	prepared []*wire.Command
 
 	versions     map[string]wire.Version
@@ -29,7 +33,15 @@ type modelRun struct {
 }
 
 func applyCommand(state *State, command *wire.Command) wire.Result {
-	return state.Apply(wire.Entry{Position: wire.Position{Term: 1, Index: state.Applied.Index + 1}, Command: wire.EncodeCommand(command)}).Result
+	return applyEntry(state, wire.Entry{Position: wire.Position{Term: 1, Index: state.Applied.Index + 1}, Command: wire.EncodeCommand(command)}).Result
+}
+
+func applyEntry(state *State, entry wire.Entry) Effect {
+	effect, err := state.Apply(entry)
+	if err != nil {
+		panic(err)
+	}
+	return effect
 }
 
 func (r *modelRun) drawID() (id [16]byte) {
@@ -62,7 +74,7 @@ func (r *modelRun) prepareWrite(key string) *wire.Command {
 			write.Condition.IfMatch = wire.VersionSet{IsPresent: true, Versions: []wire.Version{write.PageVersion}}
 		}
 	}
-	return &wire.Command{Write: write}
+	return &wire.Command{Body: write}
 }
 
 func (r *modelRun) prepareFlush(key string) *wire.Command {
@@ -73,23 +85,23 @@ func (r *modelRun) prepareFlush(key string) *wire.Command {
 		records, _ := r.pages[page.Object.Seed].DecodeRecords()
 		swap.OldSeeds, paged = append(swap.OldSeeds, page.Object.Seed), append(paged, records...)
 	}
-	merged, _ := MergeRecords(paged, view.Records)
-	for index, run := range SplitRecords(merged, 100) {
-		page := wire.Page{Start: view.Pages[0].Start, Object: wire.Reference{Seed: r.drawID()}, RecordCount: len(run)}
+	merged, _ := page.MergeRecords(paged, view.Records)
+	for index, run := range page.SplitRecords(merged, 100) {
+		row := wire.Page{Start: view.Pages[0].Start, Object: wire.Reference{Seed: r.drawID()}, RecordCount: len(run)}
 		if index > 0 {
-			page.Start = run[0].Key
+			row.Start = run[0].Key
 		}
-		r.pages[page.Object.Seed], swap.NewPages = EncodePage(run), append(swap.NewPages, page)
+		r.pages[row.Object.Seed], swap.NewPages = page.Encode(run), append(swap.NewPages, row)
 	}
-	return &wire.Command{Swap: swap}
+	return &wire.Command{Body: swap}
 }
 
 func (r *modelRun) applyWrite(write *wire.Write, isCancelled bool) {
-	key, command := write.Record.Key, &wire.Command{Write: write}
+	key, command := write.Record.Key, &wire.Command{Body: write}
 	if isCancelled {
-		command = &wire.Command{Cancel: &wire.Cancel{ID: write.ID, Key: key}}
+		command = &wire.Command{Body: &wire.Cancel{ID: write.ID, Key: key}}
 	}
-	previousVersion := r.state.Floors.Version
+	previousVersion := r.state.Metadata.Version
 	result := applyCommand(r.state, command)
 	r.statusCounts[result.Status]++
 	expected, hasResult := r.results[write.ID]
@@ -114,7 +126,7 @@ func (r *modelRun) applyWrite(write *wire.Write, isCancelled bool) {
 
 // rotate seals the state, and continues from the decoded snapshot of its successor.
 func (r *modelRun) rotate() {
-	applyCommand(r.state, &wire.Command{Seal: &wire.Descriptor{Group: wire.GroupAddress{Shard: 1, Epoch: r.state.Epoch + 1}, Members: []wire.Member{{}}}})
+	applyCommand(r.state, &wire.Command{Body: &wire.Seal{Successor: wire.Descriptor{Group: wire.GroupAddress{Shard: 1, Epoch: r.state.Epoch + 1}, Members: []wire.Member{{}}}}})
 	if result := applyCommand(r.state, r.prepareWrite(getKeyName(0))); result.Status != wire.StatusSealed {
 		r.t.Fatalf("result after the seal = %+v, expected StatusSealed", result)
 	}
@@ -143,8 +155,9 @@ func (r *modelRun) runStep() {
 		r.rotate()
 	case len(r.prepared) > 0:
 		age := min(int(8*r.random.ExpFloat64()), len(r.prepared)-1)
-		if command := r.prepared[len(r.prepared)-1-age]; command.Write != nil {
-			r.applyWrite(command.Write, choice < 47)
+		command := r.prepared[len(r.prepared)-1-age]
+		if write, isWrite := command.Body.(*wire.Write); isWrite {
+			r.applyWrite(write, choice < 47)
 		} else {
 			applyCommand(r.state, command)
 		}
@@ -155,7 +168,7 @@ func TestStateMatchesMapUnderDelayedAndRepeatedCommands(t *testing.T) {
 	statusCounts, maxPageCount := map[wire.Status]int{}, 0
 	for seed := range uint64(40) {
 		r := &modelRun{
-			t: t, random: rand.New(rand.NewPCG(seed, 0)), state: NewGenesisState(1, nil, 0, 0), pages: map[wire.Seed]PageData{},
+			t: t, random: rand.New(rand.NewPCG(seed, 0)), state: NewGenesisState(1, nil, 0, 0), pages: map[wire.Seed]page.Data{},
 			versions: map[string]wire.Version{}, values: map[string][]byte{}, results: map[wire.WriteID]wire.Result{}, statusCounts: statusCounts,
 		}
 		for step := range 600 {

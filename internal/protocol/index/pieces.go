@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -21,6 +22,7 @@ const (
 	kindRecord
 	kindResult
 	kindCopySequence
+	kindLegacyTombstone
 	kindTombstone
 	kindCount
 )
@@ -81,12 +83,15 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 			cursor.key, hasRoom = key, encodeItem(*page)
 			return hasRoom
 		})
-	case kindRecord, kindTombstone:
-		encodeItem, records := newRunEncoder(e, e.codeRecord), s.recent
-		if cursor.kind == kindTombstone {
-			records = s.tombstones
+	case kindRecord, kindTombstone, kindLegacyTombstone:
+		encodeItem, ascend := newRunEncoder(e, e.codeRecord), s.recent.Ascend
+		switch cursor.kind {
+		case kindTombstone:
+			ascend = s.tombstones.Ascend
+		case kindLegacyTombstone:
+			ascend = s.legacyImports.AscendTombstones
 		}
-		records.Ascend(cursor.key, func(key string, record *wire.Record) bool {
+		ascend(cursor.key, func(key string, record *wire.Record) bool {
 			cursor.key, hasRoom = key, encodeItem(*record)
 			return hasRoom
 		})
@@ -110,7 +115,11 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 type Builder struct{ state *State }
 
 // NewBuilder retains header and does not modify it.
-func NewBuilder(header *wire.State) *Builder { return &Builder{newState(header)} }
+func NewBuilder(header *wire.State) (_ *Builder, err error) {
+	state := newState(header)
+	state.legacyImports, err = legacy.DecodeImports(header.LegacyImports, header.LegacyTombstones)
+	return &Builder{state}, err
+}
 
 // AddPiece must be called once for each piece. After an error the builder is unusable.
 func (b *Builder) AddPiece(piece wire.StatePiece) error {
@@ -129,6 +138,8 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeRecord(&record) })
 		case kindTombstone:
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeTombstone(&record) })
+		case kindLegacyTombstone:
+			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.legacyImports.StoreTombstone(&record) })
 		case kindResult:
 			decodeRun(c, count, c.codeResult, s.newResultLoader())
 		case kindCopySequence:

@@ -39,7 +39,10 @@ func encodePieces(state *State) (pieces []wire.StatePiece) {
 }
 
 func assemblePieces(original *State, pieces []wire.StatePiece) (*State, error) {
-	builder := NewBuilder(original.GetHeader())
+	builder, err := NewBuilder(original.GetHeader())
+	if err != nil {
+		return nil, err
+	}
 	for _, piece := range pieces {
 		if err := builder.AddPiece(piece); err != nil {
 			return nil, err

@@ -19,9 +19,9 @@ func TestOneTokenCannotFillShard(t *testing.T) {
 		"imports and their cancellations": func(number int) *wire.Command {
 			var id wire.WriteID
 			if binary.BigEndian.PutUint64(id[:], uint64(number)); number%1000 != 0 {
-				return &wire.Command{Cancel: &wire.Cancel{ID: id}}
+				return &wire.Command{Body: &wire.Cancel{ID: id}}
 			}
-			return &wire.Command{Swap: &wire.Swap{OldSeeds: []wire.Seed{{}}, NewPages: []wire.Page{{}}, ImportedKeys: []wire.KeyHash{1}, ImportID: id}}
+			return &wire.Command{Body: &wire.Swap{OldSeeds: []wire.Seed{{}}, NewPages: []wire.Page{{}}, ImportedKeys: []wire.KeyHash{1}, ImportID: id}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -67,7 +67,7 @@ func (s *State) GetCatchUpFloor() wire.Timestamp {
 func (s *State) GetClientCatchUpFloor() wire.Timestamp {
 	result, _ := s.results.GetAt(s.results.Len() - catchUpResultCount)
 	if result.ID.MayBeDerived() || result.ID.GetTimestamp()%keyMarkerInterval == 0 {
-		return s.Floors.WriteIDTime
+		return s.Metadata.WriteIDTime
 	}
 	return s.computeCatchUpFloor(result.ID)
 }
@@ -75,13 +75,13 @@ func (s *State) GetClientCatchUpFloor() wire.Timestamp {
 // postponeCatchUp replaces a later time too, which a wrong clock may have set.
 func (s *State) postponeCatchUp(until wire.Timestamp) {
 	if until != 0 {
-		s.Floors.CatchUpTime = until
+		s.Metadata.CatchUpTime = until
 	}
 }
 
 // computeCatchUpFloor returns the floor that many results from id on justify.
 func (s *State) computeCatchUpFloor(id wire.WriteID) wire.Timestamp {
-	switch floor, timestamp := s.Floors.WriteIDTime, id.GetTimestamp(); {
+	switch floor, timestamp := s.Metadata.WriteIDTime, id.GetTimestamp(); {
 	case timestamp > floor.Add(maxFloorLag+DefaultResultRetention):
 		return timestamp
 	case timestamp > floor.Add(maxFloorLag) && !s.hasRoomForLateResult():

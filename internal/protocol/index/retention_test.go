@@ -12,7 +12,7 @@ import (
 func TestLateResultsDoNotRaiseTheCatchUpFloorAboveTheirIDs(t *testing.T) {
 	now := wire.NewTimestamp(time.Unix(1_800_000_000, 0))
 	floor, writtenAt := now.Add(-DefaultResultRetention), now.Add(-4*time.Minute)
-	snapshot := &wire.State{Floors: wire.Floors{WriteIDTime: floor}, Pages: []wire.Page{{}}}
+	snapshot := &wire.State{Metadata: wire.ShardMetadata{WriteIDTime: floor}, Pages: []wire.Page{{}}}
 	for index := range uint64(catchUpResultCount) {
 		var id wire.WriteID
 		binary.BigEndian.PutUint64(id[8:], index)

@@ -11,14 +11,19 @@ func (s *State) StartReset(descriptor *wire.Descriptor) *State {
 	next, empty, salvage := s.Clone(), NewResetState(descriptor), s.copySalvage()
 	// A restore that was overwriting s has left it without some of the backup's keys.
 	salvage.KeepsRecords = !descriptor.Source.IsOutdated && (salvage.KeepsRecords || !s.IsRestoring())
-	empty.Floors.RetainsDerivedResults = descriptor.Source.RetainsDerivedResults
 	salvage.KeepsDerivedResults = salvage.KeepsRecords && descriptor.Source.RetainsDerivedResults && (salvage.KeepsDerivedResults || !s.IsRestoring())
 	salvage.HasResetSource = true
 	salvage.UndecidedCount += descriptor.Source.UndecidedCount
 	next.Epoch, next.Applied, next.Successor, next.salvage = empty.Epoch, empty.Applied, nil, &salvage
 	next.TermEnds = nil
 	next.storeImportTable(nil)
-	next.applyFloors(&empty.Floors)
+	if s.isLegacy() {
+		// Another member may have started this group with the old program.
+		next.getLegacyShard().StartReset(empty.Metadata.Version, descriptor)
+		return next
+	}
+	next.raiseVersion(empty.Metadata.Version)
+	next.raiseWriteIDFloor(empty.Metadata.WriteIDTime, true)
 	return next
 }
 
@@ -49,7 +54,7 @@ func IsKeyLost(salvage wire.Salvage, key string) bool {
 // applySwapToSalvage is the last check of swap, and records its lost ranges. It returns the records of merged that may
 // leave recent: the tombstones of a lost range stay, because they keep the backup from recreating their keys.
 func (s *State) applySwapToSalvage(swap *wire.Swap, merged []*wire.Record) (removable []*wire.Record, isAccepted bool) {
-	salvage, isOfGeneration := s.copySalvage(), swap.Version.GetGeneration() == s.Floors.Version.GetGeneration()
+	salvage, isOfGeneration := s.copySalvage(), swap.Version.GetGeneration() == s.Metadata.Version.GetGeneration()
 	if (swap.IsSalvage || salvage.KeepsRecords) && (!isOfGeneration || !s.IsRestoring()) {
 		return nil, false
 	}
@@ -57,7 +62,7 @@ func (s *State) applySwapToSalvage(swap *wire.Swap, merged []*wire.Record) (remo
 		salvage.LostRanges = slices.Concat(salvage.LostRanges, swap.LostRanges)
 		if s.salvage = new(salvage); s.imports != nil {
 			table := s.copyImportTable()
-			table.MinStartVersion = s.Floors.Version
+			table.MinStartVersion = s.Metadata.Version
 			s.storeImportTable(table)
 		}
 	}

@@ -1,4 +1,4 @@
-// Package index is the state machine of a shard, and the format of its index pages. It does no I/O.
+// Package index is the state machine of a shard. It does no I/O.
 package index
 
 import (
@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -19,8 +21,8 @@ type State struct {
 	Shard   wire.ShardID
 	Epoch   wire.Epoch
 	Applied wire.Position
-	// Floors.Version is the version counter.
-	Floors    wire.Floors
+	// ShardMetadata.Version is the version counter.
+	Metadata  wire.ShardMetadata
 	Watermark wire.Epoch
 	// Successor is not nil once the group is sealed.
 	Successor *wire.Descriptor
@@ -42,6 +44,7 @@ type State struct {
 	tombstones    *btree.Map[string, *wire.Record]
 	tombstoneSize int
 	salvage       *wire.Salvage
+	legacyImports legacy.Imports
 	// itemHashSum is the sum of hashItem over pages, recent, results, copy sequences, imports and tombstones.
 	itemHashSum    uint64
 	encodingBuffer []byte
@@ -51,8 +54,8 @@ type State struct {
 func NewGenesisState(shard wire.ShardID, records []wire.Record, createdAt wire.Timestamp, retention time.Duration) *State {
 	return newState(&wire.State{
 		Shard: shard, Epoch: 1, Applied: wire.InitialPosition, Recent: records,
-		Floors: wire.Floors{Version: 1, WriteIDTime: createdAt.Add(-retention)},
-		Pages:  []wire.Page{{Object: wire.Reference{Seed: wire.Seed{1}}}},
+		Metadata: wire.ShardMetadata{Version: 1, WriteIDTime: createdAt.Add(-retention)},
+		Pages:    []wire.Page{{Object: wire.Reference{Seed: wire.Seed{1}}}},
 	})
 }
 
@@ -63,24 +66,28 @@ func NewResetState(descriptor *wire.Descriptor) *State {
 	binary.BigEndian.PutUint64(seed[8:], uint64(epoch))
 	return newState(&wire.State{
 		Shard: descriptor.Group.Shard, Epoch: epoch, Applied: wire.InitialPosition, Watermark: epoch,
-		Floors: wire.Floors{Version: max(descriptor.FirstVersion, wire.Version(epoch.GetGeneration())<<wire.VersionGenerationShift), WriteIDTime: descriptor.DrawnAt},
-		Pages:  []wire.Page{{Object: wire.Reference{Seed: seed}}},
+		Metadata: wire.ShardMetadata{Version: max(descriptor.FirstVersion, wire.Version(epoch.GetGeneration())<<wire.VersionGenerationShift), WriteIDTime: descriptor.DrawnAt},
+		Pages:    []wire.Page{{Object: wire.Reference{Seed: seed}}},
 	})
 }
 
 // IsRestoring reports that a restore has started, after a reset or over the shard's keys, and is not complete.
 func (s *State) IsRestoring() bool {
-	return max(s.Epoch.GetGeneration(), s.Floors.RestoringGeneration) > s.Floors.RestoredGeneration
+	return max(s.Epoch.GetGeneration(), s.Metadata.RestoringGeneration) > s.Metadata.RestoredGeneration
 }
 
 // LoadState builds a state from a snapshot, which it retains and does not modify.
 func LoadState(snapshot *wire.State) (*State, error) {
-	return NewBuilder(snapshot).GetState(wire.Checkpoint{})
+	builder, err := NewBuilder(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return builder.GetState(wire.Checkpoint{})
 }
 
 func newState(snapshot *wire.State) *State {
 	state := &State{
-		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Floors: snapshot.Floors,
+		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Metadata: snapshot.Metadata,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, resultQuota: snapshot.ResultCharges, recentQuota: snapshot.RecentCharges,
 		TermEnds:   snapshot.TermEnds,
 		salvage:    snapshot.Salvage,
@@ -124,8 +131,9 @@ func (s *State) newResultLoader() func(wire.WriteRecord) {
 // GetHeader returns the fields of a snapshot that have a small, bounded size.
 func (s *State) GetHeader() *wire.State {
 	return &wire.State{
-		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Floors: s.Floors, Watermark: s.Watermark,
+		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Metadata: s.Metadata, Watermark: s.Watermark,
 		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota, Imports: s.imports, Salvage: s.salvage,
+		LegacyImports: s.legacyImports.GetEncodedTable(),
 	}
 }
 
@@ -143,6 +151,10 @@ func (s *State) GetSnapshot() *wire.State {
 	for _, record := range s.tombstones.Values() {
 		snapshot.Tombstones = append(snapshot.Tombstones, *record)
 	}
+	s.legacyImports.AscendTombstones("", func(_ string, record *wire.Record) bool {
+		snapshot.LegacyTombstones = append(snapshot.LegacyTombstones, *record)
+		return true
+	})
 	snapshot.CopySequences = slices.Clone(s.copySequences)
 	return snapshot
 }
@@ -150,7 +162,7 @@ func (s *State) GetSnapshot() *wire.State {
 // Clone returns an independent copy, in a time that depends only on the node count.
 func (s *State) Clone() *State {
 	clone := *s
-	clone.encodingBuffer = nil
+	clone.encodingBuffer, clone.legacyImports = nil, s.legacyImports.Clone()
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
 	clone.copySequences, clone.tombstones = slices.Clone(s.copySequences), s.tombstones.Copy()
 	return &clone
@@ -191,11 +203,11 @@ func (s *State) GetResultCount() int { return s.results.Len() }
 // storeRecord puts record in recent, and returns the one that it replaces, or nil.
 func (s *State) storeRecord(record *wire.Record) *wire.Record {
 	previous, isReplaced := s.recent.Set(record.Key, record)
-	s.recentSize += GetRecordSize(record)
+	s.recentSize += page.GetRecordSize(record)
 	s.freshSize += GetFreshValueSize(record)
 	s.itemHashSum += s.hashItem(record)
 	if isReplaced {
-		s.recentSize -= GetRecordSize(previous)
+		s.recentSize -= page.GetRecordSize(previous)
 		s.freshSize -= GetFreshValueSize(previous)
 		s.itemHashSum -= s.hashItem(previous)
 	}
@@ -204,7 +216,7 @@ func (s *State) storeRecord(record *wire.Record) *wire.Record {
 
 func (s *State) deleteRecord(record *wire.Record) {
 	s.recent.Delete(record.Key)
-	s.recentSize -= GetRecordSize(record)
+	s.recentSize -= page.GetRecordSize(record)
 	s.freshSize -= GetFreshValueSize(record)
 	s.itemHashSum -= s.hashItem(record)
 }
@@ -248,7 +260,7 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // GetView returns the view of up to pageCount pages, from the one that covers key. It omits the records
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
-	view := &wire.View{Shard: s.Shard, Version: s.Floors.Version, CatalogFloor: s.Floors.CatalogVersion, IsRestoring: s.IsRestoring(), Salvage: s.salvage}
+	view := &wire.View{Shard: s.Shard, Version: s.Metadata.Version, CatalogFloor: s.Metadata.CatalogVersion, IsRestoring: s.IsRestoring(), Salvage: s.salvage}
 	if s.Shard == wire.SystemShard && (view.Version.ReplacesCatalog(afterVersion) || afterVersion < DecodeTombstoneCompaction(s.FindRecent(TombstoneCompactionKey)).Version) {
 		afterVersion = 0
 	}

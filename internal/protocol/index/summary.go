@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -53,7 +54,7 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 		if record.IsTombstone {
 			current.TombstoneCount++
 		}
-		current.RecentSize += GetRecordSize(record) - GetFreshValueSize(record)
+		current.RecentSize += page.GetRecordSize(record) - GetFreshValueSize(record)
 		if record.Value != nil {
 			current.OldestEpoch = min(current.OldestEpoch, record.Value.Epoch)
 			current.OldestPlacedAt = min(current.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))

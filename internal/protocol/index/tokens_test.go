@@ -26,7 +26,7 @@ func TestRevocationCommitsDespiteConcurrentCreationsAndCoversThem(t *testing.T) 
 	revocation := wire.CatalogChange{
 		Records: []wire.Record{{Key: GetTokenKey(stolen.Hash), IsTombstone: true}}, RequiredTokens: []wire.Digest{operator.Hash},
 		RevokedLineages: wire.TokenIDList(stolen.GetLineageID()), SparedLineages: wire.TokenIDList(operator.GetLineageID()),
-		PlannedVersion: state.Floors.Version,
+		PlannedVersion: state.Metadata.Version,
 	}
 	child, spared := storeToken(3, stolen), storeToken(4, operator)
 	grandchild := storeToken(5, child)

@@ -7,8 +7,8 @@ import (
 )
 
 // findUnstoredValues follows applyWrites. Each attempt of a write stores its own copies, and at most one is referred to.
-func (s *State) findUnstoredValues(command *wire.Command, effect *Effect) {
-	key := command.Write.Record.Key
+func (s *State) findUnstoredValues(final *wire.Write, merged []wire.MergedWrite, effect *Effect) {
+	key := final.Record.Key
 	inspectWrite := func(write *wire.Write) {
 		value := write.Record.Value
 		if value == nil || slices.Contains(effect.Superseded, value) {
@@ -18,9 +18,9 @@ func (s *State) findUnstoredValues(command *wire.Command, effect *Effect) {
 			effect.Unstored = append(effect.Unstored, wire.Record{Key: key, Value: value})
 		}
 	}
-	inspectWrite(command.Write)
-	for index := range command.Merged {
-		inspectWrite(&command.Merged[index].Write)
+	inspectWrite(final)
+	for index := range merged {
+		inspectWrite(&merged[index].Write)
 	}
 }
 

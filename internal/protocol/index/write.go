@@ -2,10 +2,9 @@ package index
 
 import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
 
-// applyWrites applies command.Write and the writes that were merged with it. A merged write lacks its value, so it is
-// stored only if command.Write is certain to overwrite it within this entry, and no read can observe it.
-func (s *State) applyWrites(command *wire.Command, effect *Effect) {
-	final := command.Write
+// applyWrites applies final, the body of command, and the writes that were merged with it. A merged write lacks its value, so it is
+// stored only if final is certain to overwrite it within this entry, and no read can observe it.
+func (s *State) applyWrites(final *wire.Write, command *wire.Command, effect *Effect) {
 	result, isAdmitted := s.admitWrite(final, command.Token)
 	overwritesKey := false
 	if len(command.Merged) > 0 {
@@ -41,7 +40,7 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 	hasFingerprint := isRecorded && (recorded.Status == wire.StatusApplied || recorded.Status == wire.StatusPreconditionFailed)
 	switch {
 	// This precedes the write ID, so that a revoked token cannot read a recorded result.
-	case write.CatalogVersion < s.Floors.CatalogVersion:
+	case write.CatalogVersion < s.Metadata.CatalogVersion:
 		result.Status = wire.StatusCatalogOutdated
 	case hasFingerprint && (recorded.Fingerprint != write.Fingerprint || write.IDSalt != 0 && write.IDSalt != recorded.IDSalt):
 		result.Status = wire.StatusIDReused
@@ -92,7 +91,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		case !mayStore:
 			return wire.MergedResult{Status: wire.StatusOutdated}
 		default:
-			s.replaceCopies(write, &record, effect)
+			s.replaceCopies(&record, effect)
 		}
 	case !write.Condition.Accepts(current):
 		outcome.Status = wire.StatusPreconditionFailed
@@ -100,8 +99,8 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	case !mayStore:
 		return wire.MergedResult{Status: wire.StatusOutdated}
 	default:
-		s.Floors.Version++
-		record.Version, outcome.Version = s.Floors.Version, s.Floors.Version
+		s.Metadata.Version++
+		record.Version, outcome.Version = s.Metadata.Version, s.Metadata.Version
 		effect.addSuperseded(s.storeRecord(&record))
 		s.retainTombstone(&record)
 		s.updateKeyMarker(write)
@@ -109,7 +108,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	s.postponeCatchUp(write.RetainedUntil)
 	if s.recordResult(outcome); outcome.Status == wire.StatusApplied {
 		s.recordDeletionAfterReset(&record)
-		s.recordGenerationMarker(write, outcome)
+		s.recordGenerationMarker(outcome)
 	}
 	return wire.MergedResult{Status: outcome.Status, Version: outcome.Version}
 }

@@ -33,10 +33,10 @@ func TestMergedWriteTakesEffectOnlyIfOverwritten(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			state := NewGenesisState(1, nil, 0, 0)
 			applyCommand(state, newWriteCommand(recordedID, "a", oldSize))
-			applyCommand(state, &wire.Command{Cancel: &wire.Cancel{ID: wire.WriteID{15: cancelledID}, Key: "a"}})
-			applyCommand(state, &wire.Command{Floors: &wire.Floors{CatalogVersion: 1}})
-			command := &wire.Command{Write: &test.writes[0]}
-			command.Write.Record = wire.Record{Key: "a", Inline: make([]byte, newSize)}
+			applyCommand(state, &wire.Command{Body: &wire.Cancel{ID: wire.WriteID{15: cancelledID}, Key: "a"}})
+			applyCommand(state, &wire.Command{Body: &wire.CatalogFloor{CatalogVersion: 1}})
+			command := &wire.Command{Body: &test.writes[0]}
+			test.writes[0].Record = wire.Record{Key: "a", Inline: make([]byte, newSize)}
 			for _, write := range test.writes[1:] {
 				command.Merged = append(command.Merged, wire.MergedWrite{Write: write})
 			}

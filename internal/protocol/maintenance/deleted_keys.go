@@ -6,6 +6,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -75,9 +76,9 @@ func isSpaceFreed(view *wire.View, replaced []*wire.Reference) bool {
 	addedSize := 0
 	for _, record := range view.Records {
 		if record.IsTombstone {
-			addedSize -= index.GetRecordSize(&record)
+			addedSize -= page.GetRecordSize(&record)
 		} else {
-			addedSize += index.GetRecordSize(&record)
+			addedSize += page.GetRecordSize(&record)
 		}
 	}
 	for _, value := range replaced {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -283,7 +283,7 @@ func (r *rewrite) addImportedRecords(entries []*importEntry, isDelete bool) {
 		}
 		r.swap.ImportedKeys = append(r.swap.ImportedKeys, wire.HashKey(entry.Key))
 	}
-	merged, replaced := index.MergeRecords(r.records, imported)
+	merged, replaced := page.MergeRecords(r.records, imported)
 	r.records, r.superseded = merged, append(r.superseded, replaced...)
 }
 

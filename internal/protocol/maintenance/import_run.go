@@ -16,9 +16,10 @@ func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api
 	request.Command.ConfirmsStart, request.Command.RecomputesStart = true, true
 	request.Command.RefusesByConfirmedStart, request.Command.RefusesLateRuns = true, true
 	rpc.RunParallel(len(request.Shards), importParallelism, func(position int, done func(error)) {
-		shard, command := request.Shards[position], wire.Command{Import: new(request.Command), Token: wire.GetTokenTag(request.TokenHash)}
+		shard, body := request.Shards[position], request.Command
+		command := wire.Command{Body: &body, Token: wire.GetTokenTag(request.TokenHash)}
 		resetVersion := m.directory.Catalog.GetResetVersion(shard)
-		command.Import.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < resetVersion
+		body.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < resetVersion
 		m.groups.Propose(shard, wire.ClassMaintenance, command, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
 			if err == nil {
 				err = getImportRunError(result.Status)

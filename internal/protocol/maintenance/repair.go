@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -43,11 +43,11 @@ func (m *Maintainer) handleRepair(caller rpc.Caller, request *wire.RepairRequest
 		}
 		r.candidates = m.endpoint.OrderCandidates(r.candidates, 0)
 		r.repairValues(func() {
-			page := &r.view.Pages[0]
-			if added, exists := deriveSubstitutes(r.pagedChanges, r.candidates, r.holderSet); exists && len(page.Substitutes+added) <= maxSubstitutesSize {
-				r.commitRow(page, page.Substitutes+added, done)
+			row := &r.view.Pages[0]
+			if added, exists := deriveSubstitutes(r.pagedChanges, r.candidates, r.holderSet); exists && len(row.Substitutes+added) <= maxSubstitutesSize {
+				r.commitRow(row, row.Substitutes+added, done)
 			} else {
-				r.addCost(len(index.EncodePage(r.records)), r.holderSet.TargetCount)
+				r.addCost(len(page.Encode(r.records)), r.holderSet.TargetCount)
 				r.commitPages(done)
 			}
 		})

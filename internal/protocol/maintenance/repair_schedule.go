@@ -110,7 +110,7 @@ func (m *Maintainer) getPageCopies(page *wire.Page, pageHolders wire.Holders, re
 }
 
 func (m *Maintainer) commitPageCopies(shard wire.ShardID, updates []wire.PageCopies, done func(error)) {
-	m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{PageCopies: updates}, m.newOperation(shard).Deadline, func(_ wire.Result, err error) { done(err) })
+	m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: &wire.CopyUpdate{Pages: updates}}, m.newOperation(shard).Deadline, func(_ wire.Result, err error) { done(err) })
 }
 
 // startRepair has a random node repair page, unless it has changed or is busy, and charges the rate limit.

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
@@ -122,7 +123,6 @@ func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {
 				r.swap.MergedSeedPrefixes = append(r.swap.MergedSeedPrefixes, index.GetSeedPrefix(record.Value))
 			}
 		}
-		r.swap.ListsMergedValues = true
 		slices.Sort(r.swap.MergedSeedPrefixes)
 		for index := range view.Pages {
 			r.swap.OldSeeds = append(r.swap.OldSeeds, view.Pages[index].Object.Seed)
@@ -208,22 +208,22 @@ func (r *rewrite) commitPages(done func(error)) {
 // may have won, so an unconfirmedSwap finds the garbage.
 func (r *rewrite) swapPages(done func(error)) {
 	m, shard := r.maintainer, r.view.Shard
-	runs := index.SplitRecords(r.records, m.config.PageSize)
+	runs := page.SplitRecords(r.records, m.config.PageSize)
 	r.swap.NewPages = make([]wire.Page, len(runs))
 	rpc.RunParallel(len(runs), r.parallelism, func(run int, done func(error)) {
-		page := &r.swap.NewPages[run]
-		if page.Start = r.view.Pages[0].Start; run > 0 {
+		row := &r.swap.NewPages[run]
+		if row.Start = r.view.Pages[0].Start; run > 0 {
 			previous := runs[run-1]
-			page.Start = index.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
+			row.Start = page.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
 		}
-		m.storePage(r.newPutOperation(), page, runs[run], done)
+		m.storePage(r.newPutOperation(), row, runs[run], done)
 	}, func(err error) {
 		if err != nil {
 			m.objects.DeleteLater(shard, r.listNewObjects()...)
 			done(err)
 			return
 		}
-		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Swap: &r.swap, Token: r.token}, r.newPutOperation().Deadline, func(result wire.Result, err error) {
+		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: &r.swap, Token: r.token}, r.newPutOperation().Deadline, func(result wire.Result, err error) {
 			switch {
 			case err != nil:
 			case result.Status == wire.StatusCancelled:
@@ -245,22 +245,22 @@ func (r *rewrite) swapPages(done func(error)) {
 	})
 }
 
-func (m *Maintainer) storePage(operation pstore.Operation, page *wire.Page, records []wire.Record, done func(error)) {
-	if page.RecordCount = len(records); len(records) == 0 {
-		page.Object.Seed = m.objects.DrawSeed()
+func (m *Maintainer) storePage(operation pstore.Operation, row *wire.Page, records []wire.Record, done func(error)) {
+	if row.RecordCount = len(records); len(records) == 0 {
+		row.Object.Seed = m.objects.DrawSeed()
 		done(nil)
 		return
 	}
 	// A key names one page, whereas pages of different shards can have the same Start, and would share their roots.
-	m.objects.Put(operation, records[0].Key, index.EncodePage(records), func(reference *wire.Reference, err error) {
+	m.objects.Put(operation, records[0].Key, page.Encode(records), func(reference *wire.Reference, err error) {
 		if err == nil {
-			page.Object, page.OldestEpoch, page.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
-			copies := m.getPageCopies(page, reference.Holders, records)
-			page.MinCopyCount, page.CountedVersion = copies.MinCopyCount, copies.CountedVersion
+			row.Object, row.OldestEpoch, row.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
+			copies := m.getPageCopies(row, reference.Holders, records)
+			row.MinCopyCount, row.CountedVersion = copies.MinCopyCount, copies.CountedVersion
 			bounds := m.directory.GetPlacementBounds()
 			for _, record := range records {
 				if record.Value != nil {
-					page.OldestEpoch, page.OldestPlacedAt = min(page.OldestEpoch, record.Value.Epoch), min(page.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))
+					row.OldestEpoch, row.OldestPlacedAt = min(row.OldestEpoch, record.Value.Epoch), min(row.OldestPlacedAt, bounds.Correct(record.Value.PlacedAt))
 				}
 			}
 		}

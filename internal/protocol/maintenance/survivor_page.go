@@ -5,6 +5,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -35,7 +36,7 @@ func (m *Maintainer) ReadSurvivorPage(view *wire.View, request api.SurvivorScanR
 			return
 		}
 		m.objects.CheckLoss(view.Shard, object, func(isLost bool, _ error) {
-			if recent, _ := index.MergeRecords(nil, view.Records); isLost {
+			if recent, _ := page.MergeRecords(nil, view.Records); isLost {
 				m.readSurvivorValues(view, recent, true, request, done)
 			} else {
 				done(SurvivorPage{}, err)

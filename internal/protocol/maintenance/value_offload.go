@@ -24,14 +24,14 @@ const (
 // scheduleValueOffload moves the oldest fresh values to the p-store once they exceed their budget. A value that is
 // overwritten before its turn never gets there. See journal/fresh-values.md.
 func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
-	if state.GetFreshSize() <= m.config.FreshBudget || m.endpoint.Clock.Now() < s.nextValueOffloadAt || m.directory.Catalog.Version < state.Floors.CatalogVersion {
+	if state.GetFreshSize() <= m.config.FreshBudget || m.endpoint.Clock.Now() < s.nextValueOffloadAt || m.directory.Catalog.Version < state.Metadata.CatalogVersion {
 		return
 	}
 	s.nextValueOffloadAt = math.MaxInt64
 	// A third of the default budget nearly fills one batch.
 	size := min(state.GetFreshSize()-m.config.FreshBudget*2/3, maxValueOffloadSize)
 	shard, offload := state.Shard, &wire.ValueOffload{Records: state.GetOldestFreshRecords(size), CatalogVersion: m.getRosterVersion()}
-	binary.BigEndian.PutUint64(offload.ID[:], uint64(state.Floors.WriteIDTime.Add(valueOffloadIDLead))<<16)
+	binary.BigEndian.PutUint64(offload.ID[:], uint64(state.Metadata.WriteIDTime.Add(valueOffloadIDLead))<<16)
 	binary.BigEndian.PutUint64(offload.ID[8:], m.endpoint.Random.Uint64())
 	finish := func(_ wire.Result, err error) {
 		if s.nextValueOffloadAt = 0; err != nil {
@@ -49,7 +49,7 @@ func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
 	}
 	m.storeInlineValues(newOperation, offload.Records, func(stored []*wire.Reference, err error) {
 		if err == nil {
-			m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{ValueOffload: offload}, m.newOperation(shard).Deadline, finish)
+			m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: offload}, m.newOperation(shard).Deadline, finish)
 			return
 		}
 		if errors.Is(err, api.ErrDiskFull) {

@@ -75,9 +75,7 @@ func (m *Maintainer) scheduleConfirmation(queue *deletionQueue, delay time.Durat
 			}
 			return
 		}
-		// This command changes nothing, and its result needs a zone confirmation, like that of any import command.
-		command := wire.Command{Import: &wire.ImportCommand{Action: wire.ImportCheckSkips}}
-		m.groups.Propose(shard, wire.ClassMaintenance, command, m.newImportOperation(shard).Deadline, func(result wire.Result, err error) {
+		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: &wire.NoOp{}}, m.newImportOperation(shard).Deadline, func(result wire.Result, err error) {
 			switch {
 			case m.directory.GetDescriptor(shard).Group.Epoch.GetGeneration() != queue.generation:
 			case err != nil || result.Status != wire.StatusApplied:

@@ -7,7 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -175,26 +175,26 @@ func (s *Store) RestoreCopy(operation Operation, reference *wire.Reference, done
 	})
 }
 
-// FindRecord returns the record of key in page. Its version is zero if the page has none.
-func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, done func(wire.Record, error)) {
-	if page.RecordCount == 0 {
+// FindRecord returns the record of key in the page of row. Its version is zero if the page has none.
+func (s *Store) FindRecord(operation Operation, row *wire.Page, key string, done func(wire.Record, error)) {
+	if row.RecordCount == 0 {
 		done(wire.Record{}, nil)
 		return
 	}
-	reference := &page.Object
+	reference := &row.Object
 	if data := s.cache.getObject(reference.Seed); data != nil {
-		record, err := index.PageData(data).FindRecord(key)
-		done(applySubstitutes(record, page.Substitutes), err)
+		record, err := page.Data(data).FindRecord(key)
+		done(applySubstitutes(record, row.Substitutes), err)
 		return
 	}
 	recordSeed := deriveRecordSeed(reference.Seed, key)
 	if data := s.cache.getObject(recordSeed); data != nil {
 		var record wire.Record
 		err := wire.DecodeValue(data, &record)
-		done(applySubstitutes(record, page.Substitutes), err)
+		done(applySubstitutes(record, row.Substitutes), err)
 		return
 	}
-	// The page arrives in many fragments, so the lookup does not wait for it.
+	// The row arrives in many fragments, so the lookup does not wait for it.
 	if s.cache.countLookup(reference.Seed)%pageFetchThreshold == 0 && s.fetches[reference.Seed] == nil {
 		s.Get(operation, reference, func([]byte, error) {})
 	}
@@ -203,7 +203,7 @@ func (s *Store) FindRecord(operation Operation, page *wire.Page, key string, don
 		found, isFound := reply.(*wire.LookupReply)
 		if isFound {
 			s.cache.addEntry(recordSeed, &cacheEntry{data: wire.AppendValue(nil, &found.Record)})
-			done(applySubstitutes(found.Record, page.Substitutes), nil)
+			done(applySubstitutes(found.Record, row.Substitutes), nil)
 		}
 		return isFound
 	}, func() { done(wire.Record{}, api.ErrUnavailable) })
@@ -234,7 +234,7 @@ func (s *Store) LoadView(operation Operation, view *wire.View, done func(records
 			done(err)
 		})
 	}, func(err error) {
-		records, replaced := index.MergeRecords(paged, view.Records)
+		records, replaced := page.MergeRecords(paged, view.Records)
 		done(records, replaced, err)
 	})
 }
@@ -248,7 +248,7 @@ func applySubstitutes(record wire.Record, substitutes wire.Substitutes) wire.Rec
 }
 
 func decodePage(data []byte, substitutes wire.Substitutes) ([]wire.Record, error) {
-	records, err := index.PageData(data).DecodeRecords()
+	records, err := page.Data(data).DecodeRecords()
 	for _, record := range records {
 		applySubstitutes(record, substitutes)
 	}

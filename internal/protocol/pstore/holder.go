@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -54,7 +54,7 @@ func (s *Store) handleGet(caller rpc.Caller, request *wire.GetRequest) {
 
 func (s *Store) handleLookup(caller rpc.Caller, request *wire.LookupRequest) {
 	s.readCopy(caller, &request.Page, func(data []byte) {
-		if record, err := index.PageData(data).FindRecord(request.Key); err != nil {
+		if record, err := page.Data(data).FindRecord(request.Key); err != nil {
 			caller.Refuse(wire.RefusalUnavailable)
 		} else {
 			caller.Reply(&wire.LookupReply{Record: record})

@@ -11,7 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
@@ -133,16 +133,16 @@ func TestRepeatedLookupsUseTheCacheAndFetchNoPage(t *testing.T) {
 	c := newTestCluster(t, "aaa")
 	c.stores[0].cache = newCache(1 << 20)
 	for version := wire.Version(1); version <= 2; version++ {
-		page := &wire.Page{RecordCount: 1}
+		row := &wire.Page{RecordCount: 1}
 		stored := wire.Record{Key: "key", Version: version, Value: &wire.Reference{Holders: wire.NewHolders([]wire.NodeID{1})}}
 		c.runOperation(0, func(s *Store, operation Operation) {
-			s.Put(operation, "", index.EncodePage([]wire.Record{stored}), func(reference *wire.Reference, _ error) { page.Object = *reference })
+			s.Put(operation, "", page.Encode([]wire.Record{stored}), func(reference *wire.Reference, _ error) { row.Object = *reference })
 		})
 		findRecord := func(key string) (found wire.Record) {
 			err := api.ErrUnavailable
 			c.runOperation(0, func(s *Store, operation Operation) {
 				operation.Class = wire.ClassRead
-				s.FindRecord(operation, page, key, func(record wire.Record, findErr error) { found, err = record, findErr })
+				s.FindRecord(operation, row, key, func(record wire.Record, findErr error) { found, err = record, findErr })
 			})
 			if err != nil {
 				t.Fatal(err)
@@ -150,7 +150,7 @@ func TestRepeatedLookupsUseTheCacheAndFetchNoPage(t *testing.T) {
 			return found
 		}
 		for substitute := wire.NodeID(2); substitute < 2+2*pageFetchThreshold; substitute++ {
-			page.Substitutes = wire.Substitutes(wire.NewHolders([]wire.NodeID{1, substitute}))
+			row.Substitutes = wire.Substitutes(wire.NewHolders([]wire.NodeID{1, substitute}))
 			if record := findRecord("key"); record.Version != version || record.Value.Holders != wire.NewHolders([]wire.NodeID{substitute}) {
 				t.Fatalf("record = %+v, expected version %d on node %d", record, version, substitute)
 			}
@@ -158,8 +158,8 @@ func TestRepeatedLookupsUseTheCacheAndFetchNoPage(t *testing.T) {
 				t.Fatalf("record of an absent key = %+v, expected version 0", record)
 			}
 		}
-		if !c.stores[0].NeedsFetch(&page.Object) {
-			t.Fatal("lookups of 2 keys fetched the whole page")
+		if !c.stores[0].NeedsFetch(&row.Object) {
+			t.Fatal("lookups of 2 keys fetched the whole row")
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,10 +26,14 @@ func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisReques
 	if _, err := s.directory.Catalog.Authorize(request.TokenHash, wire.RoleAdmin); err == nil {
 		recovery.waiveNodes(request.WaivedNodes)
 	}
-	caller.Reply(&wire.Diagnosis{
+	diagnosis := &wire.Diagnosis{
 		AwaitedNodes: recovery.awaitedNodes, SilentNodes: excludeNodes(recovery.awaitedNodes, recovery.blankNodes...),
 		DivergedEpoch: s.divergences.pendingEpochs[g.address.Shard], HasState: g.machine.hasState(), Newest: g.log.last.GetNewer(g.machine.getApplied()),
-	})
+	}
+	if g.commandError != nil {
+		diagnosis.CommandError = g.commandError.Error()
+	}
+	caller.Reply(diagnosis)
 }
 
 // DiagnoseShard sends a wire.DiagnosisRequest to every member of shard, and merges the replies that arrive
@@ -56,6 +61,7 @@ func (s *Store) DiagnoseShard(shard wire.ShardID, waivedNodes []wire.NodeID, tok
 					}
 					merged.DivergedEpoch = max(merged.DivergedEpoch, reply.DivergedEpoch)
 					merged.HasState = merged.HasState || reply.HasState
+					merged.CommandError = cmp.Or(merged.CommandError, reply.CommandError)
 				}
 				if missingNodes = excludeNodes(missingNodes, node); len(missingNodes) == 0 {
 					race.Finish()

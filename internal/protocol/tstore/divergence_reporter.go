@@ -74,7 +74,7 @@ func (r *divergenceReporter) resumePendingReports() error {
 
 func (r *divergenceReporter) proposeDivergence(shard wire.ShardID) {
 	epoch := r.pendingEpochs[shard]
-	r.commitFloors(shard, wire.Floors{DivergedEpoch: epoch}, func(err error) {
+	r.commitUpdate(shard, &wire.DivergenceReport{Epoch: epoch}, func(err error) {
 		r.endpoint.Clock.RunAfter(divergenceReportInterval, func() {
 			if err == nil && r.pendingEpochs[shard] == epoch {
 				delete(r.pendingEpochs, shard)
@@ -86,14 +86,14 @@ func (r *divergenceReporter) proposeDivergence(shard wire.ShardID) {
 	})
 }
 
-func (r *divergenceReporter) commitFloors(shard wire.ShardID, floors wire.Floors, done func(error)) {
+func (r *divergenceReporter) commitUpdate(shard wire.ShardID, update wire.MetadataUpdate, done func(error)) {
 	deadline := r.endpoint.Clock.Now() + divergenceCommitTimeout
-	r.client.Propose(shard, wire.ClassMaintenance, wire.Command{Floors: &floors}, deadline, func(_ wire.Result, err error) { done(err) })
+	r.client.Propose(shard, wire.ClassMaintenance, wire.Command{Body: update}, deadline, func(_ wire.Result, err error) { done(err) })
 }
 
 // getUnacknowledgedEpoch returns the epoch of the newest divergence that no administrator has acknowledged, or zero.
 func (r *divergenceReporter) getUnacknowledgedEpoch(state *index.State) wire.Epoch {
-	if epoch := max(state.Floors.DivergedEpoch, r.pendingEpochs[state.Shard]); epoch > state.Floors.AcknowledgedEpoch {
+	if epoch := max(state.Metadata.DivergedEpoch, r.pendingEpochs[state.Shard]); epoch > state.Metadata.AcknowledgedEpoch {
 		return epoch
 	}
 	return 0
@@ -118,7 +118,7 @@ func (r *divergenceReporter) runAfterAcknowledgement(shard wire.ShardID, callbac
 
 // AcknowledgeDivergence stops shard from reporting the divergences up to epoch.
 func (s *Store) AcknowledgeDivergence(shard wire.ShardID, epoch wire.Epoch, done func(error)) {
-	s.divergences.commitFloors(shard, wire.Floors{AcknowledgedEpoch: epoch}, done)
+	s.divergences.commitUpdate(shard, &wire.DivergenceAcknowledgement{Epoch: epoch}, done)
 }
 
 // IsClosedByDivergence reports that state may lack acknowledged writes, so it must answer no client. The system shard

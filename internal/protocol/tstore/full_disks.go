@@ -17,10 +17,9 @@ func (s *Store) ReportFullDisks(shard wire.ShardID) {
 	}
 }
 
-// refusesInlineValue reports that command would add a value to logs on full disks. Its holders must then decide.
-func (g *group) refusesInlineValue(command *wire.Command) bool {
-	write := command.Write
-	return write != nil && !write.Record.IsTombstone && write.Record.Value == nil && g.raft.isLeader() &&
+// refusesInlineValue reports that write would add a value to logs on full disks. Its holders must then decide.
+func (g *group) refusesInlineValue(write *wire.Write) bool {
+	return !write.Record.IsTombstone && write.Record.Value == nil && g.raft.isLeader() &&
 		(g.endpoint.Clock.Now() < g.disksFullUntil || g.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient)
 }
 

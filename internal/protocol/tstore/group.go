@@ -13,6 +13,8 @@ import (
 type group struct {
 	// disksFullUntil is set by ReportFullDisks.
 	disksFullUntil time.Duration
+	// commandError is set by stopAtUnknownCommand.
+	commandError error
 
 	*membership
 	store *Store
@@ -105,11 +107,28 @@ func (g *group) leaveGroup(cause string) {
 	}
 	g.endpoint.Counters.InconsistentGroups++
 	g.endpoint.Logger.Debug("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
+	g.stopMember()
+	g.divergence.reportDivergence()
+}
+
+// stopAtUnknownCommand keeps the log and the state, so a program that knows the command continues from them. It
+// reports no divergence, because no replica has applied anything wrongly.
+func (g *group) stopAtUnknownCommand(err error) {
+	if g.commandError != nil {
+		return
+	}
+	g.commandError = err
+	g.endpoint.Counters.UnknownCommands++
+	g.endpoint.Logger.Debug("this node cannot decode a committed command, so it has stopped serving that group", "shard", g.address.Shard, "error", err)
+	g.stopMember()
+}
+
+// stopMember makes this member vote, append and serve no more, until its process ends.
+func (g *group) stopMember() {
 	g.raft.markFailed()
 	g.rotation.race.Finish()
 	g.recovery.markFailed()
 	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
-	g.divergence.reportDivergence()
 }
 
 // finishApplying runs everything that waits for the state to advance.
@@ -117,7 +136,7 @@ func (g *group) finishApplying() {
 	if !g.machine.hasState() {
 		return
 	}
-	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.machine.state.Floors.Version > catalog.Version {
+	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.machine.state.Metadata.Version > catalog.Version {
 		catalog.Merge(g.machine.state.GetView("", 1, catalog.Version))
 	}
 	g.serveFollowers()

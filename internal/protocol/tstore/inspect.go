@@ -22,7 +22,7 @@ func (s *Store) ServeBehindBarrier(caller rpc.Caller, address wire.GroupAddress,
 func (s *Store) handleView(caller rpc.Caller, request *wire.ViewRequest) {
 	s.ServeBehindBarrier(caller, request.Group, func(state *index.State) {
 		// The asker's catalog has a change that the system shard has lost.
-		if state.Shard == wire.SystemShard && request.AfterVersion > state.Floors.Version {
+		if state.Shard == wire.SystemShard && request.AfterVersion > state.Metadata.Version {
 			s.divergences.reportDivergence(state.Shard)
 			caller.Refuse(wire.RefusalUnavailable)
 			return
@@ -38,9 +38,9 @@ func (s *Store) handleStatus(caller rpc.Caller, request *wire.StatusRequest) {
 		g := s.findGroup(request.Group)
 		status := &wire.ShardStatus{
 			Shard: state.Shard, Epoch: state.Epoch, Members: g.nodes, PageCount: state.GetPageCount(), ResultCount: state.GetResultCount(),
-			Watermark: state.Watermark, Version: state.Floors.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.hasLeader(),
+			Watermark: state.Watermark, Version: state.Metadata.Version, IsRestoring: state.IsRestoring(), HasLeader: g.raft.hasLeader(),
 		}
-		status.WriteIDFloor = state.Floors.WriteIDTime
+		status.WriteIDFloor = state.Metadata.WriteIDTime
 		status.ExpiresCurrentIDs = s.endpoint.HasClusterTime() && status.WriteIDFloor > s.endpoint.GetTimestamp().Add(2*wire.MaxClockSkew)
 		status.NewestWriteTime = state.GetNewestWriteTime(s.endpoint.GetTimestamp())
 		status.RollbackLimit, status.NeedsSalvage = g.quorums.RollbackLimit, state.NeedsSalvage()

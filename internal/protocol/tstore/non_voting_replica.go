@@ -103,14 +103,17 @@ func (m *nonVotingReplica) getCheckpoint(address wire.GroupAddress) wire.Checkpo
 	return m.state.GetCheckpoint()
 }
 
-// applyReply advances the non-voting replica with a reply from the group at address.
+// applyReply advances the non-voting replica with a reply from the group at address. It drops a state that
+// cannot follow the reply, also at an unknown command.
 func (m *nonVotingReplica) applyReply(address wire.GroupAddress, reply *wire.FollowReply) {
 	if reply.NeedsState && m.getAppliedIndex(address) > 0 {
 		m.state = nil
 	}
 	for _, entry := range reply.Entries {
 		if appliedIndex := m.getAppliedIndex(address); appliedIndex > 0 && entry.Position.Index == appliedIndex+1 {
-			m.state.Apply(entry)
+			if _, err := m.state.Apply(entry); err != nil {
+				m.state = nil
+			}
 		}
 	}
 }

@@ -10,8 +10,9 @@ import (
 // newSealedState returns a state that has applied the seal of successor at the given version.
 func newSealedState(successor *wire.Descriptor, version wire.Version) *index.State {
 	state := index.NewGenesisState(scriptShard, nil, 0, 0)
-	state.Floors.Version = version
-	state.Apply(wire.Entry{Position: wire.Position{Term: 1, Index: 2}, Command: wire.EncodeCommand(&wire.Command{Seal: successor})})
+	state.Metadata.Version = version
+	_, err := state.Apply(wire.Entry{Position: wire.Position{Term: 1, Index: 2}, Command: wire.EncodeCommand(&wire.Command{Body: &wire.Seal{Successor: *successor}})})
+	requireSuccess(err)
 	return state
 }
 
@@ -31,7 +32,7 @@ func TestNonVotingReplicaStartsSuccessorOnlyFromTheSealedState(t *testing.T) {
 		t.Error("the non-voting replica kept a state that a member has contradicted")
 	}
 	m.state = sealed
-	if state := m.reachGoal(goal); state == nil || state.Floors.Version != 1 {
+	if state := m.reachGoal(goal); state == nil || state.Metadata.Version != 1 {
 		t.Errorf("state = %+v, expected the sealed state at version 1", state)
 	}
 }

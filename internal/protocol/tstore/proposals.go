@@ -43,37 +43,34 @@ type proposalState struct {
 	timer          env.Timer
 }
 
-// isClientCommand reports whether command is a write, its cancellation, or an import outside a restore.
-func isClientCommand(command *wire.Command) bool {
-	return command.Write != nil || command.Cancel != nil || command.Swap != nil && command.Swap.ImportRun != wire.ImportRunID{}
-}
-
 // mayOverlapLostGroup reports that the shard is not known to have opened since its reset. The lost group may save
 // writes until then, so this one must not report any as failed. The opening expires their IDs.
 func (g *group) mayOverlapLostGroup() bool {
 	generation := g.address.Epoch.GetGeneration()
-	return generation > 0 && (!g.machine.hasState() || g.machine.state.Floors.RestoredGeneration < generation)
+	return generation > 0 && (!g.machine.hasState() || g.machine.state.Metadata.RestoredGeneration < generation)
 }
 
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 	g, refusal := s.findActiveGroup(request.Group)
 	sentResult, isAnswered := s.sentResults.Peek(proposalID{request.Group, request.Command.Nonce})
+	properties := request.Command.GetKind().GetProperties()
+	write, isWrite := request.Command.Body.(*wire.Write)
 	switch {
 	case isAnswered:
 		// This is equivalent to a delayed duplicate of the reply. A second entry would cost a copy for each member.
 		caller.Reply(sentResult)
 	case refusal != nil:
 		caller.Reply(refusal)
-	case request.Command.Seal != nil || request.Command.Nonce == 0:
+	case properties.IsLeaderOnly || request.Command.Nonce == 0:
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
-	case isClientCommand(&request.Command) && s.IsClosedByDivergence(g.machine.state), g.refusesUnconfirmableWrite(&request.Command):
+	case properties.IsFromClient && s.IsClosedByDivergence(g.machine.state), isWrite && g.refusesUnconfirmableWrite():
 		caller.Refuse(wire.RefusalUnavailable)
 	// A coordinator with a later catalog may know that the restore has ended.
-	case request.Command.Write != nil && s.directory.Catalog.Restore.RefusesWrites() && request.Command.Write.CatalogVersion <= s.directory.Catalog.Version:
+	case isWrite && s.directory.Catalog.Restore.RefusesWrites() && write.CatalogVersion <= s.directory.Catalog.Version:
 		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
-	case request.Command.Cancel != nil && g.mayOverlapLostGroup():
+	case request.Command.GetKind() == wire.KindCancel && g.mayOverlapLostGroup():
 		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
-	case g.refusesInlineValue(&request.Command):
+	case isWrite && g.refusesInlineValue(write):
 		caller.Reply(&wire.Result{Status: wire.StatusDiskFull})
 	case len(g.proposals.callers) >= maxPendingProposals:
 		caller.Refuse(wire.RefusalOverloaded)
@@ -105,7 +102,7 @@ func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
 	}
 	g.proposals.queue = append(g.proposals.queue, &pb.Entry{Data: wire.EncodeCommand(command)})
 	g.proposals.mergedCount += len(command.Merged)
-	g.extendLinger(command.Write != nil || command.ValueOffload != nil)
+	g.extendLinger(command.GetKind().GetProperties().MayLinger)
 	g.raft.scheduleReady()
 }
 
@@ -115,7 +112,7 @@ func (g *group) proposeProgress() {
 		g.extendLinger(false)
 		g.raft.scheduleReady()
 	} else if !g.leader.hasUndecidedEntries() {
-		g.queueProposal(&wire.Command{}, nil)
+		g.queueProposal(&wire.Command{Body: &wire.NoOp{}}, nil)
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *Store) SyncReplica(client *groupclient.Client, shard wire.ShardID, weig
 				return
 			}
 			m.applyReply(address, reply)
-			if reply.NeedsState || reply.HasMore || m.state.IsRestoring() || s.IsClosedByDivergence(m.state) {
+			if m.state == nil || reply.NeedsState || reply.HasMore || m.state.IsRestoring() || s.IsClosedByDivergence(m.state) {
 				done(nil, false)
 				return
 			}

@@ -60,7 +60,7 @@ func (g *group) isRotationDue() bool {
 	switch {
 	case g.store.IsLayoutFrozen:
 		return false
-	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.machine.state.Floors.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
+	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.machine.state.Metadata.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
 		return true
 	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.endpoint.Clock.Now() < g.zones.candidateExpiry) && age >= minAgeWhenMissing:
 		return true
@@ -234,19 +234,22 @@ func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp, order
 // encodeSeal returns the seal that follows the synced log and batch. It applies those to a copy of the state,
 // so that the seal has the digest and the watermark of the leader's state, whichever member publishes it.
 func (g *group) encodeSeal(successor *wire.Descriptor, batch []*pb.Entry) *pb.Entry {
-	state, command := g.machine.state.Clone(), &wire.Command{Seal: successor}
+	state, seal := g.machine.state.Clone(), &wire.Seal{Successor: *successor}
 	var unapplied []*pb.Entry
 	if state.Applied.Index < g.log.last.Index {
 		unapplied = g.log.getEntries(state.Applied.Index, g.log.last.Index)
 	}
-	for _, entry := range slices.Concat(unapplied, batch, []*pb.Entry{{Data: wire.EncodeCommand(command)}}) {
-		state.Apply(wire.Entry{Position: wire.Position{Term: g.raft.term, Index: state.Applied.Index + 1}, Command: entry.GetData()})
+	for _, entry := range slices.Concat(unapplied, batch, []*pb.Entry{{Data: wire.EncodeCommand(&wire.Command{Body: seal})}}) {
+		if _, err := state.Apply(wire.Entry{Position: wire.Position{Term: g.raft.term, Index: state.Applied.Index + 1}, Command: entry.GetData()}); err != nil {
+			// This member stops at that entry, before the seal.
+			break
+		}
 	}
-	if state.Successor != nil {
+	if successor := &seal.Successor; state.Successor != nil {
 		successor.Watermark, successor.StateDigest = state.Watermark, state.StartSuccessor().GetCheckpoint().Digest
 		successor.Recoveries = g.listRecoveries(successor.Group.ID, state.Applied)
 	}
-	return &pb.Entry{Data: wire.EncodeCommand(command)}
+	return &pb.Entry{Data: wire.EncodeCommand(&wire.Command{Body: seal})}
 }
 
 // listRecoveries returns Descriptor.Recoveries for the successor that this leader proposes at the position seal.

@@ -28,6 +28,8 @@ type stateListener interface {
 	finishApplying()
 	// leaveGroup runs instead of applying an entry that contradicts the state.
 	leaveGroup(cause string)
+	// stopAtUnknownCommand runs instead of applying an entry that this program cannot decode.
+	stopAtUnknownCommand(err error)
 }
 
 // stateMachine is a member's replica of the shard's state, and the entries that led to it.
@@ -75,17 +77,21 @@ func (m *stateMachine) applyEntry(entry wire.Entry) {
 	if entry.Position.Index != m.state.Applied.Index+1 {
 		return
 	}
+	m.lagLimit.advanceTo(m.endpoint.Clock.Now(), m.state.Applied)
+	previousFloor := m.state.Metadata.WriteIDTime
+	effect, err := m.state.Apply(entry)
+	if err != nil {
+		m.listener.stopAtUnknownCommand(err)
+		return
+	}
 	if observe := m.config.Observer.OnApply; observe != nil {
 		observe(m.address.Shard, m.address.Epoch, entry.Position.Index, entry.Position.Term, entry.Command)
 	}
-	m.lagLimit.advanceTo(m.endpoint.Clock.Now(), m.state.Applied)
-	previousFloor := m.state.Floors.WriteIDTime
-	effect := m.state.Apply(entry)
 	if observe := m.config.Observer.OnTransition; observe != nil {
 		observe(m.address, m.getCheckpoint(), entry.Command, m.state)
 	}
 	m.checkpoints = append(m.checkpoints, m.state.GetCheckpoint())
-	m.listener.handleStateChange(m.state.Floors.WriteIDTime != previousFloor)
+	m.listener.handleStateChange(m.state.Metadata.WriteIDTime != previousFloor)
 	m.history, m.historyBytes = append(m.history, entry), m.historyBytes+getEntrySize(entry)
 	m.listener.handleEntryApplied(entry, effect)
 }
@@ -150,18 +156,15 @@ func (m *stateMachine) listUndecidedChanges() (changes []wire.UndecidedChange) {
 	}
 	state := m.state.Clone()
 	for _, encoded := range m.log.getEntries(state.Applied.Index, m.log.last.Index) {
-		entry, previousVersion := decodeEntry(encoded), state.Floors.Version
-		result, change := state.Apply(entry).Result, wire.UndecidedChange{Position: entry.Position}
-		switch command, err := wire.DecodeCommand(entry.Command); {
-		case err == nil && command.Write != nil && state.Floors.Version != previousVersion:
-			change.Keys = wire.NewSingleKeyRange(command.Write.Record.Key)
-		case err == nil && command.Swap != nil && len(command.Swap.ImportedKeys) > 0 && result.Status == wire.StatusApplied:
-			change.Keys.Start = command.Swap.NewPages[0].Start
-			_, change.Keys.End = state.GetPageRun(change.Keys.Start, len(command.Swap.NewPages))
-		default:
-			continue
+		entry := decodeEntry(encoded)
+		effect, err := state.Apply(entry)
+		if err != nil {
+			// The entry may change any key, and the effect of the later ones depends on it.
+			return append(changes, wire.UndecidedChange{Position: entry.Position})
 		}
-		changes = append(changes, change)
+		if effect.Changed != nil {
+			changes = append(changes, wire.UndecidedChange{Position: entry.Position, Keys: *effect.Changed})
+		}
 	}
 	return changes
 }

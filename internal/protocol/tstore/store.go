@@ -137,7 +137,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 			}
 			state := index.NewGenesisState(g.address.Shard, records, genesis.CreatedAt, s.config.ResultRetention)
 			if state.Shard != wire.SystemShard {
-				state.Floors.Version = max(state.Floors.Version, genesis.FirstVersion)
+				state.Metadata.Version = max(state.Metadata.Version, genesis.FirstVersion)
 			}
 			g.installState(state)
 		}

@@ -75,7 +75,7 @@ func (l *raftLog) getReplacedRanges(base *index.State, lastIndex uint64) []env.M
 
 // snapshotLoader holds a snapshot whose pieces have not all been read. A header of format version 1 has all items.
 type snapshotLoader struct {
-	header     wire.State
+	header     *wire.State
 	builder    *index.Builder
 	pieceCount uint32
 }
@@ -86,8 +86,8 @@ func (l *raftLog) loadSnapshotRecord(key, value []byte) (err error) {
 	switch {
 	case key[groupPrefixSize] == snapshotSuffix && loader == nil && l.base == nil:
 		loader = new(snapshotLoader)
-		if err = wire.DecodeDiskRecord(value, &loader.header); err == nil {
-			loader.builder, err = newGroupBuilder(&loader.header, l.descriptor.Group)
+		if loader.header, err = index.DecodeStoredHeader(value); err == nil {
+			loader.builder, err = newGroupBuilder(loader.header, l.descriptor.Group)
 		}
 	case loader != nil && bytes.Equal(key, l.getPieceKey(loader.header.Applied.Index, loader.pieceCount)):
 		var piece wire.StatePiece

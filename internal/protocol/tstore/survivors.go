@@ -42,7 +42,7 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 		reply.Committed, reply.Last = g.log.applied.Position.GetNewer(g.machine.state.Applied), g.log.last
 		reply.UndecidedChanges = g.machine.listUndecidedChanges()
 		reply.Source = wire.ResetSource{
-			Group: g.address, Checkpoint: g.machine.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.machine.state.Floors.Version, Watermark: g.machine.state.Watermark,
+			Group: g.address, Checkpoint: g.machine.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.machine.state.Metadata.Version, Watermark: g.machine.state.Watermark,
 			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.machine.state.IsRestoring(), RetainsDerivedResults: true,
 		}
 	}

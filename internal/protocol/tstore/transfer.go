@@ -219,5 +219,5 @@ func newGroupBuilder(header *wire.State, address wire.GroupAddress) (*index.Buil
 	if header == nil || header.Shard != address.Shard || header.Epoch != address.Epoch || header.Applied.Index == 0 {
 		return nil, errors.New("the header of the snapshot is missing, or is not that of a state of its group")
 	}
-	return index.NewBuilder(header), nil
+	return index.NewBuilder(header)
 }

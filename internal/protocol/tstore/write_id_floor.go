@@ -44,7 +44,7 @@ func (f *writeIDFloor) recordChange() { f.changedAt = f.endpoint.Clock.Now() }
 func (f *writeIDFloor) advanceIfDue() {
 	age := f.endpoint.Clock.Now() - f.changedAt
 	isStepDue := age >= f.config.ResultRetention/floorStepCount
-	if isStepDue || age >= minFloorInterval && f.getCatchUpFloor() > f.machine.state.Floors.WriteIDTime {
+	if isStepDue || age >= minFloorInterval && f.getCatchUpFloor() > f.machine.state.Metadata.WriteIDTime {
 		f.advanceFloor()
 	}
 }
@@ -60,11 +60,11 @@ func (f *writeIDFloor) advanceFloor() {
 	if len(clocks) < f.majority {
 		return
 	}
-	current := f.machine.state.Floors.WriteIDTime
+	current := f.machine.state.Metadata.WriteIDTime
 	maxFloor := max(current.Add((now-f.changedAt)*5/4), f.getCatchUpFloor())
 	floor := min(clocks[len(clocks)-f.majority].Add(-f.config.ResultRetention), maxFloor)
 	if floor > current {
-		f.proposals.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: floor}}, nil)
+		f.proposals.queueProposal(&wire.Command{Body: &wire.WriteIDFloor{WriteIDTime: floor}}, nil)
 	} else {
 		f.changedAt = now
 	}
@@ -74,8 +74,8 @@ func (f *writeIDFloor) advanceFloor() {
 // forward step of the cluster time that this process has observed only if the shard would otherwise fill.
 func (f *writeIDFloor) getCatchUpFloor() wire.Timestamp {
 	// A CatchUpTime that is further ahead comes from a wrong clock.
-	if now, until := f.endpoint.GetTimestamp(), f.machine.state.Floors.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
-		return f.machine.state.Floors.WriteIDTime
+	if now, until := f.endpoint.GetTimestamp(), f.machine.state.Metadata.CatchUpTime; now < until && until <= now.Add(index.DefaultResultRetention) {
+		return f.machine.state.Metadata.WriteIDTime
 	}
 	steadyFloor := f.endpoint.GetSteadyTimestamp().Add(-f.config.ResultRetention)
 	return max(f.machine.state.GetCatchUpFloor(), min(f.machine.state.GetClientCatchUpFloor(), steadyFloor))
@@ -90,6 +90,6 @@ func (f *writeIDFloor) correctGenesisFloor(memberTime wire.Timestamp) {
 	}
 	if clocks := f.leader.listMemberClocks(); len(clocks) >= f.majority && clocks[f.majority-1] < minCorrectTime {
 		f.hasProposedCorrection = true
-		f.proposals.queueProposal(&wire.Command{Floors: &wire.Floors{WriteIDTime: clocks[f.majority-1].Add(-retention), ReplacedWriteIDTime: genesisFloor}}, nil)
+		f.proposals.queueProposal(&wire.Command{Body: &wire.GenesisFloorCorrection{WriteIDTime: clocks[f.majority-1].Add(-retention), GenesisTime: genesisFloor}}, nil)
 	}
 }

@@ -78,17 +78,12 @@ func (g *group) getMinSuccessorSize() int {
 }
 
 // refusesUnconfirmableWrite keeps a write that could not be acknowledged from becoming visible.
-func (g *group) refusesUnconfirmableWrite(command *wire.Command) bool {
-	if command.Write == nil || !g.raft.isLeader() {
+func (g *group) refusesUnconfirmableWrite() bool {
+	if !g.raft.isLeader() {
 		return false
 	}
 	_, isIsolated := g.findIsolatedZone()
 	return isIsolated
-}
-
-// reportsSavedData is true for the commands whose StatusApplied tells a client that its data is saved.
-func reportsSavedData(command *wire.Command) bool {
-	return command.Write != nil || command.Cancel != nil || command.Import != nil || command.Swap != nil && len(command.Swap.ImportedKeys) > 0
 }
 
 // needsZoneConfirmation takes an applied entry and its result.
@@ -96,8 +91,8 @@ func (g *group) needsZoneConfirmation(entry wire.Entry, result *wire.Result) boo
 	if len(g.getCriticalZones()) == 0 {
 		return false
 	}
-	command, err := wire.DecodeCommand(entry.Command)
-	return err == nil && reportsSavedData(command) && (result.Status == wire.StatusApplied || len(command.Merged) > 0)
+	reportsSavedData := result.Status == wire.StatusApplied || len(result.Merged) > 0
+	return reportsSavedData && !wire.GetCommandKind(entry.Command).GetProperties().SkipsZoneConfirmation
 }
 
 // confirmResults sends the results in proposals.unconfirmed once a member outside each critical zone has synced the

@@ -1,6 +1,6 @@
 package wire
 
-// A catalog version starts with the system shard's Floors.DivergedEpoch. A copy of the catalog from before a
+// A catalog version starts with the system shard's ShardMetadata.DivergedEpoch. A copy of the catalog from before a
 // divergence may hold lost changes, so it is replaced and not updated.
 const catalogEpochShift = 32
 

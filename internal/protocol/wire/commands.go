@@ -1,34 +1,18 @@
 package wire
 
-import (
-	"encoding/binary"
-	"errors"
-)
+//msgp:vartuple Write Cancel Swap CatalogChange Result NoOp Seal CopyUpdate
 
-//msgp:vartuple Command Write Cancel Swap Floors CatalogChange Result
+// NoOp changes nothing. Its result proves that every earlier entry is committed, and confirmed outside each critical zone.
+type NoOp struct{}
 
-// Command is one input of a shard's state machine. At most one of its pointers is set. Applying a command
-// twice is harmless, because proposals are retried.
-type Command struct {
-	// Nonce lets the leader match the applied entry with its proposer.
-	Nonce   uint64
-	Write   *Write
-	Cancel  *Cancel
-	Swap    *Swap
-	Floors  *Floors
-	Catalog *CatalogChange
-	Seal    *Descriptor
-	// PageCopies is set in place of a pointer. CopySequences may accompany any command.
-	PageCopies    []PageCopies
-	CopySequences []CopySequence
-	// Token, unless zero, is charged with the results and the records that the command adds.
-	Token TokenTag
-	// Merged may accompany Write.
-	Merged       []MergedWrite
-	ValueOffload *ValueOffload
-	Import       *ImportCommand
-	// ResultLimit, unless zero, lowers the limit on the shard's results for this command. The leader sets it.
-	ResultLimit uint32
+// Seal ends a group. It is the last entry that takes effect.
+type Seal struct {
+	Successor Descriptor
+}
+
+// CopyUpdate records the copy counts and the repairs of pages.
+type CopyUpdate struct {
+	Pages []PageCopies
 }
 
 // Write stores Record, under a version that the state machine assigns.
@@ -47,13 +31,7 @@ type Write struct {
 	IsIDOld bool
 	// IDScope is ComputeIDScope of the key. Zero scopes ID by HashKey.
 	IDScope uint64
-	// RenewsRecord is false in a command of format 3. With it, an identical request replaces its key's copies without
-	// rejecting a swap, and an identical delete whose tombstone was flushed gets a new version.
-	RenewsRecord bool
-	// RenewsTombstone is false before format 5. With it, an identical delete also gets a new version over a later tombstone,
-	// and the result of an identical request after a restore does not expire with the version that it repeats.
-	RenewsTombstone bool
-	// RetainedUntil, unless zero, sets Floors.CatchUpTime, because ID is too old for IsIDOld alone to retain its result.
+	// RetainedUntil, unless zero, sets ShardMetadata.CatchUpTime, because ID is too old for IsIDOld alone to retain its result.
 	RetainedUntil Timestamp
 	// IDSalt, unless zero, distinguishes identical requests that have drawn the same derived ID.
 	IDSalt uint32
@@ -80,7 +58,7 @@ type Swap struct {
 	// swap is rejected. CatalogVersion authorizes them, and a Cancel of ImportID with an empty key stops them.
 	ImportedKeys []KeyHash
 	ImportID     WriteID
-	// CatalogVersion is also at most that of the roster that placed the new objects. Before format version 3, only imports have one.
+	// CatalogVersion is also at most that of the roster that placed the new objects.
 	CatalogVersion Version
 	// OldRevisionSum is the sum of the revisions of the old pages. A swap from before a repair would undo it.
 	OldRevisionSum uint32
@@ -92,43 +70,9 @@ type Swap struct {
 	// IsSalvage restricts the swap to the restore in the generation of Version. NewPages lack the unreadable keys of LostRanges.
 	IsSalvage  bool
 	LostRanges []KeyRange
-	// With ListsMergedValues, recent keeps the values that are in neither FreshVersions nor MergedSeedPrefixes. The latter
-	// has the sorted GetSeedPrefix of each reference that the merge saw in recent.
-	ListsMergedValues  bool
+	// MergedSeedPrefixes has the sorted GetSeedPrefix of each reference that the merge saw in recent. Recent keeps the
+	// values that are in neither this list nor FreshVersions.
 	MergedSeedPrefixes []uint64
-}
-
-// Floors are lower bounds in a shard's state. They never decrease.
-type Floors struct {
-	// CatalogVersion refuses writes that were authorized by an older catalog. A revocation is complete
-	// once every data shard has committed its version.
-	CatalogVersion Version
-	// Version is less than the version of every later write.
-	Version Version
-	// WriteIDTime expires the write IDs that are older.
-	WriteIDTime Timestamp
-	// RestoredGeneration ends a restore that started in this generation or an earlier one.
-	RestoredGeneration Generation
-	// DivergedEpoch is the newest epoch in which a node found that replicas of the shard differ. The shard
-	// reports that until an administrator raises AcknowledgedEpoch to it.
-	DivergedEpoch     Epoch
-	AcknowledgedEpoch Epoch
-	// RestoringGeneration closes the shard to clients until RestoredGeneration reaches it.
-	RestoringGeneration Generation
-	// A derived ID before DerivedIDTime may belong to a copy of a request whose result a reset has lost.
-	DerivedIDTime Timestamp
-	// RetainsDerivedResults is set only in a command. It renews the results of the derived IDs that WriteIDTime expires.
-	RetainsDerivedResults bool
-	// StrictDerivedIDTime refuses the older ones of those IDs even for a key that is unchanged since the reset.
-	StrictDerivedIDTime Timestamp
-	// OpeningVersion is set only in a state. It is the version counter at the end of the last reset's restore.
-	OpeningVersion Version
-	// KeyMarkerTime is set only in a state. It is the time in the ID of the newest key marker.
-	KeyMarkerTime Timestamp
-	// ReplacedWriteIDTime in a command lowers a floor of exactly this time to WriteIDTime. A state records it, and accepts no second one.
-	ReplacedWriteIDTime Timestamp
-	// CatchUpTime is set only in a state. Until that cluster time, a lagging WriteIDTime advances only gradually.
-	CatchUpTime Timestamp
 }
 
 // CatalogChange stores Records in the system shard, under one new version.
@@ -213,48 +157,4 @@ type Result struct {
 	ImportCounts *ImportCounts
 	// ConfirmedVersion is then that field of the run.
 	ConfirmedVersion Version
-}
-
-// Scope says which reads must wait for an undecided entry.
-type Scope uint8
-
-// The scopes.
-const (
-	ScopeNoKey Scope = iota
-	ScopeOneKey
-	ScopeAllKeys
-)
-
-// commandHeaderSize covers the scope and the key hash, which a barrier reads without decoding the rest.
-const commandHeaderSize = 9
-
-// EncodeCommand returns the form of command in a log entry.
-func EncodeCommand(command *Command) []byte {
-	header := make([]byte, commandHeaderSize, commandHeaderSize+command.Msgsize())
-	switch {
-	case command.Write != nil:
-		header[0] = byte(ScopeOneKey)
-		binary.BigEndian.PutUint64(header[1:], uint64(HashKey(command.Write.Record.Key)))
-	case command.Seal != nil, command.Catalog != nil, command.Swap != nil && len(command.Swap.ImportedKeys) > 0,
-		command.Floors != nil && max(command.Floors.RestoringGeneration, command.Floors.RestoredGeneration) > 0:
-		header[0] = byte(ScopeAllKeys)
-	}
-	return AppendValue(header, command)
-}
-
-// DecodeCommand reverses EncodeCommand.
-func DecodeCommand(data []byte) (*Command, error) {
-	if len(data) < commandHeaderSize {
-		return nil, errors.New("command is shorter than its header")
-	}
-	command := new(Command)
-	return command, DecodeValue(data[commandHeaderSize:], command)
-}
-
-// GetCommandScope returns the scope of an encoded command, and for ScopeOneKey the hash of the key.
-func GetCommandScope(data []byte) (Scope, KeyHash) {
-	if len(data) < commandHeaderSize {
-		return ScopeNoKey, 0
-	}
-	return Scope(data[0]), KeyHash(binary.BigEndian.Uint64(data[1:]))
 }

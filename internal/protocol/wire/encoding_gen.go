@@ -853,6 +853,54 @@ func (z *CatalogChange) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CatalogFloor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CatalogFloor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CatalogFloor) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z CatalogRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -1290,402 +1338,135 @@ func (z *ClusterID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CommandFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint8(o, z.Kind)
 	o = msgp.AppendUint64(o, z.Nonce)
-	if z.Write == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Write.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Write")
-			return
-		}
-	}
-	if z.Cancel == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Cancel.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Cancel")
-			return
-		}
-	}
-	if z.Swap == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Swap.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Swap")
-			return
-		}
-	}
-	if z.Floors == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Floors.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Floors")
-			return
-		}
-	}
-	if z.Catalog == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Catalog.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Catalog")
-			return
-		}
-	}
-	if z.Seal == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Seal.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Seal")
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.PageCopies)))
-	for za0001 := range z.PageCopies {
-		o, err = z.PageCopies[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "PageCopies", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.CopySequences)))
-	for za0002 := range z.CopySequences {
-		o, err = z.CopySequences[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "CopySequences", za0002)
-			return
-		}
-	}
 	o = msgp.AppendUint64(o, uint64(z.Token))
+	o = msgp.AppendUint32(o, z.ResultLimit)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopySequences)))
+	for za0001 := range z.CopySequences {
+		o, err = z.CopySequences[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CopySequences", za0001)
+			return
+		}
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
-	for za0003 := range z.Merged {
+	for za0002 := range z.Merged {
 		// array header, size 2
 		o = append(o, 0x92)
-		o, err = z.Merged[za0003].Write.MarshalMsg(o)
+		o, err = z.Merged[za0002].Write.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Merged", za0003, "Write")
+			err = msgp.WrapError(err, "Merged", za0002, "Write")
 			return
 		}
-		o = msgp.AppendUint64(o, uint64(z.Merged[za0003].Token))
+		o = msgp.AppendUint64(o, uint64(z.Merged[za0002].Token))
 	}
-	if z.ValueOffload == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.ValueOffload.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "ValueOffload")
-			return
-		}
-	}
-	if z.Import == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Import.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Import")
-			return
-		}
-	}
-	o = msgp.AppendUint32(o, z.ResultLimit)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *CommandFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Kind, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Kind")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Nonce")
+			err = msgp.WrapError(err, "Token")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Write = nil
-		} else {
-			if z.Write == nil {
-				z.Write = new(Write)
-			}
-			bts, err = z.Write.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Write")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Cancel = nil
-		} else {
-			if z.Cancel == nil {
-				z.Cancel = new(Cancel)
-			}
-			bts, err = z.Cancel.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Cancel")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Swap = nil
-		} else {
-			if z.Swap == nil {
-				z.Swap = new(Swap)
-			}
-			bts, err = z.Swap.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Swap")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Floors = nil
-		} else {
-			if z.Floors == nil {
-				z.Floors = new(Floors)
-			}
-			bts, err = z.Floors.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Floors")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Catalog = nil
-		} else {
-			if z.Catalog == nil {
-				z.Catalog = new(CatalogChange)
-			}
-			bts, err = z.Catalog.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Catalog")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Seal = nil
-		} else {
-			if z.Seal == nil {
-				z.Seal = new(Descriptor)
-			}
-			bts, err = z.Seal.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seal")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Token = TokenTag(zb0002)
+	}
+	z.ResultLimit, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ResultLimit")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CopySequences")
+		return
+	}
+	if cap(z.CopySequences) >= int(zb0003) {
+		z.CopySequences = (z.CopySequences)[:zb0003]
+	} else {
+		z.CopySequences = make([]CopySequence, zb0003)
+	}
+	for za0001 := range z.CopySequences {
+		bts, err = z.CopySequences[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "PageCopies")
+			err = msgp.WrapError(err, "CopySequences", za0001)
 			return
 		}
-		if cap(z.PageCopies) >= int(zb0002) {
-			z.PageCopies = (z.PageCopies)[:zb0002]
-		} else {
-			z.PageCopies = make([]PageCopies, zb0002)
-		}
-		for za0001 := range z.PageCopies {
-			bts, err = z.PageCopies[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PageCopies", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "CopySequences")
-			return
-		}
-		if cap(z.CopySequences) >= int(zb0003) {
-			z.CopySequences = (z.CopySequences)[:zb0003]
-		} else {
-			z.CopySequences = make([]CopySequence, zb0003)
-		}
-		for za0002 := range z.CopySequences {
-			bts, err = z.CopySequences[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CopySequences", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Token")
-				return
-			}
-			z.Token = TokenTag(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Merged")
+		return
+	}
+	if cap(z.Merged) >= int(zb0004) {
+		z.Merged = (z.Merged)[:zb0004]
+	} else {
+		z.Merged = make([]MergedWrite, zb0004)
+	}
+	for za0002 := range z.Merged {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Merged")
+			err = msgp.WrapError(err, "Merged", za0002)
 			return
 		}
-		if cap(z.Merged) >= int(zb0005) {
-			z.Merged = (z.Merged)[:zb0005]
-		} else {
-			z.Merged = make([]MergedWrite, zb0005)
-		}
-		for za0003 := range z.Merged {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for zb0005 > 0 {
+			bts, err = z.Merged[za0002].Write.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Merged", za0003)
+				err = msgp.WrapError(err, "Merged", za0002, "Write")
 				return
 			}
-			for zb0006 > 0 {
-				bts, err = z.Merged[za0003].Write.UnmarshalMsg(bts)
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			{
+				var zb0006 uint64
+				zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Merged", za0003, "Write")
+					err = msgp.WrapError(err, "Merged", za0002, "Token")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
-					break
+				z.Merged[za0002].Token = TokenTag(zb0006)
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
 				}
-				{
-					var zb0007 uint64
-					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Merged", za0003, "Token")
-						return
-					}
-					z.Merged[za0003].Token = TokenTag(zb0007)
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.ValueOffload = nil
-		} else {
-			if z.ValueOffload == nil {
-				z.ValueOffload = new(ValueOffload)
-			}
-			bts, err = z.ValueOffload.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ValueOffload")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Import = nil
-		} else {
-			if z.Import == nil {
-				z.Import = new(ImportCommand)
-			}
-			bts, err = z.Import.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Import")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ResultLimit, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ResultLimit")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
 			}
 		}
 	}
@@ -1694,61 +1475,15 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Command) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
-	if z.Write == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Write.Msgsize()
-	}
-	if z.Cancel == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Cancel.Msgsize()
-	}
-	if z.Swap == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Swap.Msgsize()
-	}
-	if z.Floors == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Floors.Msgsize()
-	}
-	if z.Catalog == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Catalog.Msgsize()
-	}
-	if z.Seal == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Seal.Msgsize()
+func (z *CommandFields) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.CopySequences {
+		s += z.CopySequences[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0001 := range z.PageCopies {
-		s += z.PageCopies[za0001].Msgsize()
+	for za0002 := range z.Merged {
+		s += 1 + z.Merged[za0002].Write.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.CopySequences {
-		s += z.CopySequences[za0002].Msgsize()
-	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0003 := range z.Merged {
-		s += 1 + z.Merged[za0003].Write.Msgsize() + msgp.Uint64Size
-	}
-	if z.ValueOffload == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.ValueOffload.Msgsize()
-	}
-	if z.Import == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Import.Msgsize()
-	}
-	s += msgp.Uint32Size
 	return
 }
 
@@ -1970,6 +1705,73 @@ func (z *CopySummary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopySummary) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopyUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+	for za0001 := range z.Pages {
+		o, err = z.Pages[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages")
+			return
+		}
+		if cap(z.Pages) >= int(zb0002) {
+			z.Pages = (z.Pages)[:zb0002]
+		} else {
+			z.Pages = make([]PageCopies, zb0002)
+		}
+		for za0001 := range z.Pages {
+			bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pages", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopyUpdate) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pages {
+		s += z.Pages[za0001].Msgsize()
+	}
 	return
 }
 
@@ -2571,8 +2373,8 @@ func (z *Descriptor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AwaitedNodes)))
 	for za0001 := range z.AwaitedNodes {
 		o = msgp.AppendUint16(o, uint16(z.AwaitedNodes[za0001]))
@@ -2591,6 +2393,7 @@ func (z *Diagnosis) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o = msgp.AppendBool(o, z.HasState)
+	o = msgp.AppendString(o, z.CommandError)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2607,8 +2410,8 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -2722,6 +2525,11 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "HasState")
 		return
 	}
+	z.CommandError, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CommandError")
+		return
+	}
 	bts, err = z.Applied.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -2733,7 +2541,7 @@ func (z *Diagnosis) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Diagnosis) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.SilentNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NewestNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + z.Applied.Msgsize()
+	s = 1 + msgp.ArrayHeaderSize + (len(z.AwaitedNodes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.SilentNodes) * (msgp.Uint16Size)) + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.NewestNodes) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CommandError) + z.Applied.Msgsize()
 	return
 }
 
@@ -2957,6 +2765,102 @@ func (z *DiskID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z DiskID) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DivergenceAcknowledgement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DivergenceAcknowledgement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DivergenceAcknowledgement) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z DivergenceReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DivergenceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+			z.Epoch = Epoch(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z DivergenceReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
 	return
 }
 
@@ -3225,219 +3129,6 @@ func (z *FetchCopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCopyRequest) Msgsize() (s int) {
 	s = 1 + z.Copy.Msgsize() + msgp.Uint16Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Floors) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
-	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
-	o = msgp.AppendUint64(o, uint64(z.Version))
-	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
-	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
-	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
-	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
-	o = msgp.AppendUint32(o, uint32(z.RestoringGeneration))
-	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
-	o = msgp.AppendBool(o, z.RetainsDerivedResults)
-	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
-	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
-	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
-	o = msgp.AppendInt64(o, int64(z.ReplacedWriteIDTime))
-	o = msgp.AppendInt64(o, int64(z.CatchUpTime))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Floors) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CatalogVersion")
-				return
-			}
-			z.CatalogVersion = Version(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Version")
-				return
-			}
-			z.Version = Version(zb0003)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0004 int64
-			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "WriteIDTime")
-				return
-			}
-			z.WriteIDTime = Timestamp(zb0004)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RestoredGeneration")
-				return
-			}
-			z.RestoredGeneration = Generation(zb0005)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DivergedEpoch")
-				return
-			}
-			z.DivergedEpoch = Epoch(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0007 uint64
-			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "AcknowledgedEpoch")
-				return
-			}
-			z.AcknowledgedEpoch = Epoch(zb0007)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RestoringGeneration")
-				return
-			}
-			z.RestoringGeneration = Generation(zb0008)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0009 int64
-			zb0009, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DerivedIDTime")
-				return
-			}
-			z.DerivedIDTime = Timestamp(zb0009)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RetainsDerivedResults, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RetainsDerivedResults")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0010 int64
-			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "StrictDerivedIDTime")
-				return
-			}
-			z.StrictDerivedIDTime = Timestamp(zb0010)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OpeningVersion")
-				return
-			}
-			z.OpeningVersion = Version(zb0011)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0012 int64
-			zb0012, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "KeyMarkerTime")
-				return
-			}
-			z.KeyMarkerTime = Timestamp(zb0012)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0013 int64
-			zb0013, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ReplacedWriteIDTime")
-				return
-			}
-			z.ReplacedWriteIDTime = Timestamp(zb0013)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0014 int64
-			zb0014, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CatchUpTime")
-				return
-			}
-			z.CatchUpTime = Timestamp(zb0014)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Floors) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -3880,6 +3571,67 @@ func (z *Genesis) Msgsize() (s int) {
 		s += z.LaterNodes[za0004].Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z GenesisFloorCorrection) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.GenesisTime))
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GenesisFloorCorrection) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GenesisTime")
+				return
+			}
+			z.GenesisTime = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteIDTime")
+				return
+			}
+			z.WriteIDTime = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GenesisFloorCorrection) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -6351,6 +6103,41 @@ func (z *MergedWrite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MergedWrite) Msgsize() (s int) {
 	s = 1 + z.Write.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z NoOp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 0
+	o = append(o, 0x90)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NoOp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z NoOp) Msgsize() (s int) {
+	s = 1
 	return
 }
 
@@ -9693,6 +9480,106 @@ func (z *Restore) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RestoreEnd) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
+	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredGeneration")
+				return
+			}
+			z.RestoredGeneration = Generation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteIDTime")
+				return
+			}
+			z.WriteIDTime = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DerivedIDTime")
+				return
+			}
+			z.DerivedIDTime = Timestamp(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 int64
+			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StrictDerivedIDTime")
+				return
+			}
+			z.StrictDerivedIDTime = Timestamp(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RestoreEnd) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RestorePhase) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -9717,6 +9604,80 @@ func (z *RestorePhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RestorePhase) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RestoreStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	o = msgp.AppendUint32(o, uint32(z.RestoringGeneration))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RestoreStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteIDTime")
+				return
+			}
+			z.WriteIDTime = Timestamp(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoringGeneration")
+				return
+			}
+			z.RestoringGeneration = Generation(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RestoreStart) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 
@@ -10102,30 +10063,50 @@ func (z *Salvage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Scope) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Successor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor")
+		return
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Scope) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Successor.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Successor")
 			return
 		}
-		(*z) = Scope(zb0001)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Scope) Msgsize() (s int) {
-	s = msgp.Uint8Size
+func (z *Seal) Msgsize() (s int) {
+	s = 1 + z.Successor.Msgsize()
 	return
 }
 
@@ -10425,6 +10406,219 @@ func (z *ShardID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ShardID) Msgsize() (s int) {
 	s = msgp.Uint16Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 14
+	o = append(o, 0x9e)
+	o = msgp.AppendUint8(o, z.Format)
+	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	o = msgp.AppendInt64(o, int64(z.ReplacedWriteIDTime))
+	o = msgp.AppendInt64(o, int64(z.CatchUpTime))
+	o = msgp.AppendUint32(o, uint32(z.RestoringGeneration))
+	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
+	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
+	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
+	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
+	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
+	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
+	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Format, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVersion")
+				return
+			}
+			z.CatalogVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = Version(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteIDTime")
+				return
+			}
+			z.WriteIDTime = Timestamp(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedWriteIDTime")
+				return
+			}
+			z.ReplacedWriteIDTime = Timestamp(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 int64
+			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatchUpTime")
+				return
+			}
+			z.CatchUpTime = Timestamp(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoringGeneration")
+				return
+			}
+			z.RestoringGeneration = Generation(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredGeneration")
+				return
+			}
+			z.RestoredGeneration = Generation(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 uint64
+			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OpeningVersion")
+				return
+			}
+			z.OpeningVersion = Version(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 int64
+			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DerivedIDTime")
+				return
+			}
+			z.DerivedIDTime = Timestamp(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0011 int64
+			zb0011, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StrictDerivedIDTime")
+				return
+			}
+			z.StrictDerivedIDTime = Timestamp(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0012 int64
+			zb0012, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyMarkerTime")
+				return
+			}
+			z.KeyMarkerTime = Timestamp(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0013 uint64
+			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DivergedEpoch")
+				return
+			}
+			z.DivergedEpoch = Epoch(zb0013)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0014 uint64
+			zb0014, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcknowledgedEpoch")
+				return
+			}
+			z.AcknowledgedEpoch = Epoch(zb0014)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShardMetadata) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -10735,17 +10929,17 @@ func (z *ShardStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint16(o, uint16(z.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Applied.Term)
 	o = msgp.AppendUint64(o, z.Applied.Index)
-	o, err = z.Floors.MarshalMsg(o)
+	o, err = z.Metadata.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Floors")
+		err = msgp.WrapError(err, "Metadata")
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.Watermark))
@@ -10834,6 +11028,15 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.TermEnds[za0008].Term)
 		o = msgp.AppendUint64(o, z.TermEnds[za0008].Index)
 	}
+	o = msgp.AppendBytes(o, z.LegacyImports)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LegacyTombstones)))
+	for za0009 := range z.LegacyTombstones {
+		o, err = z.LegacyTombstones[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyTombstones", za0009)
+			return
+		}
+	}
 	return
 }
 
@@ -10904,9 +11107,9 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Floors.UnmarshalMsg(bts)
+		bts, err = z.Metadata.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Floors")
+			err = msgp.WrapError(err, "Metadata")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -11243,6 +11446,35 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LegacyImports, bts, err = msgp.ReadBytesBytes(bts, z.LegacyImports)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyImports")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LegacyTombstones")
+			return
+		}
+		if cap(z.LegacyTombstones) >= int(zb0019) {
+			z.LegacyTombstones = (z.LegacyTombstones)[:zb0019]
+		} else {
+			z.LegacyTombstones = make([]Record, zb0019)
+		}
+		for za0009 := range z.LegacyTombstones {
+			bts, err = z.LegacyTombstones[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LegacyTombstones", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11257,7 +11489,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 3 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Floors.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Metadata.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Pages {
 		s += z.Pages[za0001].Msgsize()
 	}
@@ -11289,7 +11521,10 @@ func (z *State) Msgsize() (s int) {
 	} else {
 		s += z.Salvage.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.TermEnds) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.TermEnds) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.LegacyImports) + msgp.ArrayHeaderSize
+	for za0009 := range z.LegacyTombstones {
+		s += z.LegacyTombstones[za0009].Msgsize()
+	}
 	return
 }
 
@@ -12232,8 +12467,8 @@ func (z *SurvivorRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -12275,7 +12510,6 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.LostRanges[za0008].Start)
 		o = msgp.AppendString(o, z.LostRanges[za0008].End)
 	}
-	o = msgp.AppendBool(o, z.ListsMergedValues)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.MergedSeedPrefixes)))
 	for za0009 := range z.MergedSeedPrefixes {
 		o = msgp.AppendUint64(o, z.MergedSeedPrefixes[za0009])
@@ -12555,14 +12789,6 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.ListsMergedValues, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ListsMergedValues")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		var zb0014 uint32
 		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -12606,7 +12832,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0008 := range z.LostRanges {
 		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0008].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0008].End)
 	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.MergedSeedPrefixes) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.MergedSeedPrefixes) * (msgp.Uint64Size))
 	return
 }
 
@@ -13563,8 +13789,8 @@ func (z *WakeNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	o, err = z.Record.MarshalMsg(o)
@@ -13589,8 +13815,6 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendBool(o, z.IsIDOld)
 	o = msgp.AppendUint64(o, z.IDScope)
-	o = msgp.AppendBool(o, z.RenewsRecord)
-	o = msgp.AppendBool(o, z.RenewsTombstone)
 	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
 	o = msgp.AppendUint32(o, z.IDSalt)
 	return
@@ -13711,22 +13935,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RenewsRecord, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RenewsRecord")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RenewsTombstone, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RenewsTombstone")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		{
 			var zb0005 int64
 			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
@@ -13761,7 +13969,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 
@@ -13786,6 +13994,54 @@ func (z *WriteID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteID) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WriteIDFloor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WriteIDFloor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WriteIDTime")
+				return
+			}
+			z.WriteIDTime = Timestamp(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WriteIDFloor) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
 	return
 }
 

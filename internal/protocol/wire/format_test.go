@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -9,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire/sample"
 )
 
 // diskRecordTypes lists the values that are stored, on a disk or inside a record of the system shard.
@@ -25,42 +24,10 @@ func newValueOfType(example Value) Value {
 // newSample returns a value of example's type in which every field is set. A field's content depends on
 // its name, so reordering two fields of one type changes the encoding.
 func newSample(example Value) Value {
-	sample := newValueOfType(example)
-	fillValue(reflect.ValueOf(sample).Elem(), "")
-	return sample
-}
-
-// releasedFieldNames has the name that each renamed field had when the golden files of released formats were written.
-var releasedFieldNames = map[string]string{
-	"CopySequences": "Receipts", "ValueOffload": "Settlement",
-	"Reserved": "ClockLead", "PrefixVersion": "ClockStepVersion", "PrefixEpoch": "ClockStepEpoch",
-}
-
-func fillValue(value reflect.Value, path string) {
-	hash := xxhash.Sum64String(path) | 1
-	switch kind := value.Kind(); {
-	case value.CanUint():
-		value.SetUint(hash)
-	case value.CanInt():
-		value.SetInt(int64(hash))
-	case kind == reflect.Bool:
-		value.SetBool(hash&2 != 0)
-	case kind == reflect.String:
-		value.SetString(fmt.Sprintf("%04x", uint16(hash)))
-	case kind == reflect.Pointer:
-		value.Set(reflect.New(value.Type().Elem()))
-		fillValue(value.Elem(), path)
-	case kind == reflect.Struct:
-		for index := range value.NumField() {
-			name := value.Type().Field(index).Name
-			fillValue(value.Field(index), path+"."+cmp.Or(releasedFieldNames[name], name))
-		}
-	case kind == reflect.Slice:
-		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
-		fallthrough
-	default:
-		fillValue(value.Index(0), path)
-	}
+	value, body := newValueOfType(example), new(Write)
+	sample.Fill(body, nil)
+	sample.Fill(value, body)
+	return value
 }
 
 // describeFormat returns one line for each message, disk record, command, enumeration and persistent hash.
@@ -90,9 +57,20 @@ func describeFormat() (lines []string) {
 	return lines
 }
 
-func listSampleCommands() []*Command {
-	all := newSample(new(Command)).(*Command)
-	return []*Command{{Write: all.Write}, {Cancel: all.Cancel}, {Swap: all.Swap}, {Floors: all.Floors}, {Catalog: all.Catalog}, {Seal: all.Seal}}
+// listSampleCommands returns one command of each kind.
+func listSampleCommands() (commands []*Command) {
+	for _, kind := range ListCommandKinds() {
+		body := newSample(kind.NewBody()).(CommandBody)
+		switch swap, _ := body.(*Swap); kind {
+		case KindFlushSwap:
+			swap.ImportedKeys = nil
+		case KindRestoreSwap:
+			swap.ImportRun = Swap{}.ImportRun
+		default:
+		}
+		commands = append(commands, &Command{Body: body})
+	}
+	return commands
 }
 
 var shouldWriteGoldenFile = flag.Bool("write-golden", false, "rewrite the golden file of FormatVersion, which must be unreleased")

@@ -114,7 +114,7 @@ type ImportRun struct {
 	Run          ImportRunID
 	IsSuspended  bool
 	StartVersion Version
-	// RenewedAt is Floors.WriteIDTime at the run's last command.
+	// RenewedAt is ShardMetadata.WriteIDTime at the run's last command.
 	RenewedAt     Timestamp
 	Token         TokenTag
 	Counts        ImportCounts
@@ -157,9 +157,9 @@ type ImportTable struct {
 	MinStartVersion Version
 	// RestoredVersion is the greatest version that a restore has assigned.
 	RestoredVersion Version
-	// RetainedUntil is the Floors.WriteIDTime after which a table without runs is deleted.
+	// RetainedUntil is the ShardMetadata.WriteIDTime after which a table without runs is deleted.
 	RetainedUntil Timestamp
-	// UpdatedAt is the latest Floors.WriteIDTime that the table has seen.
+	// UpdatedAt is the latest ShardMetadata.WriteIDTime that the table has seen.
 	UpdatedAt Timestamp
 	// MaxStartVersion is at least the start version of every run, also of a closed one or of one that MaxVersion may open.
 	MaxStartVersion Version

@@ -131,7 +131,7 @@ type View struct {
 	Records []Record
 	// Version is the version counter.
 	Version Version
-	// CatalogFloor is the shard's Floors.CatalogVersion.
+	// CatalogFloor is the shard's ShardMetadata.CatalogVersion.
 	CatalogFloor Version
 	// IsRestoring means that the view may lack keys, so only a restore may use it.
 	IsRestoring bool
@@ -180,13 +180,13 @@ type ShardStatus struct {
 	IsRestoring bool
 	// NewestWriteTime is the latest time in the ID of a recorded write, or the present if that is later.
 	NewestWriteTime Timestamp
-	// WriteIDFloor is Floors.WriteIDTime.
+	// WriteIDFloor is ShardMetadata.WriteIDTime.
 	WriteIDFloor Timestamp
 	// ExpiresCurrentIDs means that WriteIDFloor is ahead of the cluster time.
 	ExpiresCurrentIDs bool
 	// RollbackLimit is the group's k.
 	RollbackLimit int
-	// DivergedEpoch is Floors.DivergedEpoch, or zero if an administrator has acknowledged it.
+	// DivergedEpoch is ShardMetadata.DivergedEpoch, or zero if an administrator has acknowledged it.
 	DivergedEpoch Epoch
 	Copies        CopySummary
 	// IsFull means that the shard refuses the writes of at least one token with StatusFull.

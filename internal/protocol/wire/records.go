@@ -132,7 +132,7 @@ type State struct {
 	Shard     ShardID
 	Epoch     Epoch
 	Applied   Position
-	Floors    Floors
+	Metadata  ShardMetadata
 	Watermark Epoch
 	Pages     []Page
 	Recent    []Record
@@ -153,4 +153,7 @@ type State struct {
 	Salvage *Salvage
 	// TermEnds has the last entry of the last terms before that of Applied. It is not part of the digest.
 	TermEnds []Position
+	// LegacyImports and LegacyTombstones hold a legacy.Imports. They are empty after the first entry of format 7.
+	LegacyImports    []byte
+	LegacyTombstones []Record
 }

@@ -47,7 +47,7 @@ type ResetSource struct {
 	IsOutdated bool
 	// UndecidedRanges covers the keys that the entries of UndecidedCount would change.
 	UndecidedRanges []KeyRange
-	// RetainsDerivedResults is that of Floors, for the reset. It is false in a descriptor of format 3.
+	// RetainsDerivedResults is false only in a stored descriptor of format 3. Only package legacy reads it.
 	RetainsDerivedResults bool
 }
 

@@ -3,8 +3,8 @@ package wire
 //msgp:vartuple MergedWrite MergedResult ValueOffload
 //msgp:tuple RelayWriteRequest Bundle SupersededNotice
 
-// MergedWrite is a write of the same key as Command.Write. Its record has no key and no inline value, so it can only be
-// overwritten by Command.Write, fail, or repeat a recorded result. Otherwise its status is StatusOutdated.
+// MergedWrite is a write of the same key as the Write of its Command. Its record has no key and no inline value, so it can only be
+// overwritten by that Write, fail, or repeat a recorded result. Otherwise its status is StatusOutdated.
 type MergedWrite struct {
 	Write Write
 	Token TokenTag

@@ -31,7 +31,9 @@ func (s *Service) diagnoseUnavailableShards(ctx context.Context, status *adminap
 		if document := &status.Shards[shard]; !document.IsAvailable && ctx.Err() == nil {
 			diagnosis := s.diagnoseShard(ctx, api.DiagnosisRequest{Shard: shard})
 			awaitedNodes[shard], document.DivergedEpoch = diagnosis.AwaitedNodes, diagnosis.DivergedEpoch
-			if !diagnosis.HasState && ctx.Err() == nil {
+			if diagnosis.CommandError != "" {
+				document.Error = "a member has stopped, because its program cannot decode a committed command: " + diagnosis.CommandError
+			} else if !diagnosis.HasState && ctx.Err() == nil {
 				document.Error = "no member that answers has the state of the shard"
 			}
 		}

@@ -149,7 +149,7 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 	if err != nil {
 		return request, err
 	}
-	floors := api.Floors{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation}
+	end := &wire.RestoreEnd{CatalogVersion: catalog.Version, RestoredGeneration: request.Generation}
 	switch status := s.getShardStatus(ctx, request.Shard); {
 	case !status.IsAvailable && !status.IsRestoring:
 		return request, api.ErrUnavailable
@@ -168,11 +168,11 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 			return request, err
 		}
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
-		floors.WriteIDTime, floors.DerivedIDTime = max(request.Time, now), now.Add(derivedIDRefusalDuration)
+		end.WriteIDTime, end.DerivedIDTime = max(request.Time, now), now.Add(derivedIDRefusalDuration)
 		if catalog, err = s.GetCatalog(ctx, true); err != nil {
 			return request, err
 		}
-		floors.StrictDerivedIDTime = min(catalog.Restore.DerivedIDResolvedAt, now).Add(derivedIDRefusalDuration)
+		end.StrictDerivedIDTime = min(catalog.Restore.DerivedIDResolvedAt, now).Add(derivedIDRefusalDuration)
 	}
-	return request, s.raiseFloors(ctx, request.Shard, floors)
+	return request, s.updateMetadata(ctx, request.Shard, end)
 }

@@ -72,7 +72,7 @@ func (s *Service) RevokeTokens(ctx context.Context, actor wire.Token, request ad
 func (s *Service) raiseCatalogFloors(ctx context.Context, version wire.Version, skippedShards ...wire.ShardID) int {
 	var pendingCount atomic.Int64
 	visitShards(1, s.Genesis.ShardCount, func(shard wire.ShardID) {
-		if !slices.Contains(skippedShards, shard) && s.raiseFloors(ctx, shard, api.Floors{CatalogVersion: version}) != nil {
+		if !slices.Contains(skippedShards, shard) && s.updateMetadata(ctx, shard, &wire.CatalogFloor{CatalogVersion: version}) != nil {
 			pendingCount.Add(1)
 		}
 	})

@@ -110,9 +110,9 @@ func convertTimestamp(timestamp wire.Timestamp) time.Time {
 	return timestamp.ToTime()
 }
 
-func (s *Service) raiseFloors(ctx context.Context, shard wire.ShardID, floors api.Floors) error {
+func (s *Service) updateMetadata(ctx context.Context, shard wire.ShardID, update wire.MetadataUpdate) error {
 	_, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(struct{}, error)) {
-		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
+		operations.UpdateMetadata(shard, update, func(err error) { done(struct{}{}, err) })
 	})
 	return err
 }

@@ -17,7 +17,7 @@ import (
 // expectNoRevocation relies on the floors that every revocation raises.
 func (f *fixture) expectNoRevocation() {
 	f.ConfigureBackend(func() {
-		if len(f.Backend.RaisedFloors) > 0 {
+		if len(f.Backend.MetadataUpdates) > 0 {
 			f.Error("the action has run")
 		}
 	})

@@ -56,10 +56,10 @@ type Backend struct {
 	// AuditEntries is the replicated audit log. UpdateError, unless nil, fails every update of the catalog.
 	AuditEntries [][]byte
 	UpdateError  error
-	// Imports and RaisedFloors record requests. ImportError, unless nil, fails every import.
-	Imports      []api.ImportRequest
-	RaisedFloors []api.Floors
-	ImportError  error
+	// Imports and MetadataUpdates record requests. ImportError, unless nil, fails every import.
+	Imports         []api.ImportRequest
+	MetadataUpdates []wire.MetadataUpdate
+	ImportError     error
 
 	mutex   sync.Mutex
 	tokens  map[wire.Digest]wire.Token

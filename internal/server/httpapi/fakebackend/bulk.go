@@ -34,9 +34,9 @@ func (backend *Backend) UpdateImportRun(request api.ImportRunRequest, done func(
 	done(result, nil)
 }
 
-// RaiseFloors implements api.Operations. It only records the floors.
-func (backend *Backend) RaiseFloors(_ wire.ShardID, floors api.Floors, done func(error)) {
-	backend.RaisedFloors = append(backend.RaisedFloors, floors)
+// UpdateMetadata implements api.Operations. It only records the update.
+func (backend *Backend) UpdateMetadata(_ wire.ShardID, update wire.MetadataUpdate, done func(error)) {
+	backend.MetadataUpdates = append(backend.MetadataUpdates, update)
 	done(nil)
 }
 

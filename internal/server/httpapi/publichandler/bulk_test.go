@@ -127,10 +127,13 @@ func TestStartGenerationValidatesFloors(t *testing.T) {
 	}
 	startGeneration(current, now.Add(4*time.Minute).UnixMilli(), apitest.AdminAuthorization).ExpectStatus(http.StatusOK)
 	f.ConfigureBackend(func() {
-		floors := f.Backend.RaisedFloors
-		if len(floors) != 1 || floors[0].Version != wire.Version(current<<40) ||
-			floors[0].WriteIDTime < wire.NewTimestamp(now) || floors[0].WriteIDTime > wire.NewTimestamp(time.Now()) {
-			t.Errorf("expected one floor of generation %d at the node's time, got %+v", current, floors)
+		updates := f.Backend.MetadataUpdates
+		if len(updates) != 1 {
+			t.Fatalf("expected one update, got %+v", updates)
+		}
+		if start := updates[0].(*wire.RestoreStart); start.Version != wire.Version(current<<40) ||
+			start.WriteIDTime < wire.NewTimestamp(now) || start.WriteIDTime > wire.NewTimestamp(time.Now()) {
+			t.Errorf("expected a floor of generation %d at the node's time, got %+v", current, start)
 		}
 	})
 }

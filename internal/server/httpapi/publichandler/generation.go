@@ -42,13 +42,14 @@ func (handler *Handler) getGeneration(shard wire.ShardID) (publicapi.GenerationR
 }
 
 // checkGenerationChange leaves a reset shard to the administration API, which fences its old group before it opens it.
-func (handler *Handler) checkGenerationChange(shard wire.ShardID, floors api.Floors) *publicapi.Problem {
+// finishedGeneration is zero for the start of a restore.
+func (handler *Handler) checkGenerationChange(shard wire.ShardID, finishedGeneration wire.Generation) *publicapi.Problem {
 	switch current, err := handler.getGeneration(shard); {
 	case err != nil:
 		return nodeaccess.GetProblem(err)
 	case current.IsReset:
 		return publicapi.ErrPreconditionFailed.WithDetail("shard %d is being restored alone", shard)
-	case floors.RestoredGeneration != 0 && uint64(floors.RestoredGeneration) != *current.Generation:
+	case finishedGeneration != 0 && uint64(finishedGeneration) != *current.Generation:
 		return nodeaccess.GetProblem(api.ErrRestoreEnded)
 	}
 	return nil
@@ -116,36 +117,41 @@ func (handler *Handler) serveStartGeneration(request *listener.Request, token wi
 }
 
 func (handler *Handler) changeGeneration(token wire.Token, shard wire.ShardID, step string, change generationChange) error {
-	// A floor in the future would refuse every write until then, so it takes the earlier of two clocks.
-	floors := api.Floors{Version: handler.node.Genesis.GetGenerationStart(change.generation), WriteIDTime: min(change.clientTime, change.clusterTime)}
-	switch step {
-	case publicapi.RestoreStart:
-		floors.RestoringGeneration = change.generation
-	case publicapi.RestoreFinish:
-		floors = api.Floors{RestoredGeneration: change.generation}
+	if step == publicapi.RestoreFinish {
+		if problem := handler.checkGenerationChange(shard, change.generation); problem != nil {
+			return problem
+		}
+		return handler.updateMetadata(shard, &wire.RestoreEnd{RestoredGeneration: change.generation})
 	}
-	if problem := handler.checkGenerationChange(shard, floors); problem != nil {
+	if problem := handler.checkGenerationChange(shard, 0); problem != nil {
 		return problem
 	}
-	if step != publicapi.RestoreFinish {
-		// The reset of a lost shard cannot read its counter, so the catalog must have the generation first.
-		record, err := handler.updateRestoreRecord(token, func(record *wire.Restore) error {
-			if step == publicapi.RestoreStart && (change.generation < record.Generation || change.generation == record.Generation && !record.RefusesWrites()) {
-				return api.ErrRestoreEnded
-			}
-			record.RaiseGeneration(change.generation, change.clusterTime)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		// A slow client clock must not keep an earlier write ID valid.
-		if record.MaxGeneration == change.generation {
-			floors.WriteIDTime = max(floors.WriteIDTime, min(record.RaisedAt, change.clusterTime))
-		}
+	// A floor in the future would refuse every write until then, so it takes the earlier of two clocks.
+	start := &wire.RestoreStart{Version: handler.node.Genesis.GetGenerationStart(change.generation), WriteIDTime: min(change.clientTime, change.clusterTime)}
+	if step == publicapi.RestoreStart {
+		start.RestoringGeneration = change.generation
 	}
+	// The reset of a lost shard cannot read its counter, so the catalog must have the generation first.
+	record, err := handler.updateRestoreRecord(token, func(record *wire.Restore) error {
+		if step == publicapi.RestoreStart && (change.generation < record.Generation || change.generation == record.Generation && !record.RefusesWrites()) {
+			return api.ErrRestoreEnded
+		}
+		record.RaiseGeneration(change.generation, change.clusterTime)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// A slow client clock must not keep an earlier write ID valid.
+	if record.MaxGeneration == change.generation {
+		start.WriteIDTime = max(start.WriteIDTime, min(record.RaisedAt, change.clusterTime))
+	}
+	return handler.updateMetadata(shard, start)
+}
+
+func (handler *Handler) updateMetadata(shard wire.ShardID, update wire.MetadataUpdate) error {
 	_, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(struct{}, error)) {
-		operations.RaiseFloors(shard, floors, func(err error) { done(struct{}{}, err) })
+		operations.UpdateMetadata(shard, update, func(err error) { done(struct{}{}, err) })
 	})
 	return err
 }

@@ -1,4 +1,4 @@
-package index
+package page
 
 import (
 	"fmt"
@@ -33,7 +33,7 @@ func TestPageFindsExactlyItsRecords(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for keyCount := range 100 {
 		records := drawRecords(random, keyCount)
-		page := EncodePage(records)
+		page := Encode(records)
 		for index := range keyCount + 1 {
 			var expected wire.Record
 			if position := slices.IndexFunc(records, func(record wire.Record) bool { return record.Key == getKeyName(index) }); position >= 0 {
@@ -80,7 +80,7 @@ func TestShortestSeparatorSortsBetweenItsKeys(t *testing.T) {
 func TestPageEncodingMatchesGoldenBytes(t *testing.T) {
 	const body = "0002" + "00000014" + "0000001c" + "95a16101c2c40178c0" + "95a16202c2c400c0"
 	goldenByVersion := map[int]string{1: "01" + body, 2: "02" + body, 3: "03" + body, 4: "04" + body, 5: "05" + body, 6: "06" + body, 7: "07" + body}
-	page := EncodePage([]wire.Record{{Key: "a", Version: 1, Inline: []byte("x")}, {Key: "b", Version: 2}})
+	page := Encode([]wire.Record{{Key: "a", Version: 1, Inline: []byte("x")}, {Key: "b", Version: 2}})
 	if actual := fmt.Sprintf("%x", []byte(page)); actual != goldenByVersion[wire.FormatVersion] {
 		t.Errorf("page = %s, expected %s: a change requires a new wire.FormatVersion", actual, goldenByVersion[wire.FormatVersion])
 	}
@@ -88,14 +88,14 @@ func TestPageEncodingMatchesGoldenBytes(t *testing.T) {
 
 func FuzzPage(f *testing.F) {
 	for _, keyCount := range []int{0, 3, 20} {
-		f.Add([]byte(EncodePage(drawRecords(rand.New(rand.NewPCG(1, 0)), keyCount))), getKeyName(2))
+		f.Add([]byte(Encode(drawRecords(rand.New(rand.NewPCG(1, 0)), keyCount))), getKeyName(2))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, key string) {
-		found, findError := PageData(data).FindRecord(key)
+		found, findError := Data(data).FindRecord(key)
 		if findError == nil && found.Version != 0 && found.Key != key {
 			t.Fatalf("FindRecord(%q) returned the record of %q", key, found.Key)
 		}
-		records, err := PageData(data).DecodeRecords()
+		records, err := Data(data).DecodeRecords()
 		if len(records) > len(data)/pageOffsetSize {
 			t.Fatalf("%d bytes allocated %d records", len(data), len(records))
 		}

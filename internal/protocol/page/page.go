@@ -1,4 +1,5 @@
-package index
+// Package page encodes, splits and merges the index pages of a shard.
+package page
 
 import (
 	"encoding/binary"
@@ -10,9 +11,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// PageData is the object of an index page. It holds the format version, a 16-bit record count, a 32-bit
+// Data is the object of an index page. It holds the format version, a 16-bit record count, a 32-bit
 // end offset for each record, and the records in key order, so a lookup decodes only one record.
-type PageData []byte
+type Data []byte
 
 const (
 	pageHeaderSize = 3
@@ -31,8 +32,8 @@ func GetRecordSize(record *wire.Record) int {
 	return size
 }
 
-// EncodePage encodes records, which must be sorted by key and fewer than 65,536.
-func EncodePage(records []wire.Record) PageData {
+// Encode encodes records, which must be sorted by key and fewer than 65,536.
+func Encode(records []wire.Record) Data {
 	headerSize := pageHeaderSize + pageOffsetSize*len(records)
 	data := make([]byte, headerSize, headerSize+getTotalSize(records))
 	data[0] = wire.FormatVersion
@@ -44,7 +45,7 @@ func EncodePage(records []wire.Record) PageData {
 	return data
 }
 
-func (p PageData) getRecordCount() (int, error) {
+func (p Data) getRecordCount() (int, error) {
 	if len(p) < pageHeaderSize || !wire.IsReadableFormat(int(p[0])) {
 		return 0, errMalformedPage
 	}
@@ -56,7 +57,7 @@ func (p PageData) getRecordCount() (int, error) {
 }
 
 // getEncodedRecord returns nil, which no decoder accepts, if the offsets are out of range.
-func (p PageData) getEncodedRecord(index, count int) []byte {
+func (p Data) getEncodedRecord(index, count int) []byte {
 	offsets := p[pageHeaderSize:]
 	start, end := pageHeaderSize+pageOffsetSize*count, int(binary.BigEndian.Uint32(offsets[pageOffsetSize*index:]))
 	if index > 0 {
@@ -69,7 +70,7 @@ func (p PageData) getEncodedRecord(index, count int) []byte {
 }
 
 // FindRecord returns the record of key. Its version is zero if the page has none.
-func (p PageData) FindRecord(key string) (record wire.Record, err error) {
+func (p Data) FindRecord(key string) (record wire.Record, err error) {
 	count, err := p.getRecordCount()
 	index := sort.Search(count, func(index int) bool {
 		_, fields, headerError := msgp.ReadArrayHeaderBytes(p.getEncodedRecord(index, count))
@@ -89,7 +90,7 @@ func (p PageData) FindRecord(key string) (record wire.Record, err error) {
 }
 
 // DecodeRecords returns all records of the page.
-func (p PageData) DecodeRecords() ([]wire.Record, error) {
+func (p Data) DecodeRecords() ([]wire.Record, error) {
 	count, err := p.getRecordCount()
 	records := make([]wire.Record, count)
 	for index := 0; err == nil && index < count; index++ {
