@@ -150,7 +150,7 @@ func TestOldEntryReportsChangedKeysAndLeavesClonesUnchanged(t *testing.T) {
 			effect, err := clone.Apply(wire.Entry{Command: step.Command})
 			requireSuccess(t, err)
 			for _, record := range clone.GetSnapshot().Recent {
-				isWritten := record.Version > state.Metadata.Version && record.Key != "catalog"
+				isWritten := record.Version > state.Metadata.Version && state.Shard != wire.SystemShard
 				if isWritten && (effect.Changed == nil || !effect.Changed.ContainsKey(record.Key)) {
 					t.Fatalf("step %d wrote %.20q, and reported %.40v", stepIndex+1, record.Key, effect.Changed)
 				}
