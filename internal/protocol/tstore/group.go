@@ -31,31 +31,41 @@ type group struct {
 	// fetchLimiters paces the replies to each member's blocked barriers.
 	fetchLimiters []repeatLimiter
 
-	// forwardedCount counts the forwarded proposals that wait for the leader.
-	forwardedCount int
-
 	election     election
 	recovery     recovery
 	reads        readState
-	proposals    proposalState
+	proposals    proposalQueue
+	proposers    proposerTable
+	forwarder    proposalForwarder
 	leader       leader
 	writeIDFloor writeIDFloor
 	rotation     rotationState
 	handover     handoverState
-	zones        zoneState
+	zones        zoneLayout
+	confirmer    zoneConfirmer
+	zoneProber   zoneProber
 }
 
 func (s *Store) openGroup(log *raftLog) *group {
-	m := newMembership(s.endpoint, s.directory, &s.config, log.descriptor)
+	m := newMembership(s.endpoint, s.directory, &s.config, &s.Hooks, log.descriptor)
 	g := &group{membership: m, store: s, log: log, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
 	g.raft = raftNode{membership: m, log: log, listener: g}
 	g.machine = stateMachine{membership: m, log: log, listener: g}
 	g.divergence = divergenceDetector{membership: m, log: log, machine: &g.machine, reporter: &s.divergences}
-	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: &g.divergence, clocks: s, listener: g}
+	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: &g.divergence, listener: g}
 	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
 	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: g}
 	g.leader = leader{membership: m, log: log, raft: &g.raft}
-	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: g, createdAt: s.createdAt, changedAt: m.openedAt}
+	g.zones = zoneLayout{membership: m, leader: &g.leader}
+	g.zoneProber = zoneProber{membership: m, raft: &g.raft, zones: &g.zones, onBetterLeader: g.stepDownIfIsolated}
+	g.proposers = proposerTable{membership: m, sentResults: s.sentResults}
+	g.confirmer = zoneConfirmer{
+		membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, recovery: &g.recovery,
+		zones: &g.zones, proposers: &g.proposers, reportFullDisks: s.ReportFullDisks,
+	}
+	g.proposals = proposalQueue{membership: m, log: log, raft: &g.raft, leader: &g.leader, proposers: &g.proposers, confirmer: &g.confirmer}
+	g.forwarder = proposalForwarder{membership: m, raft: &g.raft, election: &g.election}
+	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: &g.proposals, createdAt: s.createdAt, changedAt: m.openedAt}
 	if log.base != nil {
 		g.machine.replaceState(log.base.Clone())
 	}
@@ -91,12 +101,12 @@ func (g *group) handleStateChange(hasNewFloor bool) {
 
 func (g *group) handleEntryApplied(entry wire.Entry, effect index.Effect) {
 	g.store.trimHistory(g)
-	g.completeProposal(entry, effect)
+	g.confirmer.submitResult(entry, effect)
 	if effect.Superseded != nil && g.raft.isLeader() {
-		g.store.Hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
+		g.hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
 	}
 	if effect.Unstored != nil && g.raft.isLeader() {
-		g.store.Hooks.OnUnstored(g.machine.state, effect.Unstored)
+		g.hooks.OnUnstored(g.machine.state, effect.Unstored)
 	}
 }
 
@@ -144,10 +154,10 @@ func (g *group) finishApplying() {
 		g.handleSeal()
 		return
 	}
-	g.confirmResults()
+	g.confirmer.confirmResults()
 	g.releaseReaders()
 	if g.raft.isLeader() {
-		g.store.Hooks.OnLeaderProgress(g.machine.state)
+		g.hooks.OnLeaderProgress(g.machine.state)
 	}
 }
 
@@ -208,7 +218,7 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 	}
 	if wasLeader {
 		g.announcePrecopy()
-		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader})
+		g.proposals.refuseAll(&wire.Refusal{Reason: wire.RefusalNotLeader})
 		g.recordLeaderContact(g.selfIndex)
 	}
 	if g.raft.isLeader() {
@@ -233,7 +243,7 @@ func (g *group) wakeGroup() {
 func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
 	g.election.recordWakeNotice()
 	if g.raft.isLeader() {
-		g.proposeProgress()
+		g.proposals.proposeProgress()
 		return
 	}
 	g.election.expectCommit(0)
@@ -246,9 +256,9 @@ func (g *group) runLeaderTick() {
 	}
 	g.writeIDFloor.advanceIfDue()
 	g.writeIDFloor.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
-	g.probeOtherZones()
+	g.zoneProber.probeOtherZones()
 	g.considerRotation()
-	g.store.Hooks.OnLeaderProgress(g.machine.state)
+	g.hooks.OnLeaderProgress(g.machine.state)
 }
 
 // handleRecoveringNotice counts a restarted member. A leader whose majority is recovering steps down, because it
@@ -266,5 +276,15 @@ func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.Re
 		g.considerRotation()
 	} else {
 		g.raft.raiseTerm(g.raft.term + 1)
+	}
+}
+
+// stepDownIfIsolated does nothing while a rotation by this leader can end the isolation.
+func (g *group) stepDownIfIsolated() {
+	canEndIsolation := g.rotation.isSealing || g.zoneProber.hasCandidate()
+	if g.raft.isLeader() && !canEndIsolation && g.zones.hasIsolatedZone() {
+		g.raft.raiseTerm(g.raft.term + 1)
+		g.election.deferToOtherMembers()
+		g.wakeGroup()
 	}
 }

@@ -224,12 +224,24 @@ func (g *group) checkEstablished() {
 			holderCount++
 		}
 	})
-	_, lacksOutsideHolder := g.findExclusiveZone(func(member int) bool { return isHolder[member] })
-	_, lacksOutsideMember := g.findExclusiveZone(func(int) bool { return true })
+	_, lacksOutsideHolder := g.zones.findExclusiveZone(func(member int) bool { return isHolder[member] })
+	_, lacksOutsideMember := g.zones.findExclusiveZone(func(int) bool { return true })
 	if holderCount >= g.quorums.Handover && (!lacksOutsideHolder || lacksOutsideMember) {
 		established := *known
 		established.IsEstablished = true
 		g.directory.Learn(&established, g.endpoint.Self)
 		g.store.announceToGroups(&established)
 	}
+}
+
+// mayHaveOnlyStateOutsideZone reports that this node is outside a large zone, and that no member of the later group is
+// known to hold the state outside it. The node then keeps its own for a reset.
+func (g *group) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
+	roster := g.directory.Catalog.Roster
+	return g.machine.hasState() && slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
+		isOutside := func(node wire.NodeID) bool { return roster.GetZone(node) != zone }
+		return isOutside(g.endpoint.Self) && (!later.IsEstablished || !slices.ContainsFunc(later.GetNodes(), isOutside))
+	}) && !slices.ContainsFunc(g.store.groups, func(other *group) bool {
+		return other.address.Shard == g.address.Shard && other.address.Epoch > g.address.Epoch && other.log.base != nil
+	})
 }

@@ -17,6 +17,7 @@ type membership struct {
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
 	config    *Config
+	hooks     *Hooks
 
 	descriptor *wire.Descriptor
 	address    wire.GroupAddress
@@ -30,10 +31,11 @@ type membership struct {
 	isRetired bool
 }
 
-func newMembership(endpoint *rpc.Endpoint, shards *directory.Directory, config *Config, descriptor *wire.Descriptor) *membership {
+func newMembership(endpoint *rpc.Endpoint, shards *directory.Directory, config *Config, hooks *Hooks, descriptor *wire.Descriptor) *membership {
 	size := len(descriptor.Members)
 	return &membership{
-		endpoint: endpoint, directory: shards, config: config, descriptor: descriptor, address: descriptor.Group, nodes: descriptor.GetNodes(),
+		endpoint: endpoint, directory: shards, config: config, hooks: hooks,
+		descriptor: descriptor, address: descriptor.Group, nodes: descriptor.GetNodes(),
 		selfIndex: descriptor.FindMember(endpoint.Self), majority: placement.GetMajority(size), openedAt: endpoint.Clock.Now(),
 		quorums: placement.GetQuorums(size, cmp.Or(int(descriptor.RollbackLimit), getRollbackLimit(shards.Catalog.Roster))),
 	}
@@ -56,6 +58,14 @@ func (m *membership) hasListedDisk() bool {
 // isEstablished reports the flag of the shard's newest descriptor, which is this group's until it retires.
 func (m *membership) isEstablished() bool {
 	return m.directory.GetDescriptor(m.address.Shard).IsEstablished
+}
+
+// checkLease returns a refusal if a reset that this node has not heard of may have replaced the group.
+func (m *membership) checkLease() *wire.Refusal {
+	if m.address.Shard == wire.SystemShard || m.hooks.HoldsLease(m.descriptor.CatalogVersion) {
+		return nil
+	}
+	return &wire.Refusal{Reason: wire.RefusalUnavailable}
 }
 
 // notifyMembers sends body to every other member.

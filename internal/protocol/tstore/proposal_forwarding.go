@@ -14,28 +14,39 @@ const (
 	maxForwardedCount = 256
 )
 
-// canForwardProposal reports that this member follows a leader that commits. A forwarded copy would only add to the
+// proposalForwarder sends the proposals of other nodes to the leader.
+type proposalForwarder struct {
+	*membership
+	raft     *raftNode
+	election *election
+
+	// forwardedCount counts the forwarded proposals that wait for the leader.
+	forwardedCount int
+}
+
+// canForward reports that this member follows a leader that commits. A forwarded copy would only add to the
 // load of a stalled or congested one.
-func (g *group) canForwardProposal() bool {
-	return !g.raft.isLeader() && g.raft.hasLeader() && g.forwardedCount < maxForwardedCount &&
-		g.election.hasCommittedWithin(forwardingTimeout) && g.endpoint.GetBackoff() == 0
+func (f *proposalForwarder) canForward() bool {
+	isFollowing := !f.raft.isLeader() && f.raft.hasLeader()
+	isLeaderHealthy := f.election.hasCommittedWithin(forwardingTimeout) && f.endpoint.GetBackoff() == 0
+	return isFollowing && isLeaderHealthy && f.forwardedCount < maxForwardedCount
 }
 
 // forwardProposal sends one attempt, because the proposer repeats its own. A proposer that has the wrong leader is
 // redirected by the attempts that do not ask for forwarding, or gets its result here.
-func (g *group) forwardProposal(caller rpc.Caller, request *wire.ProposeRequest) {
-	race := &rpc.Race{Class: caller.Class, Delay: forwardingTimeout, Deadline: g.endpoint.Clock.Now() + forwardingTimeout}
-	race.OnTimeout = func() { g.forwardedCount-- }
+func (f *proposalForwarder) forwardProposal(caller rpc.Caller, request *wire.ProposeRequest) {
+	race := &rpc.Race{Class: caller.Class, Delay: forwardingTimeout, Deadline: f.endpoint.Clock.Now() + forwardingTimeout}
+	race.OnTimeout = func() { f.forwardedCount-- }
 	race.RunRound = func(round int) {
 		if round > 0 {
 			return
 		}
-		race.Call(g.nodes[g.raft.getLeaderIndex()], &wire.ProposeRequest{Group: g.address, Command: request.Command}, func(reply wire.Value) {
+		race.Call(f.nodes[f.raft.getLeaderIndex()], &wire.ProposeRequest{Group: f.address, Command: request.Command}, func(reply wire.Value) {
 			race.Finish()
-			g.forwardedCount--
+			f.forwardedCount--
 			caller.Reply(reply)
 		})
 	}
-	g.forwardedCount++
-	g.endpoint.StartRace(race)
+	f.forwardedCount++
+	f.endpoint.StartRace(race)
 }

@@ -1,172 +1,175 @@
 package tstore
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// maxPendingProposals bounds the proposals of one group that are queued or undecided.
-const maxPendingProposals = 4096
+// An append costs every member a sync, so appends are paced in proportion to the group size. See journal/fresh-values.md.
+const (
+	appendIntervalPerPeer = 8 * time.Millisecond
+	// maxAppendInterval lets the next batch announce a commit, before a heartbeat would.
+	maxAppendInterval = activeHeartbeatInterval * 9 / 10
+	// A batch of fullBatchSize writes does not linger.
+	fullBatchSize = 16
+)
 
-// maxSentResultCount covers several seconds of a busy leader's proposals.
-const maxSentResultCount = 2048
+// fullDisksDuration spans the time until a flush that has failed is tried again.
+const fullDisksDuration = 5 * time.Second
 
-// proposalID identifies the attempts to commit one command in one group.
-type proposalID struct {
-	group wire.GroupAddress
-	nonce uint64
+func getAppendInterval(groupSize int) time.Duration {
+	return min(time.Duration(placement.GetMajority(groupSize)-2)*appendIntervalPerPeer, maxAppendInterval)
 }
 
-// proposalState batches proposals, and matches applied entries with their proposers. A member without a
-// leader queues them too, and answers once it knows the leader.
-type proposalState struct {
-	queue []*pb.Entry
-	// seal, unless nil, ends the next batch.
-	seal *wire.Descriptor
-	// callers holds each node's newest attempt for each nonce.
-	callers map[uint64][]rpc.Caller
-	// unconfirmed holds the results that wait for confirmResults.
-	unconfirmed []index.Effect
+// GetMaxLinger returns how long a batch may wait for more writes after its interval.
+func GetMaxLinger(groupSize int) time.Duration {
+	if groupSize <= groupclient.MaxLocalGroupSize {
+		return 0
+	}
+	return 2 * getAppendInterval(groupSize)
+}
+
+// proposalQueue batches proposals. A member without a leader queues them too, and answers once it knows the leader.
+type proposalQueue struct {
+	*membership
+	log       *raftLog
+	raft      *raftNode
+	leader    *leader
+	proposers *proposerTable
+	confirmer *zoneConfirmer
+
+	entries []*pb.Entry
+	// encodeSeal, unless nil, returns the entry that ends the next batch.
+	encodeSeal func(batch []*pb.Entry) *pb.Entry
 	// nextAppendAt is the earliest time of the next batch. getAppendTime returns the actual one.
 	nextAppendAt   time.Duration
 	lingerUntil    time.Duration
 	hasUrgentEntry bool
 	mergedCount    int
 	timer          env.Timer
+	disksFullUntil time.Duration
 }
 
-// mayOverlapLostGroup reports that the shard is not known to have opened since its reset. The lost group may save
-// writes until then, so this one must not report any as failed. The opening expires their IDs.
-func (g *group) mayOverlapLostGroup() bool {
-	generation := g.address.Epoch.GetGeneration()
-	return generation > 0 && (!g.machine.hasState() || g.machine.state.Metadata.RestoredGeneration < generation)
+func (q *proposalQueue) recordFullDisks() {
+	q.disksFullUntil = q.endpoint.Clock.Now() + fullDisksDuration
 }
 
-func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
-	g, refusal := s.findActiveGroup(request.Group)
-	sentResult, isAnswered := s.sentResults.Peek(proposalID{request.Group, request.Command.Nonce})
-	properties := request.Command.GetKind().GetProperties()
-	write, isWrite := request.Command.Body.(*wire.Write)
-	switch {
-	case isAnswered:
-		// This is equivalent to a delayed duplicate of the reply. A second entry would cost a copy for each member.
-		caller.Reply(sentResult)
-	case refusal != nil:
-		caller.Reply(refusal)
-	case properties.IsLeaderOnly || request.Command.Nonce == 0:
-		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
-	case properties.IsFromClient && s.IsClosedByDivergence(g.machine.state), isWrite && g.refusesUnconfirmableWrite():
-		caller.Refuse(wire.RefusalUnavailable)
-	// A coordinator with a later catalog may know that the restore has ended.
-	case isWrite && s.directory.Catalog.Restore.RefusesWrites() && write.CatalogVersion <= s.directory.Catalog.Version:
-		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
-	case request.Command.GetKind() == wire.KindCancel && g.mayOverlapLostGroup():
-		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
-	case isWrite && g.refusesInlineValue(write):
-		caller.Reply(&wire.Result{Status: wire.StatusDiskFull})
-	case len(g.proposals.callers) >= maxPendingProposals:
-		caller.Refuse(wire.RefusalOverloaded)
-	default:
-		if request.IsLeaderUnresponsive && !g.raft.isLeader() {
-			g.wakeGroup()
-		}
-		if request.NeedsForwarding && g.canForwardProposal() {
-			g.forwardProposal(caller, request)
-		} else {
-			g.queueProposal(&request.Command, &caller)
-		}
+// refusesInlineValue reports that write would add a value to logs on full disks. Its holders must then decide.
+func (q *proposalQueue) refusesInlineValue(write *wire.Write) bool {
+	hasInlineValue := !write.Record.IsTombstone && write.Record.Value == nil
+	if !hasInlineValue || !q.raft.isLeader() {
+		return false
 	}
+	return q.endpoint.Clock.Now() < q.disksFullUntil || q.endpoint.Disk.GetSpaceLevel() != env.SpaceSufficient
 }
 
-func (g *group) queueProposal(command *wire.Command, caller *rpc.Caller) {
-	if caller != nil {
-		if g.proposals.callers == nil {
-			g.proposals.callers = map[uint64][]rpc.Caller{}
-		}
-		callers, isPending := g.proposals.callers[command.Nonce]
-		callers = slices.DeleteFunc(callers, func(earlier rpc.Caller) bool { return earlier.Node == caller.Node })
-		if g.proposals.callers[command.Nonce] = append(callers, *caller); isPending {
-			return
-		}
+// queueProposal sends the result of command to caller, unless that is nil.
+func (q *proposalQueue) queueProposal(command *wire.Command, caller *rpc.Caller) {
+	if caller != nil && q.proposers.addCaller(command.Nonce, *caller) {
+		return
 	}
 	if command.Token != 0 {
-		command.ResultLimit = uint32(g.computeResultLimit())
+		command.ResultLimit = uint32(q.computeResultLimit())
 	}
-	g.proposals.queue = append(g.proposals.queue, &pb.Entry{Data: wire.EncodeCommand(command)})
-	g.proposals.mergedCount += len(command.Merged)
-	g.extendLinger(command.GetKind().GetProperties().MayLinger)
-	g.raft.scheduleReady()
+	q.entries = append(q.entries, &pb.Entry{Data: wire.EncodeCommand(command)})
+	q.mergedCount += len(command.Merged)
+	q.extendLinger(command.GetKind().GetProperties().MayLinger)
+	q.raft.scheduleReady()
 }
 
 // proposeProgress makes sure that an entry is on its way to be committed.
-func (g *group) proposeProgress() {
-	if len(g.proposals.queue) > 0 {
-		g.extendLinger(false)
-		g.raft.scheduleReady()
-	} else if !g.leader.hasUndecidedEntries() {
-		g.queueProposal(&wire.Command{Body: &wire.NoOp{}}, nil)
+func (q *proposalQueue) proposeProgress() {
+	if len(q.entries) > 0 {
+		q.extendLinger(false)
+		q.raft.scheduleReady()
+	} else if !q.leader.hasUndecidedEntries() {
+		q.queueProposal(&wire.Command{Body: &wire.NoOp{}}, nil)
 	}
 }
 
-// flushProposals appends the queue as one batch. While a sync or the pacing delays it, the queue grows.
-func (g *group) flushProposals() {
-	switch now := g.endpoint.Clock.Now(); {
-	case len(g.proposals.queue) == 0 && g.proposals.seal == nil || !g.raft.hasLeader():
-	case !g.raft.isLeader():
-		g.refuseProposals(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &g.nodes[g.raft.getLeaderIndex()]})
-	case now < g.getAppendTime():
-		g.scheduleAppend(g.getAppendTime())
-	case !g.log.isSyncing():
-		g.proposals.nextAppendAt = now + getAppendInterval(len(g.nodes))
-		g.proposals.lingerUntil, g.proposals.hasUrgentEntry, g.proposals.mergedCount = g.proposals.nextAppendAt, false, 0
-		entries := g.proposals.queue
-		if g.proposals.seal != nil {
-			entries = append(entries, g.encodeSeal(g.proposals.seal, entries))
+// queueSeal makes the result of encodeSeal the last entry of the next batch.
+func (q *proposalQueue) queueSeal(encodeSeal func(batch []*pb.Entry) *pb.Entry) {
+	q.encodeSeal = encodeSeal
+	q.raft.scheduleReady()
+}
+
+// extendLinger must be called for each queued entry. An entry without mayLinger ends the lingering of its batch.
+func (q *proposalQueue) extendLinger(mayLinger bool) {
+	q.hasUrgentEntry = q.hasUrgentEntry || !mayLinger
+	if now := q.endpoint.Clock.Now(); now < q.lingerUntil {
+		q.lingerUntil = now + getAppendInterval(len(q.nodes))
+	}
+}
+
+// getAppendTime returns when the queue is due. A write that arrives during the interval starts it again. Writers that wait
+// for their previous write all arrive at its start, so they lose almost nothing.
+func (q *proposalQueue) getAppendTime() time.Duration {
+	if isFull := len(q.entries)+q.mergedCount >= fullBatchSize; isFull || q.hasUrgentEntry || q.encodeSeal != nil {
+		return q.nextAppendAt
+	}
+	return min(q.lingerUntil, q.nextAppendAt+GetMaxLinger(len(q.nodes)))
+}
+
+// flushEntries appends the queue as one batch. While a sync or the pacing delays it, the queue grows.
+func (q *proposalQueue) flushEntries() {
+	switch now, isEmpty := q.endpoint.Clock.Now(), len(q.entries) == 0 && q.encodeSeal == nil; {
+	case isEmpty || !q.raft.hasLeader():
+	case !q.raft.isLeader():
+		q.refuseAll(&wire.Refusal{Reason: wire.RefusalNotLeader, Leader: &q.nodes[q.raft.getLeaderIndex()]})
+	case now < q.getAppendTime():
+		q.scheduleFlush(q.getAppendTime())
+	case !q.log.isSyncing():
+		// Every earlier entry is now in the synced log, which encodeSeal relies on.
+		batch := q.entries
+		if q.encodeSeal != nil {
+			batch = append(batch, q.encodeSeal(batch))
 		}
-		g.proposals.queue, g.proposals.seal = nil, nil
-		g.leader.appendEntries(entries)
+		q.startBatch(now + getAppendInterval(len(q.nodes)))
+		q.leader.appendEntries(batch)
 	}
 }
 
-func (g *group) completeProposal(entry wire.Entry, effect index.Effect) {
-	switch {
-	case g.proposals.callers[effect.Nonce] == nil:
-	case g.needsZoneConfirmation(entry, &effect.Result):
-		g.proposals.unconfirmed = append(g.proposals.unconfirmed, effect)
-	default:
-		g.sendResult(effect)
-	}
+// startBatch empties the queue. The next batch leaves at appendAt at the earliest.
+func (q *proposalQueue) startBatch(appendAt time.Duration) {
+	q.entries, q.encodeSeal, q.hasUrgentEntry, q.mergedCount = nil, nil, false, 0
+	q.nextAppendAt, q.lingerUntil = appendAt, appendAt
 }
 
-func (g *group) sendResult(effect index.Effect) {
-	if refusal := g.checkLease(); refusal != nil {
-		g.answerProposal(effect.Nonce, refusal)
-		return
+func (q *proposalQueue) scheduleFlush(appendAt time.Duration) {
+	if q.timer != nil {
+		q.timer.Stop()
 	}
-	result := new(effect.Result)
-	g.store.sentResults.Add(proposalID{g.address, effect.Nonce}, result)
-	g.answerProposal(effect.Nonce, result)
+	q.timer = q.endpoint.Clock.RunAfter(appendAt-q.endpoint.Clock.Now(), q.raft.scheduleReady)
+	q.leader.expectAppend(appendAt)
 }
 
-func (g *group) answerProposal(nonce uint64, reply wire.Value) {
-	for _, caller := range g.proposals.callers[nonce] {
-		caller.Reply(reply)
-	}
-	delete(g.proposals.callers, nonce)
+// refuseAll tells every proposer to try elsewhere. An entry that is in the log may still commit.
+func (q *proposalQueue) refuseAll(refusal *wire.Refusal) {
+	q.proposers.refuseAll(refusal)
+	q.confirmer.discardResults()
+	q.startBatch(0)
+	q.timer = nil
 }
 
-// refuseProposals tells every proposer to try elsewhere. An entry that is in the log may still commit.
-func (g *group) refuseProposals(refusal *wire.Refusal) {
-	for _, nonce := range slices.Sorted(maps.Keys(g.proposals.callers)) {
-		g.answerProposal(nonce, refusal)
-	}
-	g.proposals = proposalState{}
+// computeResultLimit assumes that every member has the leader's memory. A node outside some groups can have one more than its share.
+func (q *proposalQueue) computeResultLimit() int {
+	shardCount, nodeCount := q.config.ShardCount, max(len(q.directory.Catalog.Roster.Nodes), len(q.nodes))
+	return ComputeResultLimit(q.config.MemoryLimit, min((shardCount*len(q.nodes)+nodeCount-1)/nodeCount+1, shardCount))
+}
+
+// fixedMemorySize is what a busy process needs at any memory limit, for its program, Pebble, buffers and garbage.
+const fixedMemorySize = 112 << 20
+
+// ComputeResultLimit is index.ComputeResultLimit, but gives the results at most 3/4 of what fixedMemorySize leaves,
+// or 12 MiB if that is more.
+func ComputeResultLimit(memoryLimit int64, groupCount int) int {
+	return index.ComputeResultLimit(min(memoryLimit, max(2*(memoryLimit-fixedMemorySize), 32<<20)), groupCount)
 }

@@ -127,6 +127,8 @@ func (g *group) handleRaftStatus(previous raftStatus) {
 	}
 }
 
+func (g *group) flushProposals() { g.proposals.flushEntries() }
+
 func (g *group) handleCandidacySynced() { g.election.extendCandidacy() }
 
 func (g *group) handleRaftIdle() {

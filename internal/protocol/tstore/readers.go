@@ -99,5 +99,5 @@ func (g *group) failRequests(refusal *wire.Refusal) {
 	for _, b := range slices.Clone(g.reads.blocked) {
 		b.fail()
 	}
-	g.refuseProposals(refusal)
+	g.proposals.refuseAll(refusal)
 }

@@ -57,8 +57,7 @@ type recovery struct {
 	*membership
 	log        *raftLog
 	raft       *raftNode
-	divergence divergenceChecker
-	clocks     clockBaselines
+	divergence *divergenceDetector
 	listener   recoveryListener
 
 	// isRecovering is set from a restart until the end of the first Raise. hasRestarted stays set.
@@ -77,17 +76,6 @@ type recovery struct {
 	awaitedNodes, waivedNodes []wire.NodeID
 	// blankNodes have replied to the same round from another disk than the descriptor's.
 	blankNodes []wire.NodeID
-}
-
-// divergenceChecker compares the checkpoints of other replicas with this member's state.
-type divergenceChecker interface {
-	// detectDivergence returns true, and calls reportDivergence, if other contradicts the state.
-	detectDivergence(other wire.Checkpoint) bool
-	reportDivergence()
-}
-
-// clockBaselines passes the last measurement of the cluster time to a restarted process.
-type clockBaselines interface {
 }
 
 // open must follow raftNode.open. A process cannot detect an old disk, so every process other than the

@@ -127,7 +127,7 @@ func (s *scriptedGroup) proposeWrite(id wire.NodeID, value []byte) {
 	binary.BigEndian.PutUint64(write.ID[:], uint64(s.genesis.CreatedAt)<<16|uint64(s.writeCount))
 	s.runOnMember(id, func(g *group) {
 		g.proposals.nextAppendAt = 0
-		g.queueProposal(&wire.Command{Body: write}, nil)
+		g.proposals.queueProposal(&wire.Command{Body: write}, nil)
 	})
 }
 

@@ -42,11 +42,3 @@ func (g *group) installResetState() {
 		g.fetchResetSource()
 	}
 }
-
-// checkLease returns a refusal if a reset that this node has not heard of may have replaced the group.
-func (g *group) checkLease() *wire.Refusal {
-	if g.address.Shard == wire.SystemShard || g.store.Hooks.HoldsLease(g.descriptor.CatalogVersion) {
-		return nil
-	}
-	return &wire.Refusal{Reason: wire.RefusalUnavailable}
-}

@@ -38,9 +38,3 @@ func (g *group) completeSuccessor(probed []wire.Member) (members []wire.Member, 
 	}
 	return nil, 0
 }
-
-// mayBeSilentSinceSeal reports that member may have been retained, and has not answered this leader. A descriptor
-// lists the members without a pre-copy last.
-func (g *group) mayBeSilentSinceSeal(member int) bool {
-	return member == len(g.nodes)-1 && !g.leader.hasAnswered(member) && !g.isEstablished()
-}

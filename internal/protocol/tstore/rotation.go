@@ -62,7 +62,7 @@ func (g *group) isRotationDue() bool {
 		return false
 	case g.recovery.hasRestarted, g.rotation.hasOtherDisk, g.machine.state.Metadata.DivergedEpoch == g.address.Epoch, restartedCount*unhealthyDivisor >= len(g.nodes):
 		return true
-	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.endpoint.Clock.Now() < g.zones.candidateExpiry) && age >= minAgeWhenMissing:
+	case ((restartedCount+missingCount)*unhealthyDivisor >= len(g.nodes) || g.zoneProber.hasCandidate()) && age >= minAgeWhenMissing:
 		return true
 	case age >= minAgeWhenMissing && g.needsLaterVoters():
 		return true
@@ -221,14 +221,14 @@ func (g *group) proposeSeal(members []wire.Member, drawnAt wire.Timestamp, order
 	epoch, window := g.address.Epoch+1, wire.Epoch(g.config.WatermarkWindow)
 	g.rotation.isSealing = true
 	g.writeIDFloor.advanceFloor()
-	g.proposals.seal = &wire.Descriptor{
+	successor := &wire.Descriptor{
 		Group:   wire.GroupAddress{Shard: g.address.Shard, Epoch: epoch, ID: wire.GroupID(g.endpoint.Random.Uint64())},
 		Members: members, DrawnAt: drawnAt, Order: order, Predecessor: g.address, PredecessorNodes: g.nodes,
 		Watermark: max(epoch, window) - window, RollbackLimit: uint8(getRollbackLimit(g.directory.Catalog.Roster)),
 		// A leader with a stale catalog must not lower the version that leases are checked against.
 		CatalogVersion: max(g.directory.Catalog.RosterVersion, g.descriptor.CatalogVersion),
 	}
-	g.raft.scheduleReady()
+	g.proposals.queueSeal(func(batch []*pb.Entry) *pb.Entry { return g.encodeSeal(successor, batch) })
 }
 
 // encodeSeal returns the seal that follows the synced log and batch. It applies those to a copy of the state,
@@ -277,4 +277,29 @@ func (g *group) countUnhealthyMembers() (restartedCount, missingCount int) {
 		}
 	}
 	return restartedCount, missingCount
+}
+
+// getMinSuccessorSize lets a group that refuses writes rotate at its current size, although a grown roster calls for more members.
+func (g *group) getMinSuccessorSize() int {
+	size := placement.GetMinGroupSize(g.directory.Catalog.Roster.GroupSize)
+	if g.zones.hasIsolatedZone() {
+		return min(size, len(g.nodes))
+	}
+	return size
+}
+
+// hasSpaceForSuccessors reports that the disk can take a further state of every group that has or needs this node,
+// because all may rotate at once.
+func (s *Store) hasSpaceForSuccessors() bool {
+	byteCount, localSizes := 0, map[wire.ShardID]int{}
+	for _, g := range s.groups {
+		if g.machine.hasState() && !g.handover.isDeleted {
+			byteCount += g.machine.estimateStateSize()
+			localSizes[g.address.Shard] += g.machine.estimateStateSize()
+		}
+	}
+	for shard, size := range s.probedStateSizes {
+		byteCount += max(0, size-localSizes[shard])
+	}
+	return s.endpoint.Disk.HasSpaceFor(byteCount)
 }

@@ -153,8 +153,12 @@ func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.WakeNotice) wire.GroupAddress { return m.Group }, (*group).handleWakeNotice)
 	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, (*group).handleBarrierRequest)
 	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.RecoveryRequest) { g.recovery.handleRequest(caller, m) })
-	handleFromMember(s, func(m *wire.CheckpointSyncRequest) wire.GroupAddress { return m.Group }, (*group).handleCheckpointSync)
-	handleFromMember(s, func(m *wire.RelayProbeRequest) wire.GroupAddress { return m.Group }, (*group).handleRelayProbe)
+	handleFromMember(s, func(m *wire.CheckpointSyncRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.CheckpointSyncRequest) {
+		g.confirmer.handleCheckpointSync(caller, m)
+	})
+	handleFromMember(s, func(m *wire.RelayProbeRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.RelayProbeRequest) {
+		g.zoneProber.handleRelayProbe(caller, m)
+	})
 	rpc.Handle(s.endpoint, s.handlePropose)
 	rpc.Handle(s.endpoint, s.handleFollow)
 	rpc.Handle(s.endpoint, s.handleStateRequest)
@@ -245,5 +249,12 @@ func (s *Store) ListRecoveringShards() (shards []wire.ShardID) {
 func (s *Store) WakeLocalGroup(shard wire.ShardID) {
 	if g, _ := s.findActiveGroup(s.directory.GetDescriptor(shard).Group); g != nil {
 		g.wakeGroup()
+	}
+}
+
+// ReportFullDisks records that records of shard could not leave recent, because too few holders have free space.
+func (s *Store) ReportFullDisks(shard wire.ShardID) {
+	if g := s.findGroup(s.directory.GetDescriptor(shard).Group); g != nil {
+		g.proposals.recordFullDisks()
 	}
 }

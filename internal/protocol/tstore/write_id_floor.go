@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
-	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -16,17 +15,12 @@ const (
 	maxCreationTimeLead = time.Minute
 )
 
-// commandQueue takes the commands that a leader proposes itself, with a nil caller.
-type commandQueue interface {
-	queueProposal(command *wire.Command, caller *rpc.Caller)
-}
-
 // writeIDFloor makes a leader propose the floor below which its shard evicts results and applies no write ID.
 type writeIDFloor struct {
 	*membership
 	machine   *stateMachine
 	leader    *leader
-	proposals commandQueue
+	proposals *proposalQueue
 	// createdAt is the creation time of the cluster.
 	createdAt wire.Timestamp
 

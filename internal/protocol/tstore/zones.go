@@ -1,0 +1,79 @@
+package tstore
+
+import (
+	"slices"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+)
+
+// zoneLayout knows the zones of a group's members. A zone is critical if its loss leaves the group without a majority,
+// and isolated if, in addition, no member outside it answers the leader.
+type zoneLayout struct {
+	*membership
+	leader *leader
+
+	// memberZones, which is indexed by member, and criticalZones are computed from roster.
+	roster        *directory.Roster
+	memberZones   []string
+	criticalZones []string
+}
+
+// getCriticalZones also updates the other fields, if the roster has changed.
+func (z *zoneLayout) getCriticalZones() []string {
+	if roster := z.directory.Catalog.Roster; z.roster != roster {
+		z.roster, z.memberZones = roster, make([]string, len(z.nodes))
+		for member, node := range z.nodes {
+			z.memberZones[member] = roster.GetZone(node)
+		}
+		z.criticalZones = roster.Zones.ListCriticalZones(z.memberZones)
+	}
+	return z.criticalZones
+}
+
+// isOutsideZone is false for a member that has left the roster.
+func (z *zoneLayout) isOutsideZone(member int, zone string) bool {
+	return z.memberZones[member] != zone && z.roster.FindNode(z.nodes[member]) != nil
+}
+
+func (z *zoneLayout) hasMemberOutside(zone string, predicate func(member int) bool) bool {
+	for member := range z.nodes {
+		if z.isOutsideZone(member, zone) && predicate(member) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOutsideCriticalZone reports that member is outside at least one critical zone.
+func (z *zoneLayout) isOutsideCriticalZone(member int) bool {
+	return slices.ContainsFunc(z.getCriticalZones(), func(zone string) bool { return z.isOutsideZone(member, zone) })
+}
+
+// findExclusiveZone returns a critical zone outside which no member satisfies predicate.
+func (z *zoneLayout) findExclusiveZone(predicate func(member int) bool) (zone string, exists bool) {
+	for _, zone := range z.getCriticalZones() {
+		if !z.hasMemberOutside(zone, predicate) {
+			return zone, true
+		}
+	}
+	return "", false
+}
+
+// findIsolatedZone returns a critical zone outside which no member answers this leader.
+func (z *zoneLayout) findIsolatedZone() (zone string, exists bool) {
+	return z.findExclusiveZone(func(member int) bool {
+		return member == z.selfIndex || !z.leader.isMissing(member) && !z.mayBeSilentSinceSeal(member)
+	})
+}
+
+// hasIsolatedZone requires that this member leads, or has led.
+func (z *zoneLayout) hasIsolatedZone() bool {
+	_, exists := z.findIsolatedZone()
+	return exists
+}
+
+// mayBeSilentSinceSeal reports that member may have been retained, and has not answered this leader. A descriptor
+// lists the members without a pre-copy last.
+func (z *zoneLayout) mayBeSilentSinceSeal(member int) bool {
+	return member == len(z.nodes)-1 && !z.leader.hasAnswered(member) && !z.isEstablished()
+}
