@@ -1,7 +1,6 @@
 package tstore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,10 +12,6 @@ const (
 	barrierTimeout = 1500 * time.Millisecond
 	// maxListedKeys bounds the key list of a barrier reply. A longer list makes every key wait.
 	maxListedKeys = 128
-	// A barrier first asks the group size divided by spareDivisor members more than it needs, or by
-	// hedgedSpareDivisor once one has had to hedge. See journal/probing.md.
-	spareDivisor       = 8
-	hedgedSpareDivisor = 3
 	// wakeRound is the round from which a barrier suspects the leader, and not just a lost datagram.
 	wakeRound = 3
 )
@@ -30,7 +25,9 @@ const (
 // the other members too. A write that is on a minority then blocks nobody, and one that is on a majority is
 // committed, so a read rarely waits for an election.
 type barrier struct {
-	group   *group
+	*membership
+	queue *readQueue
+
 	race    rpc.Race
 	readers []Reader
 	request *wire.BarrierRequest
@@ -42,141 +39,119 @@ type barrier struct {
 	acknowledged []wire.Position
 }
 
-func (g *group) startBarrier(readers []Reader) {
+func (q *readQueue) startBarrier(readers []Reader) {
 	b := &barrier{
-		group: g, readers: readers, replies: make([]*wire.BarrierReply, len(g.nodes)), acknowledged: make([]wire.Position, len(g.nodes)),
-		isAsked: make([]bool, len(g.nodes)),
-		request: &wire.BarrierRequest{Group: g.address, Applied: g.machine.getCheckpoint()},
+		membership: q.membership, queue: q,
+		readers: readers, replies: make([]*wire.BarrierReply, len(q.nodes)), acknowledged: make([]wire.Position, len(q.nodes)), isAsked: make([]bool, len(q.nodes)),
+		request: &wire.BarrierRequest{Group: q.address, Applied: q.machine.getCheckpoint()},
 	}
 	b.race = rpc.Race{
-		Class: wire.ClassRead, Latency: &g.endpoint.RoundTrip, Deadline: g.endpoint.Clock.Now() + barrierTimeout,
-		RunRound: b.runRound, OnTimeout: b.fail, Breaker: &g.reads.breaker,
+		Class: wire.ClassRead, Latency: &q.endpoint.RoundTrip, Deadline: q.endpoint.Clock.Now() + barrierTimeout,
+		RunRound: b.runRound, OnTimeout: b.fail, Breaker: &q.breaker,
 	}
-	g.endpoint.Counters.Barriers++
-	g.endpoint.StartRace(&b.race)
+	q.endpoint.Counters.Barriers++
+	q.endpoint.StartRace(&b.race)
 	for _, reader := range b.readers {
-		if reader.Prefetch != nil && g.machine.hasState() {
-			reader.Prefetch(g.machine.state)
+		if reader.Prefetch != nil && q.machine.hasState() {
+			reader.Prefetch(q.machine.state)
 		}
 	}
 }
 
-func (b *barrier) hasMajority() bool { return b.replyCount >= b.group.majority }
+func (b *barrier) hasMajority() bool { return b.replyCount >= b.majority }
 
 func (b *barrier) finish() {
 	b.race.Finish()
 	b.readers = nil
-	b.group.reads.blocked = slices.DeleteFunc(b.group.reads.blocked, func(other *barrier) bool { return other == b })
+	b.queue.removeBlocked(b)
 }
 
 func (b *barrier) fail() {
-	g, readers := b.group, b.readers
+	q, readers := b.queue, b.readers
 	b.race.Cancel()
 	b.finish()
-	_, refusal := g.store.findActiveGroup(g.address)
+	refusal := q.recovery.checkActive()
 	if refusal == nil {
 		refusal = &wire.Refusal{Reason: wire.RefusalUnavailable}
 	}
 	for _, reader := range readers {
-		g.completeReader(reader, refusal)
+		q.completeReader(reader, refusal)
 	}
 	if !b.hasMajority() {
-		g.reads.batcher.FinishBatch()
+		q.batcher.FinishBatch()
 	}
 }
 
 func (b *barrier) runRound(round int) {
-	g := b.group
-	if g.isRetired || g.recovery.isRecovering {
+	q := b.queue
+	if q.isRetired || q.recovery.isRecovering {
 		b.fail()
 		return
 	}
 	if round == 0 {
-		b.addReply(g.selfIndex, g.describeLog(b.request))
-		b.askMembers(g.majority-1+g.reads.spareCount, false)
+		b.addReply(q.selfIndex, q.describeLog(b.request))
+		b.askMembers(q.majority-1+q.selector.spareCount, false)
 		return
 	}
 	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
-	isOldestBlocked := len(g.reads.blocked) > 0 && g.reads.blocked[0] == b
-	if missingCount := g.majority - b.replyCount; round == 1 && missingCount > 0 {
-		// A hedge delays its readers, which tells an attacker that the blocked set holds several members.
-		// So each member hedges about once in a group, and from then on asks nearly everyone at first.
-		g.reads.spareCount = len(g.nodes) / hedgedSpareDivisor
+	isOldestBlocked := q.isOldestBlocked(b)
+	if missingCount := q.majority - b.replyCount; round == 1 && missingCount > 0 {
+		q.selector.recordHedge()
 		b.askMembers(2*missingCount+1, false)
 	} else {
-		b.askMembers(len(g.nodes), isOldestBlocked && round > 1)
+		b.askMembers(len(q.nodes), isOldestBlocked && round > 1)
 	}
 	if isOldestBlocked {
-		b.acknowledged[g.selfIndex] = g.log.acknowledged
-		b.fetchEntries(g.endpoint.Random.IntN(len(g.nodes)))
+		b.acknowledged[q.selfIndex] = q.log.acknowledged
+		b.fetchEntries(q.endpoint.Random.IntN(len(q.nodes)))
 	}
-	if round >= wakeRound && !g.endpoint.IsImpaired() {
-		g.wakeGroup()
+	if round >= wakeRound && !q.endpoint.IsImpaired() {
+		q.wakeGroup()
 	}
 }
 
-// askMembers asks the count least loaded members, and equal ones in ring order from this one. Those that are
-// suspected or have left this barrier unanswered come last.
+// askMembers asks count members. Those that have left this barrier unanswered come last.
 func (b *barrier) askMembers(count int, includesAnswered bool) {
-	g, now := b.group, b.group.endpoint.Clock.Now()
-	members := make([]int, 0, len(g.nodes))
-	var reserves []int
-	for offset := 1; offset < len(g.nodes); offset++ {
-		switch member := (g.selfIndex + offset) % len(g.nodes); {
-		case b.replies[member] != nil && !includesAnswered:
-		case b.isAsked[member] || g.reads.memberLoads[member].isRecovering || g.endpoint.IsSuspected(g.nodes[member]):
-			reserves = append(reserves, member)
-		default:
-			members = append(members, member)
-		}
-	}
-	slices.SortStableFunc(members, func(first, second int) int {
-		return cmp.Compare(g.reads.memberLoads[first].getRequestRate(now), g.reads.memberLoads[second].getRequestRate(now))
-	})
-	members = append(members, reserves...)
+	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool { return includesAnswered || b.replies[member] == nil })
 	for _, member := range members[:min(count, len(members))] {
 		b.askMember(member)
 	}
 }
 
 func (b *barrier) askMember(member int) {
-	g := b.group
 	b.isAsked[member] = true
-	load := &g.reads.memberLoads[member]
-	// A member that has never answered in time counts as loaded like this one.
-	load.requestRate, load.refreshAt = cmp.Or(load.requestRate, b.replies[g.selfIndex].RequestRate), g.endpoint.Clock.Now()+loadRefreshInterval
-	b.race.Call(g.nodes[member], b.request, func(body wire.Value) {
-		reply, isReply := body.(*wire.BarrierReply)
-		isReply = isReply && !g.divergence.detectDivergence(reply.Applied)
-		if load.isRecovering = !isReply; isReply {
-			load.requestRate = reply.RequestRate
+	b.queue.selector.recordRequest(member, b.replies[b.selfIndex].RequestRate)
+	b.race.Call(b.nodes[member], b.request, func(body wire.Value) {
+		if reply, isReply := body.(*wire.BarrierReply); isReply && !b.queue.divergence.detectDivergence(reply.Applied) {
+			b.queue.selector.recordReply(member, reply.RequestRate)
 			b.addReply(member, reply)
+		} else {
+			b.queue.selector.recordRefusal(member)
 		}
 	})
 }
 
 func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
-	g := b.group
+	q := b.queue
 	b.acknowledged[member] = b.acknowledged[member].GetNewer(reply.Acknowledged)
 	isFirstMajority := false
 	if b.replies[member] == nil {
 		slices.Sort(reply.Keys)
 		b.replies[member] = reply
 		b.replyCount++
-		isFirstMajority = b.replyCount == g.majority
+		isFirstMajority = b.replyCount == q.majority
 	}
 	if isFirstMajority {
-		g.reads.blocked = append(g.reads.blocked, b)
-		g.reads.batcher.FinishBatch()
+		q.addBlocked(b)
 	}
-	g.machine.applyThrough(reply.Applied.Position)
+	q.machine.applyThrough(reply.Applied.Position)
 	if !b.hasMajority() {
 		return
 	}
-	g.machine.applyThrough(b.inferCommit())
+	q.machine.applyThrough(b.inferCommit())
 	b.releaseReaders()
-	if isFirstMajority && g.raft.hasLeader() {
-		b.fetchEntries(g.raft.getLeaderIndex())
+	if isFirstMajority && q.raft.hasLeader() {
+		b.fetchEntries(q.raft.getLeaderIndex())
 	}
 }
 
@@ -187,7 +162,7 @@ func (b *barrier) inferCommit() wire.Position {
 	for _, position := range b.acknowledged {
 		newest = newest.GetNewer(position)
 	}
-	if newest.Index <= b.group.machine.getApplied().Index {
+	if newest.Index <= b.queue.machine.getApplied().Index {
 		return wire.Position{}
 	}
 	var indexes []uint64
@@ -196,21 +171,28 @@ func (b *barrier) inferCommit() wire.Position {
 			indexes = append(indexes, position.Index)
 		}
 	}
-	if len(indexes) < b.group.majority {
+	if len(indexes) < b.majority {
 		return wire.Position{}
 	}
 	slices.Sort(indexes)
-	return wire.Position{Term: newest.Term, Index: indexes[len(indexes)-b.group.majority]}
+	return wire.Position{Term: newest.Term, Index: indexes[len(indexes)-b.majority]}
 }
 
+// affectsReader reports that the unapplied entries of reply may change what reader reads.
+func affectsReader(reply *wire.BarrierReply, reader Reader) bool {
+	_, isListed := slices.BinarySearch(reply.Keys, reader.Key)
+	return isListed || reply.AffectsAllKeys || reader.NeedsAllKeys
+}
+
+// releaseReaders completes each reader for which the state covers the replies of a majority.
 func (b *barrier) releaseReaders() {
-	g := b.group
-	if !g.machine.hasState() && !g.isRetired || !b.race.IsRunning() {
+	q := b.queue
+	if isAwaitingState := !q.machine.hasState() && !q.isRetired; isAwaitingState || !b.race.IsRunning() {
 		return
 	}
 	var uncovered []*wire.BarrierReply
 	for _, reply := range b.replies {
-		if reply != nil && g.machine.getApplied().IsBefore(reply.Last) {
+		if reply != nil && q.machine.getApplied().IsBefore(reply.Last) {
 			uncovered = append(uncovered, reply)
 		}
 	}
@@ -219,12 +201,13 @@ func (b *barrier) releaseReaders() {
 	for _, reader := range readers {
 		coveredCount := b.replyCount
 		for _, reply := range uncovered {
-			if _, isListed := slices.BinarySearch(reply.Keys, reader.Key); isListed || reply.AffectsAllKeys || reader.NeedsAllKeys {
+			if affectsReader(reply, reader) {
 				coveredCount--
 			}
 		}
-		if coveredCount >= g.majority || g.isRetired {
-			g.completeReader(reader, nil)
+		// In a retired group, completeReader redirects the reader.
+		if coveredCount >= q.majority || q.isRetired {
+			q.completeReader(reader, nil)
 		} else {
 			b.readers = append(b.readers, reader)
 		}
@@ -236,55 +219,19 @@ func (b *barrier) releaseReaders() {
 
 // fetchEntries asks a member for the next committed entries, for as long as readers are blocked.
 func (b *barrier) fetchEntries(member int) {
-	g := b.group
-	if member == g.selfIndex || !g.machine.hasState() || !b.race.IsRunning() {
+	q := b.queue
+	if member == q.selfIndex || !q.machine.hasState() || !b.race.IsRunning() {
 		return
 	}
-	appliedIndex := g.machine.state.Applied.Index
-	b.race.Poll(g.nodes[member], &wire.FollowRequest{Group: g.address, Applied: g.machine.getCheckpoint(), LogEnd: g.log.last}, func(body wire.Value) {
+	appliedIndex := q.machine.state.Applied.Index
+	b.race.Poll(q.nodes[member], &wire.FollowRequest{Group: q.address, Applied: q.machine.getCheckpoint(), LogEnd: q.log.last}, func(body wire.Value) {
 		switch reply := body.(type) {
 		case *wire.FollowReply:
-			if g.machine.applyFollowReply(reply); g.machine.state.Applied.Index > appliedIndex {
+			if q.machine.applyFollowReply(reply); q.machine.state.Applied.Index > appliedIndex {
 				b.fetchEntries(member)
 			}
 		case *wire.Refusal:
-			g.directory.Learn(reply.Descriptor, g.nodes[member])
+			q.directory.Learn(reply.Descriptor, q.nodes[member])
 		}
 	})
-}
-
-func (g *group) handleBarrierRequest(caller rpc.Caller, _ int, request *wire.BarrierRequest) {
-	if g.divergence.detectDivergence(request.Applied) || g.recovery.isRecovering {
-		caller.Refuse(wire.RefusalRecovering)
-	} else {
-		caller.Reply(g.describeLog(request))
-	}
-}
-
-// describeLog returns this member's reply to request.
-func (g *group) describeLog(request *wire.BarrierRequest) *wire.BarrierReply {
-	last, appliedIndex := g.log.last, max(request.Applied.Position.Index, wire.InitialPosition.Index)
-	reply := &wire.BarrierReply{Last: last, Acknowledged: g.log.acknowledged, Applied: g.machine.getCheckpoint(), RequestRate: g.store.measureRequestRate()}
-	if last.IsBefore(g.recovery.floor) {
-		reply.Last, reply.AffectsAllKeys = g.recovery.floor, true
-		return reply
-	}
-	if last.Index <= appliedIndex {
-		return reply
-	}
-	entries := g.log.getEntries(appliedIndex, last.Index)
-	if len(entries) == 0 || len(entries) > maxListedKeys {
-		reply.AffectsAllKeys = true
-		return reply
-	}
-	for _, entry := range entries {
-		switch scope, key := wire.GetCommandScope(entry.GetData()); scope {
-		case wire.ScopeNoKey:
-		case wire.ScopeOneKey:
-			reply.Keys = append(reply.Keys, key)
-		default:
-			reply.AffectsAllKeys = true
-		}
-	}
-	return reply
 }

@@ -19,7 +19,7 @@ func (s *Store) handleDiagnosis(caller rpc.Caller, request *wire.DiagnosisReques
 	}
 	g := s.findGroup(request.Group)
 	if g == nil || g.isRetired {
-		caller.Reply(s.getRedirect(request.Group.Shard))
+		caller.Reply(getRedirect(s.directory, request.Group.Shard))
 		return
 	}
 	recovery := &g.recovery

@@ -23,6 +23,18 @@ type follower struct {
 	logEnd  wire.Position
 }
 
+// followServer sends applied entries to blocked barriers and non-voting replicas. They are committed, so the receiver
+// applies them without Raft.
+type followServer struct {
+	*membership
+	machine    *stateMachine
+	divergence *divergenceDetector
+
+	waiters []follower
+	// fetchLimiters paces the replies to each member's blocked barriers.
+	fetchLimiters []repeatLimiter
+}
+
 // handleFollow serves committed state. Without a barrier it claims nothing about how new that state is,
 // so a recovering or retired member serves it too.
 func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
@@ -34,27 +46,33 @@ func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 				caller.Reply(refusal)
 				return
 			}
-			reply := g.getFollowReply(request.Applied)
+			reply := g.followers.getFollowReply(request.Applied)
 			reply.IsHot = s.Hooks.CountDemand(g.address.Shard, request.Weight)
 			caller.Reply(reply)
 		}})
 	case g != nil && (g.machine.getApplied().Index > request.Applied.Position.Index || g.machine.contradictsState(request.Applied)):
-		g.serveFollower(follower{caller, request.Applied, request.LogEnd})
+		g.followers.serveFollower(follower{caller, request.Applied, request.LogEnd})
 	case g == nil || g.isRetired:
-		caller.Reply(s.getRedirect(request.Group.Shard))
-	case g.recovery.isRecovering || len(g.reads.followers) >= maxFollowers:
+		caller.Reply(getRedirect(s.directory, request.Group.Shard))
+	case g.recovery.isRecovering || g.followers.isFull():
 		caller.Refuse(wire.RefusalUnavailable)
 	default:
-		g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool { return waiting.caller.Node == caller.Node })
-		g.reads.followers = append(g.reads.followers, follower{caller, request.Applied, request.LogEnd})
+		g.followers.addFollower(follower{caller, request.Applied, request.LogEnd})
 	}
 }
 
-func (g *group) serveFollowers() {
-	g.reads.followers = slices.DeleteFunc(g.reads.followers, func(waiting follower) bool {
-		hasNewEntries := g.machine.state.Applied.Index > waiting.applied.Position.Index
+func (f *followServer) isFull() bool { return len(f.waiters) >= maxFollowers }
+
+// addFollower replaces an earlier request of the same node.
+func (f *followServer) addFollower(asker follower) {
+	f.waiters = append(slices.DeleteFunc(f.waiters, func(waiting follower) bool { return waiting.caller.Node == asker.caller.Node }), asker)
+}
+
+func (f *followServer) serveFollowers() {
+	f.waiters = slices.DeleteFunc(f.waiters, func(waiting follower) bool {
+		hasNewEntries := f.machine.state.Applied.Index > waiting.applied.Position.Index
 		if hasNewEntries {
-			g.serveFollower(waiting)
+			f.serveFollower(waiting)
 		}
 		return hasNewEntries
 	})
@@ -62,21 +80,21 @@ func (g *group) serveFollowers() {
 
 // serveFollower sends a blocked barrier only a few entries. Every barrier of a lagging member
 // asks, and discards a late reply, so large replies would saturate the link that the member needs to catch up.
-func (g *group) serveFollower(asker follower) {
+func (f *followServer) serveFollower(asker follower) {
 	switch {
 	case asker.caller.Class != wire.ClassRead:
-		asker.caller.Reply(g.getFollowReply(asker.applied))
-	case !g.hasHistoryAfter(asker.applied):
+		asker.caller.Reply(f.getFollowReply(asker.applied))
+	case !f.hasHistoryAfter(asker.applied):
 		asker.caller.Refuse(wire.RefusalUnavailable)
 	default:
-		g.serveBarrierFetch(asker)
+		f.serveBarrierFetch(asker)
 	}
 }
 
 // serveBarrierFetch sends only a committed position if the asker's log has the entries up to it.
-func (g *group) serveBarrierFetch(asker follower) {
+func (f *followServer) serveBarrierFetch(asker follower) {
 	appliedIndex := asker.applied.Position.Index
-	entries := g.machine.history[len(g.machine.history)-int(g.machine.state.Applied.Index-appliedIndex):]
+	entries := f.machine.history[len(f.machine.history)-int(f.machine.state.Applied.Index-appliedIndex):]
 	if asker.logEnd.Index > appliedIndex {
 		if last := entries[min(asker.logEnd.Index-appliedIndex, uint64(len(entries)))-1].Position; last.Term == asker.logEnd.Term {
 			asker.caller.Reply(&wire.FollowReply{Committed: last})
@@ -84,7 +102,7 @@ func (g *group) serveBarrierFetch(asker follower) {
 		}
 	}
 	entries = limitEntries(entries[:min(len(entries), maxBarrierFetchCount)], maxBarrierFetchBytes)
-	if member := slices.Index(g.nodes, asker.caller.Node); member >= 0 && g.fetchLimiters[member].takeSend(entries, g.endpoint.Clock.Now()) {
+	if member := slices.Index(f.nodes, asker.caller.Node); member >= 0 && f.fetchLimiters[member].takeSend(entries, f.endpoint.Clock.Now()) {
 		asker.caller.Reply(&wire.FollowReply{Entries: entries})
 	}
 }
@@ -100,15 +118,15 @@ func limitEntries(entries []wire.Entry, maxSize int) []wire.Entry {
 }
 
 // hasHistoryAfter reports whether history has every entry after applied, and that lies on this member's log.
-func (g *group) hasHistoryAfter(applied wire.Checkpoint) bool {
-	return !g.divergence.detectDivergence(applied) && applied.Position.Index >= g.machine.checkpoints[0].Position.Index
+func (f *followServer) hasHistoryAfter(applied wire.Checkpoint) bool {
+	return !f.divergence.detectDivergence(applied) && applied.Position.Index >= f.machine.checkpoints[0].Position.Index
 }
 
-func (g *group) getFollowReply(applied wire.Checkpoint) *wire.FollowReply {
-	if !g.hasHistoryAfter(applied) {
+func (f *followServer) getFollowReply(applied wire.Checkpoint) *wire.FollowReply {
+	if !f.hasHistoryAfter(applied) {
 		return &wire.FollowReply{NeedsState: true}
 	}
-	missing := g.machine.history[min(applied.Position.Index-g.machine.checkpoints[0].Position.Index, uint64(len(g.machine.history))):]
+	missing := f.machine.history[min(applied.Position.Index-f.machine.checkpoints[0].Position.Index, uint64(len(f.machine.history))):]
 	entries := limitEntries(missing, maxAppendBytes)
 	return &wire.FollowReply{Entries: entries, HasMore: len(entries) < len(missing)}
 }

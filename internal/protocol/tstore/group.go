@@ -28,12 +28,11 @@ type group struct {
 
 	machine    stateMachine
 	divergence divergenceDetector
-	// fetchLimiters paces the replies to each member's blocked barriers.
-	fetchLimiters []repeatLimiter
 
 	election     election
 	recovery     recovery
-	reads        readState
+	reads        readQueue
+	followers    followServer
 	proposals    proposalQueue
 	proposers    proposerTable
 	forwarder    proposalForwarder
@@ -48,7 +47,7 @@ type group struct {
 
 func (s *Store) openGroup(log *raftLog) *group {
 	m := newMembership(s.endpoint, s.directory, &s.config, &s.Hooks, log.descriptor)
-	g := &group{membership: m, store: s, log: log, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
+	g := &group{membership: m, store: s, log: log}
 	g.raft = raftNode{membership: m, log: log, listener: g}
 	g.machine = stateMachine{membership: m, log: log, listener: g}
 	g.divergence = divergenceDetector{membership: m, log: log, machine: &g.machine, reporter: &s.divergences}
@@ -66,13 +65,18 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g.proposals = proposalQueue{membership: m, log: log, raft: &g.raft, leader: &g.leader, proposers: &g.proposers, confirmer: &g.confirmer}
 	g.forwarder = proposalForwarder{membership: m, raft: &g.raft, election: &g.election}
 	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: &g.proposals, createdAt: s.createdAt, changedAt: m.openedAt}
+	g.reads = readQueue{
+		membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, recovery: &g.recovery,
+		requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
+	}
+	g.followers = followServer{membership: m, machine: &g.machine, divergence: &g.divergence, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
 	if log.base != nil {
 		g.machine.replaceState(log.base.Clone())
 	}
 	g.raft.open()
 	g.election.open()
 	g.recovery.open()
-	g.initializeReads()
+	g.reads.open()
 	g.rotation.hasRestarted = make([]bool, len(g.nodes))
 	s.groups = append(s.groups, g)
 	g.scheduleTimer()
@@ -149,13 +153,13 @@ func (g *group) finishApplying() {
 	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.machine.state.Metadata.Version > catalog.Version {
 		catalog.Merge(g.machine.state.GetView("", 1, catalog.Version))
 	}
-	g.serveFollowers()
+	g.followers.serveFollowers()
 	if g.machine.isSealed() {
 		g.handleSeal()
 		return
 	}
 	g.confirmer.confirmResults()
-	g.releaseReaders()
+	g.reads.releaseReaders()
 	if g.raft.isLeader() {
 		g.hooks.OnLeaderProgress(g.machine.state)
 	}
@@ -287,4 +291,10 @@ func (g *group) stepDownIfIsolated() {
 		g.election.deferToOtherMembers()
 		g.wakeGroup()
 	}
+}
+
+// failRequests refuses the blocked readers and the proposals.
+func (g *group) failRequests(refusal *wire.Refusal) {
+	g.reads.failBlockedReaders()
+	g.proposals.refuseAll(refusal)
 }

@@ -110,7 +110,7 @@ func (g *group) retire() {
 	g.rotation.race.Finish()
 	g.recovery.cancelRound()
 	g.snapshotTransfer.cancel()
-	g.failRequests(g.store.getRedirect(g.address.Shard))
+	g.failRequests(getRedirect(g.directory, g.address.Shard))
 	g.scheduleAnnouncement()
 	g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.compareUnsealedState(g) })
 }
@@ -178,7 +178,7 @@ func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
 	case request.Incarnation != s.endpoint.Incarnation || len(request.Sources) == 0 || !s.directory.HasShard(request.Group.Shard):
 		caller.Refuse(wire.RefusalUnavailable)
 	case s.directory.GetDescriptor(request.Group.Shard).Group.Epoch > request.Group.Epoch:
-		caller.Reply(s.getRedirect(request.Group.Shard))
+		caller.Reply(getRedirect(s.directory, request.Group.Shard))
 	case g != nil && g.machine.hasState():
 		caller.Reply(&wire.Acknowledgement{})
 	case s.isInstallAdvancing(request.Group):

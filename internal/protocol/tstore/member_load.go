@@ -1,10 +1,13 @@
 package tstore
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 )
 
 const (
@@ -12,6 +15,10 @@ const (
 	requestRateWindow = 5 * time.Second
 	// A member that has not been asked for loadRefreshInterval counts as idle, so the next barrier asks it.
 	loadRefreshInterval = 4 * groupclient.SlotDuration
+	// A barrier first asks the group size divided by spareDivisor members more than it needs, or by
+	// hedgedSpareDivisor once one has had to hedge. See journal/probing.md.
+	spareDivisor       = 8
+	hedgedSpareDivisor = 3
 )
 
 // requestRateEstimator smooths the growth of the node's counter of peer requests.
@@ -21,9 +28,9 @@ type requestRateEstimator struct {
 	sampledAt time.Duration
 }
 
-// measureRequestRate returns the peer requests that this node receives each second.
-func (s *Store) measureRequestRate() uint32 {
-	e, now, count := &s.requestRate, s.endpoint.Clock.Now(), s.endpoint.Counters.PeerRequests
+// measureRate returns the peer requests that this node receives each second.
+func (e *requestRateEstimator) measureRate(endpoint *rpc.Endpoint) uint32 {
+	now, count := endpoint.Clock.Now(), endpoint.Counters.PeerRequests
 	if elapsed := now - e.sampledAt; elapsed >= groupclient.SlotDuration {
 		weight := -math.Expm1(-float64(elapsed) / float64(requestRateWindow))
 		*e = requestRateEstimator{rate: e.rate + weight*(float64(count-e.count)/elapsed.Seconds()-e.rate), count: count, sampledAt: now}
@@ -31,8 +38,7 @@ func (s *Store) measureRequestRate() uint32 {
 	return uint32(e.rate)
 }
 
-// memberLoad is what barriers have learned of a member. They ask the least loaded members, which spares the
-// leader and the nodes that are in several groups.
+// memberLoad is what barriers have learned of a member.
 type memberLoad struct {
 	requestRate  uint32
 	refreshAt    time.Duration
@@ -45,3 +51,49 @@ func (m memberLoad) getRequestRate(now time.Duration) uint32 {
 	}
 	return m.requestRate
 }
+
+// memberSelector chooses the members that a barrier asks. It prefers the least loaded ones, which spares the leader and
+// the nodes that are in several groups. Any majority is correct, so the choice affects only the cost.
+type memberSelector struct {
+	*membership
+	// loads is indexed by member.
+	loads []memberLoad
+	// spareCount is the number of members that the first round asks beyond a majority.
+	spareCount int
+}
+
+// orderMembers returns the other members that satisfy isEligible, by load, and equal ones in ring order from this one.
+// Those that are suspected, recovering or set in isAsked come last.
+func (s *memberSelector) orderMembers(isAsked []bool, isEligible func(member int) bool) []int {
+	members, now := make([]int, 0, len(s.nodes)), s.endpoint.Clock.Now()
+	var reserves []int
+	for offset := 1; offset < len(s.nodes); offset++ {
+		switch member := (s.selfIndex + offset) % len(s.nodes); {
+		case !isEligible(member):
+		case isAsked[member] || s.loads[member].isRecovering || s.endpoint.IsSuspected(s.nodes[member]):
+			reserves = append(reserves, member)
+		default:
+			members = append(members, member)
+		}
+	}
+	slices.SortStableFunc(members, func(first, second int) int {
+		return cmp.Compare(s.loads[first].getRequestRate(now), s.loads[second].getRequestRate(now))
+	})
+	return append(members, reserves...)
+}
+
+// recordRequest counts a member that has never answered in time as loaded with ownRate.
+func (s *memberSelector) recordRequest(member int, ownRate uint32) {
+	load := &s.loads[member]
+	load.requestRate, load.refreshAt = cmp.Or(load.requestRate, ownRate), s.endpoint.Clock.Now()+loadRefreshInterval
+}
+
+func (s *memberSelector) recordReply(member int, requestRate uint32) {
+	s.loads[member].requestRate, s.loads[member].isRecovering = requestRate, false
+}
+
+func (s *memberSelector) recordRefusal(member int) { s.loads[member].isRecovering = true }
+
+// recordHedge makes later barriers ask nearly everyone at first. A hedge delays its readers, which tells an attacker
+// that the blocked set holds several members, so each member hedges about once in a group.
+func (s *memberSelector) recordHedge() { s.spareCount = len(s.nodes) / hedgedSpareDivisor }

@@ -80,3 +80,12 @@ func (m *membership) notifyMembers(class wire.Class, body wire.Value) {
 func excludeNodes(nodes []wire.NodeID, excluded ...wire.NodeID) []wire.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.NodeID) bool { return slices.Contains(excluded, node) })
 }
+
+// getRedirect returns the refusal for a request to a group of shard that this node does not serve.
+func getRedirect(shards *directory.Directory, shard wire.ShardID) *wire.Refusal {
+	refusal := &wire.Refusal{Reason: wire.RefusalWrongGroup}
+	if shards.HasShard(shard) {
+		refusal.Descriptor = shards.GetDescriptor(shard)
+	}
+	return refusal
+}

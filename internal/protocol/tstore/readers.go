@@ -2,7 +2,9 @@ package tstore
 
 import (
 	"slices"
+	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -13,6 +15,21 @@ const (
 	// only to other nodes, and only once half of the second is in use.
 	maxReadersPerPeer = 64
 	maxReaders        = 8192
+)
+
+// Barriers and appends each cost a datagram to and from many members, so both are paced in proportion to that
+// number: hardly at all in a group of 3. See journal/pacing.md.
+const (
+	// The interval between barriers is barrierIntervalPerPeer for each peer after the first. On slow or busy nodes
+	// it is a round trip for each peersPerRoundTrip peers.
+	barrierIntervalPerPeer  = 400 * time.Microsecond
+	peersPerRoundTrip       = 4
+	minLocalBarrierInterval = 200 * time.Microsecond
+	minBarrierInterval      = 6 * time.Millisecond
+	maxBarrierInterval      = 20 * time.Millisecond
+	// maxCongestedBarrierInterval lets one barrier serve a slot.
+	maxCongestedBarrierInterval = groupclient.SlotDuration * 3 / 2
+	maxRunningBarriers          = 6
 )
 
 // Reader is a read that waits for a barrier.
@@ -28,76 +45,156 @@ type Reader struct {
 	Done func(*index.State, *wire.Refusal)
 }
 
-type readState struct {
+// readQueue batches the readers of a group into barriers, and answers the barriers of other members.
+//
+// A reader joins only a barrier that has not started, so every reply that releases it was written after its arrival.
+type readQueue struct {
+	*membership
+	log         *raftLog
+	raft        *raftNode
+	machine     *stateMachine
+	divergence  *divergenceDetector
+	recovery    *recovery
+	requestRate *requestRateEstimator
+	// wakeGroup asks for a commit, or else for another leader.
+	wakeGroup func()
+
+	selector     memberSelector
 	batcher      rpc.Batcher[Reader]
 	breaker      rpc.Breaker
 	readerCount  int
 	readerCounts map[wire.NodeID]int
 	// blocked holds the barriers that have a majority, and readers that wait for an entry, oldest first.
-	blocked    []*barrier
-	spareCount int
-	// memberLoads is indexed by member.
-	memberLoads []memberLoad
-	followers   []follower
+	blocked []*barrier
 }
 
-func (g *group) initializeReads() {
-	g.reads = readState{
-		batcher:      rpc.Batcher[Reader]{Clock: g.endpoint.Clock, RunBatch: g.startBarrier},
-		readerCounts: map[wire.NodeID]int{}, memberLoads: make([]memberLoad, len(g.nodes)),
-		spareCount: len(g.nodes) / spareDivisor,
-	}
+func (q *readQueue) open() {
+	q.selector = memberSelector{membership: q.membership, loads: make([]memberLoad, len(q.nodes)), spareCount: len(q.nodes) / spareDivisor}
+	q.batcher = rpc.Batcher[Reader]{Clock: q.endpoint.Clock, RunBatch: q.startBarrier}
+	q.readerCounts = map[wire.NodeID]int{}
 }
 
 // PassBarrier runs a barrier for reader in the group at address. The barrier starts after this call.
 func (s *Store) PassBarrier(address wire.GroupAddress, reader Reader) {
-	g, refusal := s.findActiveGroup(address)
-	if refusal != nil {
+	if g, refusal := s.findActiveGroup(address); refusal != nil {
 		reader.Done(nil, refusal)
-		return
+	} else {
+		g.reads.addReader(reader)
 	}
-	reads := &g.reads
-	isOverShare := reads.readerCount >= maxReaders/2 && reader.From != s.endpoint.Self && reads.readerCounts[reader.From] >= maxReadersPerPeer
-	if isOverShare || reads.readerCount >= maxReaders {
+}
+
+func (q *readQueue) addReader(reader Reader) {
+	isOverShare := q.readerCount >= maxReaders/2 && reader.From != q.endpoint.Self && q.readerCounts[reader.From] >= maxReadersPerPeer
+	if isOverShare || q.readerCount >= maxReaders {
 		reader.Done(nil, &wire.Refusal{Reason: wire.RefusalOverloaded})
 		return
 	}
-	g.paceBarriers()
-	reads.readerCount++
-	reads.readerCounts[reader.From]++
-	reads.batcher.Add(reader)
+	q.paceBarriers()
+	q.readerCount++
+	q.readerCounts[reader.From]++
+	q.batcher.Add(reader)
 }
 
-// completeReader passes the state to reader, or refusal if that is not nil.
-func (g *group) completeReader(reader Reader, refusal *wire.Refusal) {
-	g.reads.readerCount--
-	if g.reads.readerCounts[reader.From]--; g.reads.readerCounts[reader.From] == 0 {
-		delete(g.reads.readerCounts, reader.From)
+// paceBarriers sets the start of the barrier that the next reader joins.
+func (q *readQueue) paceBarriers() {
+	batcher, roundTrip := &q.batcher, &q.endpoint.RoundTrip
+	// The barriers of an impaired member mostly time out, after asking every member several times.
+	if batcher.MaxRunning = maxRunningBarriers; q.endpoint.IsImpaired() {
+		batcher.MaxRunning = 1
+	}
+	peerCount := q.majority - 2 + q.selector.spareCount
+	if len(q.nodes) <= groupclient.MaxLocalGroupSize {
+		// All members run barriers at once.
+		batcher.Interval = max(time.Duration(peerCount*len(q.nodes))*barrierIntervalPerPeer, minLocalBarrierInterval)
+		return
+	}
+	intervalPerPeer := max(barrierIntervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
+	batcher.Interval = min(max(time.Duration(peerCount)*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
+	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
+	// the base comes from unequal distances.
+	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-2*roundTrip.GetBase()), maxCongestedBarrierInterval))
+}
+
+// completeReader passes the state to reader, or refusal if that is not nil. The group may have been retired, or its lease
+// may have expired, while the reader waited.
+func (q *readQueue) completeReader(reader Reader, refusal *wire.Refusal) {
+	q.readerCount--
+	if q.readerCounts[reader.From]--; q.readerCounts[reader.From] == 0 {
+		delete(q.readerCounts, reader.From)
 	}
 	if refusal == nil {
-		_, refusal = g.store.findActiveGroup(g.address)
+		refusal = q.recovery.checkActive()
 	}
 	if refusal == nil {
-		refusal = g.checkLease()
+		refusal = q.checkLease()
 	}
 	if refusal != nil {
 		reader.Done(nil, refusal)
 	} else {
-		reader.Done(g.machine.state, nil)
+		reader.Done(q.machine.state, nil)
 	}
 }
 
 // releaseReaders completes the blocked readers whose entries have been applied.
-func (g *group) releaseReaders() {
-	for _, b := range slices.Clone(g.reads.blocked) {
+func (q *readQueue) releaseReaders() {
+	for _, b := range slices.Clone(q.blocked) {
 		b.releaseReaders()
 	}
 }
 
-// failRequests refuses the blocked readers and the proposals. Other barriers fail at their next step.
-func (g *group) failRequests(refusal *wire.Refusal) {
-	for _, b := range slices.Clone(g.reads.blocked) {
+// failBlockedReaders refuses the readers of the blocked barriers. Other barriers fail at their next step.
+func (q *readQueue) failBlockedReaders() {
+	for _, b := range slices.Clone(q.blocked) {
 		b.fail()
 	}
-	g.proposals.refuseAll(refusal)
+}
+
+// addBlocked must be called when b has the replies of a majority. The next barrier need not wait for its readers.
+func (q *readQueue) addBlocked(b *barrier) {
+	q.blocked = append(q.blocked, b)
+	q.batcher.FinishBatch()
+}
+
+func (q *readQueue) removeBlocked(b *barrier) {
+	q.blocked = slices.DeleteFunc(q.blocked, func(other *barrier) bool { return other == b })
+}
+
+func (q *readQueue) isOldestBlocked(b *barrier) bool { return len(q.blocked) > 0 && q.blocked[0] == b }
+
+// handleBarrierRequest refuses until the member has a floor, because it cannot tell before whether its log has lost an entry.
+func (q *readQueue) handleBarrierRequest(caller rpc.Caller, request *wire.BarrierRequest) {
+	if q.divergence.detectDivergence(request.Applied) || q.recovery.isRecovering {
+		caller.Refuse(wire.RefusalRecovering)
+	} else {
+		caller.Reply(q.describeLog(request))
+	}
+}
+
+// describeLog returns this member's reply to request. It covers only synced entries, because a barrier infers commits
+// from it. The member does not know the keys of the entries up to its floor, so those count as every key.
+func (q *readQueue) describeLog(request *wire.BarrierRequest) *wire.BarrierReply {
+	last, appliedIndex := q.log.last, max(request.Applied.Position.Index, wire.InitialPosition.Index)
+	reply := &wire.BarrierReply{Last: last, Acknowledged: q.log.acknowledged, Applied: q.machine.getCheckpoint(), RequestRate: q.requestRate.measureRate(q.endpoint)}
+	if last.IsBefore(q.recovery.floor) {
+		reply.Last, reply.AffectsAllKeys = q.recovery.floor, true
+		return reply
+	}
+	if last.Index <= appliedIndex {
+		return reply
+	}
+	entries := q.log.getEntries(appliedIndex, last.Index)
+	if len(entries) == 0 || len(entries) > maxListedKeys {
+		reply.AffectsAllKeys = true
+		return reply
+	}
+	for _, entry := range entries {
+		switch scope, key := wire.GetCommandScope(entry.GetData()); scope {
+		case wire.ScopeNoKey:
+		case wire.ScopeOneKey:
+			reply.Keys = append(reply.Keys, key)
+		default:
+			reply.AffectsAllKeys = true
+		}
+	}
+	return reply
 }

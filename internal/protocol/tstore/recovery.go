@@ -95,6 +95,17 @@ func (r *recovery) newNotice() *wire.RecoveringNotice {
 	return &wire.RecoveringNotice{Group: r.address, HasRecovered: !r.isRecovering, HasOtherDisk: !r.hasListedDisk()}
 }
 
+// checkActive returns nil if this member may answer for its group, and otherwise the refusal.
+func (r *recovery) checkActive() *wire.Refusal {
+	switch {
+	case r.isRetired:
+		return getRedirect(r.directory, r.address.Shard)
+	case r.isRecovering:
+		return &wire.Refusal{Reason: wire.RefusalRecovering}
+	}
+	return nil
+}
+
 // markFailed must follow raftNode.markFailed. The member then stays recovering, because startRounds runs no round.
 func (r *recovery) markFailed() {
 	r.isRecovering, r.hasRestarted = true, true

@@ -151,7 +151,9 @@ func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.RecoveringNotice) wire.GroupAddress { return m.Group }, (*group).handleRecoveringNotice)
 	handleFromMember(s, func(m *wire.PrecopyNotice) wire.GroupAddress { return m.Group }, (*group).handlePrecopyNotice)
 	handleFromMember(s, func(m *wire.WakeNotice) wire.GroupAddress { return m.Group }, (*group).handleWakeNotice)
-	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, (*group).handleBarrierRequest)
+	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.BarrierRequest) {
+		g.reads.handleBarrierRequest(caller, m)
+	})
 	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.RecoveryRequest) { g.recovery.handleRequest(caller, m) })
 	handleFromMember(s, func(m *wire.CheckpointSyncRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.CheckpointSyncRequest) {
 		g.confirmer.handleCheckpointSync(caller, m)
@@ -196,22 +198,14 @@ func (s *Store) findGroup(address wire.GroupAddress) *group {
 
 // findActiveGroup returns the group at address if this node may serve it, and otherwise the refusal.
 func (s *Store) findActiveGroup(address wire.GroupAddress) (*group, *wire.Refusal) {
-	switch g := s.findGroup(address); {
-	case g == nil || g.isRetired:
-		return nil, s.getRedirect(address.Shard)
-	case g.recovery.isRecovering:
-		return nil, &wire.Refusal{Reason: wire.RefusalRecovering}
-	default:
-		return g, nil
+	g := s.findGroup(address)
+	if g == nil {
+		return nil, getRedirect(s.directory, address.Shard)
 	}
-}
-
-func (s *Store) getRedirect(shard wire.ShardID) *wire.Refusal {
-	refusal := &wire.Refusal{Reason: wire.RefusalWrongGroup}
-	if s.directory.HasShard(shard) {
-		refusal.Descriptor = s.directory.GetDescriptor(shard)
+	if refusal := g.recovery.checkActive(); refusal != nil {
+		return nil, refusal
 	}
-	return refusal
+	return g, nil
 }
 
 // GetGroupCount returns the number of current groups that this node is a member of.
