@@ -28,12 +28,6 @@ const (
 	minWakeInterval = 300 * time.Millisecond
 )
 
-// stateInstaller obtains the state from which a group starts.
-type stateInstaller interface {
-	startInstall(source wire.NodeID)
-	isInstalling() bool
-}
-
 // election decides when a follower gives up its leader.
 //
 // Reads need no leader, so an idle group exchanges one heartbeat a second. Heartbeats prove little anyway:
@@ -47,7 +41,7 @@ type election struct {
 	raft      *raftNode
 	machine   *stateMachine
 	recovery  *recovery
-	installer stateInstaller
+	installer *installer
 
 	leaderContactAt time.Duration
 	// leaderIndex is the last known leader. The members after it campaign in turn.

@@ -19,12 +19,12 @@ type group struct {
 	*membership
 	store *Store
 
-	log              *raftLog
-	raft             raftNode
-	reordered        reorderBuffer
-	snapshotTransfer *transfer
-	timer            env.Timer
-	timerAt          time.Duration
+	log       *raftLog
+	raft      raftNode
+	reordered reorderBuffer
+	installer installer
+	timer     env.Timer
+	timerAt   time.Duration
 
 	machine    stateMachine
 	divergence divergenceDetector
@@ -53,7 +53,8 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g.divergence = divergenceDetector{membership: m, log: log, machine: &g.machine, reporter: &s.divergences}
 	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: &g.divergence, listener: g}
 	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
-	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: g}
+	g.installer = installer{membership: m, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, replicas: s.replicas}
+	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: &g.installer}
 	g.leader = leader{membership: m, log: log, raft: &g.raft}
 	g.zones = zoneLayout{membership: m, leader: &g.leader}
 	g.zoneProber = zoneProber{membership: m, raft: &g.raft, zones: &g.zones, onBetterLeader: g.stepDownIfIsolated}
@@ -83,11 +84,7 @@ func (s *Store) openGroup(log *raftLog) *group {
 	return g
 }
 
-func (g *group) handleRecoveryStart() {
-	if !g.machine.hasState() {
-		g.startInstall(g.endpoint.Self)
-	}
-}
+func (g *group) handleRecoveryStart() { g.installer.startInstall(g.endpoint.Self) }
 
 func (g *group) handleTermEndedByRaise(wasLeader bool) { g.election.expectElection(wasLeader) }
 

@@ -6,14 +6,10 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
-	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	// installGrace is how long a new member waits for its own install before it accepts a leader's snapshot.
-	installGrace = 2 * time.Second
 	// announceInterval, times the group size, spreads the repeated announcements of the old members.
 	announceInterval = 100 * time.Millisecond
 	// lingerDuration keeps a deleted group in memory, so that non-voting replicas can fetch its last entries.
@@ -24,8 +20,6 @@ type handoverState struct {
 	// seal is the position of this group's seal, once the successor's descriptor is known.
 	seal      wire.Position
 	isDeleted bool
-	// hasRequestedSource is set once fetchResetSource has started.
-	hasRequestedSource bool
 }
 
 // handleDescriptor acts on the newest descriptor of a shard: it retires and deletes older groups, and
@@ -68,9 +62,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 		g = s.openGroup(newLog(s.endpoint, &s.syncLatency, descriptor))
 		s.reservations = s.reservations[min(1, len(s.reservations)):]
 	}
-	if !g.machine.hasState() {
-		g.startInstall(source)
-	}
+	g.installer.startInstall(source)
 }
 
 // handleSeal publishes the successor after this member has applied the seal.
@@ -109,7 +101,7 @@ func (g *group) retire() {
 	g.markRetired()
 	g.rotation.race.Finish()
 	g.recovery.cancelRound()
-	g.snapshotTransfer.cancel()
+	g.installer.cancelSnapshot()
 	g.failRequests(getRedirect(g.directory, g.address.Shard))
 	g.scheduleAnnouncement()
 	g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.compareUnsealedState(g) })
@@ -144,70 +136,6 @@ func (g *group) deleteGroup(later *wire.Descriptor) {
 		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
 		s.retainAppliedLog(g.machine.getAppliedLog())
 	})
-}
-
-func (g *group) isInstalling() bool {
-	return !g.machine.hasState() && (g.endpoint.Clock.Now() < g.openedAt+installGrace || g.store.isFetchAdvancing(g.address.Shard))
-}
-
-// startInstall obtains the predecessor's state at exactly its seal, preferably from source. A reset group
-// has no predecessor.
-func (g *group) startInstall(source wire.NodeID) {
-	if g.descriptor.IsReset() {
-		g.installResetState()
-		return
-	}
-	// The install shares the non-voting replica with a pre-copy. Both are repeated, so neither may cancel an advancing fetch of the other.
-	if goal, isAdvancing := g.store.getAdvancingGoal(g.address.Shard); g.snapshotTransfer.isRunning() || isAdvancing && goal.group.Epoch >= g.address.Epoch {
-		return
-	}
-	g.store.fetchInitialState(g.descriptor, source, func(state *index.State) { g.installState(state.Clone()) })
-}
-
-// isInstallAdvancing reports that this node is a member of the group at address, has no state of it, and is receiving
-// the state of its predecessor.
-func (s *Store) isInstallAdvancing(address wire.GroupAddress) bool {
-	g := s.findGroup(address)
-	goal, isAdvancing := s.getAdvancingGoal(address.Shard)
-	return g != nil && !g.machine.hasState() && isAdvancing && goal.successor != nil && goal.successor.Group == address
-}
-
-func (s *Store) handlePrecopy(caller rpc.Caller, request *wire.PrecopyRequest) {
-	g, _ := s.findActiveGroup(request.Group)
-	switch {
-	case request.Incarnation != s.endpoint.Incarnation || len(request.Sources) == 0 || !s.directory.HasShard(request.Group.Shard):
-		caller.Refuse(wire.RefusalUnavailable)
-	case s.directory.GetDescriptor(request.Group.Shard).Group.Epoch > request.Group.Epoch:
-		caller.Reply(getRedirect(s.directory, request.Group.Shard))
-	case g != nil && g.machine.hasState():
-		caller.Reply(&wire.Acknowledgement{})
-	case s.isInstallAdvancing(request.Group):
-		caller.Refuse(wire.RefusalInProgress)
-	default:
-		goal, done := fetchGoal{group: request.Group, minIndex: request.MinIndex}, func(*index.State) { caller.Reply(&wire.Acknowledgement{}) }
-		// The request that started the fetch receives the acknowledgement.
-		if s.isFetchAdvancing(request.Group.Shard) {
-			caller.Refuse(wire.RefusalInProgress)
-			done = ignoreState
-		}
-		s.fetchState(goal, request.Sources, done)
-		m := s.useNonVotingReplica(request.Group.Shard)
-		m.precopiedEpoch = request.Group.Epoch
-		m.precopyExpiry = s.endpoint.Clock.RunAfter(precopyIdleTimeout, func() {
-			m.precopiedEpoch = 0
-			m.transfer.cancel()
-		})
-	}
-}
-
-// countPrecopies returns the number of further groups that have chosen this node.
-func (s *Store) countPrecopies() (count int) {
-	for shard, m := range s.nonVotingReplicas {
-		if m.precopiedEpoch == s.directory.GetDescriptor(shard).Group.Epoch {
-			count++
-		}
-	}
-	return count
 }
 
 // checkEstablished releases the predecessor once majority + 2k members hold an entry of this group. Then

@@ -1,8 +1,6 @@
 package tstore
 
 import (
-	"slices"
-
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -29,9 +27,7 @@ func (s *Store) exceedsMemoryShare(g *group, divisor int64, getSize func(*group)
 func (s *Store) trimHistory(g *group) {
 	exceedsShare := s.exceedsMemoryShare(g, historyMemoryDivisor, func(g *group) int { return g.machine.historyBytes })
 	g.machine.trimHistory(exceedsShare, func(position wire.Position) bool {
-		return slices.ContainsFunc(s.pins, func(pin *pinnedState) bool {
-			return pin.group == g.address && pin.checkpoint.Position.IsBefore(position)
-		})
+		return s.transfers.HasPinBefore(g.address, position)
 	})
 }
 

@@ -3,6 +3,7 @@ package tstore
 import (
 	"testing"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/statetransfer"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -10,9 +11,9 @@ func TestGroupsShareTheMemoryOfTheirEntries(t *testing.T) {
 	const memoryLimit, compactionBytes, groupCount = 128 << 20, 4 << 20, 8
 	entry := wire.Entry{Command: make([]byte, 4096)}
 	for _, busyCount := range []int{1, groupCount} {
-		s := &Store{config: Config{MemoryLimit: memoryLimit, CompactionBytes: compactionBytes}}
+		s := &Store{transfers: statetransfer.NewServer(nil, nil), config: Config{MemoryLimit: memoryLimit, CompactionBytes: compactionBytes}}
 		for range groupCount {
-			s.groups = append(s.groups, &group{store: s, log: &raftLog{}, machine: stateMachine{checkpoints: make([]wire.Checkpoint, 1)}})
+			s.groups = append(s.groups, &group{membership: &membership{}, store: s, log: &raftLog{}, machine: stateMachine{checkpoints: make([]wire.Checkpoint, 1)}})
 		}
 		const entryCount = 900
 		for range entryCount {

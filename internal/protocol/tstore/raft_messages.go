@@ -38,7 +38,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
 		envelope.Class = wire.ClassBackground
 	case pb.MsgSnap:
-		converted.Snapshot = &g.store.pinState(g.address, g.log.base).checkpoint
+		converted.Snapshot = new(g.store.transfers.PinState(g.address, g.log.base))
 		g.leader.watchSnapshot(member)
 	case pb.MsgVote, pb.MsgPreVote:
 		if converted.Log.IsBefore(g.recovery.getVotingFloor()) {
@@ -79,7 +79,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 	switch kind {
 	case pb.MsgApp:
 		// A rejection would make the leader send the state that is already on its way.
-		if g.isInstalling() {
+		if g.installer.isInstalling() {
 			return
 		}
 		for index, entry := range received.Entries {
@@ -92,7 +92,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		return
 	case pb.MsgSnap:
 		if received.Snapshot != nil {
-			g.fetchSnapshot(sender, message, *received.Snapshot)
+			g.installer.fetchSnapshot(sender, message, *received.Snapshot)
 		}
 		return
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
@@ -134,26 +134,6 @@ func (g *group) handleCandidacySynced() { g.election.extendCandidacy() }
 func (g *group) handleRaftIdle() {
 	g.election.watchUndecidedEntries()
 	g.scheduleTimer()
-}
-
-// fetchSnapshot steps a MsgSnap once its state has arrived from the sender, which is only a delay to Raft.
-func (g *group) fetchSnapshot(sender int, message *pb.Message, checkpoint wire.Checkpoint) {
-	if g.snapshotTransfer.isRunning() || g.isInstalling() {
-		return
-	}
-	g.snapshotTransfer = g.store.startTransfer(g.nodes[sender], g.address, checkpoint, func(state *index.State) {
-		if state != nil && !g.recovery.isRecovering {
-			g.raft.stepSnapshot(message, state)
-		}
-	})
-}
-
-// installState gives an empty log the state from which the group starts. A MsgSnap without a term or a
-// sender keeps the member's term and vote.
-func (g *group) installState(state *index.State) {
-	if !g.machine.hasState() {
-		g.raft.stepSnapshot(&pb.Message{Type: pb.MsgSnap.Enum()}, state)
-	}
 }
 
 func (g *group) appendToLog(request *pb.Message, base *index.State) {

@@ -1,7 +1,6 @@
 package tstore
 
 import (
-	"math"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
@@ -9,54 +8,18 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// Every read replica fetches every entry, which in a large cluster exceeds the link of one member. With the square
-// of n times syncWidthNodeCount nodes, n members share each slot of those fetches. Each runs its own barriers.
-const syncWidthNodeCount = 64
-
-// PrepareReplica reports whether this node can serve reads of shard as a replica. If it cannot, it starts
-// to fetch the state.
+// PrepareReplica is statetransfer.Replicas.PrepareReplica.
 func (s *Store) PrepareReplica(shard wire.ShardID) bool {
-	m, descriptor := s.useNonVotingReplica(shard), s.directory.GetDescriptor(shard)
-	switch members := s.directory.GetMembers(shard); {
-	case m.getAppliedIndex(descriptor.Group) > 0:
-		return true
-	case m.isFetching():
-	case m.getAppliedIndex(descriptor.Predecessor) > 0 && m.goal.group != descriptor.Group && (m.goal.group != descriptor.Predecessor || m.goal.successor == nil):
-		s.fetchInitialState(descriptor, s.endpoint.Self, ignoreState)
-	default:
-		s.fetchState(fetchGoal{group: descriptor.Group}, s.endpoint.OrderCandidates(members, s.endpoint.Random.IntN(len(members))), ignoreState)
-	}
-	return false
+	return s.replicas.PrepareReplica(s.directory, shard)
 }
 
-// SyncReplica brings the replica of shard up to a barrier that starts after this call. done receives nil
-// if that failed or the shard is being restored, and otherwise a state that is valid only during the call.
+// SyncReplica is statetransfer.Replicas.SyncReplica, but also fails in a shard that a divergence has closed.
 func (s *Store) SyncReplica(client *groupclient.Client, shard wire.ShardID, weight uint32, deadline time.Duration, done func(state *index.State, isHot bool)) {
-	m, address := s.useNonVotingReplica(shard), s.directory.GetDescriptor(shard).Group
-	appliedIndex, applied := m.getAppliedIndex(address), m.getCheckpoint(address)
-	nodeCount := len(s.directory.Catalog.Roster.Order)
-	slotWidth := max(1, min(int(math.Sqrt(float64(nodeCount)/syncWidthNodeCount)), len(s.directory.GetMembers(shard))))
-	client.CallMember(groupclient.MemberCall{
-		Shard: shard, Class: wire.ClassRead, Deadline: deadline, SlotWidth: uint8(slotWidth),
-		BuildRequest: func(current wire.GroupAddress, _ bool) wire.Value {
-			if current != address || appliedIndex == 0 {
-				return nil
-			}
-			return &wire.FollowRequest{Group: address, Applied: applied, NeedsBarrier: true, Weight: weight * uint32(slotWidth)}
-		},
-		Done: func(body wire.Value) {
-			reply, isReply := body.(*wire.FollowReply)
-			// Another fetch may have replaced the state with an older one, which the reply does not extend.
-			if !isReply || m.getAppliedIndex(address) < appliedIndex {
-				done(nil, false)
-				return
-			}
-			m.applyReply(address, reply)
-			if m.state == nil || reply.NeedsState || reply.HasMore || m.state.IsRestoring() || s.IsClosedByDivergence(m.state) {
-				done(nil, false)
-				return
-			}
-			done(m.state, reply.IsHot)
-		},
+	s.replicas.SyncReplica(s.directory, client, shard, weight, deadline, func(state *index.State, isHot bool) {
+		if s.IsClosedByDivergence(state) {
+			done(nil, false)
+		} else {
+			done(state, isHot)
+		}
 	})
 }

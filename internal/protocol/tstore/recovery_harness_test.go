@@ -97,7 +97,7 @@ func startScriptedGroup(t *testing.T, size, installedCount int) *scriptedGroup {
 		if int(id) <= installedCount {
 			state := index.NewGenesisState(scriptShard, nil, s.genesis.CreatedAt, scriptRetention)
 			state.Epoch = s.descriptor.Group.Epoch
-			s.runOnMember(id, func(g *group) { g.installState(state) })
+			s.runOnMember(id, func(g *group) { g.installer.installState(state) })
 		}
 		s.members[id].initialImage = s.members[id].machine.Disk.SaveImage()
 	}

@@ -55,7 +55,7 @@ func TestNewDiskStaysBlankAfterAnInstall(t *testing.T) {
 	s.stopMembers(3)
 	for _, id := range (nodeList{1, 2}) {
 		s.restartWithImage(id, simenv.NewEmptyImage(wire.DiskID(s.world.Random.Uint64())))
-		s.runOnMember(id, func(g *group) { g.installState(initialState.Clone()) })
+		s.runOnMember(id, func(g *group) { g.installer.installState(initialState.Clone()) })
 	}
 	s.requireNoProgress()
 }

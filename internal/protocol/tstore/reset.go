@@ -1,7 +1,6 @@
 package tstore
 
 import (
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -28,17 +27,4 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, s
 		}
 		done(descriptor)
 	}))
-}
-
-// installResetState installs the first state of a reset group, only on the disk that its descriptor names.
-// Any other disk may replace one that held restored keys.
-func (g *group) installResetState() {
-	switch source := g.descriptor.Source; {
-	case !g.hasListedDisk():
-	case source == nil:
-		g.installState(index.NewResetState(g.descriptor))
-	case len(source.Nodes) > 0 && !g.handover.hasRequestedSource:
-		g.handover.hasRequestedSource = true
-		g.fetchResetSource()
-	}
 }

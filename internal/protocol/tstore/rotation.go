@@ -9,6 +9,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/statetransfer"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -21,7 +22,7 @@ const (
 	rotationRetryDelay = 500 * time.Millisecond
 	probeRoundCount    = 4
 	// reservationDuration lasts until the second round of a pre-copy, in case the first is lost.
-	reservationDuration = 3 * precopyInterval
+	reservationDuration = 3 * statetransfer.PrecopyInterval
 	// These bound rotationState.epochShare.
 	minEpochShare, maxEpochShare = 0.75, 1.25
 )
@@ -133,7 +134,7 @@ func (s *Store) newProbeRaceWithMinimum(minGroupSize int, probe wire.ProbeReques
 	var replies []*wire.ProbeReply
 	// exclusiveZones are the large zones outside which no node has accepted.
 	var exclusiveZones []string
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: 4 * s.endpoint.RoundTrip.GetTimeout(), Deadline: s.endpoint.Clock.Now() + precopyTimeout}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: 4 * s.endpoint.RoundTrip.GetTimeout(), Deadline: s.endpoint.Clock.Now() + statetransfer.PrecopyTimeout}
 	finishIfEnough := func(isLastChance bool) {
 		var candidates []placement.Candidate
 		for index, reply := range replies {
@@ -210,7 +211,7 @@ func (s *Store) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
 func (s *Store) reserveMembership() bool {
 	now, roster := s.endpoint.Clock.Now(), s.directory.Catalog.Roster
 	s.reservations = slices.DeleteFunc(s.reservations, func(expiry time.Duration) bool { return now >= expiry })
-	if s.GetGroupCount()+max(len(s.reservations), s.countPrecopies()) >= placement.GetMembershipLimit(len(roster.Order), s.directory.GetShardCount(), roster.GroupSize) {
+	if s.GetGroupCount()+max(len(s.reservations), s.replicas.CountPrecopies(s.directory)) >= placement.GetMembershipLimit(len(roster.Order), s.directory.GetShardCount(), roster.GroupSize) {
 		return false
 	}
 	s.reservations = append(s.reservations, now+reservationDuration)
@@ -302,4 +303,61 @@ func (s *Store) hasSpaceForSuccessors() bool {
 		byteCount += max(0, size-localSizes[shard])
 	}
 	return s.endpoint.Disk.HasSpaceFor(byteCount)
+}
+
+// precopyState has members copy the state, and then proposes the seal. retainedCount of them need no copy.
+func (g *group) precopyState(members []wire.Member, drawnAt wire.Timestamp, order wire.DrawOrder, isResumed bool, retainedCount int) {
+	precopy := &statetransfer.Precopy{
+		Group: g.address, Members: members, IsResumed: isResumed, DrawSources: g.drawPrecopySources, OnRepeat: g.announcePrecopy,
+		GetQuorum: func() int {
+			return placement.GetQuorums(len(members), getRollbackLimit(g.directory.Catalog.Roster)).Handover - retainedCount
+		},
+		GetAppliedIndex: func() uint64 { return g.machine.getApplied().Index },
+		OnProgress:      func(deadline time.Duration) { g.rotation.planDeadline = deadline },
+		Done:            func(ordered []wire.Member) { g.finishPrecopy(ordered, isResumed) },
+	}
+	g.rotation.race = precopy.NewRace(g.endpoint)
+	g.rotation.plan = wire.PrecopyNotice{Group: g.address, Term: g.raft.term, Members: members, DrawnAt: drawnAt, Order: order}
+	// Elections must not prolong a pre-copy that does not advance.
+	if !isResumed {
+		g.rotation.planDeadline = g.rotation.race.Deadline
+	}
+	g.endpoint.StartRace(g.rotation.race)
+}
+
+func (g *group) finishPrecopy(members []wire.Member, isResumed bool) {
+	g.rotation.plan.Members, g.rotation.plan.IsComplete = members, true
+	// Otherwise the next leader that has committed an entry proposes the seal.
+	canSeal := g.raft.isLeader() && g.machine.getApplied().Term == g.raft.term
+	if !canSeal || isResumed {
+		g.announcePrecopy()
+	}
+	if canSeal {
+		g.proposeSeal(g.rotation.plan.Members, g.rotation.plan.DrawnAt, g.rotation.plan.Order)
+	}
+}
+
+// drawPrecopySources returns the members that answer the leader, in random order.
+func (g *group) drawPrecopySources() (sources []wire.NodeID) {
+	for _, member := range g.endpoint.Random.Perm(len(g.nodes)) {
+		if g.leader.isServing(member) {
+			sources = append(sources, g.nodes[member])
+		}
+	}
+	return sources
+}
+
+// announcePrecopy lets the next leader resume this member's pre-copy, if it has one.
+func (g *group) announcePrecopy() {
+	notice := g.rotation.plan
+	if notice.Timeout = g.rotation.planDeadline - g.endpoint.Clock.Now(); notice.Timeout > 0 {
+		g.notifyMembers(wire.ClassMaintenance, &notice)
+	}
+}
+
+func (g *group) handlePrecopyNotice(_ rpc.Caller, _ int, notice *wire.PrecopyNotice) {
+	successor := wire.Descriptor{Members: notice.Members}
+	if notice.Term >= g.rotation.plan.Term && !g.rotation.race.IsRunning() && successor.HasDistinctMembers() {
+		g.rotation.plan, g.rotation.planDeadline = *notice, g.endpoint.Clock.Now()+min(notice.Timeout, statetransfer.PrecopyTimeout)
+	}
 }

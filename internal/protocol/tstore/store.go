@@ -18,6 +18,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/statetransfer"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -76,11 +77,11 @@ type Store struct {
 	config    Config
 	createdAt wire.Timestamp
 	// groups holds few groups: about two, and the predecessors of those that are not established.
-	groups            []*group
-	pins              []*pinnedState
-	nonVotingReplicas map[wire.ShardID]*nonVotingReplica
-	syncLatency       hedging.Latency
-	requestRate       requestRateEstimator
+	groups      []*group
+	transfers   *statetransfer.Server
+	replicas    *statetransfer.Replicas
+	syncLatency hedging.Latency
+	requestRate requestRateEstimator
 	// reservations holds the expiry of each accepted probe.
 	reservations []time.Duration
 	// probedStateSizes holds the last wire.ProbeRequest.StateSize of each shard.
@@ -99,13 +100,15 @@ type Store struct {
 // New returns a store that has not started.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
-		endpoint: endpoint, directory: shards, config: config, nonVotingReplicas: map[wire.ShardID]*nonVotingReplica{},
+		endpoint: endpoint, directory: shards, config: config,
 		syncLatency:      hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
 		probedStateSizes: map[wire.ShardID]int{},
 	}
 	// NewLRU fails only for a size that is not positive.
 	s.sentResults, _ = simplelru.NewLRU[proposalID, *wire.Result](maxSentResultCount, nil)
 	s.client = groupclient.New(endpoint, shards, GetMaxLinger)
+	s.transfers = statetransfer.NewServer(endpoint, s.findState)
+	s.replicas = statetransfer.NewReplicas(endpoint, s.findState, idleLeaderTimeout)
 	s.divergences = divergenceReporter{
 		endpoint: endpoint, directory: shards, client: s.client, onDivergence: config.Observer.OnDivergence, pendingEpochs: map[wire.ShardID]wire.Epoch{},
 	}
@@ -139,7 +142,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 			if state.Shard != wire.SystemShard {
 				state.Metadata.Version = max(state.Metadata.Version, genesis.FirstVersion)
 			}
-			g.installState(state)
+			g.installer.installState(state)
 		}
 	}
 	s.registerHandlers()
@@ -163,7 +166,7 @@ func (s *Store) registerHandlers() {
 	})
 	rpc.Handle(s.endpoint, s.handlePropose)
 	rpc.Handle(s.endpoint, s.handleFollow)
-	rpc.Handle(s.endpoint, s.handleStateRequest)
+	rpc.Handle(s.endpoint, s.transfers.HandleStateRequest)
 	rpc.Handle(s.endpoint, s.handleProbe)
 	rpc.Handle(s.endpoint, s.handlePrecopy)
 	rpc.Handle(s.endpoint, s.handleStatus)
@@ -192,6 +195,14 @@ func (s *Store) findGroup(address wire.GroupAddress) *group {
 		if g.address == address {
 			return g
 		}
+	}
+	return nil
+}
+
+// findState implements statetransfer.FindState.
+func (s *Store) findState(address wire.GroupAddress) *index.State {
+	if g := s.findGroup(address); g != nil {
+		return g.machine.state
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/statetransfer"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -87,7 +88,7 @@ func (l *raftLog) loadSnapshotRecord(key, value []byte) (err error) {
 	case key[groupPrefixSize] == snapshotSuffix && loader == nil && l.base == nil:
 		loader = new(snapshotLoader)
 		if loader.header, err = index.DecodeStoredHeader(value); err == nil {
-			loader.builder, err = newGroupBuilder(loader.header, l.descriptor.Group)
+			loader.builder, err = statetransfer.NewGroupBuilder(loader.header, l.descriptor.Group)
 		}
 	case loader != nil && bytes.Equal(key, l.getPieceKey(loader.header.Applied.Index, loader.pieceCount)):
 		var piece wire.StatePiece

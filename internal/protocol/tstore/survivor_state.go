@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/statetransfer"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -87,7 +88,7 @@ func (s *Store) FetchSurvivorState(request api.SurvivorScanRequest, done func(*S
 		case cached != nil && cached.GetCheckpoint() == source.Checkpoint:
 			finishFetch(cached.State)
 		default:
-			s.startTransfer(source.Nodes[s.endpoint.Random.IntN(len(source.Nodes))], source.Group, wire.Checkpoint{}, finishFetch)
+			statetransfer.Start(s.endpoint, source.Nodes[s.endpoint.Random.IntN(len(source.Nodes))], source.Group, wire.Checkpoint{}, finishFetch)
 		}
 	})
 }

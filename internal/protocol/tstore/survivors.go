@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	survivorTimeout  = time.Second
-	sourceRetryDelay = 200 * time.Millisecond
+	survivorTimeout = time.Second
 )
 
 // Survivors describes what the nodes of the roster still have of a shard.
@@ -123,20 +121,6 @@ func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource,
 	}
 	source.UndecidedCount = lastIndex - source.Checkpoint.Position.Index
 	return source, committed
-}
-
-// fetchResetSource asks random nodes of the descriptor's source, until this member has a state from one or from its leader.
-func (g *group) fetchResetSource() {
-	if g.machine.hasState() || g.isRetired {
-		return
-	}
-	source := g.descriptor.Source
-	g.store.startTransfer(source.Nodes[g.endpoint.Random.IntN(len(source.Nodes))], source.Group, wire.Checkpoint{}, func(state *index.State) {
-		if state != nil && !g.isRetired && source.HasCheckpoint(state.GetCheckpoint()) {
-			g.installState(state.StartReset(g.descriptor))
-		}
-		g.endpoint.Clock.RunAfter(sourceRetryDelay, g.fetchResetSource)
-	})
 }
 
 // selectUndecidedRanges omits the changes whose entries precede applied, or cannot follow it.

@@ -1,4 +1,4 @@
-package tstore
+package statetransfer
 
 import (
 	"slices"
@@ -17,9 +17,11 @@ const (
 	replicaFetchTimeout = 8 * time.Second
 )
 
-// non-voting replica is a committed state of a shard that this node holds in memory without being a member: the
+// nonVotingReplica is a committed state of a shard that this node holds in memory without being a member: the
 // pre-copy of a future member, or a read replica. It never votes, and never counts in a barrier.
 type nonVotingReplica struct {
+	endpoint *rpc.Endpoint
+
 	// state is nil until the first snapshot arrives.
 	state  *index.State
 	usedAt time.Duration
@@ -28,7 +30,7 @@ type nonVotingReplica struct {
 	goal      fetchGoal
 	sources   []wire.NodeID
 	waiters   []func(*index.State)
-	transfer  *transfer
+	transfer  *Transfer
 	entryRace *rpc.Race
 	// hasAdvanced is set once the fetch has received a state or entries.
 	hasAdvanced   bool
@@ -49,42 +51,15 @@ type fetchGoal struct {
 func ignoreState(*index.State) {}
 
 func (m *nonVotingReplica) isFetching() bool {
-	return m.transfer.isRunning() || m.entryRace.IsRunning()
+	return m.transfer.IsRunning() || m.entryRace.IsRunning()
 }
 
-// isFetchAdvancing reports that the non-voting replica of shard has received a part of what it is fetching.
-func (s *Store) isFetchAdvancing(shard wire.ShardID) bool {
-	m := s.nonVotingReplicas[shard]
-	return m != nil && (m.transfer.isReceiving() || m.entryRace.IsRunning() && m.hasAdvanced)
-}
-
-// getAdvancingGoal returns the goal of the non-voting replica of shard, if isFetchAdvancing is true for it.
-func (s *Store) getAdvancingGoal(shard wire.ShardID) (goal fetchGoal, isAdvancing bool) {
-	if !s.isFetchAdvancing(shard) {
-		return fetchGoal{}, false
-	}
-	return s.nonVotingReplicas[shard].goal, true
-}
-
-func (s *Store) useNonVotingReplica(shard wire.ShardID) *nonVotingReplica {
-	m := s.nonVotingReplicas[shard]
+// isAdvancing reports that the replica has received a part of what it is fetching. It is false for a nil replica.
+func (m *nonVotingReplica) isAdvancing() bool {
 	if m == nil {
-		m = &nonVotingReplica{usedAt: s.endpoint.Clock.Now()}
-		s.nonVotingReplicas[shard] = m
-		s.scheduleNonVotingReplicaExpiry(shard)
+		return false
 	}
-	m.usedAt = s.endpoint.Clock.Now()
-	return m
-}
-
-func (s *Store) scheduleNonVotingReplicaExpiry(shard wire.ShardID) {
-	s.runWhenIdle(&s.nonVotingReplicas[shard].usedAt, replicaIdleTimeout, func() {
-		if s.useNonVotingReplica(shard).isFetching() {
-			s.scheduleNonVotingReplicaExpiry(shard)
-		} else {
-			delete(s.nonVotingReplicas, shard)
-		}
-	})
+	return m.transfer.isReceiving() || m.entryRace.IsRunning() && m.hasAdvanced
 }
 
 // getAppliedIndex returns how much of the group at address the non-voting replica has applied, or zero.
@@ -133,68 +108,64 @@ func (m *nonVotingReplica) reachGoal(goal fetchGoal) *index.State {
 	return m.state
 }
 
-// fetchInitialState makes the non-voting replica hold the state from which a group starts. done runs only on success.
-func (s *Store) fetchInitialState(descriptor *wire.Descriptor, source wire.NodeID, done func(*index.State)) {
-	nodes := descriptor.PredecessorNodes
-	if len(nodes) == 0 || descriptor.Predecessor.Shard != descriptor.Group.Shard {
-		return
-	}
-	m := s.useNonVotingReplica(descriptor.Group.Shard)
+// fetchInitialState fetches the state from which successor starts. local is this node's own state of the predecessor, or nil.
+func (m *nonVotingReplica) fetchInitialState(successor *wire.Descriptor, local *index.State, source wire.NodeID, done func(*index.State)) {
+	predecessor, nodes := successor.Predecessor, successor.PredecessorNodes
 	// An install that transfers a whole state has found the local one too old. Using that again would cancel the transfer.
-	isTransferring := m.transfer.isRunning() && m.goal.group == descriptor.Predecessor && m.goal.successor != nil
-	if local := s.findGroup(descriptor.Predecessor); local != nil && !isTransferring && local.machine.getApplied().Index > m.getAppliedIndex(local.address) {
-		m.state = local.machine.state.Clone()
+	isTransferring := m.transfer.IsRunning() && m.goal.group == predecessor && m.goal.successor != nil
+	if isLocalNewer := local != nil && local.Applied.Index > m.getAppliedIndex(predecessor); isLocalNewer && !isTransferring {
+		m.state = local.Clone()
 	}
 	// The node that announced the seal has applied it, but it should not send every whole snapshot.
 	first := slices.Index(nodes, source)
-	if first < 0 || source == s.endpoint.Self || m.getAppliedIndex(descriptor.Predecessor) == 0 {
-		first = s.endpoint.Random.IntN(len(nodes))
+	if first < 0 || source == m.endpoint.Self || m.getAppliedIndex(predecessor) == 0 {
+		first = m.endpoint.Random.IntN(len(nodes))
 	}
-	s.fetchState(fetchGoal{group: descriptor.Predecessor, successor: descriptor}, s.endpoint.OrderCandidates(nodes, first), done)
+	m.fetchState(fetchGoal{group: predecessor, successor: successor}, m.endpoint.OrderCandidates(nodes, first), done)
 }
 
-// fetchState makes the non-voting replica reach goal. done runs only on success.
-func (s *Store) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*index.State)) {
-	m := s.useNonVotingReplica(goal.group.Shard)
+// fetchState makes the replica reach goal. done runs only on success.
+func (m *nonVotingReplica) fetchState(goal fetchGoal, sources []wire.NodeID, done func(*index.State)) {
 	if m.precopyExpiry != nil {
 		m.precopyExpiry.Stop()
 	}
-	if !m.isFetching() || m.goal.group != goal.group || (m.goal.successor == nil) != (goal.successor == nil) {
+	isSameGoal := m.goal.group == goal.group && (m.goal.successor == nil) == (goal.successor == nil)
+	if !m.isFetching() || !isSameGoal {
 		m.entryRace.Finish()
-		m.sources, m.waiters, m.hasAdvanced, m.fetchDeadline = sources, nil, false, s.endpoint.Clock.Now()+replicaFetchTimeout
+		m.sources, m.waiters, m.hasAdvanced, m.fetchDeadline = sources, nil, false, m.endpoint.Clock.Now()+replicaFetchTimeout
 	}
 	// A transfer from the same group goes on, also across the seal.
 	if m.goal.group != goal.group || m.getAppliedIndex(goal.group) > 0 {
-		m.transfer.cancel()
+		m.transfer.Cancel()
 	}
 	if m.goal, m.waiters = goal, append(m.waiters, done); !m.isFetching() {
-		s.continueFetch(m)
+		m.continueFetch()
 	}
 }
 
 // continueFetch ends the fetch, or starts its next step.
-func (s *Store) continueFetch(m *nonVotingReplica) {
+func (m *nonVotingReplica) continueFetch() {
 	hadState := m.state != nil
 	switch state := m.reachGoal(m.goal); {
 	case state != nil:
 		for _, waiter := range m.waiters {
 			waiter(state)
 		}
-	case s.endpoint.Clock.Now() >= m.fetchDeadline:
+	case m.endpoint.Clock.Now() >= m.fetchDeadline:
 	case hadState && m.state == nil:
 		// The first source has a state that the successor does not start from.
 		if m.sources = m.sources[1:]; len(m.sources) > 0 {
-			s.continueFetch(m)
+			m.continueFetch()
 		}
 	case m.getAppliedIndex(m.goal.group) > 0:
-		s.fetchEntries(m)
+		m.fetchEntries()
 	default:
-		s.fetchWholeState(m, len(m.sources))
+		m.fetchWholeState(len(m.sources))
 	}
 }
 
-func (s *Store) recordFetchProgress(m *nonVotingReplica) {
-	m.usedAt = s.endpoint.Clock.Now()
+func (m *nonVotingReplica) recordFetchProgress() {
+	m.usedAt = m.endpoint.Clock.Now()
 	m.hasAdvanced, m.fetchDeadline = true, m.usedAt+replicaFetchTimeout
 }
 
@@ -203,22 +174,22 @@ func (m *nonVotingReplica) rotateSources(count int) {
 }
 
 // fetchWholeState tries up to attemptCount sources, one at a time.
-func (s *Store) fetchWholeState(m *nonVotingReplica, attemptCount int) {
-	m.transfer = s.startTransfer(m.sources[0], m.goal.group, wire.Checkpoint{}, func(state *index.State) {
+func (m *nonVotingReplica) fetchWholeState(attemptCount int) {
+	m.transfer = Start(m.endpoint, m.sources[0], m.goal.group, wire.Checkpoint{}, func(state *index.State) {
 		if state != nil {
 			m.state = state
-			s.recordFetchProgress(m)
-			s.continueFetch(m)
-		} else if m.rotateSources(1); attemptCount > 1 && s.endpoint.Clock.Now() < m.fetchDeadline {
-			s.fetchWholeState(m, attemptCount-1)
+			m.recordFetchProgress()
+			m.continueFetch()
+		} else if m.rotateSources(1); attemptCount > 1 && m.endpoint.Clock.Now() < m.fetchDeadline {
+			m.fetchWholeState(attemptCount - 1)
 		}
 	})
 }
 
 // fetchEntries asks the sources in turn, until a reply changes the non-voting replica.
-func (s *Store) fetchEntries(m *nonVotingReplica) {
+func (m *nonVotingReplica) fetchEntries() {
 	address, applied, needsStateCount := m.goal.group, m.getCheckpoint(m.goal.group), 0
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: s.endpoint.RoundTrip.GetTimeout(), Deadline: m.fetchDeadline}
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: m.endpoint.RoundTrip.GetTimeout(), Deadline: m.fetchDeadline}
 	// Only an install delays requests, so only it is worth duplicate replies.
 	if m.goal.successor == nil {
 		race.Delay += pieceRetryDelay
@@ -238,11 +209,11 @@ func (s *Store) fetchEntries(m *nonVotingReplica) {
 			}
 			race.Finish()
 			if m.rotateSources(sourceIndex); m.state != nil {
-				s.recordFetchProgress(m)
+				m.recordFetchProgress()
 			}
-			s.continueFetch(m)
+			m.continueFetch()
 		})
 	}
 	m.entryRace = race
-	s.endpoint.StartRace(race)
+	m.endpoint.StartRace(race)
 }

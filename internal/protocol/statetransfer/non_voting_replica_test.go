@@ -1,4 +1,4 @@
-package tstore
+package statetransfer
 
 import (
 	"testing"
@@ -7,18 +7,22 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+const testShard wire.ShardID = 1
+
 // newSealedState returns a state that has applied the seal of successor at the given version.
 func newSealedState(successor *wire.Descriptor, version wire.Version) *index.State {
-	state := index.NewGenesisState(scriptShard, nil, 0, 0)
+	state := index.NewGenesisState(testShard, nil, 0, 0)
 	state.Metadata.Version = version
 	_, err := state.Apply(wire.Entry{Position: wire.Position{Term: 1, Index: 2}, Command: wire.EncodeCommand(&wire.Command{Body: &wire.Seal{Successor: *successor}})})
-	requireSuccess(err)
+	if err != nil {
+		panic(err)
+	}
 	return state
 }
 
 func TestNonVotingReplicaStartsSuccessorOnlyFromTheSealedState(t *testing.T) {
-	successor := &wire.Descriptor{Group: wire.GroupAddress{Shard: scriptShard, Epoch: 2}, Members: []wire.Member{{}}}
-	goal := fetchGoal{group: wire.GroupAddress{Shard: scriptShard, Epoch: 1}, successor: successor}
+	successor := &wire.Descriptor{Group: wire.GroupAddress{Shard: testShard, Epoch: 2}, Members: []wire.Member{{}}}
+	goal := fetchGoal{group: wire.GroupAddress{Shard: testShard, Epoch: 1}, successor: successor}
 	sealed, diverged := newSealedState(successor, 1), newSealedState(successor, 2)
 	if m := (&nonVotingReplica{state: diverged}); m.reachGoal(goal) == nil {
 		t.Error("a seal of format version 1, which has no digest, rejected a state")
