@@ -38,8 +38,9 @@ type group struct {
 	forwarder    proposalForwarder
 	leader       leader
 	writeIDFloor writeIDFloor
-	rotation     rotationState
-	handover     handoverState
+	rotation     rotation
+	schedule     rotationSchedule
+	handover     handover
 	zones        zoneLayout
 	confirmer    zoneConfirmer
 	zoneProber   zoneProber
@@ -71,6 +72,14 @@ func (s *Store) openGroup(log *raftLog) *group {
 		requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
 	}
 	g.followers = followServer{membership: m, machine: &g.machine, divergence: &g.divergence, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
+	g.schedule = rotationSchedule{
+		membership: m, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zoneProber: &g.zoneProber, hasRestarted: make([]bool, len(m.nodes)),
+	}
+	g.rotation = rotation{
+		membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, leader: &g.leader, zones: &g.zones,
+		proposals: &g.proposals, writeIDFloor: &g.writeIDFloor, schedule: &g.schedule, isFrozen: &s.IsLayoutFrozen,
+	}
+	g.handover = handover{membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, reporter: &s.divergences, zones: &g.zones}
 	if log.base != nil {
 		g.machine.replaceState(log.base.Clone())
 	}
@@ -78,7 +87,6 @@ func (s *Store) openGroup(log *raftLog) *group {
 	g.election.open()
 	g.recovery.open()
 	g.reads.open()
-	g.rotation.hasRestarted = make([]bool, len(g.nodes))
 	s.groups = append(s.groups, g)
 	g.scheduleTimer()
 	return g
@@ -137,7 +145,7 @@ func (g *group) stopAtUnknownCommand(err error) {
 // stopMember makes this member vote, append and serve no more, until its process ends.
 func (g *group) stopMember() {
 	g.raft.markFailed()
-	g.rotation.race.Finish()
+	g.rotation.cancelAttempt()
 	g.recovery.markFailed()
 	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
 }
@@ -152,7 +160,7 @@ func (g *group) finishApplying() {
 	}
 	g.followers.serveFollowers()
 	if g.machine.isSealed() {
-		g.handleSeal()
+		g.handover.handleSeal()
 		return
 	}
 	g.confirmer.confirmResults()
@@ -209,7 +217,7 @@ func (g *group) recordLeaderContact(leader int) {
 	g.election.recordLeaderContact(leader)
 	g.recovery.recordLeaderContact()
 	if leader != g.selfIndex {
-		g.rotation.race.Finish()
+		g.rotation.cancelAttempt()
 	}
 }
 
@@ -218,18 +226,18 @@ func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
 		g.election.recordNewTerm()
 	}
 	if wasLeader {
-		g.announcePrecopy()
+		g.rotation.announcePrecopy()
 		g.proposals.refuseAll(&wire.Refusal{Reason: wire.RefusalNotLeader})
 		g.recordLeaderContact(g.selfIndex)
 	}
 	if g.raft.isLeader() {
 		g.leader.startTerm()
 		g.writeIDFloor.startTerm()
-		g.initializeRotation()
+		g.rotation.startTerm()
 		g.recovery.postponeRounds()
 	}
 	if wasLeader || g.election.hasNewLeader() {
-		g.election.recordNewLeader(g.isRotationOverdue())
+		g.election.recordNewLeader(g.rotation.isOverdue())
 	}
 }
 
@@ -258,7 +266,7 @@ func (g *group) runLeaderTick() {
 	g.writeIDFloor.advanceIfDue()
 	g.writeIDFloor.correctGenesisFloor(g.endpoint.GetLocalTimestamp())
 	g.zoneProber.probeOtherZones()
-	g.considerRotation()
+	g.rotation.startIfDue()
 	g.hooks.OnLeaderProgress(g.machine.state)
 }
 
@@ -271,10 +279,9 @@ func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.Re
 	if hasChanged := g.leader.recordRecoveryStatus(sender, !notice.HasRecovered); hasChanged {
 		g.scheduleTimer()
 	}
-	g.rotation.hasRestarted[sender] = true
-	g.rotation.hasOtherDisk = g.rotation.hasOtherDisk || notice.HasOtherDisk
+	g.schedule.recordRestart(sender, notice.HasOtherDisk)
 	if g.leader.hasVotingMajority() {
-		g.considerRotation()
+		g.rotation.startIfDue()
 	} else {
 		g.raft.raiseTerm(g.raft.term + 1)
 	}
@@ -294,4 +301,35 @@ func (g *group) stepDownIfIsolated() {
 func (g *group) failRequests(refusal *wire.Refusal) {
 	g.reads.failBlockedReaders()
 	g.proposals.refuseAll(refusal)
+}
+
+// handleLaterDescriptor retires the group, and applies and verifies what later proves to be committed in it.
+func (g *group) handleLaterDescriptor(later *wire.Descriptor) {
+	isPredecessor := g.address == later.Predecessor
+	if isPredecessor {
+		g.handover.recordSeal(later.Seal)
+	}
+	g.divergence.verifyRecoveries(later)
+	g.retire()
+	g.handover.applyKnownSeal()
+	if isPredecessor {
+		g.divergence.verifySeal(later)
+	}
+	if later.Source != nil && g.address == later.Source.Group {
+		g.machine.applyThrough(later.Source.Checkpoint.Position)
+	}
+}
+
+// retire stops Raft in a group that has a successor. The group still serves its state to that successor.
+func (g *group) retire() {
+	if g.isRetired {
+		return
+	}
+	g.markRetired()
+	g.rotation.cancelAttempt()
+	g.recovery.cancelRound()
+	g.installer.cancelSnapshot()
+	g.failRequests(getRedirect(g.directory, g.address.Shard))
+	g.handover.scheduleAnnouncement()
+	g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.compareUnsealedState(g) })
 }

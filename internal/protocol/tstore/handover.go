@@ -16,160 +16,165 @@ const (
 	lingerDuration = 10 * time.Second
 )
 
-type handoverState struct {
+// handover passes a shard from a sealed group to its successor, and decides when the old log may go.
+//
+// The old members keep their state until the successor is established, because until then a power loss may leave
+// their disks with the only copy. The directory has recorded the later epoch before a log is deleted, so no delayed
+// message can open the group again.
+type handover struct {
+	*membership
+	log        *raftLog
+	raft       *raftNode
+	machine    *stateMachine
+	divergence *divergenceDetector
+	reporter   *divergenceReporter
+	zones      *zoneLayout
+
 	// seal is the position of this group's seal, once the successor's descriptor is known.
 	seal      wire.Position
 	isDeleted bool
 }
 
-// handleDescriptor acts on the newest descriptor of a shard: it retires and deletes older groups, and
-// opens the described one if this node is a member. An install is thus nothing but a committed descriptor,
-// by whatever path it arrives, and one that arrives late is older than the directory and has no effect.
-func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID) {
-	for _, g := range slices.Clone(s.groups) {
-		if g.address.Shard != descriptor.Group.Shard || g.address.Epoch >= descriptor.Group.Epoch {
-			continue
-		}
-		isPredecessor := g.address == descriptor.Predecessor
-		if isPredecessor {
-			g.handover.seal = descriptor.Seal
-		}
-		g.divergence.verifyRecoveries(descriptor)
-		g.retire()
-		g.applyKnownSeal()
-		if isPredecessor {
-			g.divergence.verifySeal(descriptor)
-		}
-		if descriptor.Source != nil && g.address == descriptor.Source.Group {
-			g.machine.applyThrough(descriptor.Source.Checkpoint.Position)
-		}
-		// Any older state can be the next source if descriptor.Source is lost.
-		if (!isPredecessor && descriptor.Source == nil || descriptor.IsEstablished) && !g.mayHaveOnlyStateOutsideZone(descriptor) {
-			g.deleteGroup(descriptor)
-		}
-	}
-	if descriptor.FindMember(s.endpoint.Self) < 0 || s.directory.GetDescriptor(descriptor.Group.Shard) != descriptor {
-		return
-	}
-	g := s.findGroup(descriptor.Group)
-	if g == nil {
-		// Two groups of one epoch would share their disk keys. The directory reports that fork.
-		if slices.ContainsFunc(s.groups, func(other *group) bool {
-			return other.address.Shard == descriptor.Group.Shard && other.address.Epoch == descriptor.Group.Epoch
-		}) {
-			return
-		}
-		g = s.openGroup(newLog(s.endpoint, &s.syncLatency, descriptor))
-		s.reservations = s.reservations[min(1, len(s.reservations)):]
-	}
-	g.installer.startInstall(source)
-}
+// recordSeal takes the position that the descriptor of this group's successor names.
+func (h *handover) recordSeal(seal wire.Position) { h.seal = seal }
 
 // handleSeal publishes the successor after this member has applied the seal.
-func (g *group) handleSeal() {
-	if g.isRetired {
+func (h *handover) handleSeal() {
+	if h.isRetired {
 		return
 	}
-	wasLeader := g.raft.isLeader()
-	g.directory.Learn(g.machine.state.Successor, g.endpoint.Self)
+	wasLeader := h.raft.isLeader()
+	h.directory.Learn(h.machine.state.Successor, h.endpoint.Self)
 	if wasLeader {
-		g.endpoint.Counters.Rotations++
-		g.store.announceToGroups(g.machine.state.Successor)
+		h.endpoint.Counters.Rotations++
+		h.announceToGroups(h.machine.state.Successor)
 	}
 }
 
 // announceToGroups sends the directory's descriptor to its members and to those of its predecessor.
-func (s *Store) announceToGroups(descriptor *wire.Descriptor) {
+func (h *handover) announceToGroups(descriptor *wire.Descriptor) {
 	nodes := slices.Concat(descriptor.GetNodes(), descriptor.PredecessorNodes)
 	slices.Sort(nodes)
-	s.directory.Announce(descriptor.Group.Shard, slices.Compact(nodes)...)
+	h.directory.Announce(descriptor.Group.Shard, slices.Compact(nodes)...)
 }
 
 // applyKnownSeal applies the log up to the seal, which the successor's descriptor proves to be committed.
 // So any member that has the seal in its log can install the successor, even a recovering one.
-func (g *group) applyKnownSeal() {
-	if g.isRetired {
-		g.machine.applyThrough(g.handover.seal)
+func (h *handover) applyKnownSeal() {
+	if h.isRetired {
+		h.machine.applyThrough(h.seal)
 	}
-}
-
-// retire stops Raft in a group that has a successor. The group still serves its state to that successor.
-func (g *group) retire() {
-	if g.isRetired {
-		return
-	}
-	g.markRetired()
-	g.rotation.race.Finish()
-	g.recovery.cancelRound()
-	g.installer.cancelSnapshot()
-	g.failRequests(getRedirect(g.directory, g.address.Shard))
-	g.scheduleAnnouncement()
-	g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.compareUnsealedState(g) })
 }
 
 // scheduleAnnouncement repeats the successor's descriptor to its members until it is established.
-func (g *group) scheduleAnnouncement() {
-	delay := 3*announceInterval + g.endpoint.DrawDuration(announceInterval*time.Duration(len(g.nodes)*len(g.nodes)/4+1))
-	g.endpoint.Clock.RunAfter(delay, func() {
-		if !g.handover.isDeleted {
-			g.directory.Announce(g.address.Shard, g.directory.GetMembers(g.address.Shard)...)
-			g.scheduleAnnouncement()
+func (h *handover) scheduleAnnouncement() {
+	delay := 3*announceInterval + h.endpoint.DrawDuration(announceInterval*time.Duration(len(h.nodes)*len(h.nodes)/4+1))
+	h.endpoint.Clock.RunAfter(delay, func() {
+		if !h.isDeleted {
+			h.directory.Announce(h.address.Shard, h.directory.GetMembers(h.address.Shard)...)
+			h.scheduleAnnouncement()
 		}
-	})
-}
-
-// deleteGroup deletes the log at once only if later descends from its state. Any other log may have the last copy of a lost
-// write, and another node may be the one that finds the loss.
-func (g *group) deleteGroup(later *wire.Descriptor) {
-	if g.handover.isDeleted {
-		return
-	}
-	g.handover.isDeleted = true
-	isEmptyPredecessor := g.address == later.Predecessor && !wire.InitialPosition.IsBefore(g.log.last)
-	if g.machine.hasState() && !isEmptyPredecessor && (g.divergence.hasDiverged || !g.machine.state.IsSealedFor(later)) {
-		g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.divergences.runAfterAcknowledgement(g.address.Shard, g.log.deleteRecords) })
-	} else {
-		g.log.deleteRecords()
-	}
-	s := g.store
-	s.endpoint.Clock.RunAfter(min(lingerDuration, s.directory.Catalog.Settings.EpochDuration), func() {
-		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
-		s.retainAppliedLog(g.machine.getAppliedLog())
 	})
 }
 
 // checkEstablished releases the predecessor once majority + 2k members hold an entry of this group. Then
 // a recovery quorum includes a member with the state, even after k disks are lost. One of them must be outside each
 // critical zone, if any member is.
-func (g *group) checkEstablished() {
-	known := g.directory.GetDescriptor(g.address.Shard)
-	if !g.raft.isLeader() || known.IsEstablished {
+func (h *handover) checkEstablished() {
+	known := h.directory.GetDescriptor(h.address.Shard)
+	if !h.raft.isLeader() || known.IsEstablished {
 		return
 	}
-	holderCount, isHolder := 0, make([]bool, len(g.nodes))
-	g.raft.visitProgress(func(member int, progress tracker.Progress) {
+	holderCount, isHolder := 0, make([]bool, len(h.nodes))
+	h.raft.visitProgress(func(member int, progress tracker.Progress) {
 		if isHolder[member] = progress.Match > wire.InitialPosition.Index; isHolder[member] {
 			holderCount++
 		}
 	})
-	_, lacksOutsideHolder := g.zones.findExclusiveZone(func(member int) bool { return isHolder[member] })
-	_, lacksOutsideMember := g.zones.findExclusiveZone(func(int) bool { return true })
-	if holderCount >= g.quorums.Handover && (!lacksOutsideHolder || lacksOutsideMember) {
+	_, lacksOutsideHolder := h.zones.findExclusiveZone(func(member int) bool { return isHolder[member] })
+	_, lacksOutsideMember := h.zones.findExclusiveZone(func(int) bool { return true })
+	if coversZones := !lacksOutsideHolder || lacksOutsideMember; coversZones && holderCount >= h.quorums.Handover {
 		established := *known
 		established.IsEstablished = true
-		g.directory.Learn(&established, g.endpoint.Self)
-		g.store.announceToGroups(&established)
+		h.directory.Learn(&established, h.endpoint.Self)
+		h.announceToGroups(&established)
 	}
 }
 
-// mayHaveOnlyStateOutsideZone reports that this node is outside a large zone, and that no member of the later group is
+// isStillNeeded reports that later, a descriptor of a later epoch, may yet need this member's state.
+func (h *handover) isStillNeeded(later *wire.Descriptor) bool {
+	// Any older state can be the next source if later.Source is lost.
+	mayStartLater := h.address == later.Predecessor || later.Source != nil
+	return mayStartLater && !later.IsEstablished
+}
+
+// mayHaveOnlyStateOutsideZone reports that this node is outside a large zone, and that no member of later is
 // known to hold the state outside it. The node then keeps its own for a reset.
-func (g *group) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
-	roster := g.directory.Catalog.Roster
-	return g.machine.hasState() && slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
+func (h *handover) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
+	roster := h.directory.Catalog.Roster
+	return h.machine.hasState() && slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
 		isOutside := func(node wire.NodeID) bool { return roster.GetZone(node) != zone }
-		return isOutside(g.endpoint.Self) && (!later.IsEstablished || !slices.ContainsFunc(later.GetNodes(), isOutside))
-	}) && !slices.ContainsFunc(g.store.groups, func(other *group) bool {
+		hasOutsideHolder := later.IsEstablished && slices.ContainsFunc(later.GetNodes(), isOutside)
+		return isOutside(h.endpoint.Self) && !hasOutsideHolder
+	})
+}
+
+// deleteLog deletes the log at once only if later descends from its state. Any other log may have the last copy of a lost
+// write, and another node may be the one that finds the loss.
+func (h *handover) deleteLog(later *wire.Descriptor) {
+	h.isDeleted = true
+	isEmptyPredecessor := h.address == later.Predecessor && !wire.InitialPosition.IsBefore(h.log.last)
+	isEmpty := !h.machine.hasState() || isEmptyPredecessor
+	if isEmpty || !h.divergence.hasDiverged && h.machine.state.IsSealedFor(later) {
+		h.log.deleteRecords()
+	} else {
+		h.endpoint.Clock.RunAfter(comparisonDelay, func() { h.reporter.runAfterAcknowledgement(h.address.Shard, h.log.deleteRecords) })
+	}
+}
+
+// handleDescriptor acts on the newest descriptor of a shard: it retires and deletes older groups, and
+// opens the described one if this node is a member. An install is thus nothing but a committed descriptor,
+// by whatever path it arrives, and one that arrives late is older than the directory and has no effect.
+func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID) {
+	address := descriptor.Group
+	for _, g := range slices.Clone(s.groups) {
+		if g.address.Shard == address.Shard && g.address.Epoch < address.Epoch {
+			g.handleLaterDescriptor(descriptor)
+			s.deleteIfReleased(g, descriptor)
+		}
+	}
+	// The entries that the older groups have just applied may have led to a still later descriptor.
+	if descriptor.FindMember(s.endpoint.Self) < 0 || s.directory.GetDescriptor(address.Shard) != descriptor {
+		return
+	}
+	g := s.findGroup(address)
+	if g == nil {
+		// Two groups of one epoch would share their disk keys. The directory reports that fork.
+		if slices.ContainsFunc(s.groups, func(other *group) bool {
+			return other.address.Shard == address.Shard && other.address.Epoch == address.Epoch
+		}) {
+			return
+		}
+		g = s.openGroup(newLog(s.endpoint, &s.syncLatency, descriptor))
+		s.probes.releaseReservation()
+	}
+	g.installer.startInstall(source)
+}
+
+// deleteIfReleased deletes the retired group g, unless later or a reset may need its state.
+func (s *Store) deleteIfReleased(g *group, later *wire.Descriptor) {
+	if g.handover.isDeleted || g.handover.isStillNeeded(later) {
+		return
+	}
+	hasLaterState := slices.ContainsFunc(s.groups, func(other *group) bool {
 		return other.address.Shard == g.address.Shard && other.address.Epoch > g.address.Epoch && other.log.base != nil
+	})
+	if !hasLaterState && g.handover.mayHaveOnlyStateOutsideZone(later) {
+		return
+	}
+	g.handover.deleteLog(later)
+	s.endpoint.Clock.RunAfter(min(lingerDuration, s.directory.Catalog.Settings.EpochDuration), func() {
+		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })
+		s.retainAppliedLog(g.machine.getAppliedLog())
 	})
 }

@@ -114,7 +114,7 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 	}
 	g.raft.stepMessage(message)
 	if kind == pb.MsgAppResp {
-		g.checkEstablished()
+		g.handover.checkEstablished()
 	}
 }
 
@@ -149,7 +149,7 @@ func (g *group) appendToLog(request *pb.Message, base *index.State) {
 			g.raft.recordSnapshotSynced(base.Applied.Index)
 		}
 		g.raft.deliverResponses(request.GetResponses())
-		g.applyKnownSeal()
+		g.handover.applyKnownSeal()
 		g.raft.scheduleReady()
 	})
 	if base != nil {

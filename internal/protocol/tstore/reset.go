@@ -1,6 +1,7 @@
 package tstore
 
 import (
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -17,7 +18,8 @@ func (s *Store) DrawResetGroup(shard wire.ShardID, generation wire.Generation, s
 	if source != nil {
 		descriptor.Source, descriptor.Watermark = source, source.Watermark
 	}
-	s.endpoint.StartRace(s.newProbeRace(func(members []wire.Member) {
+	minSize := placement.GetMinGroupSize(s.directory.Catalog.Roster.GroupSize)
+	s.endpoint.StartRace(newMemberDraw(s.endpoint, s.directory, minSize, wire.ProbeRequest{}, func(members []wire.Member) {
 		if members == nil {
 			done(nil)
 			return

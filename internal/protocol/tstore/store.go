@@ -82,10 +82,7 @@ type Store struct {
 	replicas    *statetransfer.Replicas
 	syncLatency hedging.Latency
 	requestRate requestRateEstimator
-	// reservations holds the expiry of each accepted probe.
-	reservations []time.Duration
-	// probedStateSizes holds the last wire.ProbeRequest.StateSize of each shard.
-	probedStateSizes map[wire.ShardID]int
+	probes      probeServer
 	// sentResults holds the last results that this node has sent to proposers.
 	sentResults *simplelru.LRU[proposalID, *wire.Result]
 	// retiredLogs holds the checkpoints of the groups that have left groups, newest first.
@@ -101,14 +98,14 @@ type Store struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, config Config) *Store {
 	s := &Store{
 		endpoint: endpoint, directory: shards, config: config,
-		syncLatency:      hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
-		probedStateSizes: map[wire.ShardID]int{},
+		syncLatency: hedging.Latency{Minimum: 10 * time.Millisecond, Maximum: 2 * time.Second, DeviationCount: 4},
 	}
 	// NewLRU fails only for a size that is not positive.
 	s.sentResults, _ = simplelru.NewLRU[proposalID, *wire.Result](maxSentResultCount, nil)
 	s.client = groupclient.New(endpoint, shards, GetMaxLinger)
 	s.transfers = statetransfer.NewServer(endpoint, s.findState)
 	s.replicas = statetransfer.NewReplicas(endpoint, s.findState, idleLeaderTimeout)
+	s.probes = probeServer{endpoint: endpoint, directory: shards, replicas: s.replicas, load: s, stateSizes: map[wire.ShardID]int{}}
 	s.divergences = divergenceReporter{
 		endpoint: endpoint, directory: shards, client: s.client, onDivergence: config.Observer.OnDivergence, pendingEpochs: map[wire.ShardID]wire.Epoch{},
 	}
@@ -152,7 +149,7 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.RaftMessage) wire.GroupAddress { return m.Group }, (*group).handleRaftMessage)
 	handleFromMember(s, func(m *wire.RecoveringNotice) wire.GroupAddress { return m.Group }, (*group).handleRecoveringNotice)
-	handleFromMember(s, func(m *wire.PrecopyNotice) wire.GroupAddress { return m.Group }, (*group).handlePrecopyNotice)
+	handleFromMember(s, func(m *wire.PrecopyNotice) wire.GroupAddress { return m.Group }, func(g *group, _ rpc.Caller, _ int, m *wire.PrecopyNotice) { g.rotation.handlePrecopyNotice(m) })
 	handleFromMember(s, func(m *wire.WakeNotice) wire.GroupAddress { return m.Group }, (*group).handleWakeNotice)
 	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.BarrierRequest) {
 		g.reads.handleBarrierRequest(caller, m)
@@ -167,7 +164,7 @@ func (s *Store) registerHandlers() {
 	rpc.Handle(s.endpoint, s.handlePropose)
 	rpc.Handle(s.endpoint, s.handleFollow)
 	rpc.Handle(s.endpoint, s.transfers.HandleStateRequest)
-	rpc.Handle(s.endpoint, s.handleProbe)
+	rpc.Handle(s.endpoint, s.probes.handleProbe)
 	rpc.Handle(s.endpoint, s.handlePrecopy)
 	rpc.Handle(s.endpoint, s.handleStatus)
 	rpc.Handle(s.endpoint, s.handleView)
@@ -227,6 +224,16 @@ func (s *Store) GetGroupCount() (count int) {
 		}
 	}
 	return count
+}
+
+func (s *Store) estimateStateSizes() map[wire.ShardID]int {
+	sizes := map[wire.ShardID]int{}
+	for _, g := range s.groups {
+		if g.machine.hasState() && !g.handover.isDeleted {
+			sizes[g.address.Shard] += g.machine.estimateStateSize()
+		}
+	}
+	return sizes
 }
 
 // GetLedState returns the state of shard if this node leads its current group, and otherwise nil.

@@ -1,0 +1,177 @@
+package tstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
+	"github.com/jorvik-press/shiftkv/internal/protocol/statetransfer"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	probeRoundCount = 4
+	// reservationDuration lasts until the second round of a pre-copy, in case the first is lost.
+	reservationDuration = 3 * statetransfer.PrecopyInterval
+)
+
+// memberDraw probes nodes in a fresh random order, and selects the members of a new group from those that answer in
+// that same order. So a fast reply is no advantage, and nothing that an insider knew predicts the result.
+type memberDraw struct {
+	directory *directory.Directory
+	roster    *directory.Roster
+	race      rpc.Race
+	// probe is the request, apart from IsForZone.
+	probe   wire.ProbeRequest
+	minSize int
+	done    func([]wire.Member)
+
+	// replies is indexed like nodes, and grows with each round.
+	nodes   []wire.NodeID
+	replies []*wire.ProbeReply
+	// exclusiveZones are the large zones outside which no node has accepted.
+	exclusiveZones []string
+}
+
+// newMemberDraw returns the race of a memberDraw. done receives nil if fewer than minSize nodes accept.
+func newMemberDraw(endpoint *rpc.Endpoint, shards *directory.Directory, minSize int, probe wire.ProbeRequest, done func([]wire.Member)) *rpc.Race {
+	roster := shards.Catalog.Roster
+	nodes := slices.Clone(roster.Order)
+	endpoint.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	roster.Zones.PrioritizeOtherZones(nodes, roster.GroupSize*3/2, roster.GetZone, shards.Catalog.IsStopReserved)
+	d := &memberDraw{directory: shards, roster: roster, probe: probe, minSize: minSize, done: done, nodes: nodes}
+	d.race = rpc.Race{
+		Class: wire.ClassMaintenance, Delay: 4 * endpoint.RoundTrip.GetTimeout(), Deadline: endpoint.Clock.Now() + statetransfer.PrecopyTimeout,
+		RunRound: d.runRound, OnTimeout: func() { done(nil) },
+	}
+	return &d.race
+}
+
+func (d *memberDraw) runRound(round int) {
+	if round > 0 {
+		d.finishIfEnough(round == probeRoundCount)
+	}
+	d.replies = append(d.replies, make([]*wire.ProbeReply, min(d.roster.GroupSize*3/2, len(d.nodes)-len(d.replies)))...)
+	for index, node := range d.nodes[:len(d.replies)] {
+		if d.replies[index] != nil {
+			continue
+		}
+		request := d.probe
+		request.IsForZone = round >= probeRoundCount/2 && slices.ContainsFunc(d.exclusiveZones, func(zone string) bool { return d.roster.GetZone(node) != zone })
+		d.race.Call(node, &request, func(body wire.Value) {
+			if reply, isReply := body.(*wire.ProbeReply); isReply && reply.Member.Node == node {
+				if d.replies[index] = reply; !slices.Contains(d.replies, nil) {
+					d.finishIfEnough(false)
+				}
+			}
+		})
+	}
+}
+
+func (d *memberDraw) finishIfEnough(isLastRound bool) {
+	roster := d.roster
+	var candidates []placement.Candidate
+	for index, reply := range d.replies {
+		if node := roster.FindNode(d.nodes[index]); reply != nil {
+			candidates = append(candidates, placement.Candidate{
+				Member: reply.Member, Host: node.Host, Zone: node.Zone, IsBusy: reply.IsBusy, IsStopReserved: d.directory.Catalog.IsStopReserved(node.ID),
+			})
+		}
+	}
+	candidates = placement.LimitZones(candidates, roster.GroupSize, roster.Nodes)
+	members, preferredCount := placement.SelectMembers(candidates, roster.GroupSize, roster.HostCount, roster.ZoneCount, roster.Zones.LargeZones...)
+	d.exclusiveZones = slices.DeleteFunc(slices.Clone(roster.Zones.LargeZones), func(zone string) bool {
+		return slices.ContainsFunc(members, func(member wire.Member) bool { return roster.GetZone(member.Node) != zone })
+	})
+	hasProbedAll := len(d.replies) == len(d.nodes)
+	isFull := preferredCount == roster.GroupSize || hasProbedAll && len(members) == roster.GroupSize
+	if isLastRound || isFull && len(d.exclusiveZones) == 0 {
+		d.race.Finish()
+		if len(members) < d.minSize {
+			members = nil
+		}
+		d.done(members)
+	}
+}
+
+// membershipLoad describes the groups that a node already has.
+type membershipLoad interface {
+	GetGroupCount() int
+	// estimateStateSizes returns the bytes of each shard's states on the disk.
+	estimateStateSizes() map[wire.ShardID]int
+}
+
+// probeServer decides whether this node accepts a further membership.
+type probeServer struct {
+	endpoint  *rpc.Endpoint
+	directory *directory.Directory
+	replicas  *statetransfer.Replicas
+	load      membershipLoad
+
+	// reservations holds the expiry of each accepted probe.
+	reservations []time.Duration
+	// stateSizes holds the last wire.ProbeRequest.StateSize of each shard.
+	stateSizes map[wire.ShardID]int
+}
+
+// handleProbe accepts a membership. The incarnation in the reply is valid once: a later process is recovering in that
+// group, and this one never opens a group again after it has learned of a later epoch.
+// A node with a full disk comes last. It must not decline, because only a rotation raises the watermark that frees its space.
+func (p *probeServer) handleProbe(caller rpc.Caller, request *wire.ProbeRequest) {
+	if request.IsRequiredMember && p.directory.HasShard(request.Shard) {
+		p.stateSizes[request.Shard] = request.StateSize
+	}
+	level := p.endpoint.Disk.GetSpaceLevel()
+	switch isDiskFull := level != env.SpaceSufficient; {
+	case level == env.SpaceExhausted, level == env.SpaceVeryLow && !p.mayUseLastSpace(request):
+		caller.Refuse(wire.RefusalDiskFull)
+	case !isDiskFull && p.endpoint.Disk.IsOverloaded():
+		caller.Refuse(wire.RefusalOverloaded)
+	default:
+		isUnfit := isDiskFull || p.endpoint.IsImpaired()
+		caller.Reply(&wire.ProbeReply{
+			Member:     wire.Member{Node: p.endpoint.Self, Incarnation: p.endpoint.Incarnation, Disk: p.endpoint.Disk.GetID()},
+			IsDiskFull: isDiskFull,
+			IsBusy:     isUnfit || !request.IsForJob && !p.reserveMembership(),
+		})
+	}
+}
+
+// mayUseLastSpace reports that no other node can take this one's role in the group that sent request.
+func (p *probeServer) mayUseLastSpace(request *wire.ProbeRequest) bool {
+	return request.IsForZone || request.IsRequiredMember && p.hasSpaceForSuccessors()
+}
+
+// hasSpaceForSuccessors reports that the disk can take a further state of every group that has or needs this node,
+// because all may rotate at once.
+func (p *probeServer) hasSpaceForSuccessors() bool {
+	byteCount, localSizes := 0, p.load.estimateStateSizes()
+	for _, size := range localSizes {
+		byteCount += size
+	}
+	for shard, size := range p.stateSizes {
+		byteCount += max(0, size-localSizes[shard])
+	}
+	return p.endpoint.Disk.HasSpaceFor(byteCount)
+}
+
+// reserveMembership reports whether this node is below its limit of groups, and if so counts one more
+// for reservationDuration. One block makes several shards rotate at once.
+func (p *probeServer) reserveMembership() bool {
+	now, roster := p.endpoint.Clock.Now(), p.directory.Catalog.Roster
+	p.reservations = slices.DeleteFunc(p.reservations, func(expiry time.Duration) bool { return now >= expiry })
+	groupCount := p.load.GetGroupCount() + max(len(p.reservations), p.replicas.CountPrecopies(p.directory))
+	if groupCount >= placement.GetMembershipLimit(len(roster.Order), p.directory.GetShardCount(), roster.GroupSize) {
+		return false
+	}
+	p.reservations = append(p.reservations, now+reservationDuration)
+	return true
+}
+
+// releaseReservation must be called when this node has opened a new group.
+func (p *probeServer) releaseReservation() {
+	p.reservations = p.reservations[min(1, len(p.reservations)):]
+}
