@@ -3,50 +3,61 @@ package tstore
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// group is this process's membership of one group.
+// group connects the parts of this process's membership of one group. It passes each event to the parts that it
+// concerns, in order, and has the one timer that they share.
+//
+// Each part owns its fields: other types may read them, but only its own methods write them, which a test enforces.
+// A part points only to parts that are listed above it. It reaches the others through a listener or a callback of the group.
 type group struct {
-	// disksFullUntil is set by ReportFullDisks.
-	disksFullUntil time.Duration
-	// commandError is set by stopAtUnknownCommand.
-	commandError error
-
 	*membership
 	store *Store
 
-	log       *raftLog
-	raft      raftNode
-	reordered reorderBuffer
-	installer installer
-	timer     env.Timer
-	timerAt   time.Duration
-
+	// These replicate and apply the log.
+	log        *raftLog
+	raft       raftNode
 	machine    stateMachine
 	divergence divergenceDetector
+	recovery   recovery
+	reordered  reorderBuffer
+	installer  installer
+	election   election
+	leader     leader
 
-	election     election
-	recovery     recovery
-	reads        readQueue
-	followers    followServer
-	proposals    proposalQueue
-	proposers    proposerTable
-	forwarder    proposalForwarder
-	leader       leader
-	writeIDFloor writeIDFloor
-	rotation     rotation
-	schedule     rotationSchedule
-	handover     handover
+	// These serve writes.
 	zones        zoneLayout
-	confirmer    zoneConfirmer
 	zoneProber   zoneProber
+	proposers    proposerTable
+	confirmer    zoneConfirmer
+	proposals    proposalQueue
+	forwarder    proposalForwarder
+	writeIDFloor writeIDFloor
+
+	// These serve reads.
+	reads     readQueue
+	followers followServer
+
+	// These move the shard to its next group.
+	schedule rotationSchedule
+	rotation rotation
+	handover handover
+
+	timer   env.Timer
+	timerAt time.Duration
+	// commandError is set by stopAtUnknownCommand.
+	commandError error
 }
 
-func (s *Store) openGroup(log *raftLog) *group {
+// newGroup connects the parts, and has no other effect.
+func newGroup(s *Store, log *raftLog) *group {
 	m := newMembership(s.endpoint, s.directory, &s.config, &s.Hooks, log.descriptor)
 	g := &group{membership: m, store: s, log: log}
 	g.raft = raftNode{membership: m, log: log, listener: g}
@@ -80,94 +91,19 @@ func (s *Store) openGroup(log *raftLog) *group {
 		proposals: &g.proposals, writeIDFloor: &g.writeIDFloor, schedule: &g.schedule, isFrozen: &s.IsLayoutFrozen,
 	}
 	g.handover = handover{membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, reporter: &s.divergences, zones: &g.zones}
-	if log.base != nil {
-		g.machine.replaceState(log.base.Clone())
+	return g
+}
+
+// open starts the member from its log.
+func (g *group) open() {
+	if g.log.base != nil {
+		g.machine.replaceState(g.log.base.Clone())
 	}
 	g.raft.open()
 	g.election.open()
 	g.recovery.open()
 	g.reads.open()
-	s.groups = append(s.groups, g)
 	g.scheduleTimer()
-	return g
-}
-
-func (g *group) handleRecoveryStart() { g.installer.startInstall(g.endpoint.Self) }
-
-func (g *group) handleTermEndedByRaise(wasLeader bool) { g.election.expectElection(wasLeader) }
-
-func (g *group) handleRecoveryEnd() {
-	g.election.recordRecovery()
-	g.scheduleTimer()
-}
-
-func (g *group) handleStateChange(hasNewFloor bool) {
-	if hasNewFloor {
-		g.writeIDFloor.recordChange()
-	}
-	g.divergence.advanceStoredCheckpoint()
-}
-
-func (g *group) handleEntryApplied(entry wire.Entry, effect index.Effect) {
-	g.store.trimHistory(g)
-	g.confirmer.submitResult(entry, effect)
-	if effect.Superseded != nil && g.raft.isLeader() {
-		g.hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
-	}
-	if effect.Unstored != nil && g.raft.isLeader() {
-		g.hooks.OnUnstored(g.machine.state, effect.Unstored)
-	}
-}
-
-// leaveGroup makes a member whose state or log contradicts its leader step no message again.
-func (g *group) leaveGroup(cause string) {
-	if g.raft.hasFailed {
-		return
-	}
-	g.endpoint.Counters.InconsistentGroups++
-	g.endpoint.Logger.Debug("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
-	g.stopMember()
-	g.divergence.reportDivergence()
-}
-
-// stopAtUnknownCommand keeps the log and the state, so a program that knows the command continues from them. It
-// reports no divergence, because no replica has applied anything wrongly.
-func (g *group) stopAtUnknownCommand(err error) {
-	if g.commandError != nil {
-		return
-	}
-	g.commandError = err
-	g.endpoint.Counters.UnknownCommands++
-	g.endpoint.Logger.Debug("this node cannot decode a committed command, so it has stopped serving that group", "shard", g.address.Shard, "error", err)
-	g.stopMember()
-}
-
-// stopMember makes this member vote, append and serve no more, until its process ends.
-func (g *group) stopMember() {
-	g.raft.markFailed()
-	g.rotation.cancelAttempt()
-	g.recovery.markFailed()
-	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
-}
-
-// finishApplying runs everything that waits for the state to advance.
-func (g *group) finishApplying() {
-	if !g.machine.hasState() {
-		return
-	}
-	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.machine.state.Metadata.Version > catalog.Version {
-		catalog.Merge(g.machine.state.GetView("", 1, catalog.Version))
-	}
-	g.followers.serveFollowers()
-	if g.machine.isSealed() {
-		g.handover.handleSeal()
-		return
-	}
-	g.confirmer.confirmResults()
-	g.reads.releaseReaders()
-	if g.raft.isLeader() {
-		g.hooks.OnLeaderProgress(g.machine.state)
-	}
 }
 
 // scheduleTimer arms the group's one timer for its earliest deadline. It leaves a timer that is too early.
@@ -212,53 +148,6 @@ func (g *group) handleTimer() {
 	g.scheduleTimer()
 }
 
-// recordLeaderContact must be called for each message of a leader, and when this member stops leading.
-func (g *group) recordLeaderContact(leader int) {
-	g.election.recordLeaderContact(leader)
-	g.recovery.recordLeaderContact()
-	if leader != g.selfIndex {
-		g.rotation.cancelAttempt()
-	}
-}
-
-func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
-	if isNewTerm {
-		g.election.recordNewTerm()
-	}
-	if wasLeader {
-		g.rotation.announcePrecopy()
-		g.proposals.refuseAll(&wire.Refusal{Reason: wire.RefusalNotLeader})
-		g.recordLeaderContact(g.selfIndex)
-	}
-	if g.raft.isLeader() {
-		g.leader.startTerm()
-		g.writeIDFloor.startTerm()
-		g.rotation.startTerm()
-		g.recovery.postponeRounds()
-	}
-	if wasLeader || g.election.hasNewLeader() {
-		g.election.recordNewLeader(g.rotation.isOverdue())
-	}
-}
-
-// wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.
-func (g *group) wakeGroup() {
-	if g.election.isWakeDue() {
-		g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
-		g.handleWakeNotice(rpc.Caller{}, g.selfIndex, nil)
-	}
-}
-
-func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
-	g.election.recordWakeNotice()
-	if g.raft.isLeader() {
-		g.proposals.proposeProgress()
-		return
-	}
-	g.election.expectCommit(0)
-	g.scheduleTimer()
-}
-
 func (g *group) runLeaderTick() {
 	if g.leader.sendHeartbeats(); !g.raft.isLeader() {
 		return
@@ -268,39 +157,6 @@ func (g *group) runLeaderTick() {
 	g.zoneProber.probeOtherZones()
 	g.rotation.startIfDue()
 	g.hooks.OnLeaderProgress(g.machine.state)
-}
-
-// handleRecoveringNotice counts a restarted member. A leader whose majority is recovering steps down, because it
-// can commit nothing.
-func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.RecoveringNotice) {
-	if !g.raft.isLeader() {
-		return
-	}
-	if hasChanged := g.leader.recordRecoveryStatus(sender, !notice.HasRecovered); hasChanged {
-		g.scheduleTimer()
-	}
-	g.schedule.recordRestart(sender, notice.HasOtherDisk)
-	if g.leader.hasVotingMajority() {
-		g.rotation.startIfDue()
-	} else {
-		g.raft.raiseTerm(g.raft.term + 1)
-	}
-}
-
-// stepDownIfIsolated does nothing while a rotation by this leader can end the isolation.
-func (g *group) stepDownIfIsolated() {
-	canEndIsolation := g.rotation.isSealing || g.zoneProber.hasCandidate()
-	if g.raft.isLeader() && !canEndIsolation && g.zones.hasIsolatedZone() {
-		g.raft.raiseTerm(g.raft.term + 1)
-		g.election.deferToOtherMembers()
-		g.wakeGroup()
-	}
-}
-
-// failRequests refuses the blocked readers and the proposals.
-func (g *group) failRequests(refusal *wire.Refusal) {
-	g.reads.failBlockedReaders()
-	g.proposals.refuseAll(refusal)
 }
 
 // handleLaterDescriptor retires the group, and applies and verifies what later proves to be committed in it.
@@ -332,4 +188,215 @@ func (g *group) retire() {
 	g.failRequests(getRedirect(g.directory, g.address.Shard))
 	g.handover.scheduleAnnouncement()
 	g.endpoint.Clock.RunAfter(comparisonDelay, func() { g.store.compareUnsealedState(g) })
+}
+
+// leaveGroup makes a member whose state or log contradicts its leader step no message again.
+func (g *group) leaveGroup(cause string) {
+	if g.raft.hasFailed {
+		return
+	}
+	g.endpoint.Counters.InconsistentGroups++
+	g.endpoint.Logger.Debug("a group's Raft state is inconsistent, so this node has left it", "cause", cause)
+	g.stopMember()
+	g.divergence.reportDivergence()
+}
+
+// stopAtUnknownCommand keeps the log and the state, so a program that knows the command continues from them. It
+// reports no divergence, because no replica has applied anything wrongly.
+func (g *group) stopAtUnknownCommand(err error) {
+	if g.commandError != nil {
+		return
+	}
+	g.commandError = err
+	g.endpoint.Counters.UnknownCommands++
+	g.endpoint.Logger.Debug("this node cannot decode a committed command, so it has stopped serving that group", "shard", g.address.Shard, "error", err)
+	g.stopMember()
+}
+
+// stopMember makes this member vote, append and serve no more, until its process ends.
+func (g *group) stopMember() {
+	g.raft.markFailed()
+	g.rotation.cancelAttempt()
+	g.recovery.markFailed()
+	g.failRequests(&wire.Refusal{Reason: wire.RefusalRecovering})
+}
+
+// failRequests refuses the blocked readers and the proposals.
+func (g *group) failRequests(refusal *wire.Refusal) {
+	g.reads.failBlockedReaders()
+	g.proposals.refuseAll(refusal)
+}
+
+func (g *group) handleLeaderChange(wasLeader, isNewTerm bool) {
+	if isNewTerm {
+		g.election.recordNewTerm()
+	}
+	if wasLeader {
+		g.rotation.announcePrecopy()
+		g.proposals.refuseAll(&wire.Refusal{Reason: wire.RefusalNotLeader})
+		g.recordLeaderContact(g.selfIndex)
+	}
+	if g.raft.isLeader() {
+		g.leader.startTerm()
+		g.writeIDFloor.startTerm()
+		g.rotation.startTerm()
+		g.recovery.postponeRounds()
+	}
+	if wasLeader || g.election.hasNewLeader() {
+		g.election.recordNewLeader(g.rotation.isOverdue())
+	}
+}
+
+// recordLeaderContact must be called for each message of a leader, and when this member stops leading.
+func (g *group) recordLeaderContact(leader int) {
+	g.election.recordLeaderContact(leader)
+	g.recovery.recordLeaderContact()
+	if leader != g.selfIndex {
+		g.rotation.cancelAttempt()
+	}
+}
+
+// wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.
+func (g *group) wakeGroup() {
+	if g.election.isWakeDue() {
+		g.notifyMembers(wire.ClassBackground, &wire.WakeNotice{Group: g.address})
+		g.handleWakeNotice(rpc.Caller{}, g.selfIndex, nil)
+	}
+}
+
+func (g *group) handleWakeNotice(rpc.Caller, int, *wire.WakeNotice) {
+	g.election.recordWakeNotice()
+	if g.raft.isLeader() {
+		g.proposals.proposeProgress()
+		return
+	}
+	g.election.expectCommit(0)
+	g.scheduleTimer()
+}
+
+// stepDownIfIsolated does nothing while a rotation by this leader can end the isolation.
+func (g *group) stepDownIfIsolated() {
+	canEndIsolation := g.rotation.isSealing || g.zoneProber.hasCandidate()
+	if g.raft.isLeader() && !canEndIsolation && g.zones.hasIsolatedZone() {
+		g.raft.raiseTerm(g.raft.term + 1)
+		g.election.deferToOtherMembers()
+		g.wakeGroup()
+	}
+}
+
+// handleRecoveringNotice counts a restarted member. A leader whose majority is recovering steps down, because it
+// can commit nothing.
+func (g *group) handleRecoveringNotice(_ rpc.Caller, sender int, notice *wire.RecoveringNotice) {
+	if !g.raft.isLeader() {
+		return
+	}
+	if hasChanged := g.leader.recordRecoveryStatus(sender, !notice.HasRecovered); hasChanged {
+		g.scheduleTimer()
+	}
+	g.schedule.recordRestart(sender, notice.HasOtherDisk)
+	if g.leader.hasVotingMajority() {
+		g.rotation.startIfDue()
+	} else {
+		g.raft.raiseTerm(g.raft.term + 1)
+	}
+}
+
+func (g *group) handleRecoveryStart() { g.installer.startInstall(g.endpoint.Self) }
+
+func (g *group) handleTermEndedByRaise(wasLeader bool) { g.election.expectElection(wasLeader) }
+
+func (g *group) handleRecoveryEnd() {
+	g.election.recordRecovery()
+	g.scheduleTimer()
+}
+
+func (g *group) handleRaftStatus(previous raftStatus) {
+	if g.raft.commit > previous.commit {
+		g.election.recordCommitProgress()
+	}
+	if isNewTerm := g.raft.term != previous.term; isNewTerm || g.raft.leaderID != previous.leaderID {
+		g.handleLeaderChange(previous.role == raft.StateLeader, isNewTerm)
+	}
+}
+
+func (g *group) flushProposals() { g.proposals.flushEntries() }
+
+func (g *group) handleCandidacySynced() { g.election.extendCandidacy() }
+
+func (g *group) handleRaftIdle() {
+	g.election.watchUndecidedEntries()
+	g.scheduleTimer()
+}
+
+func (g *group) appendToLog(request *pb.Message, base *index.State) {
+	if g.divergence.overwritesStoredCommit(request.GetEntries()) {
+		g.leaveGroup("an append contradicts an entry that an earlier process has applied")
+		return
+	}
+	if base != nil {
+		g.machine.replaceState(base.Clone())
+	}
+	g.log.write(request, base, func() {
+		if base != nil {
+			g.raft.recordSnapshotSynced(base.Applied.Index)
+		}
+		g.raft.deliverResponses(request.GetResponses())
+		g.handover.applyKnownSeal()
+		g.raft.scheduleReady()
+	})
+	if base != nil {
+		g.finishApplying()
+	}
+}
+
+func (g *group) applyCommitted(request *pb.Message) {
+	for _, entry := range request.GetEntries() {
+		g.machine.applyEntry(decodeEntry(entry))
+		g.raft.recordApplied(entry.GetIndex())
+	}
+	g.raft.deliverResponses(request.GetResponses())
+	// A snapshot must be at an entry that Raft has handed over, and the state may be ahead of those.
+	isAtRaftIndex := g.machine.state.Applied.Index == g.raft.appliedIndex
+	if isAtRaftIndex && !g.machine.isSealed() && !g.raft.isStopped() {
+		g.log.compact(g.machine.state, g.store.getCompactionBytes(g), g.leader.listCatchUpIndexes)
+	}
+	g.finishApplying()
+}
+
+func (g *group) handleStateChange(hasNewFloor bool) {
+	if hasNewFloor {
+		g.writeIDFloor.recordChange()
+	}
+	g.divergence.advanceStoredCheckpoint()
+}
+
+func (g *group) handleEntryApplied(entry wire.Entry, effect index.Effect) {
+	g.store.trimHistory(g)
+	g.confirmer.submitResult(entry, effect)
+	if effect.Superseded != nil && g.raft.isLeader() {
+		g.hooks.OnSuperseded(g.address.Shard, effect.Superseded...)
+	}
+	if effect.Unstored != nil && g.raft.isLeader() {
+		g.hooks.OnUnstored(g.machine.state, effect.Unstored)
+	}
+}
+
+// finishApplying runs everything that waits for the state to advance.
+func (g *group) finishApplying() {
+	if !g.machine.hasState() {
+		return
+	}
+	if catalog := g.directory.Catalog; g.address.Shard == wire.SystemShard && g.machine.state.Metadata.Version > catalog.Version {
+		catalog.Merge(g.machine.state.GetView("", 1, catalog.Version))
+	}
+	g.followers.serveFollowers()
+	if g.machine.isSealed() {
+		g.handover.handleSeal()
+		return
+	}
+	g.confirmer.confirmResults()
+	g.reads.releaseReaders()
+	if g.raft.isLeader() {
+		g.hooks.OnLeaderProgress(g.machine.state)
+	}
 }

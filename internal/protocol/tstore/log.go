@@ -287,7 +287,6 @@ func loadLogs(endpoint *rpc.Endpoint, syncLatency *hedging.Latency) (logs []*raf
 		return nil
 	})
 	for _, l := range logs {
-		l.applied = l.hardState.Applied
 		if loader := l.snapshotLoader; err == nil && loader != nil {
 			err = fmt.Errorf("group record %x is missing", l.getPieceKey(loader.header.Applied.Index, loader.pieceCount))
 		}
@@ -311,7 +310,9 @@ func (l *raftLog) loadRecord(key, value []byte) error {
 		l.appendStorage([]*pb.Entry{encodeEntry(entry)})
 		l.entryBytes += len(value)
 	case hardStateSuffix:
-		return wire.DecodeDiskRecord(value, &l.hardState)
+		err := wire.DecodeDiskRecord(value, &l.hardState)
+		l.applied = l.hardState.Applied
+		return err
 	}
 	l.writtenIndex = l.last.Index
 	return nil

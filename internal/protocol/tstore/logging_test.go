@@ -11,6 +11,8 @@ import (
 func TestNothingIsLoggedAboveDebugLevel(t *testing.T) {
 	logCall := regexp.MustCompile(`[lL]ogger\.(?:Info|Warn|Error)\w*\(.*`)
 	paths, _ := filepath.Glob("*.go")
+	transferPaths, _ := filepath.Glob("../statetransfer/*.go")
+	paths = append(paths, transferPaths...)
 	var calls []string
 	for _, path := range paths {
 		source, err := os.ReadFile(path)

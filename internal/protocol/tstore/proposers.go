@@ -3,6 +3,7 @@ package tstore
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -72,6 +73,50 @@ func (t *proposerTable) refuseAll(refusal *wire.Refusal) {
 	t.callers = nil
 }
 
+// A leader that reaches a majority keeps its term, even if some proposers cannot reach it. A follower then forwards
+// their proposals. See journal/bug-proposer-cannot-reach-leader.md.
+const (
+	forwardingTimeout = time.Second
+	maxForwardedCount = 256
+)
+
+// proposalForwarder sends the proposals of other nodes to the leader.
+type proposalForwarder struct {
+	*membership
+	raft     *raftNode
+	election *election
+
+	// forwardedCount counts the forwarded proposals that wait for the leader.
+	forwardedCount int
+}
+
+// canForward reports that this member follows a leader that commits. A forwarded copy would only add to the
+// load of a stalled or congested one.
+func (f *proposalForwarder) canForward() bool {
+	isFollowing := !f.raft.isLeader() && f.raft.hasLeader()
+	isLeaderHealthy := f.election.hasCommittedWithin(forwardingTimeout) && f.endpoint.GetBackoff() == 0
+	return isFollowing && isLeaderHealthy && f.forwardedCount < maxForwardedCount
+}
+
+// forwardProposal sends one attempt, because the proposer repeats its own. A proposer that has the wrong leader is
+// redirected by the attempts that do not ask for forwarding, or gets its result here.
+func (f *proposalForwarder) forwardProposal(caller rpc.Caller, request *wire.ProposeRequest) {
+	race := &rpc.Race{Class: caller.Class, Delay: forwardingTimeout, Deadline: f.endpoint.Clock.Now() + forwardingTimeout}
+	race.OnTimeout = func() { f.forwardedCount-- }
+	race.RunRound = func(round int) {
+		if round > 0 {
+			return
+		}
+		race.Call(f.nodes[f.raft.getLeaderIndex()], &wire.ProposeRequest{Group: f.address, Command: request.Command}, func(reply wire.Value) {
+			race.Finish()
+			f.forwardedCount--
+			caller.Reply(reply)
+		})
+	}
+	f.forwardedCount++
+	f.endpoint.StartRace(race)
+}
+
 // mayOverlapLostGroup reports that the shard is not known to have opened since its reset. The lost group may save
 // writes until then, so this one must not report any as failed. The opening expires their IDs.
 func (g *group) mayOverlapLostGroup() bool {
@@ -79,6 +124,13 @@ func (g *group) mayOverlapLostGroup() bool {
 	return generation > 0 && (!g.machine.hasState() || g.machine.state.Metadata.RestoredGeneration < generation)
 }
 
+// isBlockedByRestore is false for a write whose coordinator has a later catalog, and so may know that the restore has ended.
+func (s *Store) isBlockedByRestore(write *wire.Write) bool {
+	return s.directory.Catalog.Restore.RefusesWrites() && write.CatalogVersion <= s.directory.Catalog.Version
+}
+
+// handlePropose answers a proposal that must not reach the log, and otherwise queues or forwards it. A refusal says
+// nothing about earlier attempts, which may still commit.
 func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 	g, refusal := s.findActiveGroup(request.Group)
 	sentResult, isAnswered := s.sentResults.Peek(proposalID{request.Group, request.Command.Nonce})
@@ -92,10 +144,12 @@ func (s *Store) handlePropose(caller rpc.Caller, request *wire.ProposeRequest) {
 		caller.Reply(refusal)
 	case properties.IsLeaderOnly || request.Command.Nonce == 0:
 		caller.Reply(&wire.Result{Status: wire.StatusMalformed})
-	case properties.IsFromClient && s.IsClosedByDivergence(g.machine.state), isWrite && g.confirmer.refusesWrites():
+	// A state that may lack acknowledged writes must not decide a client's condition or the result of its write ID.
+	case properties.IsFromClient && s.IsClosedByDivergence(g.machine.state):
 		caller.Refuse(wire.RefusalUnavailable)
-	// A coordinator with a later catalog may know that the restore has ended.
-	case isWrite && s.directory.Catalog.Restore.RefusesWrites() && write.CatalogVersion <= s.directory.Catalog.Version:
+	case isWrite && g.confirmer.refusesWrites():
+		caller.Refuse(wire.RefusalUnavailable)
+	case isWrite && s.isBlockedByRestore(write):
 		caller.Reply(&wire.Result{Status: wire.StatusRestoring})
 	case request.Command.GetKind() == wire.KindCancel && g.mayOverlapLostGroup():
 		caller.Reply(&wire.Result{Status: wire.StatusRestoring})

@@ -4,7 +4,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -12,7 +11,8 @@ import (
 // sendRaftMessage converts and sends a message of the RawNode, unless a rule of this package drops it.
 func (g *group) sendRaftMessage(message *pb.Message) {
 	member, kind := int(message.GetTo()-1), message.GetType()
-	if g.isRetired || kind == pb.MsgApp && len(message.GetEntries()) == 0 && !g.leader.takeAppendProbe(member) {
+	isEmptyAppend := kind == pb.MsgApp && len(message.GetEntries()) == 0
+	if g.isRetired || isEmptyAppend && !g.leader.takeAppendProbe(member) {
 		return
 	}
 	converted := &wire.RaftMessage{
@@ -41,6 +41,7 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 		converted.Snapshot = new(g.store.transfers.PinState(g.address, g.log.base))
 		g.leader.watchSnapshot(member)
 	case pb.MsgVote, pb.MsgPreVote:
+		// A member supports no log below its floor, its own included.
 		if converted.Log.IsBefore(g.recovery.getVotingFloor()) {
 			return
 		}
@@ -55,19 +56,25 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 	g.endpoint.SendEnvelope(g.nodes[member], envelope)
 }
 
-// handleRaftMessage steps a peer's message, unless the member is recovering or a recovery rule drops it.
+// handleRaftMessage steps a peer's message, unless a rule of this package drops it. Raft tolerates the loss of any
+// message, so no drop can make it unsafe.
 func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftMessage) {
-	kind := pb.MessageType(received.Type)
-	if received.Term == 0 || sender == g.selfIndex || g.divergence.detectDivergence(received.Applied) {
+	// Raft treats a message without a term as a local command, which no peer may give.
+	if isLocal := received.Term == 0 || sender == g.selfIndex; isLocal {
 		return
 	}
-	isFromLeader := (kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap) && received.Term >= g.raft.term
-	if isFromLeader {
+	// Members whose states contradict each other ignore each other, so only a majority that agrees commits.
+	if g.divergence.detectDivergence(received.Applied) {
+		return
+	}
+	kind := pb.MessageType(received.Type)
+	if isLeaderKind := kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap; isLeaderKind && received.Term >= g.raft.term {
 		g.recordLeaderContact(sender)
 	}
 	if kind == pb.MsgHeartbeat && g.recovery.hasRestarted {
 		g.endpoint.Notify(g.nodes[sender], wire.ClassBackground, g.recovery.newNotice())
 	}
+	// Its disk may have forgotten a vote or an entry, so a recovering member neither votes nor acknowledges.
 	if g.recovery.isRecovering {
 		return
 	}
@@ -76,97 +83,54 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		LogTerm: &received.Log.Term, Index: &received.Log.Index, Commit: &received.Commit,
 		Reject: &received.IsReject, RejectHint: &received.RejectHint,
 	}
+	// Every other type is ignored, because no member sends it.
 	switch kind {
 	case pb.MsgApp:
-		// A rejection would make the leader send the state that is already on its way.
-		if g.installer.isInstalling() {
-			return
-		}
-		for index, entry := range received.Entries {
-			if entry.Position.Index != received.Log.Index+1+uint64(index) || !g.machine.hasState() && received.Log.Index == 0 {
-				return
-			}
-			message.Entries = append(message.Entries, encodeEntry(entry))
-		}
-		g.reordered.stepAppend(message)
-		return
+		g.stepAppend(message, received)
 	case pb.MsgSnap:
 		if received.Snapshot != nil {
 			g.installer.fetchSnapshot(sender, message, *received.Snapshot)
 		}
-		return
+	case pb.MsgHeartbeat:
+		g.raft.stepMessage(message)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if g.raft.isLeader() {
-			if g.leader.rejectsAcceptedEntry(sender, received) {
-				return
-			}
-			g.leader.recordResponse(sender, received)
-			g.writeIDFloor.correctGenesisFloor(received.SentAt)
-		}
+		g.stepResponse(sender, message, received)
 	case pb.MsgVote, pb.MsgPreVote, pb.MsgVoteResp, pb.MsgPreVoteResp:
-		if !g.recovery.passesFence(kind, received.FenceSet) || !g.recovery.passesFloor(kind, received.Log) {
+		// The fence set cancels forgotten votes, and the floor protects forgotten entries.
+		if g.recovery.passesFence(kind, received.FenceSet) && g.recovery.passesFloor(kind, received.Log) {
+			g.election.forgetExpiredLeader()
+			g.raft.stepMessage(message)
+		}
+	}
+}
+
+// stepAppend adds the entries of received to message, and steps it.
+func (g *group) stepAppend(message *pb.Message, received *wire.RaftMessage) {
+	// A rejection would make the leader send the state that is already on its way.
+	if g.installer.isInstalling() {
+		return
+	}
+	// An empty log would match index 0, and then hold entries without a state to apply them to.
+	lacksBase := received.Log.Index == 0 && !g.machine.hasState()
+	for offset, entry := range received.Entries {
+		if isConsecutive := entry.Position.Index == received.Log.Index+1+uint64(offset); lacksBase || !isConsecutive {
 			return
 		}
-		g.election.forgetExpiredLeader()
-	case pb.MsgHeartbeat:
-	default:
-		return
+		message.Entries = append(message.Entries, encodeEntry(entry))
 	}
-	g.raft.stepMessage(message)
-	if kind == pb.MsgAppResp {
+	g.reordered.stepAppend(message)
+}
+
+// stepResponse steps the response to an append or a heartbeat.
+func (g *group) stepResponse(sender int, message *pb.Message, received *wire.RaftMessage) {
+	if g.raft.isLeader() {
+		if g.leader.rejectsAcceptedEntry(sender, received) {
+			return
+		}
+		g.leader.recordResponse(sender, received)
+		g.writeIDFloor.correctGenesisFloor(received.SentAt)
+	}
+	if g.raft.stepMessage(message); message.GetType() == pb.MsgAppResp {
 		g.handover.checkEstablished()
 	}
-}
-
-func (g *group) handleRaftStatus(previous raftStatus) {
-	if g.raft.commit > previous.commit {
-		g.election.recordCommitProgress()
-	}
-	if isNewTerm := g.raft.term != previous.term; isNewTerm || g.raft.leaderID != previous.leaderID {
-		g.handleLeaderChange(previous.role == raft.StateLeader, isNewTerm)
-	}
-}
-
-func (g *group) flushProposals() { g.proposals.flushEntries() }
-
-func (g *group) handleCandidacySynced() { g.election.extendCandidacy() }
-
-func (g *group) handleRaftIdle() {
-	g.election.watchUndecidedEntries()
-	g.scheduleTimer()
-}
-
-func (g *group) appendToLog(request *pb.Message, base *index.State) {
-	if g.divergence.overwritesStoredCommit(request.GetEntries()) {
-		g.leaveGroup("an append contradicts an entry that an earlier process has applied")
-		return
-	}
-	if base != nil {
-		g.machine.replaceState(base.Clone())
-	}
-	g.log.write(request, base, func() {
-		if base != nil {
-			g.raft.recordSnapshotSynced(base.Applied.Index)
-		}
-		g.raft.deliverResponses(request.GetResponses())
-		g.handover.applyKnownSeal()
-		g.raft.scheduleReady()
-	})
-	if base != nil {
-		g.finishApplying()
-	}
-}
-
-func (g *group) applyCommitted(request *pb.Message) {
-	for _, entry := range request.GetEntries() {
-		g.machine.applyEntry(decodeEntry(entry))
-		g.raft.recordApplied(entry.GetIndex())
-	}
-	g.raft.deliverResponses(request.GetResponses())
-	// A snapshot must be at an entry that Raft has handed over, and the state may be ahead of those.
-	isAtRaftIndex := g.machine.state.Applied.Index == g.raft.appliedIndex
-	if isAtRaftIndex && !g.machine.isSealed() && !g.raft.isStopped() {
-		g.log.compact(g.machine.state, g.store.getCompactionBytes(g), g.leader.listCatchUpIndexes)
-	}
-	g.finishApplying()
 }

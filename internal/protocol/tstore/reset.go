@@ -1,9 +1,138 @@
 package tstore
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
+
+const (
+	survivorTimeout = time.Second
+)
+
+// Survivors describes what the nodes of the roster still have of a shard.
+type Survivors struct {
+	// Source is the newest committed state, or nil if no node that answered has one.
+	Source *wire.ResetSource
+	// SilentNodes did not answer, and may have a newer state.
+	SilentNodes []wire.NodeID
+}
+
+// handleSurvivorRequest applies no entry that is not known to be committed: the lost majority may have replaced
+// it, and reported its write as failed.
+func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorRequest) {
+	shard, reply := request.Group.Shard, new(wire.SurvivorReply)
+	if !s.directory.HasShard(shard) {
+		caller.Refuse(wire.RefusalUnavailable)
+		return
+	}
+	for _, g := range slices.Clone(s.groups) {
+		if g.address.Shard != shard || !g.machine.hasState() || g.handover.isDeleted || g.address.Epoch < reply.Source.Group.Epoch {
+			continue
+		}
+		if g.machine.applyThrough(g.log.applied.Position); g.address == request.Group {
+			g.machine.applyThrough(request.Committed)
+		}
+		reply.Committed, reply.Last = g.log.applied.Position.GetNewer(g.machine.state.Applied), g.log.last
+		reply.UndecidedChanges = g.machine.listUndecidedChanges()
+		reply.Source = wire.ResetSource{
+			Group: g.address, Checkpoint: g.machine.state.GetCheckpoint(), Nodes: []wire.NodeID{s.endpoint.Self}, Version: g.machine.state.Metadata.Version, Watermark: g.machine.state.Watermark,
+			DrawnAt: g.descriptor.DrawnAt, IsRestoring: g.machine.state.IsRestoring(), RetainsDerivedResults: true,
+		}
+	}
+	reply.Descriptor = s.directory.GetDescriptor(shard)
+	caller.Reply(reply)
+}
+
+// FindSurvivors asks the nodes that can have a state of shard on their disks. It learns their descriptors too.
+func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
+	descriptor := s.directory.GetDescriptor(shard)
+	nodes := descriptor.GetNodes()
+	if !descriptor.IsEstablished {
+		if nodes = append(nodes, descriptor.PredecessorNodes...); descriptor.Source != nil {
+			nodes = append(nodes, descriptor.Source.SurvivorNodes...)
+		}
+	}
+	slices.Sort(nodes)
+	nodes = slices.DeleteFunc(slices.Compact(nodes), s.directory.Catalog.Roster.IsRemoved)
+	s.querySurvivors(nodes, &wire.SurvivorRequest{Group: descriptor.Group}, done)
+}
+
+func (s *Store) querySurvivors(nodes []wire.NodeID, request *wire.SurvivorRequest, done func(Survivors)) {
+	var replies []*wire.SurvivorReply
+	silentNodes := nodes
+	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: groupclient.SlowCallDelay, Deadline: s.endpoint.Clock.Now() + survivorTimeout}
+	race.OnTimeout = func() {
+		source, committed := selectResetSource(replies)
+		// One member may know of a commit whose entries only another has.
+		if source != nil && source.Checkpoint.Position.Index < committed.Index && request.Committed.Index == 0 {
+			s.querySurvivors(nodes, &wire.SurvivorRequest{Group: source.Group, Committed: committed}, done)
+		} else {
+			done(Survivors{Source: source, SilentNodes: silentNodes})
+		}
+	}
+	race.RunRound = func(int) {
+		for _, node := range silentNodes {
+			race.Call(node, request, func(body wire.Value) {
+				reply, isReply := body.(*wire.SurvivorReply)
+				if !isReply || reply.Descriptor == nil || !slices.Contains(silentNodes, node) {
+					return
+				}
+				s.directory.Learn(reply.Descriptor, node)
+				if replies, silentNodes = append(replies, reply), excludeNodes(silentNodes, node); len(silentNodes) == 0 {
+					race.Finish()
+					race.OnTimeout()
+				}
+			})
+		}
+	}
+	if len(nodes) == 0 {
+		done(Survivors{})
+	} else {
+		s.endpoint.StartRace(race)
+	}
+}
+
+// selectResetSource returns the newest state in replies, or nil, and the newest committed position of its group.
+func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource, committed wire.Position) {
+	replies = slices.DeleteFunc(replies, func(reply *wire.SurvivorReply) bool { return len(reply.Source.Nodes) == 0 })
+	if len(replies) == 0 {
+		return nil, committed
+	}
+	source = new(slices.MaxFunc(replies, func(first, second *wire.SurvivorReply) int {
+		return cmp.Or(cmp.Compare(first.Source.Group.Epoch, second.Source.Group.Epoch), cmp.Compare(first.Source.Checkpoint.Position.Index, second.Source.Checkpoint.Position.Index))
+	}).Source)
+	source.Nodes = nil
+	lastIndex := source.Checkpoint.Position.Index
+	for _, reply := range replies {
+		source.SurvivorNodes = append(source.SurvivorNodes, reply.Source.Nodes...)
+		if reply.Source.Group != source.Group {
+			continue
+		}
+		committed, lastIndex = committed.GetNewer(reply.Committed), max(lastIndex, reply.Last.Index)
+		source.UndecidedRanges = append(source.UndecidedRanges, selectUndecidedRanges(reply.UndecidedChanges, source.Checkpoint.Position)...)
+		if reply.Source.Checkpoint == source.Checkpoint {
+			source.Nodes = append(source.Nodes, reply.Source.Nodes...)
+		}
+	}
+	source.UndecidedCount = lastIndex - source.Checkpoint.Position.Index
+	return source, committed
+}
+
+// selectUndecidedRanges omits the changes whose entries precede applied, or cannot follow it.
+func selectUndecidedRanges(changes []wire.UndecidedChange, applied wire.Position) (ranges []wire.KeyRange) {
+	for _, change := range changes {
+		if change.Position.Index > applied.Index && change.Position.Term >= applied.Term {
+			ranges = append(ranges, change.Keys)
+		}
+	}
+	return ranges
+}
 
 // DrawResetGroup probes a group that can replace the lost one of shard. done receives nil if too few nodes
 // answer. The descriptor names no incarnation, so its members start by recovering, as in a new cluster.

@@ -149,18 +149,23 @@ func (s *Store) Start(genesis *wire.Genesis) error {
 func (s *Store) registerHandlers() {
 	handleFromMember(s, func(m *wire.RaftMessage) wire.GroupAddress { return m.Group }, (*group).handleRaftMessage)
 	handleFromMember(s, func(m *wire.RecoveringNotice) wire.GroupAddress { return m.Group }, (*group).handleRecoveringNotice)
-	handleFromMember(s, func(m *wire.PrecopyNotice) wire.GroupAddress { return m.Group }, func(g *group, _ rpc.Caller, _ int, m *wire.PrecopyNotice) { g.rotation.handlePrecopyNotice(m) })
+	handleFromMember(s, func(m *wire.PrecopyNotice) wire.GroupAddress { return m.Group },
+		func(g *group, _ rpc.Caller, _ int, m *wire.PrecopyNotice) { g.rotation.handlePrecopyNotice(m) })
 	handleFromMember(s, func(m *wire.WakeNotice) wire.GroupAddress { return m.Group }, (*group).handleWakeNotice)
-	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.BarrierRequest) {
-		g.reads.handleBarrierRequest(caller, m)
-	})
-	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.RecoveryRequest) { g.recovery.handleRequest(caller, m) })
-	handleFromMember(s, func(m *wire.CheckpointSyncRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.CheckpointSyncRequest) {
-		g.confirmer.handleCheckpointSync(caller, m)
-	})
-	handleFromMember(s, func(m *wire.RelayProbeRequest) wire.GroupAddress { return m.Group }, func(g *group, caller rpc.Caller, _ int, m *wire.RelayProbeRequest) {
-		g.zoneProber.handleRelayProbe(caller, m)
-	})
+	handleFromMember(s, func(m *wire.BarrierRequest) wire.GroupAddress { return m.Group },
+		func(g *group, caller rpc.Caller, _ int, m *wire.BarrierRequest) {
+			g.reads.handleBarrierRequest(caller, m)
+		})
+	handleFromMember(s, func(m *wire.RecoveryRequest) wire.GroupAddress { return m.Group },
+		func(g *group, caller rpc.Caller, _ int, m *wire.RecoveryRequest) { g.recovery.handleRequest(caller, m) })
+	handleFromMember(s, func(m *wire.CheckpointSyncRequest) wire.GroupAddress { return m.Group },
+		func(g *group, caller rpc.Caller, _ int, m *wire.CheckpointSyncRequest) {
+			g.confirmer.handleCheckpointSync(caller, m)
+		})
+	handleFromMember(s, func(m *wire.RelayProbeRequest) wire.GroupAddress { return m.Group },
+		func(g *group, caller rpc.Caller, _ int, m *wire.RelayProbeRequest) {
+			g.zoneProber.handleRelayProbe(caller, m)
+		})
 	rpc.Handle(s.endpoint, s.handlePropose)
 	rpc.Handle(s.endpoint, s.handleFollow)
 	rpc.Handle(s.endpoint, s.transfers.HandleStateRequest)
@@ -185,6 +190,13 @@ func handleFromMember[Body wire.Value](s *Store, getAddress func(Body) wire.Grou
 			s.directory.Announce(address.Shard, caller.Node)
 		}
 	})
+}
+
+func (s *Store) openGroup(log *raftLog) *group {
+	g := newGroup(s, log)
+	g.open()
+	s.groups = append(s.groups, g)
+	return g
 }
 
 func (s *Store) findGroup(address wire.GroupAddress) *group {
@@ -270,3 +282,6 @@ func (s *Store) ReportFullDisks(shard wire.ShardID) {
 		g.proposals.recordFullDisks()
 	}
 }
+
+// GetMeanSyncTime returns the recent duration of a sync of this node's logs, or zero if it has had none.
+func (s *Store) GetMeanSyncTime() time.Duration { return s.syncLatency.GetMean() }
