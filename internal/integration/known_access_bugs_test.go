@@ -36,17 +36,3 @@ func TestKeyOfAStoppedNodeIsReplaced(t *testing.T) {
 	<-rekey.exited
 	knownbug.ExpectFailure(t, "bug-stopped-node-keeps-key", getViolation(!rekey.command.ProcessState.Success(), "peers still accept the old key of node 2"))
 }
-
-func TestSpareNodeUsesNoKeyFromBeforeTheOffboarding(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	nodeFile := c.writeFile("new.yaml", c.initializeNode(3))
-	initialKey := c.readFile(c.getNodePath(3, "node.key"))
-	c.runCommand("offboard --no-tokens")
-	c.runCommand("node add", nodeFile, "--output", c.getPath("cluster.yaml"))
-	c.copyClusterFile(3)
-	c.startNode(3)
-	c.waitUntilReady(3)
-	hasInitialKey := c.readFile(c.getNodePath(3, "node.key")) == initialKey
-	knownbug.ExpectFailure(t, "bug-offboard-misses-added-node", getViolation(hasInitialKey, "node 3 is ready with its key from before the offboarding"))
-}

@@ -6,11 +6,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 )
 
-func TestOffboardingFailsIfANodeIsAddedAfterTheKeySelection(t *testing.T) {
+func TestOffboardingFailsWhileANodeThatWasAddedDuringItHasItsOldKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	nodeFile := c.writeFile("new.yaml", c.initializeNode(3))
-	initialKey := c.readFile(c.getNodePath(3, "node.key"))
+	initialKey := c.getPublicKey(3)
 	rekeyRequested, nodeAdded := make(chan struct{}, 1), make(chan struct{})
 	offboard := c.startCommandAt(c.startAdminProxy(func(request adminRequest) (int, []byte) {
 		if request.target == adminapi.ReplaceNodeKeys.Path {
@@ -31,14 +31,12 @@ func TestOffboardingFailsIfANodeIsAddedAfterTheKeySelection(t *testing.T) {
 		t.Fatalf("offboard exited before the key replacement:\n%s", offboard.stderr.String())
 	}
 	c.runCommand("node add", nodeFile, "--output", c.getPath("cluster.yaml"))
+	close(nodeAdded)
+	offboard.requireExit(t, 2, "old keys of nodes 3")
+
 	c.copyClusterFile(3)
 	c.startNode(3)
 	c.waitUntilReady(3)
-	close(nodeAdded)
-	offboard.requireExit(t, 2, "nodes 3 were added")
-
+	c.requireKeyReplaced(3, initialKey)
 	requireContains(t, c.runCommand("offboard --no-tokens"), "Nothing is where it was")
-	if c.readFile(c.getNodePath(3, "node.key")) == initialKey {
-		t.Error("node 3 has its initial key after the repetition")
-	}
 }

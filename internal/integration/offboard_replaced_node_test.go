@@ -1,25 +1,25 @@
 package integration
 
 import (
-	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
 // offboardDuringReplacement holds the first request for heldPath after the key replacement was requested. Meanwhile, a
-// node whose key predates the command takes over the address and ID of node 1. It returns the exited command.
-func offboardDuringReplacement(t *testing.T, heldPath string) (offboard *process, hasInitialKey bool) {
+// node whose key predates the command takes over the address and ID of node 1. Its key must not outlast the command.
+func offboardDuringReplacement(t *testing.T, heldPath string) {
 	c := startCluster(t, 3)
 	nodePath, sparePath, oldPath := c.getNodePath(1, ""), c.getPath("spare"), c.getPath("old")
 	port := c.basePort + 3
 	roster := c.writeFile("new.yaml", startProcess(t, "node", "init", "--dir", sparePath, "--public-listen", getLoopbackAddress(port),
 		"--address", getLoopbackAddress(port+1), "--admin-listen", getLoopbackAddress(port+2)).requireExit(t, 0, ""))
-	initialKey := c.readFile(sparePath + "/node.key")
+	initialKey, err := config.LoadKeyFile(sparePath + "/node.key")
+	requireNoError(t, err)
 	var isRekeyRequested atomic.Bool
 	requestHeld, nodeReplaced := make(chan struct{}), make(chan struct{})
 	holdRequest := sync.OnceFunc(func() {
@@ -29,7 +29,7 @@ func offboardDuringReplacement(t *testing.T, heldPath string) (offboard *process
 		case <-t.Context().Done():
 		}
 	})
-	offboard = c.startCommandAt(c.startAdminProxy(func(request adminRequest) (int, []byte) {
+	offboard := c.startCommandAt(c.startAdminProxy(func(request adminRequest) (int, []byte) {
 		if request.target == adminapi.ReplaceNodeKeys.Path {
 			isRekeyRequested.Store(true)
 		} else if request.target == heldPath && isRekeyRequested.Load() {
@@ -54,22 +54,16 @@ func offboardDuringReplacement(t *testing.T, heldPath string) (offboard *process
 	c.startNode(1)
 	replace.requireExit(t, 0, "1 of 1 nodes have joined")
 	close(nodeReplaced)
-	waitUntil(t, "offboard has exited", offboard.hasExited)
-	return offboard, c.readFile(c.getNodePath(1, "node.key")) == initialKey
+	offboard.requireExit(t, 0, "")
+	c.requireKeyReplaced(1, config.FormatPublicKey(config.GetPublicKey(initialKey)))
 }
 
-func TestOffboardingFailsIfANodeIsReplacedAfterTheKeyReplacement(t *testing.T) {
+func TestNodeThatIsReplacedAfterTheKeyReplacementKeepsNoOldKey(t *testing.T) {
 	t.Parallel()
-	offboard, _ := offboardDuringReplacement(t, adminapi.RequestMaintenance.Path)
-	offboard.requireExit(t, 2, "nodes 1 were added")
+	offboardDuringReplacement(t, adminapi.RequestMaintenance.Path)
 }
 
-func TestOffboardingFailsIfANodeIsReplacedDuringTheKeyReplacement(t *testing.T) {
+func TestNodeThatIsReplacedDuringTheKeyReplacementKeepsNoOldKey(t *testing.T) {
 	t.Parallel()
-	offboard, hasInitialKey := offboardDuringReplacement(t, adminapi.RosterPath)
-	var violation error
-	if hasInitialKey && offboard.command.ProcessState.Success() {
-		violation = errors.New("offboard exited with 0, and node 1 has a key that predates it")
-	}
-	knownbug.ExpectFailure(t, "bug-offboard-misses-replaced-node", violation)
+	offboardDuringReplacement(t, adminapi.RosterPath)
 }

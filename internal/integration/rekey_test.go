@@ -17,13 +17,3 @@ func TestNodeThatMissedKeyReplacementsRejoins(t *testing.T) {
 	c.waitUntilReady(2)
 	c.waitForStatus(c.getURL(2)+"/v1/kv/key", 200)
 }
-
-func TestKeyOfARemovedNodeIsRefusedAfterAllKeysWereReplaced(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	addition := "node add " + c.writeFile("new.yaml", c.initializeNode(3)) + " --output " + c.getPath("cluster.yaml")
-	for _, command := range []string{addition, "node remove 3", "node rekey"} {
-		c.runCommand(command)
-	}
-	c.startCommand(c.token, addition).requireExit(t, 1, "retired key")
-}

@@ -44,6 +44,7 @@ func (n *node) commitJoin(shardCount int) {
 		if err != nil || !isDue {
 			return
 		}
+		entry.PendingSteps &^= wire.KeyReplacementSteps // Simulated nodes have no private keys to replace.
 		n.protocol.MeasureClusterTime(func(now wire.Timestamp, timeErr error) {
 			update, err := admin.PlanJoin(catalog, entry, shardCount, func() (wire.Timestamp, error) { return now, timeErr })
 			if update.ExpectedVersion = catalog.Version; err == nil {

@@ -174,7 +174,7 @@ func loadNodeLayout(directory string, genesis wire.Genesis) (NodeLayout, error) 
 	if err != nil {
 		return NodeLayout{}, err
 	}
-	entry, exists := node.FindRosterEntry(genesis, privateKey)
+	entry, exists := node.FindRosterEntry(genesis, privateKey, configuration.KeyFile)
 	if !exists {
 		return NodeLayout{}, errNotInRoster
 	}

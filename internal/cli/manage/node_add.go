@@ -60,8 +60,10 @@ func newNodeAddCommand() *cobra.Command {
 		Short: "Add the nodes that \"node init\" has prepared",
 		Long: `Add nodes to the roster, print their IDs, and write the cluster file that they need.
 
-Copy that file to each new node, and start it. A node holds no data and counts in no quorum until
-it is ready. Repeating the command is safe, for example with --wait.`,
+Copy that file to each new node, and start it. A node first replaces its key, and holds no data
+and counts in no quorum until it is ready. A cluster of one node cannot grow.
+
+Repeating the command is safe, for example with --wait.`,
 		Example: "  shiftkv node add new-nodes.yaml --output cluster.yaml --wait",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -223,7 +225,8 @@ func (s *session) checkReplacement(ctx context.Context, request *adminapi.AddNod
 	}
 	undrained := selectIDs(roster, func(old adminapi.Node) bool {
 		return slices.Contains(request.Replaces, old.ID) && slices.ContainsFunc(request.Nodes, func(node adminapi.Node) bool {
-			return node.Address == old.Address && !slices.Contains(old.PublicKeys, node.PublicKeys[0])
+			isRepeated := old.InitialKey == node.PublicKeys[0] || slices.Contains(old.PublicKeys, node.PublicKeys[0])
+			return node.Address == old.Address && !isRepeated
 		})
 	})
 	if len(undrained) == 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -96,16 +95,6 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	}
 	// A key or a decision that changes from now on is too late for this cutoff.
 	incomplete := errors.Join(err, checkDecisionsMade(review))
-	rekeyedRoster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
-	if err != nil {
-		return errors.Join(err, incomplete)
-	}
-	var selectedKeys []string
-	for _, node := range rekeyedRoster.Nodes {
-		if slices.Contains(selectedIDs, node.ID) {
-			selectedKeys = append(selectedKeys, node.PublicKeys...)
-		}
-	}
 	if replacedCount > 0 {
 		if settings, err = sendAction(ctx, s, adminapi.RequestMaintenance, options.relayout); err != nil {
 			return errors.Join(err, incomplete)
@@ -117,8 +106,8 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	if err = s.finishRevocation(ctx, revocation); err == nil {
 		err = s.waitUntilHidden(ctx, settings.RelayoutVersion)
 	}
-	if err == nil {
-		err = s.checkNoNodesAdded(ctx, selectedKeys)
+	if err == nil && incomplete == nil {
+		err = s.checkNoOldKeys(ctx)
 	}
 	if err := errors.Join(err, incomplete); err != nil {
 		return err
@@ -127,19 +116,11 @@ func (s *session) runOffboarding(ctx context.Context, options offboardOptions) e
 	return err
 }
 
-// checkNoNodesAdded fails if the roster has a node with none of selectedKeys, whose key may predate the offboarding.
-// IDs do not suffice, because a new node at the address of an old one takes over its ID.
-func (s *session) checkNoNodesAdded(ctx context.Context, selectedKeys []string) error {
+// checkNoOldKeys covers the nodes that were added during the offboarding, each of which replaces its key before it joins.
+func (s *session) checkNoOldKeys(ctx context.Context) error {
 	roster, err := callAdmin(ctx, s, (*adminapi.Client).GetRoster)
 	if err != nil {
 		return err
 	}
-	addedIDs := selectIDs(roster, func(node adminapi.Node) bool {
-		return !slices.ContainsFunc(node.PublicKeys, func(key string) bool { return slices.Contains(selectedKeys, key) })
-	})
-	if len(addedIDs) == 0 {
-		return nil
-	}
-	return notMetError{fmt.Errorf(`the offboarding is not complete: nodes %s were added or rekeyed during it, so their keys may predate it. Run "shiftkv offboard --no-tokens"`,
-		formatNodeIDs(addedIDs))}
+	return checkKeysReplaced(selectIDs(roster, adminapi.Node.HasOldKey))
 }

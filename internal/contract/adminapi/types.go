@@ -175,6 +175,8 @@ type Node struct {
 	// PublicKeys has one key in hexadecimal, or two during a replacement.
 	PublicKeys   []string `json:"public_keys"`
 	PendingSteps []string `json:"pending_steps,omitempty"`
+	// InitialKey is the key of the node's roster entry, which an added node replaces before it joins. Only a Roster has it.
+	InitialKey string `json:"initial_key,omitempty"`
 	// AddedBy and SponsorToken are those of wire.Node. A request cannot set them.
 	AddedBy      string `json:"added_by,omitempty"`
 	SponsorToken string `json:"sponsor_token,omitempty"`

@@ -183,11 +183,15 @@ func TestAdditionNeverRestoresRetiredKey(t *testing.T) {
 		t.Fatalf("planned %+v with error %v, expected a record of the new key", update, err)
 	}
 	catalog.Nodes, catalog.InitialKeys = append(catalog.Nodes, update.PutNodes...), slices.Values(update.PutInitialKeys)
-	for steps, expectedCount := range map[wire.NodeSteps]int{0: 1, wire.KeyReplacementSteps: 0} {
-		catalog.Nodes[1].PendingSteps = steps
+	if steps := catalog.Nodes[1].PendingSteps; steps != wire.KeyReplacementSteps|wire.StepJoin {
+		t.Errorf("the added node has the steps %b, expected a key replacement and a join", steps)
+	}
+	// Once the node has published a new key, its key file may no longer have key 5.
+	for index, keys := range [][]wire.PublicKey{{{5}}, {{5}, {6}}, {{6}}} {
+		catalog.Nodes[1].PendingSteps, catalog.Nodes[1].PublicKeys = 0, keys
 		update, err = planRemoval(catalog, adminapi.ClusterStatus{}, adminapi.NodeSelection{IDs: []wire.NodeID{2}})
-		if err != nil || len(update.DeleteInitialKeys) != expectedCount {
-			t.Errorf("with steps %d, the removal planned %+v with error %v, expected %d released keys", steps, update, err, expectedCount)
+		if isReleased := len(update.DeleteInitialKeys) > 0; err != nil || isReleased != (index == 0) {
+			t.Errorf("with the keys %x, the removal planned %+v with error %v", keys, update, err)
 		}
 	}
 }

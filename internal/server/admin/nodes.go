@@ -54,7 +54,17 @@ func (s *Service) ListNodes(ctx context.Context, _ wire.Token) (adminapi.Roster,
 		return adminapi.Roster{}, err
 	}
 	catalog, err := s.GetCatalog(ctx, true)
-	return adminapi.Roster{ClusterID: hex.EncodeToString(node.ClusterID[:]), Nodes: DescribeNodes(catalog.Nodes), NextNodeID: catalog.NextNodeID}, err
+	if err != nil {
+		return adminapi.Roster{}, err
+	}
+	roster := adminapi.Roster{ClusterID: hex.EncodeToString(node.ClusterID[:]), Nodes: DescribeNodes(catalog.Nodes), NextNodeID: catalog.NextNodeID}
+	initialKeys := getLatestInitialKeys(catalog)
+	for index, entry := range roster.Nodes {
+		if key, exists := initialKeys[entry.ID]; exists {
+			roster.Nodes[index].InitialKey = config.FormatPublicKey(key)
+		}
+	}
+	return roster, nil
 }
 
 // ExportClusterFile returns a cluster file with this node's roster. The roster is current if the system shard
@@ -99,15 +109,10 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 		if err := config.CheckAddressFamily(slices.Concat(catalog.Nodes, nodes)); err != nil {
 			return update, newRefusal(err)
 		}
-		if err := checkReleasedKeys(catalog, nodes); err != nil {
-			return update, err
-		}
 		added.IDs, update, err = planAddition(catalog, nodes, request.Replaces)
 		if hasNewNode := len(update.PutInitialKeys) > 0; err == nil && hasNewNode {
 			err = newRefusal(safety.CheckGrowth(countActiveNodes(catalog.Nodes, nil)))
 		}
-		RecordRetiredKeys(catalog, &update)
-		err = cmp.Or(err, checkRetiredKeys(catalog, update.PutInitialKeys))
 		if replaced := listReplacedNodes(catalog, update); err == nil && len(replaced) > 0 {
 			// This raises Catalog.StopVersion, as in DrainNodes.
 			update.Stops = &catalog.Stops
@@ -124,11 +129,12 @@ func (s *Service) AddNodes(ctx context.Context, actor wire.Token, request admina
 	return added, err
 }
 
-// planAddition adds nodes as draining, so that they count in no quorum until they run and clear that flag.
+// planAddition adds nodes as draining, so that they count in no quorum until they run and clear that flag. Nothing tells
+// how old a new node's key is, or who has a copy, so the node replaces it before it joins.
 func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID) (ids []wire.NodeID, update api.CatalogUpdate, err error) {
 	roster, nextID, initialKeys := slices.Clone(catalog.Nodes), catalog.NextNodeID, slices.Collect(catalog.InitialKeys)
 	for _, node := range nodes {
-		node.ID, node.IsDraining, node.PendingSteps = nextID, true, wire.StepJoin
+		node.ID, node.IsDraining, node.PendingSteps = nextID, true, wire.KeyReplacementSteps|wire.StepJoin
 		owner, isUsed, isLatest := findInitialKey(initialKeys, node.PublicKeys[0])
 		isRepeated := func(other wire.Node) bool {
 			return slices.Contains(other.PublicKeys, node.PublicKeys[0]) || isLatest && owner == other.ID
@@ -164,6 +170,7 @@ func planAddition(catalog api.Catalog, nodes []wire.Node, replaces []wire.NodeID
 				return nil, update, adminapi.ErrRefused.WithDetail("the node at %s has the address, the public URL or the key of node %d", node.Address, other.ID)
 			}
 		}
+		// The machine no longer has this key, and a repeated replacement must not lock out the node that came after it.
 		if isUsed {
 			return nil, update, adminapi.ErrRefused.WithDetail(`the node at %s has a retired key of node %d: run "shiftkv node init" in a new directory`, node.Address, owner)
 		}
@@ -184,6 +191,15 @@ func findInitialKey(keys []api.InitialKey, key wire.PublicKey) (owner wire.NodeI
 		}
 	}
 	return owner, exists, isLatest
+}
+
+// getLatestInitialKeys returns the key with which the current owner of each ID entered the roster.
+func getLatestInitialKeys(catalog api.Catalog) map[wire.NodeID]wire.PublicKey {
+	keys := map[wire.NodeID]wire.PublicKey{}
+	for initial := range catalog.InitialKeys {
+		keys[initial.Node] = initial.Key
+	}
+	return keys
 }
 
 func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
@@ -243,9 +259,7 @@ func planNodeChange(catalog api.Catalog, selection adminapi.NodeSelection, chang
 // ReplaceNodeKeys implements adminapi.ReplaceNodeKeys. Each node performs the steps by itself.
 func (s *Service) ReplaceNodeKeys(ctx context.Context, actor wire.Token, selection adminapi.NodeSelection) (adminapi.NodeSelection, error) {
 	_, err := s.updateCluster(ctx, actor, func(catalog api.Catalog) (api.CatalogUpdate, error) {
-		update, err := planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.KeyReplacementSteps })
-		update.Subjects = getRekeySubjects(catalog, selection)
-		return update, err
+		return planNodeChange(catalog, selection, func(node *wire.Node) { node.PendingSteps |= wire.KeyReplacementSteps })
 	})
 	return selection, err
 }
@@ -340,7 +354,7 @@ func (s *Service) RemoveNodes(ctx context.Context, actor wire.Token, selection a
 }
 
 func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection adminapi.NodeSelection) (update api.CatalogUpdate, err error) {
-	initialKeys := slices.Collect(catalog.InitialKeys)
+	initialKeys := getLatestInitialKeys(catalog)
 	for _, id := range selection.IDs {
 		node, exists := FindNode(catalog.Nodes, id)
 		if exists && (!node.IsDraining || node.PendingSteps&wire.StepJoin != 0) {
@@ -349,14 +363,9 @@ func planRemoval(catalog api.Catalog, status adminapi.ClusterStatus, selection a
 		if exists {
 			update.DeleteNodes = append(update.DeleteNodes, id)
 		}
-		// A key that was never due for replacement may be added again, for example at a corrected address.
-		// Its tombstone dates the release for checkReleasedKeys. planAddition refuses every other key of node.
-		for _, key := range node.PublicKeys {
-			if node.PendingSteps&wire.KeyReplacementSteps == 0 {
-				update.DeleteInitialKeys = append(update.DeleteInitialKeys, key)
-			} else if _, isInitial, _ := findInitialKey(initialKeys, key); !isInitial {
-				update.PutInitialKeys = append(update.PutInitialKeys, api.InitialKey{Key: key, Node: id})
-			}
+		// The roster entry of a node that still has its initial key may be added again, for example at a corrected address.
+		if len(node.PublicKeys) == 1 && node.PublicKeys[0] == initialKeys[id] {
+			update.DeleteInitialKeys = append(update.DeleteInitialKeys, node.PublicKeys[0])
 		}
 	}
 	if len(update.DeleteNodes) == 0 {

@@ -28,7 +28,7 @@ func loadIdentity(configuration config.Node) (identity, error) {
 	if err != nil {
 		return identity{}, fmt.Errorf("cluster_file: %w", err)
 	}
-	self, exists := FindRosterEntry(genesis, privateKey)
+	self, exists := FindRosterEntry(genesis, privateKey, configuration.KeyFile)
 	if !exists {
 		return identity{}, fmt.Errorf(`no node in %s has the public key %s of %s: unless the node was removed, copy the output of "shiftkv cluster export" there`,
 			configuration.ClusterFile, config.FormatPublicKey(config.GetPublicKey(privateKey)), configuration.KeyFile)
@@ -49,13 +49,17 @@ func loadIdentity(configuration config.Node) (identity, error) {
 	return identity{privateKey, genesis, self, moves, configuration.PeerAddresses}, nil
 }
 
-// FindRosterEntry returns the node that has privateKey in the newest roster of a cluster file.
-func FindRosterEntry(genesis wire.Genesis, privateKey ed25519.PrivateKey) (entry wire.Node, exists bool) {
-	publicKey := config.GetPublicKey(privateKey)
-	for _, entry := range config.GetLatestRoster(genesis) {
-		if slices.Contains(entry.PublicKeys, publicKey) {
-			return entry, true
+// FindRosterEntry returns the node of the newest roster of a cluster file that has privateKey, which is stored at keyPath,
+// or else one of its retired keys. The file may be older than the node's last key, such as the one from "node add".
+func FindRosterEntry(genesis wire.Genesis, privateKey ed25519.PrivateKey, keyPath string) (_ wire.Node, exists bool) {
+	retiredKeys, _ := loadRetiredKeys(keyPath) // The roster agent reports the error.
+	for _, key := range append([]ed25519.PrivateKey{privateKey}, retiredKeys...) {
+		publicKey := config.GetPublicKey(key)
+		for _, entry := range config.GetLatestRoster(genesis) {
+			if slices.Contains(entry.PublicKeys, publicKey) {
+				return entry, true
+			}
 		}
 	}
-	return entry, false
+	return wire.Node{}, false
 }

@@ -19,11 +19,19 @@ import (
 func TestKeyReplacementSurvivesCrashes(t *testing.T) {
 	// A digit commits that pending proposal, a dash commits none yet, and r requests another replacement.
 	for _, events := range []string{"", "-0", "--1", "0-0", "00-", "-r", "0r", "00r", "00-r-0", "000r", "-0-0-0r"} {
-		t.Run(events, func(t *testing.T) { runKeyReplacement(t, events) })
+		t.Run(events, func(t *testing.T) { runKeyReplacement(t, events, 0) })
 	}
 }
 
-func runKeyReplacement(t *testing.T, events string) {
+// A joining node skips StepSaveKeys, so its replacement ends after two commits.
+func TestKeyReplacementBeforeAJoinSurvivesCrashes(t *testing.T) {
+	for _, events := range []string{"", "-0", "--1", "0-0", "0-", "-r", "0r", "0-r-0", "00r", "-0-0r"} {
+		t.Run(events, func(t *testing.T) { runKeyReplacement(t, events, wire.StepJoin) })
+	}
+}
+
+// runKeyReplacement requires that laterSteps stay pending.
+func runKeyReplacement(t *testing.T, events string, laterSteps wire.NodeSteps) {
 	require := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -43,7 +51,7 @@ func runKeyReplacement(t *testing.T, events string) {
 	commit := func(node wire.Node) { self, version, proposals = node, version+1, nil }
 	requestReplacement := func() {
 		requested := self
-		requested.PendingSteps, compromisedKeys = wire.KeyReplacementSteps, append(slices.Clone(generatedKeys), firstKey)
+		requested.PendingSteps, compromisedKeys = wire.KeyReplacementSteps|laterSteps, append(slices.Clone(generatedKeys), firstKey)
 		commit(requested)
 	}
 	restartAndPropose := func() {
@@ -52,7 +60,10 @@ func runKeyReplacement(t *testing.T, events string) {
 		if !slices.Contains(self.PublicKeys, config.GetPublicKey(loaded.privateKey)) {
 			t.Fatal("peers would refuse the key in the key file")
 		}
-		if self.PendingSteps == 0 {
+		if _, exists := FindRosterEntry(genesis, loaded.privateKey, configuration.KeyFile); !exists {
+			t.Fatal("the node would not start with its first cluster file")
+		}
+		if self.PendingSteps == laterSteps {
 			return
 		}
 		agent := &rosterAgent{
@@ -72,12 +83,12 @@ func runKeyReplacement(t *testing.T, events string) {
 			commit(proposals[event-'0'])
 		}
 	}
-	for stepCount := 0; self.PendingSteps != 0 && stepCount < 4; stepCount++ {
+	for stepCount := 0; self.PendingSteps != laterSteps && stepCount < 4; stepCount++ {
 		restartAndPropose()
 		commit(proposals[len(proposals)-1])
 	}
 	restartAndPropose()
-	if self.PendingSteps != 0 || len(self.PublicKeys) != 1 || slices.Contains(compromisedKeys, self.PublicKeys[0]) {
+	if self.PendingSteps != laterSteps || len(self.PublicKeys) != 1 || slices.Contains(compromisedKeys, self.PublicKeys[0]) {
 		t.Fatalf("the replacement ended with %+v", self)
 	}
 }
@@ -88,7 +99,7 @@ func TestStepBarrierWaitsForStragglersUntilTheTimeout(t *testing.T) {
 	start := time.Now()
 	requireOpen := func(elapsed time.Duration, expected bool) {
 		t.Helper()
-		if barrier.isOpen(wire.StepSaveKeys, nodes, start.Add(elapsed)) != expected {
+		if barrier.isOpen(nodes[0], nodes, start.Add(elapsed)) != expected {
 			t.Fatalf("after %v, expected isOpen to be %t", elapsed, expected)
 		}
 	}
@@ -99,4 +110,15 @@ func TestStepBarrierWaitsForStragglersUntilTheTimeout(t *testing.T) {
 	requireOpen(2*stragglerTimeout, true)
 	nodes[2] = nodes[0]
 	requireOpen(2*stragglerTimeout, true)
+}
+
+func TestJoiningNodeIsOutsideTheStepBarrier(t *testing.T) {
+	for _, nodes := range [][]wire.Node{
+		{{PendingSteps: wire.StepSwitchKey}, {PendingSteps: wire.KeyReplacementSteps | wire.StepJoin}},
+		{{PendingSteps: wire.StepSwitchKey | wire.StepJoin}, {PendingSteps: wire.KeyReplacementSteps}},
+	} {
+		if !new(stepBarrier).isOpen(nodes[0], nodes, time.Now()) {
+			t.Errorf("a node with the steps %b waits for one with %b", nodes[0].PendingSteps, nodes[1].PendingSteps)
+		}
+	}
 }

@@ -24,8 +24,8 @@ type servedOperations struct {
 // GetNodeStatus implements api.Operations.
 func (s *servedOperations) GetNodeStatus() api.NodeStatus {
 	status := s.Node.GetNodeStatus()
-	_, isInRoster := admin.FindNode(status.Nodes, status.ID)
-	status.IsReady = status.IsReady && isInRoster && !s.isStopping.Load() && !s.store.IsStalled() && !s.store.IsQueueFull()
+	self, isInRoster := admin.FindNode(status.Nodes, status.ID)
+	status.IsReady = status.IsReady && isInRoster && !needsKeyToJoin(self) && !s.isStopping.Load() && !s.store.IsStalled() && !s.store.IsQueueFull()
 	return status
 }
 

@@ -93,7 +93,7 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 		err = a.correctOwnEntry(ctx, status)
 	}
 	updateErr = errors.Join(updateErr, err)
-	if !a.barrier.isOpen(step, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
+	if !a.barrier.isOpen(self, status.Nodes, time.Now()) || step == wire.StepJoin && !status.IsReady {
 		return updateErr
 	}
 	if step == wire.StepJoin {
@@ -104,7 +104,7 @@ func (a *rosterAgent) pollRoster(ctx context.Context) error {
 	if !sleepUntilDone(ctx, rand.N(contentionDelay*time.Duration(countNodesAtStep(status.Nodes, step)))) {
 		return nil
 	}
-	return errors.Join(updateErr, a.performStep(ctx, status.ID))
+	return errors.Join(updateErr, a.performStep(ctx, status.ID, step))
 }
 
 // checkFirstJoin keeps a new node without peer TCP from joining. It would raise the number of copies that a write
@@ -121,16 +121,17 @@ func (a *rosterAgent) checkFirstJoin(ctx context.Context, id wire.NodeID) error 
 	return err
 }
 
-// performStep acts only on a linearizable catalog, and commits only if that catalog is still current.
-func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
+// performStep acts only on a linearizable catalog, and commits only if that catalog is still current. The caller has
+// checked the conditions of step on a catalog that may be outdated, so no other step is performed.
+func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID, step wire.NodeSteps) error {
 	catalog, err := a.service.GetCatalog(ctx, true)
 	if err != nil {
 		return err
 	}
 	self, _ := admin.FindNode(catalog.Nodes, id)
-	step := getNextStep(self)
 	// A process whose key is not in its entry has been replaced, and must not take the entry back.
-	if !a.barrier.isOpen(step, catalog.Nodes, time.Now()) || !slices.Contains(self.PublicKeys, config.GetPublicKey(a.privateKey)) {
+	isReplaced := !slices.Contains(self.PublicKeys, config.GetPublicKey(a.privateKey))
+	if isReplaced || getNextStep(self) != step || !a.barrier.isOpen(self, catalog.Nodes, time.Now()) {
 		return nil
 	}
 	var update api.CatalogUpdate
@@ -140,7 +141,6 @@ func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
 	} else {
 		self, err = a.performKeyStep(catalog, self)
 		update.PutNodes = []wire.Node{self}
-		admin.RecordRetiredKeys(catalog, &update)
 	}
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func (a *rosterAgent) performStep(ctx context.Context, id wire.NodeID) error {
 	switch {
 	case step == wire.StepJoin:
 		a.logger.Info("node joined the cluster")
-	case self.PendingSteps == 0:
+	case self.PendingSteps&wire.KeyReplacementSteps == 0:
 		a.logger.Info("node replaced its key", "public_key", config.FormatPublicKey(self.PublicKeys[0]))
 	}
 	// Without this, the next poll could see the step as pending until gossip delivers the update.
