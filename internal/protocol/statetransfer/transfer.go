@@ -149,7 +149,8 @@ func (t *Transfer) continueTransfer() {
 
 // NewGroupBuilder starts a state from its header, which must belong to the group at address.
 func NewGroupBuilder(header *wire.State, address wire.GroupAddress) (*index.Builder, error) {
-	if header == nil || header.Shard != address.Shard || header.Epoch != address.Epoch || header.Applied.Index == 0 {
+	isOfGroup := header != nil && header.Shard == address.Shard && header.Epoch == address.Epoch
+	if !isOfGroup || header.Applied.Index == 0 {
 		return nil, errors.New("the header of the snapshot is missing, or is not that of a state of its group")
 	}
 	return index.NewBuilder(header)

@@ -41,8 +41,8 @@ type barrier struct {
 
 func (q *readQueue) startBarrier(readers []Reader) {
 	b := &barrier{
-		membership: q.membership, queue: q,
-		readers: readers, replies: make([]*wire.BarrierReply, len(q.nodes)), acknowledged: make([]wire.Position, len(q.nodes)), isAsked: make([]bool, len(q.nodes)),
+		membership: q.membership, queue: q, readers: readers,
+		replies: make([]*wire.BarrierReply, len(q.nodes)), acknowledged: make([]wire.Position, len(q.nodes)), isAsked: make([]bool, len(q.nodes)),
 		request: &wire.BarrierRequest{Group: q.address, Applied: q.machine.getCheckpoint()},
 	}
 	b.race = rpc.Race{

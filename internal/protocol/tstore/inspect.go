@@ -90,7 +90,9 @@ func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 	race.RunRound = func(int) {
 		for _, node := range g.nodes {
 			race.Call(node, &wire.BarrierRequest{Group: g.address, Applied: g.machine.getCheckpoint()}, func(body wire.Value) {
-				if reply, isReply := body.(*wire.BarrierReply); isReply && !g.divergence.detectDivergence(reply.Applied) && g.machine.isCaughtUp(reply) && !slices.Contains(active, node) {
+				reply, isReply := body.(*wire.BarrierReply)
+				isActive := isReply && !g.divergence.detectDivergence(reply.Applied) && g.machine.isCaughtUp(reply)
+				if isActive && !slices.Contains(active, node) {
 					if active = append(active, node); len(active) == len(g.nodes) {
 						race.Finish()
 						race.OnTimeout()

@@ -68,7 +68,8 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		return
 	}
 	kind := pb.MessageType(received.Type)
-	if isLeaderKind := kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap; isLeaderKind && received.Term >= g.raft.term {
+	isLeaderKind := kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap
+	if isLeaderKind && received.Term >= g.raft.term {
 		g.recordLeaderContact(sender)
 	}
 	if kind == pb.MsgHeartbeat && g.recovery.hasRestarted {

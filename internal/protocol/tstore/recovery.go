@@ -43,14 +43,15 @@ type recoveryListener interface {
 }
 
 // recovery lets a restarted member vote again, although its disk may be old or empty. Raft is unsafe if a member
-// forgets a vote or an entry. While at most k members ever have such a disk, three invariants compensate:
+// forgets a vote or an entry. While at most k members ever have such a disk, a round of majority + k replies shares an
+// intact member with every majority. That gives three invariants:
 //
-//  1. No earlier incarnation takes part in a further commit. A Raise moves majority + k members above every term
-//     that a Query of majority + k has seen. Such a quorum shares a member with an intact disk with every majority.
+//  1. A forgotten acknowledgement commits only an entry that a Raise reply covers. A majority elected the leader that
+//     received it, so the Query sees that term. After the Raise, some member of every majority rejects that leader.
 //  2. No leader lacks a committed entry that this member has forgotten. The floor is the newest log end in the
-//     Raise replies. By the same intersection it covers that entry, and the member supports no log below it.
-//  3. No forgotten vote elects a leader. A candidate that holds one needs a vote from a member that has answered the
-//     Raise. That vote carries the new incarnation in its fence set, which ends the candidacy.
+//     Raise replies, so it covers that entry, and the member supports no log below it.
+//  3. No forgotten vote elects a second leader. If the other votes preceded the Raise, a reply shows their term, and the
+//     member moves above it. Otherwise one of them carries a larger fence set, which ends the candidacy.
 //
 // Until both rounds have ended, the member steps no Raft message and answers no barrier. docs/protocol.md numbers the rules.
 type recovery struct {

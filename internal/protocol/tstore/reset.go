@@ -32,7 +32,8 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 		return
 	}
 	for _, g := range slices.Clone(s.groups) {
-		if g.address.Shard != shard || !g.machine.hasState() || g.handover.isDeleted || g.address.Epoch < reply.Source.Group.Epoch {
+		hasState := g.address.Shard == shard && g.machine.hasState() && !g.handover.isDeleted
+		if !hasState || g.address.Epoch < reply.Source.Group.Epoch {
 			continue
 		}
 		if g.machine.applyThrough(g.log.applied.Position); g.address == request.Group {

@@ -262,7 +262,8 @@ func (s *Store) ListRecoveringShards() (shards []wire.ShardID) {
 	for _, g := range s.groups {
 		floor := g.recovery.getVotingFloor()
 		isLagging := g.log.last.IsBefore(floor) || g.machine.getApplied().GetNewer(g.log.acknowledged).IsBefore(floor)
-		if isBehind := g.recovery.isRecovering || isLagging; isBehind && g.recovery.hasRestarted && !g.isRetired {
+		isRestartedMember := g.recovery.hasRestarted && !g.isRetired
+		if isRestartedMember && (g.recovery.isRecovering || isLagging) {
 			shards = append(shards, g.address.Shard)
 		}
 	}
