@@ -46,6 +46,15 @@ func (client *Client) GetSharding(ctx context.Context) (Sharding, error) {
 	return Sharding{ClusterID: document.ClusterID, ShardCount: document.ShardCount, TokenPrefix: string(document.TokenPrefix)}, err
 }
 
+// ListShards returns every shard, in ascending order.
+func (sharding Sharding) ListShards() []int {
+	shards := make([]int, sharding.ShardCount)
+	for index := range shards {
+		shards[index] = index + 1
+	}
+	return shards
+}
+
 // bulkRequest costs as much as hundreds of reads, so it does not follow their hedging schedule.
 type bulkRequest struct {
 	// buildAttempt returns the request of the next attempt. previous is nil for the first. Without
@@ -57,6 +66,8 @@ type bulkRequest struct {
 	decode func(body []byte) bool
 	// checkDownload, unless nil, may end the request after a failed attempt, if part of a large response has arrived.
 	checkDownload func() error
+	// finalProblem, unless nil, is not retried although its status would allow that.
+	finalProblem error
 }
 
 // sendQuery sends an idempotent request that has no body.
@@ -66,14 +77,23 @@ func (client *Client) sendQuery(ctx context.Context, method, path string, query 
 
 // sendHedgedQuery is sendQuery with the hedgeDelay of a bulkRequest.
 func (client *Client) sendHedgedQuery(ctx context.Context, method, path string, hedgeDelay time.Duration, encodeQuery func() string, decode func(body []byte) bool) error {
+	return client.sendBoundedBulk(ctx, newQueryRequest(method, path, hedgeDelay, encodeQuery, decode))
+}
+
+func newQueryRequest(method, path string, hedgeDelay time.Duration, encodeQuery func() string, decode func(body []byte) bool) bulkRequest {
+	return bulkRequest{hedgeDelay: hedgeDelay, decode: decode, buildAttempt: func(*reply) (*request, error) {
+		return &request{method: method, target: path + "?" + encodeQuery(), needsToken: true}, nil
+	}}
+}
+
+// sendBoundedBulk is sendBulk with defaultBulkTimeout, unless ctx has a deadline.
+func (client *Client) sendBoundedBulk(ctx context.Context, bulk bulkRequest) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultBulkTimeout)
 		defer cancel()
 	}
-	return client.sendBulk(ctx, bulkRequest{hedgeDelay: hedgeDelay, decode: decode, buildAttempt: func(*reply) (*request, error) {
-		return &request{method: method, target: path + "?" + encodeQuery(), needsToken: true}, nil
-	}})
+	return client.sendBulk(ctx, bulk)
 }
 
 // sendBulk tries one node after another, until one gives a final answer or ctx ends.
@@ -95,7 +115,7 @@ func (client *Client) sendBulk(ctx context.Context, bulk bulkRequest) error {
 			if reply.status == http.StatusOK && bulk.decode(reply.body) {
 				return nil
 			}
-			if reply.isRejection() {
+			if reply.isRejection() || reply.problem != nil && reply.problem.Is(bulk.finalProblem) {
 				return reply.problem
 			}
 			if bulk.checkDownload != nil && call.download.getLeadingSize() > 0 {

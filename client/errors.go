@@ -25,6 +25,8 @@ var (
 	ErrValueTooLarge error = publicapi.ErrBodyTooLarge
 	// ErrWriteCancelled means that the write ID was resolved as failed before the write took effect.
 	ErrWriteCancelled error = publicapi.ErrWriteCancelled
+	// ErrTooManyImports means that the token cannot start another import until one of its open ones ends.
+	ErrTooManyImports error = publicapi.ErrTooManyImports
 	// ErrWriteIDReused means that the write ID was used for a different request on the same key.
 	ErrWriteIDReused error = publicapi.ErrWriteIDReused
 	// ErrWriteIDExpired means that the write can no longer take effect. Whether it once did is not known.

@@ -17,37 +17,28 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-// ImportCleanupTimeout bounds the time that a failed import spends on ending its run.
-const ImportCleanupTimeout = 5 * time.Second
+const (
+	// ImportCleanupTimeout bounds the time that a failed import spends on ending its run.
+	ImportCleanupTimeout = 5 * time.Second
+	// runRenewalInterval lets several renewals fail before a transient run expires.
+	runRenewalInterval = 10 * time.Minute
+)
 
 // ErrImportUnsettled means that a failed import could not end its run. Its delayed requests may still store keys,
 // but never one that was written or deleted after the run was opened.
 var ErrImportUnsettled = errors.New("the import could not end its run, so its delayed requests may still store keys that have not changed since it started")
 
-// ImportRun is an import of several Import calls. It stores each key at most once, and skips the keys that were
-// written or deleted after OpenImportRun returned. A run expires after 72 hours without use.
+// ImportRun is an import of several Import calls, which any number of processes may share by its ID. It stores each key
+// at most once, and skips the keys that were written or deleted after OpenImportRun returned.
+//
+// Each method that takes a run may be repeated. It fails with ErrWriteCancelled if a shard refuses the run.
 type ImportRun struct {
 	ID string `json:"id"`
-	// Fence must be raised to resume the run. OpenImportRun then stops every request with a lower one.
-	Fence uint32 `json:"fence"`
 	// Shards lists the shards of all keys of the run.
 	Shards []int `json:"-"`
-	// Runs with the same PartCount and a nonzero, equal InputDigest share the earliest start, until each PartNumber
-	// from 1 to PartCount is complete. Open each in all shards, and again once InputDigest is known.
-	PartNumber  int    `json:"-"`
-	PartCount   int    `json:"-"`
-	InputDigest uint64 `json:"input_digest,string"`
-	// HeadDigest, unless zero, covers the first bytes of the input. It tells imports apart until InputDigest is known.
-	HeadDigest uint64 `json:"-"`
-	// EarlierInput, unless empty, says whether the earlier parts that have reported no InputDigest had the "same" input or an "other".
-	EarlierInput string `json:"-"`
-	// ResendsEntries says that a resumed part sends all of its entries again, so that its earlier skips do not count.
-	ResendsEntries bool `json:"-"`
-	// ReimportID, unless zero, replaces the import with that ID, whose parts are all prepared, but not all closed.
-	// OpenImportRun otherwise fails, with the ID in its error.
-	ReimportID uint64 `json:"-"`
-	// HasRejectedLines makes the next import of this input need ReimportID, although CloseImportRun completes this part.
-	HasRejectedLines bool `json:"-"`
+	// IsTransient says that the run ends with its process. It then expires after one hour without use instead of 72,
+	// and a repetition of FinishImportRun fails.
+	IsTransient bool `json:"-"`
 
 	maxVersion uint64
 }
@@ -55,104 +46,137 @@ type ImportRun struct {
 // ImportRunStatus has a run's start versions, and counts what all of its requests have stored.
 type ImportRunStatus = publicapi.RunResponse
 
+// OpenImport describes a run that has not ended.
+type OpenImport = publicapi.OpenRun
+
 // NewImportRun returns a run with a new ID, which must be opened within 15 minutes.
 func NewImportRun(shards []int) *ImportRun {
 	return &ImportRun{ID: publicapi.NewWriteID().String(), Shards: shards}
 }
 
-// OpenImportRun starts or resumes run. It fails with ErrWriteCancelled if the run cannot continue safely.
+// OpenImportRun starts run. No other request does, and a repetition neither moves its start nor reopens it. If the token
+// has too many open runs, a transient one waits for one of them to end, and any other fails with ErrTooManyImports.
 func (client *Client) OpenImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
-	return client.sendRunRequests(ctx, run, "")
-}
-
-// SuspendImportRun stops every request of run, until it is opened with a greater Fence.
-func (client *Client) SuspendImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
-	return client.sendRunRequests(ctx, run, publicapi.RunSuspend)
-}
-
-// PrepareImportRun decides the result of a part that has processed all of its entries. After an error, the part may be
-// repeated. After a success, only CloseImportRun may be. It fails with ErrWriteCancelled if the part has skipped a key only
-// because of the start of an earlier part that does not report the same InputDigest. It waits while that part is reading.
-func (client *Client) PrepareImportRun(ctx context.Context, run *ImportRun) error {
-	// One request prepares every shard.
-	single := *run
-	single.Shards = run.Shards[:min(1, len(run.Shards))]
-	_, err := client.sendRunRequests(ctx, &single, publicapi.RunPrepare)
-	return err
-}
-
-// AbandonImportRun permanently stops a part that has no InputDigest. Unlike CloseImportRun, it keeps its start for the other parts.
-func (client *Client) AbandonImportRun(ctx context.Context, run *ImportRun) error {
-	_, err := client.sendRunRequests(ctx, run, publicapi.RunAbandon)
-	return err
-}
-
-// CloseImportRun stops every request of run permanently. isComplete says that all of its entries were processed.
-// For a part, that includes PrepareImportRun, and may end the import even if it returns an error.
-func (client *Client) CloseImportRun(ctx context.Context, run *ImportRun, isComplete bool) error {
-	action := publicapi.RunAbort
-	if isComplete {
-		action = publicapi.RunComplete
-	}
-	_, err := client.sendRunRequests(ctx, run, action)
-	return err
-}
-
-func (run *ImportRun) getQuery() url.Values {
-	return url.Values{"run": {run.ID}, "fence": {strconv.FormatUint(uint64(run.Fence), 10)}}
-}
-
-// sendRunRequests opens run if action is empty.
-func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, action string) (ImportRunStatus, error) {
-	if len(run.Shards) == 0 {
-		return ImportRunStatus{}, fmt.Errorf("import run %q has no Shards, which its JSON encoding omits", run.ID)
-	}
-	total, method, query := ImportRunStatus{StartVersions: map[int]string{}}, http.MethodGet, run.getQuery()
-	if action != "" {
-		method = http.MethodPost
-		query.Set("action", action)
-	}
+	query := url.Values{"transient": {strconv.FormatBool(run.IsTransient)}}
 	if run.maxVersion != 0 {
 		query.Set("max_version", strconv.FormatUint(run.maxVersion, 10))
 	}
-	if run.PartCount > 1 {
-		query.Set("part", strconv.Itoa(run.PartNumber))
-		query.Set("parts", strconv.Itoa(run.PartCount))
-		query.Set("head", strconv.FormatUint(run.HeadDigest, 10))
-		query.Set("input", strconv.FormatUint(run.InputDigest, 10))
-		query.Set("resend", strconv.FormatBool(run.ResendsEntries))
-		query.Set("reimport", strconv.FormatUint(run.ReimportID, 10))
-		query.Set("rejected", strconv.FormatBool(run.HasRejectedLines))
-		if run.EarlierInput != "" {
-			query.Set("earlier_input", run.EarlierInput)
+	return client.sendRunRequests(ctx, run, http.MethodGet, query)
+}
+
+// ResumeImportRun checks that every shard accepts the keys of run, and lets it continue after a restore that changed none.
+func (client *Client) ResumeImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
+	return client.sendRunAction(ctx, run, publicapi.RunResume)
+}
+
+// RenewImportRun postpones the expiry of run. It fails if a shard may have lost keys that run has stored.
+func (client *Client) RenewImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
+	return client.sendRunAction(ctx, run, publicapi.RunRenew)
+}
+
+// KeepImportRunOpen renews run until ctx ends, because it would expire in a shard that gets no keys for a long time.
+func (client *Client) KeepImportRunOpen(ctx context.Context, run *ImportRun) {
+	for ticks := time.Tick(runRenewalInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			_, _ = client.RenewImportRun(ctx, run) // The next request for keys, or FinishImportRun, reports a lost run.
 		}
 	}
-	var refusal error
-	for shards := range slices.Chunk(run.Shards, publicapi.MaxRunShards) {
-		numbers := make([]string, len(shards))
-		for index, shard := range shards {
-			numbers[index] = strconv.Itoa(shard)
+}
+
+// FinishImportRun stops every request of run permanently. It fails if a shard may have lost keys that run has stored.
+func (client *Client) FinishImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
+	if !run.IsTransient {
+		return client.sendRunAction(ctx, run, publicapi.RunComplete)
+	}
+	// A shard remembers few finished runs, and many short imports must not displace those whose end may be repeated.
+	status, err := client.RenewImportRun(ctx, run)
+	if err == nil {
+		_, err = client.AbortImportRun(ctx, run)
+	}
+	return status, err
+}
+
+// AbortImportRun stops every request of run permanently, and keeps the keys that it has stored. The status covers the
+// shards in which run was still open.
+func (client *Client) AbortImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
+	return client.sendRunAction(ctx, run, publicapi.RunAbort)
+}
+
+// CloseImportRun is FinishImportRun if isComplete, and otherwise AbortImportRun.
+func (client *Client) CloseImportRun(ctx context.Context, run *ImportRun, isComplete bool) (err error) {
+	if isComplete {
+		_, err = client.FinishImportRun(ctx, run)
+	} else {
+		_, err = client.AbortImportRun(ctx, run)
+	}
+	return err
+}
+
+// ListOpenImports returns the token's runs that are open in any of shards, oldest first. An administrator without a
+// prefix gets those of all tokens.
+func (client *Client) ListOpenImports(ctx context.Context, shards []int) ([]OpenImport, error) {
+	imports := map[string]OpenImport{}
+	for chunk := range slices.Chunk(shards, publicapi.MaxRunShards) {
+		var document publicapi.OpenRunsResponse
+		err := client.sendQuery(ctx, http.MethodGet, publicapi.OpenRunsPath, url.Values{"shards": {formatShards(chunk)}}, func(body []byte) bool {
+			return json.Unmarshal(body, &document) == nil && document.Runs != nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		query.Set("shards", strings.Join(numbers, ","))
+		for _, run := range document.Runs {
+			earlier := imports[run.ID]
+			run.ShardCount, run.RunCounts, run.Refusal = run.ShardCount+earlier.ShardCount, run.Add(earlier.RunCounts), cmp.Or(earlier.Refusal, run.Refusal)
+			imports[run.ID] = run
+		}
+	}
+	return slices.SortedFunc(maps.Values(imports), func(first, second OpenImport) int { return strings.Compare(first.ID, second.ID) }), nil
+}
+
+func formatShards(shards []int) string {
+	numbers := make([]string, len(shards))
+	for index, shard := range shards {
+		numbers[index] = strconv.Itoa(shard)
+	}
+	return strings.Join(numbers, ",")
+}
+
+func (client *Client) sendRunAction(ctx context.Context, run *ImportRun, action string) (ImportRunStatus, error) {
+	return client.sendRunRequests(ctx, run, http.MethodPost, url.Values{"action": {action}})
+}
+
+// sendRunRequests continues after a refusal, so that a run also ends in the other shards.
+func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, method string, query url.Values) (ImportRunStatus, error) {
+	if len(run.Shards) == 0 {
+		return ImportRunStatus{}, fmt.Errorf("import run %q has no Shards, which its JSON encoding omits", run.ID)
+	}
+	total := ImportRunStatus{StartVersions: map[int]string{}}
+	var refusal error
+	query.Set("run", run.ID)
+	for shards := range slices.Chunk(run.Shards, publicapi.MaxRunShards) {
+		query.Set("shards", formatShards(shards))
 		var status ImportRunStatus
-		err := client.sendQuery(ctx, method, publicapi.RunPath, query, func(body []byte) bool {
+		bulk := newQueryRequest(method, publicapi.RunPath, bulkHedgeDelay, query.Encode, func(body []byte) bool {
 			return json.Unmarshal(body, &status) == nil && status.StartVersions != nil
 		})
-		if action != "" && errors.Is(err, ErrWriteCancelled) {
-			// The run must end in the other shards too.
-			refusal = err
+		if !run.IsTransient {
+			bulk.finalProblem = publicapi.ErrTooManyImports
+		}
+		if err := client.sendBoundedBulk(ctx, bulk); errors.Is(err, ErrWriteCancelled) {
+			refusal = cmp.Or(refusal, err)
 		} else if err != nil {
 			return total, err
 		}
 		maps.Copy(total.StartVersions, status.StartVersions)
-		total.StoredCount += status.StoredCount
-		total.CreatedCount += status.CreatedCount
-		total.OverwrittenCount += status.OverwrittenCount
+		total.RunCounts = total.Add(status.RunCounts)
 	}
 	return total, refusal
 }
 
-// importInOwnRun opens a run in the shards of entries, imports them, and closes the run.
+// importInOwnRun starts a run in the shards of entries, imports them, and ends the run.
 func (client *Client) importInOwnRun(ctx context.Context, entries []Entry, options ImportOptions) (total ImportResult, err error) {
 	timeout := cmp.Or(options.RequestTimeout, defaultBulkTimeout)
 	openContext, cancelOpen := context.WithTimeout(ctx, timeout)
@@ -166,39 +190,42 @@ func (client *Client) importInOwnRun(ctx context.Context, entries []Entry, optio
 		shards[sharding.GetShard(entry.Key)] = true
 	}
 	run := NewImportRun(slices.Sorted(maps.Keys(shards)))
-	run.maxVersion, options.Run = options.MaxVersion, run
+	run.IsTransient, run.maxVersion, options.Run = true, options.MaxVersion, run
 	_, err = client.OpenImportRun(openContext, run)
 	isOpen := err == nil
 	if isOpen {
+		renewalContext, stopRenewal := context.WithCancel(ctx)
+		go client.KeepImportRunOpen(renewalContext, run)
 		total, err = client.sendEntries(ctx, entries, options)
+		stopRenewal()
 	}
-	if err != nil {
-		timeout = min(timeout, ImportCleanupTimeout)
+	// Both ways to end the run share the ImportCleanupTimeout that follows the end of ctx.
+	endContext, cancelEnd := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelEnd()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(ImportCleanupTimeout, cancelEnd) })()
+	if err == nil {
+		finishContext, cancel := context.WithTimeout(endContext, timeout)
+		defer cancel()
+		var status ImportRunStatus
+		if status, err = client.FinishImportRun(finishContext, run); err == nil {
+			total.correctCounts(status.RunCounts, true)
+			return total, nil
+		}
 	}
-	closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	abortContext, cancel := context.WithTimeout(endContext, min(timeout, ImportCleanupTimeout))
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(ImportCleanupTimeout, cancel) })()
-	missingShardCount, closeError := client.closeOwnRun(closeContext, run, &total, err == nil)
-	if err == nil && missingShardCount != 0 {
-		err = fmt.Errorf("%d shards no longer have the run, as after a restore that has lost its keys: %w", missingShardCount, publicapi.ErrImportEnded)
-	}
-	if closeError != nil && isOpen {
-		err = errors.Join(err, fmt.Errorf("%w: %w", ErrImportUnsettled, closeError))
+	status, abortError := client.AbortImportRun(abortContext, run)
+	if total.correctCounts(status.RunCounts, false); abortError != nil && isOpen {
+		err = errors.Join(err, fmt.Errorf("%w: %w", ErrImportUnsettled, abortError))
 	}
 	return total, err
 }
 
-// closeOwnRun corrects total with the shards' counts, which include the attempts whose response was lost. It takes
-// them from a suspension, because a repeated request to close the run would find none. missingShardCount counts
-// the shards that lacked the run before that.
-func (client *Client) closeOwnRun(ctx context.Context, run *ImportRun, total *ImportResult, isComplete bool) (missingShardCount int, _ error) {
-	status, err := client.SuspendImportRun(ctx, run)
-	if err != nil {
-		return 0, err
+// correctCounts takes the shards' counts, which include the attempts whose response was lost. The retry of such an
+// attempt has skipped the keys that were written in between.
+func (result *ImportResult) correctCounts(counts publicapi.RunCounts, isComplete bool) {
+	result.CreatedCount, result.OverwrittenCount = max(result.CreatedCount, counts.CreatedCount), max(result.OverwrittenCount, counts.OverwrittenCount)
+	if unreportedCount := counts.StoredCount - result.StoredCount; isComplete && unreportedCount > 0 {
+		result.StoredCount, result.SkippedCount = counts.StoredCount, result.SkippedCount-unreportedCount
 	}
-	total.CreatedCount, total.OverwrittenCount = max(total.CreatedCount, status.CreatedCount), max(total.OverwrittenCount, status.OverwrittenCount)
-	if unreportedCount := status.StoredCount - total.StoredCount; isComplete && unreportedCount > 0 {
-		total.StoredCount, total.SkippedCount = status.StoredCount, total.SkippedCount-unreportedCount
-	}
-	return len(run.Shards) - len(status.StartVersions), client.CloseImportRun(ctx, run, isComplete)
 }

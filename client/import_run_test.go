@@ -15,8 +15,8 @@ func TestImportRunWithoutShardsIsNotReportedAsEnded(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, openError := network.client.OpenImportRun(t.Context(), &run)
-		_, suspendError := network.client.SuspendImportRun(t.Context(), &run)
-		for _, err := range []error{openError, suspendError, network.client.CloseImportRun(t.Context(), &run, true)} {
+		_, resumeError := network.client.ResumeImportRun(t.Context(), &run)
+		for _, err := range []error{openError, resumeError, network.client.CloseImportRun(t.Context(), &run, true)} {
 			if err == nil || !strings.Contains(err.Error(), "Shards") {
 				t.Errorf("got error %v, expected one that names Shards", err)
 			}

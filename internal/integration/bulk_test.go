@@ -107,14 +107,16 @@ func TestImportListAndExport(t *testing.T) {
 	cluster.requireRun(1, "other than the input", "import", malformed, "--rejected", malformed)
 	cluster.requireRun(1, "compressed with gzip", "import", cluster.writeFile("compressed", "\x1f\x8b\x08\x00"), "--rejected", cluster.getPath("rejected"))
 	cluster.requireContent(nil)
-	cluster.requireRun(1, "line 1503", "import", malformed, "--rejected", cluster.getPath("rejected"), "--part", "1/2", "--sort-memory", "1MiB")
+	id := cluster.startImport()
+	cluster.requireRun(1, "line 1503", "import", malformed, "--rejected", cluster.getPath("rejected"), "--id", id, "--part", "1/2", "--sort-memory", "1MiB")
 	if rejected := cluster.readFile("rejected"); rejected != "{oops\n" {
 		t.Fatalf("the rejected lines are %q", rejected)
 	}
 	if exported := cluster.requireRun(0, "", "export", "--part", "2/2"); exported != "" {
 		t.Fatalf("part 1/2 imported keys of part 2/2: %.200q", exported)
 	}
-	cluster.requireRun(0, "Stored", "import", cluster.writeFile("valid", lines), "--part", "2/2")
+	cluster.requireRun(0, "Stored", "import", cluster.writeFile("valid", lines), "--id", id, "--part", "2/2")
+	cluster.requireRun(0, "It stored 1500 keys", "import", "finish", id)
 	cluster.requireContent(values)
 
 	cluster.requireRun(0, `"stored_count":1,"skipped_count":1`, "import", "--if-absent", "--json",

@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -173,22 +172,6 @@ func TestImportStartsBeforeItReadsItsInput(t *testing.T) {
 	cluster.requireContent(changedValues)
 }
 
-func TestImportPartsShareOneStart(t *testing.T) {
-	t.Parallel()
-	for _, parts := range [][]string{{"1/2", "2/2"}, {"2/2", "1/2"}} {
-		cluster := startBulkCluster(t, 1)
-		input := cluster.writeFile("input", formatLines(t, racedValues))
-		cluster.requireRun(0, "", "import", input, "--part", parts[0])
-		cluster.changeKeys()
-		cluster.requireRun(0, "", "import", input, "--part", parts[1])
-		cluster.requireContent(changedValues)
-		for _, part := range parts {
-			cluster.requireRun(0, "", "import", input, "--part", part)
-		}
-		cluster.requireContent(racedValues)
-	}
-}
-
 func TestCheckpointNeverStartsANewImport(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
@@ -236,40 +219,53 @@ func TestCompleteExportOfNoKeysIsImported(t *testing.T) {
 	cluster.requireRun(0, "Stored 0 keys", "import", cluster.writeFile("input", output+"\n"))
 }
 
-// A reset removes the runs of a shard and raises its generation. An eviction only removes a run.
-func TestImportFailsIfAShardWithItsKeysWasReset(t *testing.T) {
+// An abort removes the run of one shard, as a reset does.
+func TestImportFailsIfAShardHasLostItsRun(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		part    string
-		isReset bool
-	}{"reset": {"1/1", true}, "reset during a part": {"1/2", true}, "eviction": {"1/1", false}} {
+		action               string
+		hasID, hasCheckpoint bool
+	}{"plain": {publicapi.RunRenew, false, false}, "checkpoint": {publicapi.RunComplete, false, true}, "part": {publicapi.RunRenew, true, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			job := startDividedImport(t, "")
-			runIDs, released := make(chan string, 1), make(chan struct{})
-			releaseRequest := sync.OnceFunc(func() { close(released) })
-			defer releaseRequest()
-			proxyURL := job.interceptRunAction(publicapi.RunSuspend, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
-				select {
-				case runIDs <- request.URL.Query().Get("run"):
-				default:
+			proxyURL := job.interceptRunAction(test.action, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+				if _, err := job.client.AbortImportRun(t.Context(), &client.ImportRun{ID: request.URL.Query().Get("run"), Shards: []int{1}}); err != nil {
+					t.Error(err)
 				}
-				<-released
 				node.ServeHTTP(writer, request)
 			})
-			arguments := []string{"import", job.input, "--part", test.part, "--checkpoint", job.getPath("checkpoint")}
-			importer := job.startCommand(append(arguments, "--endpoints", proxyURL)...)
-			requireNoError(t, job.client.CloseImportRun(t.Context(), &client.ImportRun{ID: <-runIDs, Shards: []int{1}}, false))
-			if !test.isReset {
-				releaseRequest()
-				importer.requireExit(t, 0, "")
-				return
+			arguments := []string{"import", job.input}
+			if test.hasID {
+				arguments = append(arguments, "--id", job.id, "--part", "1/2")
 			}
-			job.requireRun(0, "", "backup", "create", job.getPath("backup"))
-			job.requireRun(0, "", "backup", "restore", job.getPath("backup"))
-			releaseRequest()
-			importer.requireExit(t, 1, "shard 1 has been restored")
-			job.requireRun(1, "cannot be resumed safely", arguments...)
+			if test.hasCheckpoint {
+				arguments = append(arguments, "--checkpoint", job.getPath("checkpoint"))
+			}
+			const reason = "shard 1: it has no record"
+			if job.requireRun(1, reason, append(arguments, "--endpoints", proxyURL)...); test.hasCheckpoint {
+				job.requireRun(1, reason, arguments...)
+			}
+			if test.hasID {
+				job.requireRun(1, reason, "import", "finish", job.id)
+			}
+		})
+	}
+}
+
+func TestCheckpointCompletesAnImportWhoseEndWasInterrupted(t *testing.T) {
+	t.Parallel()
+	for name, intercept := range map[string]runInterceptor{"no shard": rejectRunRequest, "one shard": forwardToFirstShard, "lost response": loseRunResponse} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			job := startDividedImport(t, "")
+			job.requireRun(0, "", "import", "abort", job.id)
+			arguments := []string{"import", job.input, "--checkpoint", job.getPath("checkpoint")}
+			job.requireRun(1, "resumes from", append(arguments, "--endpoints", job.interceptRunAction(publicapi.RunComplete, intercept))...)
+			job.putLaterValues()
+			job.requireRun(0, "Stored 0 keys", arguments...)
+			job.requireContent(job.getValues("later"))
+			job.requireNoOpenImport()
 		})
 	}
 }
@@ -277,9 +273,9 @@ func TestImportFailsIfAShardWithItsKeysWasReset(t *testing.T) {
 func TestLibraryImportFailsIfAShardHasLostItsRun(t *testing.T) {
 	t.Parallel()
 	cluster := startBulkCluster(t, 1)
-	proxyURL := cluster.interceptRunAction(publicapi.RunSuspend, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+	proxyURL := cluster.interceptRunAction(publicapi.RunRenew, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
 		abort := request.Clone(request.Context())
-		abort.URL.RawQuery = strings.Replace(abort.URL.RawQuery, publicapi.RunSuspend, publicapi.RunAbort, 1)
+		abort.URL.RawQuery = strings.Replace(abort.URL.RawQuery, publicapi.RunRenew, publicapi.RunAbort, 1)
 		node.ServeHTTP(httptest.NewRecorder(), abort)
 		node.ServeHTTP(writer, request)
 	})
@@ -302,51 +298,20 @@ func TestImportKeepsItsStartAfterAFailureToRead(t *testing.T) {
 	cluster.requireContent(changedValues)
 }
 
-func TestNewImportTakesNoStartFromAFailedOne(t *testing.T) {
+func TestFailedImportThatCannotBeResumedLeavesNoRun(t *testing.T) {
 	t.Parallel()
-	for name, failImport := range map[string]func(cluster *bulkCluster, input string){
-		"missing file": func(cluster *bulkCluster, _ string) {
-			cluster.requireRun(1, "no such file", "import", cluster.getPath("missing"), "--part", "1/2", "--checkpoint", cluster.getPath("checkpoint"))
-		},
-		"directory": func(cluster *bulkCluster, _ string) {
-			cluster.requireRun(1, "is a directory", "import", cluster.directory, "--part", "1/2", "--checkpoint", cluster.getPath("checkpoint"))
-		},
-		"compressed file": func(cluster *bulkCluster, _ string) {
-			cluster.requireRun(1, "gzip", "import", cluster.writeFile("compressed", "\x1f\x8b\x08\x00"), "--part", "1/2", "--checkpoint", cluster.getPath("checkpoint"))
-		},
-		"restore that changes one shard": func(cluster *bulkCluster, input string) {
-			cluster.requireRun(0, "", "import", input, "--part", "1/2")
-			cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
-			cluster.requireRun(0, "", "put", "extra", "v")
-			cluster.requireRun(0, "", "backup", "restore", cluster.getPath("backup"), "--delete-extra-keys")
-			cluster.requireRun(1, "nothing was imported", "import", input, "--part", "2/2")
-		},
-		"resumed part that one shard refuses": func(cluster *bulkCluster, input string) {
-			cluster.requireRun(0, "", "import", input, "--part", "1/2")
-			arguments := []string{"import", input, "--part", "2/2", "--checkpoint", cluster.getPath("checkpoint")}
-			proxyURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, _ func() int) { writer.WriteHeader(http.StatusRequestEntityTooLarge) })
-			cluster.requireRun(1, "413", append(arguments, "--endpoints", proxyURL)...)
-			cluster.requireRun(0, "", "backup", "create", cluster.getPath("backup"))
-			cluster.requireRun(0, "", "put", "extra", "v")
-			cluster.requireRun(0, "", "backup", "restore", cluster.getPath("backup"), "--delete-extra-keys")
-			cluster.requireRun(1, "cannot be resumed", arguments...)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			cluster, values := startBulkCluster(t, 3), map[string]string{}
-			for _, key := range "abcdefghij" {
-				values[string(key)] = "imported"
-			}
-			input := cluster.writeFile("input", formatLines(t, values))
-			failImport(cluster, input)
-			for key := range values {
-				requirePut(t, cluster.Nodes[0].URL, cluster.Token, key, "earlier")
-			}
-			cluster.requireRun(0, "", "import", input, "--part", "1/2")
-			cluster.requireRun(0, "", "import", input, "--part", "2/2")
-			cluster.requireContent(values)
-		})
-	}
+	cluster := startBulkCluster(t, 1)
+	cluster.requireRun(1, "no such file", "import", cluster.getPath("missing"))
+	cluster.requireRun(1, "is a directory", "import", cluster.directory)
+	cluster.requireRun(1, "gzip", "import", cluster.writeFile("compressed", "\x1f\x8b\x08\x00"))
+	cluster.requireRun(1, "line 1", "import", cluster.writeFile("malformed", "{oops\n"), "--checkpoint", cluster.getPath("checkpoint"))
+	input := cluster.writeFile("input", formatLines(t, racedValues))
+	proxyURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, _ func() int) { writer.WriteHeader(http.StatusRequestEntityTooLarge) })
+	cluster.requireRun(1, "413", "import", input, "--endpoints", proxyURL)
+	cluster.requireNoOpenImport()
+	cluster.changeKeys()
+	cluster.requireRun(0, "", "import", input, "--checkpoint", cluster.getPath("checkpoint"))
+	cluster.requireContent(racedValues)
 }
 
 func TestCompleteCheckpointIsRefusedAfterARestore(t *testing.T) {
@@ -358,6 +323,6 @@ func TestCompleteCheckpointIsRefusedAfterARestore(t *testing.T) {
 	cluster.requireRun(1, "1 rejected lines", arguments...)
 	cluster.requireRun(0, "", "backup", "restore", cluster.getPath("backup"), "--delete-extra-keys")
 	cluster.writeFile("input", lines)
-	cluster.requireRun(1, "has been restored", arguments...)
+	cluster.requireRun(1, "a restore has changed keys", arguments...)
 	cluster.requireContent(nil)
 }

@@ -59,9 +59,9 @@ func TestRevokedTokenIsRefusedOnNodeWithStaleCatalog(t *testing.T) {
 	f.require(result.Outcome == api.OutcomeUnknown && len(rejections.messages) > 0, "the write returned %+v after %d rejections", result, len(rejections.messages))
 	rejections.messages = nil
 	imported, err := runCall(f, stale, func(operations api.Operations, done func(api.ImportResult, error)) {
-		run := wire.ImportRunID{ID: newPut().Request.ID}
-		operations.UpdateImportRun(api.ImportRunRequest{Shards: []wire.ShardID{dataShard}, Command: wire.ImportCommand{Run: run}}, func(api.ImportRunResult, error) {
-			operations.Import(api.ImportRequest{ID: run.ID, Run: run, Entries: []api.ImportEntry{{Key: sim.GetKeyName(0)}}, TokenHash: token.Hash}, done)
+		run := newPut().Request.ID
+		operations.UpdateImportRun(api.ImportRunRequest{Shards: []wire.ShardID{dataShard}, Command: wire.ImportCommand{ID: run}}, func(api.ImportRunResult, error) {
+			operations.Import(api.ImportRequest{ID: run, Run: run, Entries: []api.ImportEntry{{Key: sim.GetKeyName(0)}}, TokenHash: token.Hash}, done)
 		})
 	})
 	f.require(err != nil && len(rejections.messages) > 0, "the import returned %+v after %d rejections", imported, len(rejections.messages))

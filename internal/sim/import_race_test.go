@@ -23,7 +23,7 @@ type racedKey struct {
 type importRace struct {
 	*Cluster
 	keys []*racedKey
-	run  wire.ImportRunID
+	run  wire.WriteID
 }
 
 // retryCall sends a request through random nodes until it succeeds. With isDuplicated, each attempt is repeated later.
@@ -51,17 +51,21 @@ func scheduleCall[Result any](c *Cluster, start func(api.Operations, func(Result
 
 const maxRaceDelay = 4 * time.Second
 
+func (r *importRace) listShards() (shards []wire.ShardID) {
+	for shard := range r.Config.ShardCount {
+		shards = append(shards, wire.ShardID(shard+1))
+	}
+	return shards
+}
+
 func (r *importRace) updateRun(action wire.ImportAction) api.ImportRunResult {
-	isNew := r.run == wire.ImportRunID{}
+	isNew := r.run == wire.WriteID{}
 	return retryCall(r.Cluster, func() func(api.Operations, func(api.ImportRunResult, error)) {
 		if isNew {
 			// A seed's write IDs may expire within 2 s.
-			r.run.ID = r.drawWriteID()
+			r.run = r.drawWriteID()
 		}
-		request := api.ImportRunRequest{Command: wire.ImportCommand{Action: action, Run: r.run}, TokenHash: r.Genesis.Tokens[0].Hash}
-		for shard := range r.Config.ShardCount {
-			request.Shards = append(request.Shards, wire.ShardID(shard+1))
-		}
+		request := api.ImportRunRequest{Shards: r.listShards(), Command: wire.ImportCommand{Action: action, ID: r.run}, TokenHash: r.Genesis.Tokens[0].Hash}
 		return func(operations api.Operations, done func(api.ImportRunResult, error)) {
 			operations.UpdateImportRun(request, done)
 		}
@@ -105,15 +109,14 @@ func (r *importRace) runUntilClosed() {
 	for _, key := range r.keys[:3] {
 		key.hasWriteAttempt = !r.writeKey(key)
 	}
-	r.updateRun(wire.ImportOpen)
+	r.updateRun(wire.ImportStart)
 	for range len(r.keys) {
 		switch index := r.Random.IntN(len(r.keys)); r.Random.IntN(8) {
 		case 0:
 			if simenv.DrawBool(r.Random, 0.5) {
-				r.updateRun(wire.ImportSuspend)
+				r.updateRun(wire.ImportStart)
 			}
-			r.run.Fence++
-			r.updateRun(wire.ImportOpen)
+			r.updateRun(wire.ImportResume)
 		case 1, 2, 3:
 			attempt := r.newImportAttempt(r.keys[index:min(index+3, len(r.keys))])
 			scheduleCall(r.Cluster, attempt)
@@ -127,8 +130,7 @@ func (r *importRace) runUntilClosed() {
 	if isComplete {
 		retryCall(r.Cluster, func() func(api.Operations, func(api.ImportResult, error)) { return r.newImportAttempt(r.keys) }, true)
 	}
-	storedCount, minStoredCount, maxStoredCount := r.updateRun(wire.ImportSuspend).Counts.StoredCount, 0, 0
-	r.updateRun(wire.ImportAbort)
+	storedCount, minStoredCount, maxStoredCount := r.updateRun(wire.ImportFinish).Counts.StoredCount, 0, 0
 	for _, key := range r.keys {
 		switch key.isImportedAtClose = r.readIsImported(key); {
 		case key.isImportedAtClose:

@@ -16,7 +16,7 @@ func (c *Cluster) Import(via wire.NodeID, keys []history.KeyIndex, size int) (ap
 }
 
 // StartImport imports a unique value of the given size for each of keys that is absent. keys must be
-// distinct. It opens and closes a run, as a node does for an HTTP request that names none.
+// distinct. It starts and ends a run, as a node does for an HTTP request that names none.
 //
 // It records one conditional put for each key. The result names no keys, so these are saved only if all
 // keys were stored, and unknown otherwise.
@@ -32,8 +32,8 @@ func (c *Cluster) StartImport(via wire.NodeID, keys []history.KeyIndex, size int
 			Kind: history.KindPut, Key: key, Value: valueID, Condition: history.ConditionIfAbsent,
 		}))
 	}
-	request.Run.ID = request.ID
-	run := api.ImportRunRequest{Command: wire.ImportCommand{Run: request.Run}, TokenHash: request.TokenHash}
+	request.Run = request.ID
+	run := api.ImportRunRequest{Command: wire.ImportCommand{Action: wire.ImportStart, ID: request.Run, IsTransient: true}, TokenHash: request.TokenHash}
 	for _, entry := range request.Entries {
 		if shard := wire.GetShard(entry.Key, c.Config.ShardCount); !slices.Contains(run.Shards, shard) {
 			run.Shards = append(run.Shards, shard)

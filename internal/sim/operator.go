@@ -75,7 +75,7 @@ type operator struct {
 	activeNodes []wire.NodeID
 }
 
-func (r *seedRun) runOperatorPhase() {
+func (r *seedRun) newOperator() *operator {
 	o := &operator{seedRun: r, config: r.scenario.Operator, random: simenv.NewRandom(r.Config.Seed, operatorStream), activeNodes: r.ListNodes()}
 	budget := r.faults.budget
 	budget.maxLostCopyCount = min(budget.maxLostCopyCount, o.config.MinNodeCount/2)
@@ -86,6 +86,18 @@ func (r *seedRun) runOperatorPhase() {
 		r.faults.saveImagesPeriodically()
 	}
 	r.pollRostersPeriodically()
+	return o
+}
+
+// stopFaults also stops the workload, and the nodes that have left.
+func (o *operator) stopFaults() {
+	o.workload.isStopped = true
+	o.disableNodes(excludeNodes(o.ListNodes(), o.activeNodes...)...)
+	o.faults.stop()
+}
+
+func (r *seedRun) runOperatorPhase() {
+	o := r.newOperator()
 	for range o.config.ProcedureCount {
 		switch r.RunFor(simenv.DrawDuration(o.random, 0, 6*time.Second)); {
 		case r.GetFailure() != nil:
@@ -96,9 +108,7 @@ func (r *seedRun) runOperatorPhase() {
 		}
 	}
 	r.RunFor(simenv.DrawDuration(o.random, time.Second, 6*time.Second))
-	r.workload.isStopped = true
-	r.disableNodes(excludeNodes(r.ListNodes(), o.activeNodes...)...)
-	r.faults.stop()
+	o.stopFaults()
 	o.requireListedCopies()
 }
 

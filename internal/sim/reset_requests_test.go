@@ -33,72 +33,33 @@ func (s resetScript) loseAndOpenShard() {
 	s.raiseFloors(&wire.RestoreEnd{RestoredGeneration: generation, WriteIDTime: s.newLeadingID(0).GetTimestamp()})
 }
 
-// runImportPart sends the commands of "shiftkv import --part", and returns the result of reporting inputDigest.
-func (s resetScript) runImportPart(number uint16, inputDigest uint64) error {
-	command := wire.ImportCommand{Run: wire.ImportRunID{ID: s.newLeadingID(0)}, Parts: wire.ImportParts{Count: 3}, PartNumber: number}
-	s.require(s.updateImportRun(command) == nil, "part %d did not open", number)
-	command.Parts.InputDigest = inputDigest
-	err := s.updateImportRun(command)
-	for _, command.Action = range []wire.ImportAction{wire.ImportSuspend, wire.ImportComplete} {
-		s.require(s.updateImportRun(command) == nil, "part %d did not close", number)
-	}
-	return err
-}
-
-func TestPartAfterAResetKeepsTheStartOfItsImport(t *testing.T) {
+func TestPartAfterAResetIsRefused(t *testing.T) {
 	s, _ := startDisjointGroups(t, 1)
-	s.require(s.runImportPart(1, 7) == nil, "the first part failed")
+	runPart := func(id wire.WriteID) error {
+		request := api.ImportRequest{ID: s.newLeadingID(0), Run: id, Entries: []api.ImportEntry{{Key: "key", Value: []byte("imported")}}, TokenHash: s.Genesis.Tokens[0].Hash}
+		_, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.ImportResult, error)) { operations.Import(request, done) })
+		return err
+	}
+	earlierID := s.newLeadingID(0)
+	s.require(s.updateImportRun(wire.ImportCommand{ID: earlierID}) == nil && runPart(earlierID) == nil, "the first part failed")
 	s.loseAndOpenShard()
-	s.require(s.runImportPart(1, 8) == nil, "a part of another input was refused")
-	for _, number := range []uint16{2, 3} {
-		err := s.runImportPart(number, 7)
-		s.require(errors.Is(err, api.ErrImportOutdated), "part %d of the earlier import returned %v", number, err)
+	s.saveValue("key", []byte("later"))
+	for _, action := range []wire.ImportAction{wire.ImportResume, wire.ImportRenew, wire.ImportFinish} {
+		err := s.updateImportRun(wire.ImportCommand{Action: action, ID: earlierID})
+		s.require(errors.Is(err, api.ErrImportUnknown), "action %d of the earlier import returned %v", action, err)
 	}
-	for _, number := range []uint16{1, 2, 3} {
-		err := s.runImportPart(number, 7)
-		s.require(err == nil, "part %d of a new import returned %v", number, err)
-	}
-}
-
-func TestPartsShareTheirStartAfterAResetRefusesAnAssumedStart(t *testing.T) {
-	s, _ := startDisjointGroups(t, 1)
-	newCommand := func(number uint16, inputDigest uint64, earlierInput wire.EarlierInput) wire.ImportCommand {
-		return wire.ImportCommand{
-			Run: wire.ImportRunID{ID: s.newLeadingID(0)}, Parts: wire.ImportParts{Count: 2, InputDigest: inputDigest}, PartNumber: number, EarlierInput: earlierInput,
-		}
-	}
-	s.require(s.updateImportRun(newCommand(1, 0, wire.EarlierInputUnknown)) == nil, "the part without input did not open")
-	s.loseAndOpenShard()
-	refused := newCommand(1, 7, wire.EarlierInputUnknown)
-	err := s.updateImportRun(refused)
-	s.require(errors.Is(err, api.ErrAssumedStartOutdated), "part 1 returned %v", err)
-	getStart := func(command wire.ImportCommand) wire.Version {
-		request := api.ImportRunRequest{Shards: []wire.ShardID{dataShard}, Command: command, TokenHash: s.Genesis.Tokens[0].Hash}
-		result, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.ImportRunResult, error)) {
-			operations.UpdateImportRun(request, done)
-		})
-		s.require(err == nil, "action %d of part %d returned %v", command.Action, command.PartNumber, err)
-		return result.StartVersions[dataShard]
-	}
-	// The command line takes a run that a shard lacks as permanently refused.
-	refused.Action = wire.ImportSuspend
-	getStart(refused)
-	expected := getStart(refused)
-	s.require(expected != 0, "the suspension has closed the run")
-	for _, number := range []uint16{2, 1} {
-		s.saveValue("key", []byte("later"))
-		command := newCommand(number, 7, wire.EarlierInputOther)
-		start := getStart(command)
-		s.require(start == expected, "part %d starts at version %d, expected %d", number, start, expected)
-		command.Action = wire.ImportComplete
-		getStart(command)
-	}
+	err := runPart(earlierID)
+	s.require(errors.Is(err, api.ErrImportUnknown), "a part of the earlier import returned %v", err)
+	s.requireValue("key", []byte("later"))
+	newID := s.newLeadingID(0)
+	s.require(s.updateImportRun(wire.ImportCommand{ID: newID}) == nil && runPart(newID) == nil, "a part of a new import failed")
+	s.requireValue("key", []byte("imported"))
 }
 
 func TestResetExpiresTheIDsOfClocksThatAreAhead(t *testing.T) {
 	for name, sendRequest := range map[string]func(resetScript, wire.WriteID) error{
 		"import": func(s resetScript, id wire.WriteID) error {
-			return s.updateImportRun(wire.ImportCommand{Run: wire.ImportRunID{ID: id}})
+			return s.updateImportRun(wire.ImportCommand{ID: id})
 		},
 		"write": func(s resetScript, id wire.WriteID) error {
 			_, err := s.write(api.WriteRequest{ID: id, Key: "key", IsDelete: true, TokenHash: s.Genesis.Tokens[0].Hash})

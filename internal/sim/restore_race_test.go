@@ -79,7 +79,7 @@ func (r *restoreRace) newRestoreAttempt(label string) func(api.Operations, func(
 }
 
 func (r *restoreRace) runUntilOpen() {
-	r.updateRun(wire.ImportOpen)
+	r.updateRun(wire.ImportStart)
 	for index := range r.keys {
 		scheduleCall(r.Cluster, r.newImportAttempt(r.keys[index:index+1]))
 	}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 )
 
@@ -36,13 +35,14 @@ type checkpointState struct {
 	Job string `json:"shiftkv_job"`
 	// KeyCounts is indexed by shard.
 	KeyCounts map[int]int64 `json:"key_counts"`
-	// Run is nil in a restore. StartVersions shows an operator each shard's version above which a write wins.
-	Run           *client.ImportRun `json:"run,omitempty"`
-	StartVersions any               `json:"start_versions,omitempty"`
-	// InputPath and HeadDigest identify the input until Run has its InputDigest. The path is quoted, because it may not be UTF-8.
-	InputPath  string `json:"input_path,omitempty"`
-	HeadDigest uint64 `json:"head_digest,omitempty,string"`
-	// IsComplete means that Run has processed every key, and may be closed.
+	// ImportID is empty in a restore. StartVersions shows an operator each shard's version above which a write wins.
+	ImportID      string `json:"import_id,omitempty"`
+	StartVersions any    `json:"start_versions,omitempty"`
+	// InputPath and HeadDigest identify the input until it has an InputDigest. The path is quoted, because it may not be UTF-8.
+	InputPath   string `json:"input_path,omitempty"`
+	HeadDigest  uint64 `json:"head_digest,omitempty,string"`
+	InputDigest uint64 `json:"input_digest,omitempty,string"`
+	// IsComplete means that every key is processed, so the import may have been finished.
 	IsComplete bool `json:"is_complete,omitempty"`
 }
 
@@ -71,8 +71,8 @@ func loadCheckpoint(path, job string) (checkpoint *Checkpoint, exists bool, err 
 	switch {
 	case json.Unmarshal(content, &saved) != nil || saved.Job == "" || saved.KeyCounts == nil:
 		return nil, true, fmt.Errorf("%q exists, and is not a checkpoint file", path)
-	case strings.HasPrefix(saved.Job, ImportAction) && saved.Run == nil:
-		return nil, true, checkpoint.newRefusal(errors.New("it is from an earlier release, whose shards did not record which keys changed during an import"))
+	case strings.HasPrefix(saved.Job, ImportAction) && saved.ImportID == "":
+		return nil, true, checkpoint.newRefusal(errors.New("it is from an earlier release, and the upgrade has ended its import"))
 	case saved.Job != job:
 		return nil, true, fmt.Errorf("the checkpoint %q is for %q, and this is %q; remove it to start again", path, saved.Job, job)
 	}

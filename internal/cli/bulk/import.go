@@ -22,6 +22,9 @@ type ImportOptions struct {
 	Checkpoint    *Checkpoint
 	// ReportProgress receives numbers of completed entries, concurrently. They add up to the sorter's count.
 	ReportProgress func(entryCount int)
+
+	// run is nil in a restore.
+	run *client.ImportRun
 }
 
 // ImportTotals counts entries.
@@ -47,7 +50,7 @@ type importer struct {
 }
 
 // Import stores the entries of a finished sorter, with one request in progress for each shard. The totals
-// are valid also with an error. Except in a restore, the checkpoint is that of a Run, which the caller finishes.
+// are valid also with an error. Only a restore calls it directly: see Run.Import.
 func (cluster Cluster) Import(ctx context.Context, sorter *shardsort.Sorter, options ImportOptions) (ImportTotals, error) {
 	job := &importer{cluster: cluster, options: options, limiter: rate.NewLimiter(rate.Inf, publicapi.MaxImportEntries)}
 	if options.KeysPerSecond > 0 {
@@ -98,7 +101,7 @@ func (job *importer) sendBatch(ctx context.Context, shard int, batch []client.En
 		return err
 	}
 	result, err := job.cluster.Client.Import(ctx, batch, client.ImportOptions{
-		IfAbsent: job.options.IfAbsent, Run: job.options.Checkpoint.state.Run,
+		IfAbsent: job.options.IfAbsent, Run: job.options.run,
 		RestoreGeneration: job.options.RestoreGeneration, RequestTimeout: job.cluster.RequestTimeout,
 	})
 	job.addTotals(ImportTotals{

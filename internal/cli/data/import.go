@@ -15,7 +15,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/jsonlines"
 	"github.com/jorvik-press/shiftkv/internal/cli/shardsort"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 type importCommand struct {
@@ -23,7 +22,7 @@ type importCommand struct {
 	flags        *importFlags
 	ifAbsent     bool
 	rejectedPath string
-	partOptions  bulk.PartOptions
+	importID     string
 }
 
 type importDocument struct {
@@ -42,19 +41,26 @@ Each line is {"key": "...", "value": "..."}, with key_base64 or value_base64 for
 If a key repeats, its last line counts. The whole file is checked first: after a malformed line nothing is
 stored, unless --rejected is set. Either way the exit code is 1.
 
-A key that is written or deleted after the import has started is skipped.`,
+A key that is written or deleted after the import has started is skipped. To divide the work among
+several machines, name the import:
+
+` + namedImportExample,
 		Args: cobra.ExactArgs(1),
 	}}
 	command.flags = addImportFlags(command.Command)
 	command.flags.addPartFlag(command.Command)
 	command.Flags().BoolVar(&command.ifAbsent, "if-absent", false, "skip the keys that exist")
 	command.Flags().StringVar(&command.rejectedPath, "rejected", "", "write malformed lines to `FILE`, and import the others")
-	command.Flags().StringVar(&command.partOptions.EarlierInput, "earlier-input", "",
-		"with --part, whether an earlier part that stopped while reading had this file: `same|other`")
-	command.Flags().Uint64Var(&command.partOptions.ReimportID, "reimport", 0, "with --part, start a new import after the one whose `ID` an error has reported")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		if value := command.partOptions.EarlierInput; value != "" && value != publicapi.EarlierInputSame && value != publicapi.EarlierInputOther {
-			return fmt.Errorf("--earlier-input is %q, and must be %s or %s", value, publicapi.EarlierInputSame, publicapi.EarlierInputOther)
+	command.Flags().StringVar(&command.importID, "id", "", "store the keys as a part of the import with this `ID` from \"import start\"")
+	command.AddCommand(newImportStartCommand(), newImportFinishCommand(), newImportAbortCommand(), newImportStatusCommand())
+	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		// An empty --id is the output of a failed "import start", and must not start another import.
+		if command.Flags().Changed("id") {
+			if command.importID, err = parseImportID(command.importID); err != nil {
+				return err
+			}
+		} else if command.flags.part != "" {
+			return errors.New("--part needs --id, so that all parts share one start:\n" + namedImportExample)
 		}
 		return command.flags.runWithCluster(command.Command, func(ctx context.Context, cluster bulk.Cluster) error {
 			return command.importFile(ctx, cluster, arguments[0])
@@ -79,38 +85,31 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 	if command.ifAbsent {
 		action += " --if-absent"
 	}
-	run, err := cluster.StartRun(ctx, command.flags.checkpointPath, action, path, command.partOptions)
+	run, err := cluster.OpenRun(ctx, bulk.RunOptions{ID: command.importID, Action: action, InputPath: path, CheckpointPath: command.flags.checkpointPath})
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	digest := xxhash.NewWithSeed(xxhash.Sum64String(action))
-	// A part without readable input would lend its start to the parts of any other import.
-	isPartWithoutInput := cluster.Part.Count > 1
 	err = readInput(ctx, command.Command, path, func(input io.Reader) error {
-		isPartWithoutInput = false
 		input, err := checkNotEmpty(input)
 		if err != nil {
 			return err
 		}
-		if input, err = run.ReportInputHead(ctx, input); err != nil {
-			return err
-		}
-		return sortLines(input, cluster, sorter, rejected, digest)
+		return run.Checkpoint.CheckInput(input, func(input io.Reader) (uint64, error) {
+			digest := xxhash.NewWithSeed(xxhash.Sum64String(action))
+			err := sortLines(input, cluster, sorter, rejected, digest)
+			return digest.Sum64(), err
+		})
 	})
-	if err == nil {
-		err = run.SetInputDigest(ctx, digest.Sum64())
-	}
 	document := importDocument{RejectedCount: rejected.count}
 	switch {
-	case err != nil && !errors.Is(err, bulk.ErrAlreadyImported) && (ctx.Err() != nil || !rejected.isInputRefused && !isPartWithoutInput):
-		return fmt.Errorf("nothing was imported: %w", run.Finish(ctx, &document.ImportTotals, err))
-	case err != nil:
+	case err != nil && rejected.isInputRefused && ctx.Err() == nil:
 		return errors.Join(fmt.Errorf("nothing was imported: %w", err), run.Discard(ctx))
+	case err != nil:
+		return fmt.Errorf("nothing was imported: %w", run.Fail(ctx, &document.ImportTotals, err))
 	}
-	err = command.flags.runWithCheckpoint(command.Command, sorter, run.Checkpoint, func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
+	err = command.flags.runWithCheckpoint(command.Command, sorter, run.Checkpoint, run.GetOpenID(), func(options bulk.ImportOptions) (_ bulk.ImportTotals, err error) {
 		options.IfAbsent = command.ifAbsent
 		document.ImportTotals, err = run.Import(ctx, sorter, options)
-		err = run.Finish(ctx, &document.ImportTotals, err)
 		return document.ImportTotals, err
 	})
 	if err == nil {
@@ -118,8 +117,9 @@ func (command *importCommand) importFile(ctx context.Context, cluster bulk.Clust
 		err = printFinalResult(command.Command, command.flags.isJSON, document, "Stored %d keys in %.1f s.\n%s",
 			document.StoredCount, document.ElapsedSeconds, describeImportTotals(document.ImportTotals))
 	}
-	if err == nil {
-		err = run.Complete(ctx, rejected.count > 0, command.ErrOrStderr())
+	// Rejected lines give exit code 1, and the repetition that this may cause must not be a new import.
+	if err == nil && rejected.count == 0 {
+		err = run.RemoveCheckpoint()
 	}
 	return errors.Join(err, rejected.getError())
 }

@@ -61,12 +61,13 @@ func (flags *importFlags) runImport(
 	if err != nil {
 		return err
 	}
-	return flags.runWithCheckpoint(command, sorter, checkpoint, run)
+	return flags.runWithCheckpoint(command, sorter, checkpoint, "", run)
 }
 
-// runWithCheckpoint calls run with a progress bar, and says after a failure how to continue.
+// runWithCheckpoint calls run with a progress bar, and says after a failure how to continue. openID, unless
+// empty, names an import that a failure does not end.
 func (flags *importFlags) runWithCheckpoint(
-	command *cobra.Command, sorter *shardsort.Sorter, checkpoint *bulk.Checkpoint, run func(bulk.ImportOptions) (bulk.ImportTotals, error),
+	command *cobra.Command, sorter *shardsort.Sorter, checkpoint *bulk.Checkpoint, openID string, run func(bulk.ImportOptions) (bulk.ImportTotals, error),
 ) error {
 	progress := startProgress(command, "importing", sorter.GetEntryCount())
 	totals, err := run(bulk.ImportOptions{KeysPerSecond: flags.keysPerSecond, Checkpoint: checkpoint, ReportProgress: progress.addCount})
@@ -78,12 +79,15 @@ func (flags *importFlags) runWithCheckpoint(
 	switch {
 	case errors.Is(err, client.ErrWriteCancelled):
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored.")
-	case flags.checkpointPath == "" && flags.part != "" && flags.part != "1/1":
+	case flags.checkpointPath == "" && openID != "":
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command repeats this part, and keeps later writes.")
 	case flags.checkpointPath == "":
 		fmt.Fprintln(command.ErrOrStderr(), "Some keys may have been stored. The same command starts again; with --checkpoint it can resume.")
 	default:
 		fmt.Fprintf(command.ErrOrStderr(), "Some keys may have been stored. The same command resumes from %q.\n", flags.checkpointPath)
+	}
+	if openID != "" {
+		fmt.Fprintf(command.ErrOrStderr(), "If you do not continue, run \"shiftkv import abort %s\", which also stops its delayed requests.\n", openID)
 	}
 	return err
 }

@@ -1,38 +1,67 @@
 package publicapi
 
-import "github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+import (
+	"time"
 
-// RunPath opens an import run with GET, and ends it with POST.
-const RunPath = "/v1/shards/run"
+	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
 
-// MaxRunShards limits the shards that one request to RunPath lists.
-const MaxRunShards = 256
+const (
+	// RunPath starts an import run with GET, and continues or ends it with POST.
+	RunPath = "/v1/shards/run"
+	// OpenRunsPath lists the open runs.
+	OpenRunsPath = "/v1/shards/runs"
+	// MaxRunShards limits the shards that one request to either path lists.
+	MaxRunShards = 256
+)
 
 // The values of the parameter "action" of POST /v1/shards/run.
 const (
-	RunSuspend  = "suspend"
-	RunAbort    = "abort"
+	RunResume   = "resume"
+	RunRenew    = "renew"
 	RunComplete = "complete"
-	RunPrepare  = "prepare"
-	RunAbandon  = "abandon"
-)
-
-// The values of the parameter "earlier_input" of RunPath.
-const (
-	EarlierInputSame  = "same"
-	EarlierInputOther = "other"
+	RunAbort    = "abort"
 )
 
 // ErrImportEnded is the ErrWriteCancelled of an import.
-var ErrImportEnded = &Problem{Type: ErrWriteCancelled.Type, Status: ErrWriteCancelled.Status, Title: "The import has ended"}
+var ErrImportEnded = &Problem{Type: ErrWriteCancelled.Type, Status: ErrWriteCancelled.Status, Title: "The import cannot continue"}
+
+// RunCounts counts the keys that a run has stored. CreatedCount of them were absent, and OverwrittenCount had another value.
+type RunCounts struct {
+	StoredCount      int `json:"stored_count"`
+	CreatedCount     int `json:"created_count"`
+	OverwrittenCount int `json:"overwritten_count"`
+}
+
+// Add returns the sum of counts and other.
+func (counts RunCounts) Add(other RunCounts) RunCounts {
+	return RunCounts(wire.ImportCounts(counts).Add(wire.ImportCounts(other)))
+}
 
 // RunResponse is the body of a successful request to RunPath. It covers the listed shards that had the run.
 type RunResponse struct {
 	// StartVersions is indexed by shard.
-	StartVersions    map[int]string `json:"start_versions"`
-	StoredCount      int            `json:"stored_count"`
-	CreatedCount     int            `json:"created_count"`
-	OverwrittenCount int            `json:"overwritten_count"`
+	StartVersions map[int]string `json:"start_versions"`
+	RunCounts
+}
+
+// OpenRunsResponse is the body of GET /v1/shards/runs, oldest first.
+type OpenRunsResponse struct {
+	Runs []OpenRun `json:"runs"`
+}
+
+// OpenRun describes a run in the ShardCount listed shards in which it is open.
+type OpenRun struct {
+	ID string `json:"id"`
+	// StartedAt is the time in ID.
+	StartedAt time.Time `json:"started_at"`
+	// IsOwn means that the request's token started the run.
+	IsOwn      bool `json:"is_own"`
+	ShardCount int  `json:"shard_count"`
+	RunCounts
+	// Refusal, unless empty, says why one of those shards accepts none of its keys.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // ResolveRepeatedKeys returns a copy of entries in which each has the last value of its key. A run stores a key

@@ -64,6 +64,7 @@ var (
 	ErrWriteIDReused      = newProblem("write-id-reused", http.StatusUnprocessableEntity, "The write ID was used for a different request on this key")
 	ErrWriteIDRequired    = newProblem("write-id-required", http.StatusPreconditionRequired, "The request needs a write ID")
 	ErrRateLimited        = newProblem("rate-limited", http.StatusTooManyRequests, "The token's rate limit is exceeded")
+	ErrTooManyImports     = newProblem("too-many-imports", http.StatusTooManyRequests, "The token has too many open imports")
 	ErrHeaderTooLarge     = newProblem("header-too-large", http.StatusRequestHeaderFieldsTooLarge, "The request line and headers are too large")
 	ErrInternal           = newProblem("internal", http.StatusInternalServerError, "The node had an internal error")
 	ErrOverloaded         = newProblem("overloaded", http.StatusServiceUnavailable, "The node has too many requests in progress")

@@ -41,8 +41,10 @@ type Operations interface {
 	Scan(request ScanRequest, done func(ScanResult, error))
 	// Import stores many keys by rewriting whole pages. After an error, any subset may have been stored.
 	Import(request ImportRequest, done func(ImportResult, error))
-	// UpdateImportRun opens, suspends or closes the run that an Import names. The caller authorizes it.
+	// UpdateImportRun starts, continues or ends the run that an Import names. The caller authorizes it.
 	UpdateImportRun(request ImportRunRequest, done func(ImportRunResult, error))
+	// ListOpenImports returns the runs that are open in any of shards, oldest first. The caller authorizes it.
+	ListOpenImports(shards []wire.ShardID, done func([]OpenImport, error))
 	// ProbeDiskSpace stores and deletes one object, and reports whether too few disks had space for it.
 	ProbeDiskSpace(done func(isFull bool, err error))
 	// GetShardStatus asks a member of the shard's group, behind a read barrier.

@@ -55,7 +55,7 @@ type ImportRequest struct {
 	// Origin.Age shortens no timeout, because each page has its own.
 	Origin Origin
 	// Run must be open in the shards of Entries, except in a restore. It skips the keys that changed after its start.
-	Run wire.ImportRunID
+	Run wire.WriteID
 	// RestoreGeneration is zero for open shards, and otherwise names their restore. It needs the admin role.
 	RestoreGeneration wire.Generation
 	// IsDelete deletes the keys of Entries.

@@ -9,50 +9,38 @@ import (
 
 // The reasons for which a shard refuses an import run. Each wraps ErrImportRefused.
 var (
-	ErrImportRefused  = errors.New("continuing could undo a later write")
-	ErrImportEnded    = fmt.Errorf("the run was closed, resumed by another process, unused for too long, or ended by a restore or by too many deletions, so %w", ErrImportRefused)
-	ErrImportOutdated = fmt.Errorf("since the import started, a restore has changed keys or reset a shard, or a shard has not retained all deleted keys, so %w", ErrImportRefused)
-	ErrImportRestored = fmt.Errorf("since the import started, a restore has stored another value of one of its keys, so %w", ErrImportRefused)
+	ErrImportRefused = errors.New("continuing could undo a later write")
+	ErrImportUnknown = fmt.Errorf("it has no record of the import, which was aborted, expired, did not start in every shard, "+
+		"or was ended by an upgrade or by a reset that may have lost its keys, so %w", ErrImportRefused)
+	ErrImportEnded     = fmt.Errorf("the import was finished or aborted, or a retry has replaced it, so %w", ErrImportRefused)
+	ErrImportSuspended = fmt.Errorf("a restore has stopped the import, and until it is resumed, %w", ErrImportRefused)
+	ErrImportOutdated  = fmt.Errorf("it has not retained all keys that were deleted since the import started, so %w", ErrImportRefused)
+	ErrImportReverted  = fmt.Errorf("since the import started, a restore has changed keys, so %w", ErrImportRefused)
+	ErrImportRestored  = fmt.Errorf("since the import started, a restore has stored another value of one of its keys, so %w", ErrImportRefused)
 )
 
-// ErrAssumedStartOutdated is the only ErrImportRefused after which a part does not count as final.
-var ErrAssumedStartOutdated = fmt.Errorf("an earlier part has not reported its input, and since it started, a restore has changed keys or reset a shard, "+
-	"or a shard has not retained all deleted keys, so %w", ErrImportRefused)
-
-// ErrImportPartUndecided delays a part until it can tell which runs belong to its import.
-var ErrImportPartUndecided = errors.New("another part is still reading its input, or was killed while reading in the last 10 minutes")
-
-// ErrImportUnconfirmed refuses to prepare a part that may have skipped keys which it should have stored.
-var ErrImportUnconfirmed = errors.New("this part has skipped keys that changed before it started, but after the start of an earlier part " +
-	"that has not reported the same input")
-
-// ErrImportPrepared refuses a part that may be either a repetition or a new import.
-var ErrImportPrepared = errors.New("every part of an earlier import of this input has been refused or has processed its keys, but not each has reported its success")
-
-// PreparedImportError is ErrImportPrepared with the wire.ImportCommand.ReimportID that replaces the earlier import.
-type PreparedImportError struct{ ImportID uint64 }
-
-func (e PreparedImportError) Error() string {
-	return fmt.Sprintf("import ID %d: %v", e.ImportID, ErrImportPrepared)
-}
-
-func (PreparedImportError) Unwrap() error { return ErrImportPrepared }
+// ErrImportLimit refuses to start a run of a token that has too many open ones.
+var ErrImportLimit = errors.New("the token has too many open imports")
 
 // ImportRunRequest commits Command in each of Shards.
 type ImportRunRequest struct {
 	Shards    []wire.ShardID
 	Command   wire.ImportCommand
 	TokenHash wire.Digest
-	// StartCatalogVersion, unless zero, is the catalog's version at the confirmed start of a divided import.
-	StartCatalogVersion wire.Version
-	// AssumedCatalogVersion, unless zero, is that version at the assumed start of a part that is being opened with its input digest.
-	AssumedCatalogVersion wire.Version
 }
 
 // ImportRunResult describes a run in the shards that have it.
 type ImportRunResult struct {
 	StartVersions map[wire.ShardID]wire.Version
 	Counts        wire.ImportCounts
-	// StartCatalogVersion is the confirmed start of a part in the system shard.
-	StartCatalogVersion wire.Version
+}
+
+// OpenImport describes a run in the shards in which it is open.
+type OpenImport struct {
+	ID         wire.WriteID
+	Token      wire.TokenTag
+	ShardCount int
+	Counts     wire.ImportCounts
+	// Refusal, unless nil, says why one of those shards accepts none of its keys.
+	Refusal error
 }

@@ -63,6 +63,7 @@ const (
 // Node is one process start of one node.
 type Node struct {
 	*coordinator.Coordinator
+	*maintenance.Importer
 	endpoint   *rpc.Endpoint
 	directory  *directory.Directory
 	store      *tstore.Store
@@ -121,6 +122,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 		FreshBudget: cmp.Or(tuning.FreshBudget, index.DefaultFreshBudget),
 	})
 	groups.GetCopySequences = objects.GetCopySequences
+	n.Importer = &maintenance.Importer{Maintainer: n.maintainer, Authorizer: n.Coordinator, CheckRestore: n.checkRestore, RecordWriteIDLead: n.recordWriteIDLead}
 	readServer.OnPagedRead = n.maintainer.CountPagedRead
 	n.fences, n.getGenerationStart = map[wire.GroupAddress]*shardFence{}, config.Genesis.GetGenerationStart
 	n.lease = lease.NewLease(endpoint, shards.Catalog, lease.Hooks{
@@ -152,39 +154,6 @@ func (n *Node) HandleMessage(from wire.NodeID, payload []byte) {
 // SetLayoutFrozen stops or resumes rotation and relocation, which removes the protection against an
 // insider. It exists for the harness's control, and the production command line has no way to call it.
 func (n *Node) SetLayoutFrozen(isFrozen bool) { n.store.IsLayoutFrozen = isFrozen }
-
-// Import implements api.Operations.
-func (n *Node) Import(request api.ImportRequest, done func(api.ImportResult, error)) {
-	keys := make([]string, len(request.Entries))
-	for index, entry := range request.Entries {
-		keys[index] = entry.Key
-	}
-	if err := cmp.Or(n.CheckWriteIDs(request.ID), n.CheckWriteIDs(request.CancelIDs...)); err != nil {
-		done(api.ImportResult{}, err)
-		return
-	}
-	authorize := func(isRetry bool, done func(wire.Version, error)) {
-		if isRetry {
-			n.RefreshCatalog(func(error) { n.AuthorizeKeys(request.TokenHash, keys, done) })
-		} else {
-			n.AuthorizeKeys(request.TokenHash, keys, done)
-		}
-	}
-	startImport := func(err error) {
-		if err != nil {
-			done(api.ImportResult{}, err)
-		} else {
-			n.maintainer.Import(request, authorize, done)
-		}
-	}
-	authorize(false, func(_ wire.Version, err error) {
-		if err != nil || request.RestoreGeneration != 0 {
-			startImport(err)
-		} else {
-			n.checkRestore(startImport)
-		}
-	})
-}
 
 // MeasureClusterTime implements api.Operations.
 func (n *Node) MeasureClusterTime(done func(wire.Timestamp, error)) {

@@ -19,12 +19,6 @@ func (c *Catalog) FindReset(shard wire.ShardID) *wire.Descriptor {
 	return descriptor
 }
 
-// GetResetVersion returns the version that committed the last reset of shard, or zero.
-func (c *Catalog) GetResetVersion(shard wire.ShardID) wire.Version {
-	record, _ := c.records.Get(getResetKey(shard))
-	return record.Version
-}
-
 func (c *Catalog) computeFenceVersion() (version wire.Version) {
 	c.visitRecords(resetKeyPrefix, func(record wire.Record) { version = max(version, record.Version) })
 	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {

@@ -181,8 +181,8 @@ func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effe
 			return recorded.Status
 		}
 	}
-	if s.isSwapOfEndedRun(swap) {
-		return wire.StatusImportEnded
+	if status := s.checkImportSwap(swap); status != wire.StatusApplied {
+		return status
 	}
 	if !s.hasRoomForResult(token) {
 		return wire.StatusFull
@@ -242,7 +242,7 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 	}
 	if isImport {
 		// States with equal counters must have equal keys. A restore has no run.
-		if swap.ImportRun != (wire.ImportRunID{}) {
+		if swap.ImportRun != (wire.WriteID{}) {
 			s.Metadata.Version++
 		}
 		s.Metadata.Version = max(s.Metadata.Version, swap.Version+1)

@@ -15,7 +15,8 @@ func (s *State) hashItem(item wire.Value) uint64 {
 
 // GetCheckpoint returns the applied position, and the digest of everything but Successor and TermEnds, in constant time.
 func (s *State) GetCheckpoint() wire.Checkpoint {
-	return wire.Checkpoint{Position: s.Applied, Digest: wire.NewStateDigest(s.hashItem(s.GetHeader()) + s.itemHashSum + s.legacyImports.GetTombstoneHashSum())}
+	sum := s.hashItem(s.GetHeader()) + s.itemHashSum + s.imports.GetTombstoneHashSum() + s.legacyImports.GetTombstoneHashSum()
+	return wire.Checkpoint{Position: s.Applied, Digest: wire.NewStateDigest(sum)}
 }
 
 // IsSealedFor reports whether s is the sealed state from which the group of descriptor starts.

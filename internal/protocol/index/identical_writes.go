@@ -84,7 +84,7 @@ func (s *State) decideIdenticalWrite(write *wire.Write, identical wire.WriteReco
 // mayRepeatSuccess reports whether write may succeed after identical, if the key is unchanged. Of two conditional requests
 // only one may succeed. An import that started after identical.Version would overwrite it.
 func (s *State) mayRepeatSuccess(write *wire.Write, identical wire.WriteRecord) bool {
-	return identical.Status == wire.StatusApplied && write.Condition.IsUnconditional() && (s.imports == nil || s.imports.MaxStartVersion < identical.Version)
+	return identical.Status == wire.StatusApplied && write.Condition.IsUnconditional() && !s.imports.MayOverwrite(identical.Version)
 }
 
 // isKeyUnchanged reports whether the key still has the record that an identical write stored as version.

@@ -73,7 +73,7 @@ func TestMergedCopiesTakeEffectOnce(t *testing.T) {
 func TestIdenticalRequestDuringImportNeedsID(t *testing.T) {
 	state := NewGenesisState(1, nil, 0, 0)
 	applyCommand(state, &wire.Command{Body: newDerivedWrite(1, 0, "x", wire.Condition{})})
-	applyCommand(state, &wire.Command{Body: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
+	applyCommand(state, &wire.Command{Body: &wire.ImportCommand{Action: wire.ImportStart, ID: wire.WriteID{15: 1}}})
 	if result := applyCommand(state, &wire.Command{Body: newDerivedWrite(2, 0, "x", wire.Condition{})}); result.Status != wire.StatusIDRequired {
 		t.Errorf("got %+v for a write that the import would overwrite", result)
 	}
@@ -92,7 +92,7 @@ func TestIdenticalRequestReplacesTheCopiesAtTheSameVersion(t *testing.T) {
 
 func TestIdenticalRequestsAfterAnImportHasStartedNeedNoID(t *testing.T) {
 	state := NewGenesisState(1, nil, 0, 0)
-	applyCommand(state, &wire.Command{Body: &wire.ImportCommand{Action: wire.ImportOpen, Run: wire.ImportRunID{ID: wire.WriteID{15: 1}}}})
+	applyCommand(state, &wire.Command{Body: &wire.ImportCommand{Action: wire.ImportStart, ID: wire.WriteID{15: 1}}})
 	for nonce := range byte(2) {
 		if result := applyCommand(state, &wire.Command{Body: newDerivedWrite(nonce, 0, "x", wire.Condition{})}); result.Status != wire.StatusApplied || result.Version != 2 {
 			t.Errorf("request %d got %+v, expected version 2", nonce, result)

@@ -69,7 +69,7 @@ func getAttemptMarkerID(digest uint64, timestamp wire.Timestamp) (id wire.WriteI
 // hasLaterAttempt reports whether the client has repeated the attempt of command under a later ID. The client may not
 // have cancelled it, because it saw the refusal of a copy that a proxy had sent to another node.
 func (s *State) hasLaterAttempt(command *wire.ImportCommand) bool {
-	timestamp := command.Run.ID.GetTimestamp()
+	timestamp := command.ID.GetTimestamp()
 	for next := s.findNextResultTime(timestamp); command.AttemptDigest != 0 && next != 0; {
 		markerID := getAttemptMarkerID(command.AttemptDigest, next-1)
 		if marker, _ := s.findResult(scopeWriteID(markerID, countsScope)); marker.Version > wire.Version(timestamp) {
@@ -92,7 +92,7 @@ func (s *State) findNextResultTime(timestamp wire.Timestamp) (next wire.Timestam
 }
 
 func (s *State) recordAttempt(command *wire.ImportCommand) {
-	if timestamp := command.Run.ID.GetTimestamp(); command.AttemptDigest != 0 {
+	if timestamp := command.ID.GetTimestamp(); command.AttemptDigest != 0 {
 		s.updateAttemptCounts(getAttemptMarkerID(command.AttemptDigest, timestamp), func(marker *wire.WriteRecord) { marker.Version = wire.Version(timestamp) })
 	}
 }

@@ -21,11 +21,11 @@ func newImportFixture(t *testing.T) *importFixture {
 	return &importFixture{T: t, state: NewGenesisState(1, nil, 0, 0)}
 }
 
-func (f *importFixture) newRunID() (run wire.ImportRunID) {
+func (f *importFixture) newID() (id wire.WriteID) {
 	f.idCount++
-	binary.BigEndian.PutUint64(run.ID[:], uint64(f.state.Metadata.WriteIDTime.Add(DefaultResultRetention))<<16)
-	binary.BigEndian.PutUint64(run.ID[8:], f.idCount)
-	return run
+	binary.BigEndian.PutUint64(id[:], uint64(f.state.Metadata.WriteIDTime.Add(DefaultResultRetention))<<16)
+	binary.BigEndian.PutUint64(id[8:], f.idCount)
+	return id
 }
 
 func (f *importFixture) requireStatus(expected wire.Status, command wire.Command) wire.Result {
@@ -42,22 +42,22 @@ func (f *importFixture) changeRun(expected wire.Status, command wire.ImportComma
 	return f.requireStatus(expected, wire.Command{Body: &command, Token: 1})
 }
 
-func (f *importFixture) openRun() wire.ImportRunID {
+func (f *importFixture) openRun() wire.WriteID {
 	f.Helper()
-	run := f.newRunID()
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: run})
+	run := f.newID()
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{ID: run})
 	return run
 }
 
 func (f *importFixture) deleteKey(key string) {
 	f.Helper()
-	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Write{ID: f.newRunID().ID, Record: wire.Record{Key: key, IsTombstone: true}}})
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Write{ID: f.newID(), Record: wire.Record{Key: key, IsTombstone: true}}})
 }
 
 // importKey also flushes recent.
-func (f *importFixture) importKey(expected wire.Status, run wire.ImportRunID, createdCount int) {
+func (f *importFixture) importKey(expected wire.Status, run wire.WriteID, createdCount int) {
 	f.Helper()
-	id := f.newRunID().ID
+	id := f.newID()
 	f.requireStatus(expected, wire.Command{Body: &wire.Swap{
 		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed(id)}}}, Version: f.state.Metadata.Version,
 		ImportedKeys: []wire.KeyHash{1}, ImportID: id, ImportRun: run, ImportCounts: wire.ImportCounts{StoredCount: 1, CreatedCount: createdCount},
@@ -96,120 +96,190 @@ func TestImportRunSeesLaterDeletionsAfterFlushAndTransfer(t *testing.T) {
 	second := f.openRun()
 	f.deleteKey("c")
 	f.importKey(wire.StatusApplied, first, 1)
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportComplete, Run: first})
-	retry := f.newRunID()
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: retry, PreviousIDs: []wire.WriteID{first.ID}})
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportAbort, ID: first})
+	retry := f.newID()
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{ID: retry, PreviousIDs: []wire.WriteID{first}})
 	f.transferState()
-	for run, expected := range map[wire.ImportRunID][]string{retry: {"b", "c"}, second: {"c"}} {
-		if view := f.state.GetRequestedView(&wire.ViewRequest{ImportRun: run, LastImportKey: "c"}); !slices.Equal(view.Import.DeletedKeys, expected) || len(view.Records) > 0 {
-			t.Errorf("deleted keys = %q with %d recent records, expected %q and none", view.Import.DeletedKeys, len(view.Records), expected)
+	for run, expected := range map[wire.WriteID][]string{retry: {"b", "c"}, second: {"c"}} {
+		if view := f.state.GetRequestedView(&wire.ViewRequest{ImportRun: run, LastImportKey: "c"}); !slices.Equal(view.Imports[0].DeletedKeys, expected) || len(view.Records) > 0 {
+			t.Errorf("deleted keys = %q with %d recent records, expected %q and none", view.Imports[0].DeletedKeys, len(view.Records), expected)
 		}
 	}
 }
 
-func TestImportRunRejectsDelayedCommands(t *testing.T) {
+func (f *importFixture) sendAction(expected wire.Status, action wire.ImportAction, run wire.WriteID) wire.Result {
+	f.Helper()
+	return f.changeRun(expected, wire.ImportCommand{Action: action, ID: run})
+}
+
+// restoreKey runs a restore whose only swap creates createdCount keys.
+func (f *importFixture) restoreKey(createdCount int) {
+	f.Helper()
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreStart{RestoringGeneration: 1, Version: 1 << wire.VersionGenerationShift}})
+	f.sendAction(wire.StatusRestoring, wire.ImportStart, f.newID())
+	f.importKey(wire.StatusApplied, wire.WriteID{}, createdCount)
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreEnd{RestoredGeneration: 1}})
+}
+
+func TestOnlyAStartCreatesAnImportRun(t *testing.T) {
 	f := newImportFixture(t)
-	first := f.openRun()
-	resumed := wire.ImportRunID{ID: first.ID, Fence: 1}
-	requireEnded := func(run wire.ImportRunID) {
-		t.Helper()
-		f.changeRun(wire.StatusImportEnded, wire.ImportCommand{Run: run})
-		f.importKey(wire.StatusImportEnded, run, 1)
+	run := f.newID()
+	for _, action := range []wire.ImportAction{wire.ImportResume, wire.ImportRenew, wire.ImportFinish} {
+		f.sendAction(wire.StatusImportUnknown, action, run)
+		f.importKey(wire.StatusImportUnknown, run, 1)
 	}
-	f.importKey(wire.StatusApplied, first, 1)
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportSuspend, Run: first})
-	requireEnded(first)
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: resumed})
-	requireEnded(first)
-	f.changeRun(wire.StatusImportEnded, wire.ImportCommand{Action: wire.ImportSuspend, Run: first})
-	f.importKey(wire.StatusApplied, resumed, 0)
-	if result := f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportComplete, Run: resumed}); *result.ImportCounts != (wire.ImportCounts{StoredCount: 2, CreatedCount: 1}) {
-		t.Errorf("counts = %+v, expected 2 stored and 1 created", result.ImportCounts)
+	f.sendAction(wire.StatusApplied, wire.ImportAbort, run)
+	f.sendAction(wire.StatusImportEnded, wire.ImportStart, run)
+	if header := f.state.imports.GetHeader(); header != nil {
+		t.Errorf("the table is %+v, expected none", header)
 	}
-	requireEnded(first)
-	requireEnded(resumed)
+}
+
+func TestRepeatedStartKeepsTheStartVersion(t *testing.T) {
+	f := newImportFixture(t)
+	expected, run := f.state.Metadata.Version, f.openRun()
+	for _, delay := range []time.Duration{0, time.Hour} {
+		f.deleteKey("key")
+		f.advanceTime(delay)
+		if version := f.sendAction(wire.StatusApplied, wire.ImportStart, run).Version; version != expected {
+			t.Errorf("start version = %d after %v, expected %d", version, delay, expected)
+		}
+	}
+}
+
+func TestEndedImportRunRejectsDelayedCommands(t *testing.T) {
+	for name, test := range map[string]struct {
+		action                    wire.ImportAction
+		duration                  time.Duration
+		startStatus, resumeStatus wire.Status
+	}{
+		"finish":                     {wire.ImportFinish, 0, wire.StatusImportEnded, wire.StatusImportEnded},
+		"finish after the ID's life": {wire.ImportFinish, time.Hour, wire.StatusImportEnded, wire.StatusImportEnded},
+		"abort":                      {wire.ImportAbort, 0, wire.StatusImportEnded, wire.StatusImportUnknown},
+		"abort after the ID's life":  {wire.ImportAbort, time.Hour, wire.StatusIDExpired, wire.StatusImportUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t)
+			run := f.openRun()
+			f.importKey(wire.StatusApplied, run, 1)
+			f.advanceTime(test.duration)
+			f.sendAction(wire.StatusApplied, wire.ImportResume, run)
+			f.importKey(wire.StatusApplied, run, 0)
+			if counts := f.sendAction(wire.StatusApplied, test.action, run).ImportCounts; *counts != (wire.ImportCounts{StoredCount: 2, CreatedCount: 1}) {
+				t.Errorf("counts = %+v, expected 2 stored and 1 created", counts)
+			}
+			f.transferState()
+			f.sendAction(test.startStatus, wire.ImportStart, run)
+			f.sendAction(test.resumeStatus, wire.ImportResume, run)
+			f.importKey(test.resumeStatus, run, 1)
+			f.sendAction(wire.StatusApplied, test.action, run)
+		})
+	}
+}
+
+func TestFinishedImportRunIsRememberedWithoutTombstones(t *testing.T) {
+	f := newImportFixture(t)
+	run := f.openRun()
+	f.deleteKey("key")
+	f.sendAction(wire.StatusApplied, wire.ImportFinish, run)
+	f.advanceTime(ImportRunTimeout)
+	if f.deleteKey("key"); f.state.imports.tombstones.Len() > 0 {
+		t.Error("the shard retains tombstones without an open run")
+	}
+	f.transferState()
+	f.sendAction(wire.StatusApplied, wire.ImportFinish, run)
+	f.advanceTime(time.Second)
+	f.sendAction(wire.StatusImportUnknown, wire.ImportFinish, run)
+	f.transferState()
+}
+
+func TestForgottenImportRunStaysEnded(t *testing.T) {
+	f := newImportFixture(t)
+	var runs []wire.WriteID
+	for range maxFinishedImportCount + 1 {
+		runs = append(runs, f.openRun())
+		f.sendAction(wire.StatusApplied, wire.ImportFinish, runs[len(runs)-1])
+	}
+	f.sendAction(wire.StatusImportUnknown, wire.ImportFinish, runs[0])
+	f.sendAction(wire.StatusImportEnded, wire.ImportStart, runs[0])
+	f.sendAction(wire.StatusApplied, wire.ImportFinish, runs[1])
 }
 
 func TestAbandonedImportRunsAreBounded(t *testing.T) {
 	f := newImportFixture(t)
 	abandoned := f.openRun()
-	var later wire.ImportRunID
+	var later wire.WriteID
 	for index := range 5000 {
 		if f.deleteKey(fmt.Sprintf("%01000d", index)); index == 2500 {
 			later = f.openRun()
 		}
 	}
-	if f.transferState(); f.state.tombstoneSize > MaxTombstoneSize {
-		t.Errorf("the tombstones have %d bytes", f.state.tombstoneSize)
+	if f.transferState(); f.state.imports.tombstoneSize > MaxTombstoneSize {
+		t.Errorf("the tombstones have %d bytes", f.state.imports.tombstoneSize)
 	}
-	f.importKey(wire.StatusImportEnded, abandoned, 1)
-	f.changeRun(wire.StatusImportOutdated, wire.ImportCommand{Run: abandoned})
+	f.importKey(wire.StatusImportOutdated, abandoned, 1)
+	f.sendAction(wire.StatusImportOutdated, wire.ImportResume, abandoned)
 	f.importKey(wire.StatusApplied, later, 1)
+	// It cannot store more keys, but has lost none.
+	f.sendAction(wire.StatusApplied, wire.ImportRenew, abandoned)
 
-	for range MaxImportRunCount - 2 {
-		f.openRun()
+	if f.advanceTime(ImportRunTimeout + time.Second); f.state.imports.GetHeader() != nil || f.state.imports.tombstones.Len() > 0 {
+		t.Errorf("%d tombstones remain after the timeout", f.state.imports.tombstones.Len())
 	}
-	f.changeRun(wire.StatusFull, wire.ImportCommand{Run: f.newRunID()})
-	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.ImportCommand{Run: f.newRunID()}, Token: 2})
-	f.advanceTime(minEvictionAge)
-	if f.openRun(); len(f.state.imports.Runs) != MaxImportRunCount {
-		t.Errorf("the shard has %d runs", len(f.state.imports.Runs))
-	}
-	if f.advanceTime(ImportRunTimeout + time.Second); f.state.imports != nil || f.state.tombstones.Len() > 0 {
-		t.Errorf("%d tombstones remain after the timeout", f.state.tombstones.Len())
-	}
+	f.sendAction(wire.StatusImportUnknown, wire.ImportFinish, later)
 	f.transferState()
 }
 
+func TestTokenAtItsImportQuotaEvictsNothing(t *testing.T) {
+	f := newImportFixture(t)
+	var runs []wire.WriteID
+	for range MaxOpenImportCount / 2 {
+		runs = append(runs, f.openRun())
+	}
+	f.advanceTime(ImportRunTimeout - time.Minute)
+	f.sendAction(wire.StatusImportLimit, wire.ImportStart, f.newID())
+	other := f.newID()
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.ImportCommand{ID: other}, Token: 2})
+	for _, run := range runs {
+		f.importKey(wire.StatusApplied, run, 1)
+	}
+	f.sendAction(wire.StatusApplied, wire.ImportAbort, other)
+	f.sendAction(wire.StatusApplied, wire.ImportFinish, runs[0])
+	f.openRun()
+}
+
+func TestTransientImportRunExpiresUnlessItIsRenewed(t *testing.T) {
+	f := newImportFixture(t)
+	transient, durable := f.newID(), f.openRun()
+	f.changeRun(wire.StatusApplied, wire.ImportCommand{ID: transient, IsTransient: true})
+	for range 2 {
+		f.advanceTime(TransientImportRunTimeout)
+		f.sendAction(wire.StatusApplied, wire.ImportRenew, transient)
+	}
+	f.advanceTime(TransientImportRunTimeout + time.Second)
+	f.importKey(wire.StatusImportUnknown, transient, 1)
+	f.importKey(wire.StatusApplied, durable, 1)
+}
+
 func TestRestoreSuspendsImportRunsAndEndsThemIfItChangesAKey(t *testing.T) {
-	for createdCount, expected := range []wire.Status{wire.StatusApplied, wire.StatusImportOutdated} {
+	for createdCount, test := range []struct{ beforeResume, afterResume wire.Status }{
+		{wire.StatusImportSuspended, wire.StatusApplied}, {wire.StatusImportReverted, wire.StatusImportReverted},
+	} {
 		f := newImportFixture(t)
+		finished := f.openRun()
+		f.sendAction(wire.StatusApplied, wire.ImportFinish, finished)
 		run := f.openRun()
-		f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreStart{RestoringGeneration: 1, Version: 1 << wire.VersionGenerationShift}})
-		f.changeRun(wire.StatusRestoring, wire.ImportCommand{Run: f.newRunID()})
-		f.importKey(wire.StatusApplied, wire.ImportRunID{}, createdCount)
-		f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreEnd{RestoredGeneration: 1}})
-		f.importKey(wire.StatusImportEnded, run, 1)
-		f.changeRun(expected, wire.ImportCommand{Run: wire.ImportRunID{ID: run.ID, Fence: 1}})
-	}
-}
-
-func TestImportPartsShareTheirStartVersionUntilAllAreComplete(t *testing.T) {
-	f := newImportFixture(t)
-	runPart := func(number uint16, inputDigest uint64, action wire.ImportAction) wire.Version {
-		f.advanceTime(minEvictionAge)
-		f.deleteKey("key")
-		command := wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2}, PartNumber: number}
-		f.changeRun(wire.StatusApplied, command)
-		command.Parts.InputDigest = inputDigest
-		startVersion := f.changeRun(wire.StatusApplied, command).Version
-		command.Action = action
-		f.changeRun(wire.StatusApplied, command)
-		return startVersion
-	}
-	versions := []wire.Version{
-		runPart(1, 0, wire.ImportOpen), runPart(2, 7, wire.ImportAbort), runPart(2, 8, wire.ImportComplete),
-		runPart(2, 7, wire.ImportComplete), runPart(1, 7, wire.ImportComplete), runPart(1, 7, wire.ImportComplete),
-	}
-	if expected := []wire.Version{2, 2, 4, 2, 2, 7}; !slices.Equal(versions, expected) {
-		t.Errorf("start versions = %d, expected %d", versions, expected)
-	}
-}
-
-func TestImportPartWaitsForASlowerPartThatAnotherImportHasJoined(t *testing.T) {
-	f := newImportFixture(t)
-	openPart := func(expected wire.Status, run wire.ImportRunID, inputDigest uint64) wire.Version {
-		t.Helper()
-		f.deleteKey("key")
-		return f.changeRun(expected, wire.ImportCommand{Run: run, Parts: wire.ImportParts{Count: 2, InputDigest: inputDigest}}).Version
-	}
-	slow, fast := f.newRunID(), f.newRunID()
-	expected := openPart(wire.StatusApplied, slow, 0)
-	openPart(wire.StatusApplied, f.newRunID(), 7)
-	openPart(wire.StatusOutdated, fast, 8)
-	openPart(wire.StatusApplied, slow, 8)
-	if version := openPart(wire.StatusApplied, fast, 8); version != expected {
-		t.Errorf("start version = %d, expected %d", version, expected)
+		f.restoreKey(createdCount)
+		f.sendAction(test.beforeResume, wire.ImportStart, run)
+		f.sendAction(test.afterResume, wire.ImportRenew, run)
+		f.importKey(test.beforeResume, run, 1)
+		f.sendAction(test.afterResume, wire.ImportResume, run)
+		f.importKey(test.afterResume, run, 1)
+		for _, id := range []wire.WriteID{run, run, finished} {
+			f.sendAction(test.afterResume, wire.ImportFinish, id)
+			f.advanceTime(time.Hour)
+		}
+		f.importKey(wire.StatusApplied, f.openRun(), 1)
 	}
 }
 
@@ -220,66 +290,95 @@ func TestImportRunSurvivesCatchUpOfWriteIDFloor(t *testing.T) {
 	f.importKey(wire.StatusApplied, run, 1)
 }
 
-func TestEveryPartOfAnOutdatedImportIsRefused(t *testing.T) {
+func TestImportCommandsChangeNoClone(t *testing.T) {
 	f := newImportFixture(t)
-	for index, expected := range []wire.Status{wire.StatusApplied, wire.StatusImportOutdated, wire.StatusImportOutdated, wire.StatusApplied} {
-		command := wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 3}, PartNumber: uint16(index%3 + 1)}
-		f.changeRun(wire.StatusApplied, command)
-		command.Parts.InputDigest = 7
-		f.changeRun(expected, command)
-		if command.Action = wire.ImportSuspend; expected == wire.StatusApplied {
-			command.Action = wire.ImportComplete
-		}
-		if f.changeRun(wire.StatusApplied, command); index == 0 {
-			// A swap without a run is that of a restore.
-			f.importKey(wire.StatusApplied, wire.ImportRunID{}, 1)
+	runs := []wire.WriteID{f.openRun(), f.openRun(), f.openRun()}
+	for _, change := range []func(){
+		func() { f.importKey(wire.StatusApplied, runs[0], 1) }, func() { f.sendAction(wire.StatusApplied, wire.ImportFinish, runs[0]) },
+		func() { f.deleteKey("key") }, func() { f.restoreKey(0) }, func() { f.raiseFloor(time.Hour) },
+	} {
+		clone := f.state.Clone()
+		expected := clone.GetCheckpoint()
+		if change(); clone.GetCheckpoint() != expected {
+			t.Fatal("a command has changed the digest of a clone")
 		}
 	}
 }
 
-func TestImportPartIgnoresAnInputWithAnotherHead(t *testing.T) {
+func TestImportAttemptIsRefusedAfterALaterOneOfTheSameRequest(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, time.Minute, 18 * time.Minute} {
+		f := newImportFixture(t)
+		delayed, unrelated := f.newID(), f.newID()
+		f.advanceTime(delay)
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{ID: f.newID(), AttemptDigest: 7})
+		f.transferState()
+		f.changeRun(wire.StatusImportEnded, wire.ImportCommand{ID: delayed, AttemptDigest: 7})
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{ID: unrelated, AttemptDigest: 8})
+		f.changeRun(wire.StatusApplied, wire.ImportCommand{ID: f.newID(), AttemptDigest: 7})
+	}
+}
+
+// resetShard replaces the state with an empty one of a later generation, in which the IDs of correct clocks have expired.
+func (f *importFixture) resetShard() {
+	floors := wire.RestoreStart{Version: 1 << wire.VersionGenerationShift, WriteIDTime: f.newID().GetTimestamp().Add(time.Second)}
+	f.state = NewGenesisState(1, nil, 0, 0)
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &floors})
+}
+
+func TestResetEndsTheImportsWhoseTombstonesItLoses(t *testing.T) {
 	f := newImportFixture(t)
-	f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2}, HeadDigest: 2})
+	run := f.openRun()
+	maxVersion := f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRetainTombstones}).Version
 	f.deleteKey("key")
-	result := f.changeRun(wire.StatusApplied, wire.ImportCommand{Run: f.newRunID(), Parts: wire.ImportParts{Count: 2, InputDigest: 7}, HeadDigest: 1})
-	if result.Version != f.state.Metadata.Version {
-		t.Errorf("start version = %d, expected %d", result.Version, f.state.Metadata.Version)
-	}
+	f.resetShard()
+	f.importKey(wire.StatusImportUnknown, run, 1)
+	f.changeRun(wire.StatusIDExpired, wire.ImportCommand{ID: run})
+	f.sendAction(wire.StatusImportUnknown, wire.ImportResume, run)
+	f.sendAction(wire.StatusImportUnknown, wire.ImportFinish, run)
+	f.changeRun(wire.StatusIDExpired, wire.ImportCommand{ID: f.newID(), PreviousIDs: []wire.WriteID{run}})
+	f.changeRun(wire.StatusImportOutdated, wire.ImportCommand{ID: f.newID(), MaxVersion: maxVersion})
 }
 
-func TestSkipAtAnAssumedStartSucceedsOnlyOnceConfirmed(t *testing.T) {
-	for name, test := range map[string]struct {
-		inputDigest uint64
-		action      wire.ImportAction
-		delay       time.Duration
-		expected    wire.Status
-	}{
-		"same input":    {inputDigest: 7, expected: wire.StatusApplied},
-		"other input":   {inputDigest: 8, expected: wire.StatusImportUnconfirmed},
-		"still reading": {expected: wire.StatusOutdated},
-		"interrupted":   {action: wire.ImportSuspend, expected: wire.StatusImportUnconfirmed},
-		"aborted":       {action: wire.ImportAbort, expected: wire.StatusImportUnconfirmed},
-		"killed":        {delay: minEvictionAge, expected: wire.StatusImportUnconfirmed},
+func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
+	const restoredAt = DefaultResultRetention + 2*time.Minute
+	now := wire.Timestamp(0).Add(restoredAt)
+	for name, update := range map[string]wire.MetadataUpdate{
+		"reset":                 &wire.RestoreEnd{WriteIDTime: now, DerivedIDTime: now.Add(16 * time.Minute), RestoredGeneration: 1},
+		"restore of all shards": &wire.RestoreStart{WriteIDTime: now},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newImportFixture(t)
-			slow, fast := f.newPartCommand(1, 0), f.newPartCommand(2, 7)
-			f.changeRun(wire.StatusApplied, slow)
-			f.deleteKey("key")
-			f.changeRun(wire.StatusApplied, fast)
-			f.changeRun(wire.StatusApplied, wire.ImportCommand{Action: wire.ImportRecordSkip, Run: fast.Run, SkippedVersion: f.state.Metadata.Version})
-			fast.Action = wire.ImportComplete
-			f.changeRun(wire.StatusOutdated, fast)
-			f.importKey(wire.StatusImportEnded, fast.Run, 1)
-			slow.Action, slow.Parts.InputDigest = test.action, test.inputDigest
-			if f.changeRun(wire.StatusApplied, slow); test.inputDigest != 0 {
-				slow.Action = wire.ImportComplete
-				f.changeRun(wire.StatusApplied, slow)
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: newDerivedWrite(1, DefaultResultRetention, "x", wire.Condition{})})
+			_, isReset := update.(*wire.RestoreEnd)
+			if isReset {
+				f.resetShard()
+				f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreStart{RestoringGeneration: 1}})
 			}
-			f.advanceTime(test.delay)
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: update})
+			if !isReset {
+				f.requireStatus(wire.StatusApplied, wire.Command{Body: newDerivedWrite(2, restoredAt, "y", wire.Condition{})})
+			}
+			f.deleteKey("a")
 			f.transferState()
-			f.changeRun(test.expected, fast)
-			f.changeRun(test.expected, fast)
+			delayed := newDerivedWrite(3, restoredAt+13*time.Minute, "x", wire.Condition{})
+			f.requireStatus(wire.StatusIDRequired, wire.Command{Body: delayed})
+			f.requireStatus(wire.StatusIDExpired, wire.Command{Body: &wire.Cancel{ID: delayed.ID, Key: "a", IDScope: delayed.IDScope}})
+			f.advanceTime(15 * time.Minute)
+			f.requireStatus(wire.StatusApplied, wire.Command{Body: newDerivedWrite(4, restoredAt+34*time.Minute, "x", wire.Condition{})})
 		})
+	}
+}
+
+// The reset of a shard compares the counters of a state and a backup.
+func TestImportRaisesTheVersionCounterAfterAConcurrentWrite(t *testing.T) {
+	f := newImportFixture(t)
+	swap := &wire.Swap{
+		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}},
+		ImportedKeys: []wire.KeyHash{1}, ImportID: f.newID(), ImportRun: f.openRun(), Version: f.state.Metadata.Version,
+	}
+	f.deleteKey("key")
+	version := f.state.Metadata.Version
+	if f.requireStatus(wire.StatusApplied, wire.Command{Body: swap}); f.state.Metadata.Version == version {
+		t.Errorf("the counter is still %d after the import", version)
 	}
 }

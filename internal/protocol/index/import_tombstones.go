@@ -4,65 +4,79 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// MaxTombstoneSize limits the tombstones that a shard retains for imports, because a flush drops those of recent.
-// Above it, the shard drops the oldest quarter, which ends the runs that started before them.
+// MaxTombstoneSize limits the tombstones of an ImportTable. Above it, the table drops the oldest quarter, and so
+// refuses the runs that started before them.
 const MaxTombstoneSize = 4 << 20
 
-// retainTombstone retains record if it is a tombstone and the shard has an import table.
-func (s *State) retainTombstone(record *wire.Record) {
-	if s.imports == nil || !record.IsTombstone {
+func (t *ImportTable) isRetaining() bool { return t.header.MinStartVersion != 0 }
+
+// RetainTombstones makes counter a valid start version, at least until the given time.
+func (t *ImportTable) RetainTombstones(counter wire.Version, now, until wire.Timestamp) {
+	if t.isEmpty() {
+		t.header.UpdatedAt = now
+	}
+	t.header.MinStartVersion = cmp.Or(t.header.MinStartVersion, counter)
+	t.header.MaxStartVersion, t.header.RetainedUntil = counter, max(t.header.RetainedUntil, until)
+}
+
+// RecordWrite retains record if it is a tombstone that a run may need.
+func (t *ImportTable) RecordWrite(record *wire.Record) {
+	if !t.isRetaining() || !record.IsTombstone {
 		return
 	}
-	if s.storeTombstone(record); s.tombstoneSize <= MaxTombstoneSize {
+	if t.storeTombstone(record); t.tombstoneSize <= MaxTombstoneSize {
 		return
 	}
-	table, tombstones := s.copyImportTable(), s.tombstones.Values()
+	tombstones := t.tombstones.Values()
 	slices.SortFunc(tombstones, func(first, second *wire.Record) int { return cmp.Compare(first.Version, second.Version) })
-	for ; s.tombstoneSize > MaxTombstoneSize*3/4; tombstones = tombstones[1:] {
-		table.MinStartVersion = max(table.MinStartVersion, tombstones[0].Version)
-		s.deleteTombstone(tombstones[0].Key)
-	}
-	s.storeImportTable(table)
-}
-
-func (s *State) storeTombstone(record *wire.Record) {
-	s.deleteTombstone(record.Key)
-	s.tombstones.Set(record.Key, record)
-	s.tombstoneSize += page.GetRecordSize(record)
-	s.itemHashSum += s.hashItem(record)
-}
-
-func (s *State) deleteTombstone(key string) {
-	if record, exists := s.tombstones.Delete(key); exists {
-		s.tombstoneSize -= page.GetRecordSize(record)
-		s.itemHashSum -= s.hashItem(record)
+	for ; t.tombstoneSize > MaxTombstoneSize*3/4; tombstones = tombstones[1:] {
+		t.header.MinStartVersion = max(t.header.MinStartVersion, tombstones[0].Version)
+		t.deleteTombstone(tombstones[0].Key)
 	}
 }
 
-// GetRequestedView answers request. The view has an ImportView only if the requested run accepts swaps.
-func (s *State) GetRequestedView(request *wire.ViewRequest) *wire.View {
-	view := s.GetView(request.Key, 1, request.AfterVersion)
-	run := findActiveRun(s.imports, request.ImportRun)
-	if run == nil {
+func hashTombstone(record *wire.Record) uint64 { return xxhash.Sum64(wire.AppendValue(nil, record)) }
+
+func (t *ImportTable) storeTombstone(record *wire.Record) {
+	t.deleteTombstone(record.Key)
+	t.tombstones.Set(record.Key, record)
+	t.tombstoneSize += page.GetRecordSize(record)
+	t.tombstoneHashSum += hashTombstone(record)
+}
+
+func (t *ImportTable) deleteTombstone(key string) {
+	if record, exists := t.tombstones.Delete(key); exists {
+		t.tombstoneSize -= page.GetRecordSize(record)
+		t.tombstoneHashSum -= hashTombstone(record)
+	}
+}
+
+// GetTombstoneHashSum returns the tombstones' part of the state's digest.
+func (t *ImportTable) GetTombstoneHashSum() uint64 { return t.tombstoneHashSum }
+
+// AscendTombstones visits the tombstones from the key start on, until visit returns false.
+func (t *ImportTable) AscendTombstones(start string, visit func(key string, record *wire.Record) bool) {
+	t.tombstones.Ascend(start, visit)
+}
+
+// GetRunView describes the run id for the keys from firstKey to lastKey that are less than end, unless end is empty.
+func (t *ImportTable) GetRunView(id wire.WriteID, firstKey, lastKey, end string) wire.ImportView {
+	view := wire.ImportView{RestoredVersion: t.header.RestoredVersion}
+	if view.Run, view.Status = t.FindRun(id); view.Status != wire.StatusApplied {
 		return view
 	}
-	view.Import = &wire.ImportView{StartVersion: run.StartVersion, RestoredVersion: s.imports.RestoredVersion, MaxUnrecordedVersion: run.ConfirmedVersion}
-	if hasUnconfirmedSkip(run) {
-		view.Import.MaxUnrecordedVersion = run.MinSkippedVersion - 1
-	}
-	s.tombstones.Ascend(request.Key, func(key string, record *wire.Record) bool {
-		if key > request.LastImportKey || view.End != "" && key >= view.End {
-			return false
+	t.tombstones.Ascend(firstKey, func(key string, record *wire.Record) bool {
+		isInRange := key <= lastKey && (end == "" || key < end)
+		if isInRange && record.Version > view.Run.StartVersion {
+			view.DeletedKeys = append(view.DeletedKeys, key)
 		}
-		if record.Version > run.StartVersion {
-			view.Import.DeletedKeys = append(view.Import.DeletedKeys, key)
-			view.Import.DeletedVersions = append(view.Import.DeletedVersions, record.Version)
-		}
-		return true
+		return isInRange
 	})
 	return view
 }

@@ -14,7 +14,7 @@ func TestIdenticalWriteNeedsItsPageOnlyAfterAChangeOfItsKey(t *testing.T) {
 		"import": func(f *importFixture) {
 			f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Swap{
 				OldSeeds: []wire.Seed{{1}}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed{2}}}},
-				ImportedKeys: []wire.KeyHash{wire.HashKey("a")}, ImportID: f.newRunID().ID, Version: f.state.Metadata.Version,
+				ImportedKeys: []wire.KeyHash{wire.HashKey("a")}, ImportID: f.newID(), Version: f.state.Metadata.Version,
 			}})
 		},
 		"restore": func(f *importFixture) {

@@ -35,7 +35,7 @@ func (f *importFixture) sendDerivedWrite(expected wire.Status, sentAt time.Durat
 func (f *importFixture) flushRecent() {
 	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Swap{
 		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, Version: f.state.Metadata.Version,
-		NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed(f.newRunID().ID)}}},
+		NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed(f.newID())}}},
 	}})
 }
 

@@ -87,7 +87,7 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 		encodeItem, ascend := newRunEncoder(e, e.codeRecord), s.recent.Ascend
 		switch cursor.kind {
 		case kindTombstone:
-			ascend = s.tombstones.Ascend
+			ascend = s.imports.AscendTombstones
 		case kindLegacyTombstone:
 			ascend = s.legacyImports.AscendTombstones
 		}
@@ -137,7 +137,7 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		case kindRecord:
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeRecord(&record) })
 		case kindTombstone:
-			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeTombstone(&record) })
+			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.imports.storeTombstone(&record) })
 		case kindLegacyTombstone:
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.legacyImports.StoreTombstone(&record) })
 		case kindResult:

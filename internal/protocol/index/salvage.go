@@ -16,7 +16,7 @@ func (s *State) StartReset(descriptor *wire.Descriptor) *State {
 	salvage.UndecidedCount += descriptor.Source.UndecidedCount
 	next.Epoch, next.Applied, next.Successor, next.salvage = empty.Epoch, empty.Applied, nil, &salvage
 	next.TermEnds = nil
-	next.storeImportTable(nil)
+	next.imports = newImportTable(nil)
 	if s.isLegacy() {
 		// Another member may have started this group with the old program.
 		next.getLegacyShard().StartReset(empty.Metadata.Version, descriptor)
@@ -60,11 +60,8 @@ func (s *State) applySwapToSalvage(swap *wire.Swap, merged []*wire.Record) (remo
 	}
 	if swap.IsSalvage && len(swap.LostRanges) > 0 {
 		salvage.LostRanges = slices.Concat(salvage.LostRanges, swap.LostRanges)
-		if s.salvage = new(salvage); s.imports != nil {
-			table := s.copyImportTable()
-			table.MinStartVersion = s.Metadata.Version
-			s.storeImportTable(table)
-		}
+		s.salvage = new(salvage)
+		s.imports.RecordRestore(s.Metadata.Version, true)
 	}
 	if !salvage.KeepsRecords {
 		return merged, true

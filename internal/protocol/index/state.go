@@ -38,14 +38,11 @@ type State struct {
 	recentQuota   quota
 	copySequences []uint64
 	// resultLimit is the ResultLimit of the command that is being applied. It is not part of a snapshot.
-	resultLimit int
-	// imports is immutable. While it is not nil, tombstones gets every deletion.
-	imports       *wire.ImportTable
-	tombstones    *btree.Map[string, *wire.Record]
-	tombstoneSize int
+	resultLimit   int
+	imports       ImportTable
 	salvage       *wire.Salvage
 	legacyImports legacy.Imports
-	// itemHashSum is the sum of hashItem over pages, recent, results, copy sequences, imports and tombstones.
+	// itemHashSum is the sum of hashItem over pages, recent, results and copy sequences.
 	itemHashSum    uint64
 	encodingBuffer []byte
 }
@@ -89,11 +86,11 @@ func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Metadata: snapshot.Metadata,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, resultQuota: snapshot.ResultCharges, recentQuota: snapshot.RecentCharges,
-		TermEnds:   snapshot.TermEnds,
-		salvage:    snapshot.Salvage,
-		pages:      new(btree.Map[string, *wire.Page]),
-		tombstones: new(btree.Map[string, *wire.Record]),
-		recent:     new(btree.Map[string, *wire.Record]),
+		TermEnds: snapshot.TermEnds,
+		salvage:  snapshot.Salvage,
+		pages:    new(btree.Map[string, *wire.Page]),
+		imports:  newImportTable(snapshot.Imports),
+		recent:   new(btree.Map[string, *wire.Record]),
 		results: btree.NewBTreeGOptions(func(first, second wire.WriteRecord) bool {
 			return bytes.Compare(first.ID[:], second.ID[:]) < 0
 		}, btree.Options{NoLocks: true}),
@@ -104,9 +101,8 @@ func newState(snapshot *wire.State) *State {
 	for index := range snapshot.Recent {
 		state.storeRecord(&snapshot.Recent[index])
 	}
-	state.storeImportTable(snapshot.Imports)
 	for index := range snapshot.Tombstones {
-		state.storeTombstone(&snapshot.Tombstones[index])
+		state.imports.storeTombstone(&snapshot.Tombstones[index])
 	}
 	loadResult := state.newResultLoader()
 	for _, result := range snapshot.Results {
@@ -132,7 +128,7 @@ func (s *State) newResultLoader() func(wire.WriteRecord) {
 func (s *State) GetHeader() *wire.State {
 	return &wire.State{
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Metadata: s.Metadata, Watermark: s.Watermark,
-		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota, Imports: s.imports, Salvage: s.salvage,
+		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota, Imports: s.imports.GetHeader(), Salvage: s.salvage,
 		LegacyImports: s.legacyImports.GetEncodedTable(),
 	}
 }
@@ -148,9 +144,10 @@ func (s *State) GetSnapshot() *wire.State {
 	for _, record := range s.recent.Values() {
 		snapshot.Recent = append(snapshot.Recent, *record)
 	}
-	for _, record := range s.tombstones.Values() {
+	s.imports.AscendTombstones("", func(_ string, record *wire.Record) bool {
 		snapshot.Tombstones = append(snapshot.Tombstones, *record)
-	}
+		return true
+	})
 	s.legacyImports.AscendTombstones("", func(_ string, record *wire.Record) bool {
 		snapshot.LegacyTombstones = append(snapshot.LegacyTombstones, *record)
 		return true
@@ -164,7 +161,7 @@ func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer, clone.legacyImports = nil, s.legacyImports.Clone()
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
-	clone.copySequences, clone.tombstones = slices.Clone(s.copySequences), s.tombstones.Copy()
+	clone.copySequences, clone.imports = slices.Clone(s.copySequences), s.imports.Clone()
 	return &clone
 }
 

@@ -102,7 +102,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		s.Metadata.Version++
 		record.Version, outcome.Version = s.Metadata.Version, s.Metadata.Version
 		effect.addSuperseded(s.storeRecord(&record))
-		s.retainTombstone(&record)
+		s.imports.RecordWrite(&record)
 		s.updateKeyMarker(write)
 	}
 	s.postponeCatchUp(write.RetainedUntil)

@@ -2,8 +2,10 @@ package maintenance
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -49,9 +51,42 @@ type importEntry struct {
 	reference *wire.Reference
 }
 
-// Import stores request. authorize returns a catalog version at which the request is allowed; its second
-// and later calls follow a rejection, and must refresh the catalog.
-func (m *Maintainer) Import(request api.ImportRequest, authorize func(isRetry bool, done func(wire.Version, error)), done func(api.ImportResult, error)) {
+// Import implements api.Operations.
+func (i *Importer) Import(request api.ImportRequest, done func(api.ImportResult, error)) {
+	if err := cmp.Or(i.Authorizer.CheckWriteIDs(request.ID), i.Authorizer.CheckWriteIDs(request.CancelIDs...)); err != nil {
+		done(api.ImportResult{}, err)
+		return
+	}
+	keys := make([]string, len(request.Entries))
+	for position, entry := range request.Entries {
+		keys[position] = entry.Key
+	}
+	authorize := func(isRetry bool, done func(wire.Version, error)) {
+		if isRetry {
+			i.Authorizer.RefreshCatalog(func(error) { i.Authorizer.AuthorizeKeys(request.TokenHash, keys, done) })
+		} else {
+			i.Authorizer.AuthorizeKeys(request.TokenHash, keys, done)
+		}
+	}
+	start := func(err error) {
+		if err != nil {
+			done(api.ImportResult{}, err)
+		} else {
+			i.Maintainer.importEntries(request, authorize, done)
+		}
+	}
+	authorize(false, func(_ wire.Version, err error) {
+		if err != nil || request.RestoreGeneration != 0 {
+			start(err)
+		} else {
+			i.CheckRestore(start)
+		}
+	})
+}
+
+// importEntries stores request. authorize returns a catalog version at which the request is allowed. With isRetry, it
+// follows a rejection, and must refresh the catalog.
+func (m *Maintainer) importEntries(request api.ImportRequest, authorize func(isRetry bool, done func(wire.Version, error)), done func(api.ImportResult, error)) {
 	byShard := map[wire.ShardID][]importEntry{}
 	for _, entry := range slices.Backward(request.Entries) {
 		shard := wire.GetShard(entry.Key, m.directory.GetShardCount())
@@ -87,9 +122,9 @@ func (t *shardImport) cancelAttempts(ids []wire.WriteID) {
 		t.importNextPage()
 		return
 	}
-	command := wire.ImportCommand{Action: wire.ImportCancelAttempts, Run: wire.ImportRunID{ID: t.request.ID}, PreviousIDs: ids}
+	command := wire.ImportCommand{Action: wire.ImportCancelAttempts, ID: t.request.ID, PreviousIDs: ids}
 	request := api.ImportRunRequest{Shards: []wire.ShardID{t.shard}, Command: command, TokenHash: t.request.TokenHash}
-	t.maintainer.UpdateImportRun(request, func(result api.ImportRunResult, err error) {
+	t.maintainer.commitImportCommand(request, func(result api.ImportRunResult, err error) {
 		if err != nil {
 			t.done(err)
 			return
@@ -117,7 +152,7 @@ func (t *shardImport) importNextPage() {
 			}
 			r.swap.CatalogVersion, r.swap.ImportID, r.parallelism = catalogVersion, t.request.ID, importParallelism
 			r.token = wire.GetTokenTag(t.request.TokenHash)
-			t.recordUnconfirmedSkips(r, entries, func() { t.commitEntries(r, entries) })
+			t.commitEntries(r, entries)
 		})
 	})
 }
@@ -130,8 +165,8 @@ func (t *shardImport) loadPage(done func(*rewrite, []importEntry, error)) {
 		if err == nil {
 			err = checkRestore(view, t.request.RestoreGeneration)
 		}
-		if err == nil && t.request.RestoreGeneration == 0 && view.Import == nil {
-			err = api.ErrImportEnded
+		if err == nil && t.request.RestoreGeneration == 0 {
+			err = checkRun(view)
 		}
 		if err != nil {
 			done(nil, nil, err)
@@ -158,6 +193,14 @@ func checkRestore(view *wire.View, generation wire.Generation) error {
 	return nil
 }
 
+// checkRun accepts a view whose run may store keys.
+func checkRun(view *wire.View) error {
+	if len(view.Imports) != 1 {
+		return getImportError(view.Shard, wire.StatusImportUnknown)
+	}
+	return getImportError(view.Shard, view.Imports[0].Status)
+}
+
 func hasValue(record *wire.Record, value []byte) bool {
 	if record.Value != nil {
 		return record.Value.Digest == sha256.Sum256(value)
@@ -165,9 +208,12 @@ func hasValue(record *wire.Record, value []byte) bool {
 	return bytes.Equal(record.Inline, value)
 }
 
-// selectEntries returns the entries to store over records, and what storing them does. view.Import is nil in a restore.
+// selectEntries returns the entries to store over records, and what storing them does.
 func (t *shardImport) selectEntries(records []wire.Record, view *wire.View, entries []importEntry) (selected []*importEntry, counts api.ImportResult, err error) {
-	run := view.Import
+	var run *wire.ImportView
+	if t.request.RestoreGeneration == 0 {
+		run = &view.Imports[0]
+	}
 	for position := range entries {
 		entry := &entries[position]
 		current, exists := findRecord(records, entry.Key)
@@ -176,12 +222,12 @@ func (t *shardImport) selectEntries(records []wire.Record, view *wire.View, entr
 			continue
 		case !exists:
 			counts.CreatedCount++
-		case run != nil && records[current].Version > run.StartVersion:
+		case run != nil && records[current].Version > run.Run.StartVersion:
 			// An equal value is normally that of an earlier attempt. A restored one may be older or newer than the run.
 			if hasValue(&records[current], entry.Value) {
 				counts.StoredCount++
 			} else if records[current].Version <= run.RestoredVersion && !t.request.IfAbsent {
-				return nil, counts, api.ErrImportRestored
+				return nil, counts, fmt.Errorf("shard %d: %w", t.shard, api.ErrImportRestored)
 			}
 			continue
 		case t.request.IfAbsent:
@@ -193,38 +239,6 @@ func (t *shardImport) selectEntries(records []wire.Record, view *wire.View, entr
 		selected = append(selected, entry)
 	}
 	return selected, counts, nil
-}
-
-// recordUnconfirmedSkips calls next once the shard knows the oldest key of entries that only an assumed start makes the run skip.
-func (t *shardImport) recordUnconfirmedSkips(r *rewrite, entries []importEntry, next func()) {
-	run := r.view.Import
-	if run == nil || run.MaxUnrecordedVersion <= run.StartVersion {
-		next()
-		return
-	}
-	minVersion := run.MaxUnrecordedVersion + 1
-	for _, entry := range entries {
-		if current, exists := findRecord(r.records, entry.Key); exists {
-			if record := &r.records[current]; record.Version > run.StartVersion && !t.request.IfAbsent && !hasValue(record, entry.Value) {
-				minVersion = min(minVersion, record.Version)
-			}
-		} else if position, isDeleted := slices.BinarySearch(run.DeletedKeys, entry.Key); isDeleted {
-			minVersion = min(minVersion, run.DeletedVersions[position])
-		}
-	}
-	if minVersion > run.MaxUnrecordedVersion {
-		next()
-		return
-	}
-	command := wire.ImportCommand{Action: wire.ImportRecordSkip, Run: t.request.Run, SkippedVersion: minVersion}
-	request := api.ImportRunRequest{Shards: []wire.ShardID{t.shard}, Command: command, TokenHash: t.request.TokenHash}
-	t.maintainer.UpdateImportRun(request, func(_ api.ImportRunResult, err error) {
-		if err != nil {
-			t.done(err)
-		} else {
-			next()
-		}
-	})
 }
 
 func findRecord(records []wire.Record, key string) (position int, exists bool) {

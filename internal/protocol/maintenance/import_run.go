@@ -1,38 +1,58 @@
 package maintenance
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// UpdateImportRun commits the command of request in its shards. One shard's error does not stop the others, so that
-// a failed import is closed wherever that is possible.
-func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+// Authorizer checks the requests of an Importer. A coordinator implements it.
+type Authorizer interface {
+	CheckWriteIDs(ids ...wire.WriteID) error
+	AuthorizeKeys(hash wire.Digest, keys []string, done func(wire.Version, error))
+	RefreshCatalog(done func(error))
+}
+
+// Importer implements the import methods of api.Operations.
+type Importer struct {
+	Maintainer *Maintainer
+	Authorizer Authorizer
+	// CheckRestore fails while a restore of all shards refuses writes.
+	CheckRestore func(done func(error))
+	// RecordWriteIDLead succeeds once any later reset of a shard will expire ids.
+	RecordWriteIDLead func(ids []wire.WriteID, done func(error))
+}
+
+// UpdateImportRun implements api.Operations.
+func (i *Importer) UpdateImportRun(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
+	i.RecordWriteIDLead(append([]wire.WriteID{request.Command.ID}, request.Command.PreviousIDs...), func(err error) {
+		if err != nil {
+			done(api.ImportRunResult{}, err)
+		} else {
+			i.Maintainer.commitImportCommand(request, done)
+		}
+	})
+}
+
+// commitImportCommand continues after one shard's error, so that a run ends wherever that is possible.
+func (m *Maintainer) commitImportCommand(request api.ImportRunRequest, done func(api.ImportRunResult, error)) {
 	total := api.ImportRunResult{StartVersions: map[wire.ShardID]wire.Version{}}
-	var firstError error
-	request.Command.ConfirmsStart, request.Command.RecomputesStart = true, true
-	request.Command.RefusesByConfirmedStart, request.Command.RefusesLateRuns = true, true
+	var failure, refusal error
 	rpc.RunParallel(len(request.Shards), importParallelism, func(position int, done func(error)) {
-		shard, body := request.Shards[position], request.Command
-		command := wire.Command{Body: &body, Token: wire.GetTokenTag(request.TokenHash)}
-		resetVersion := m.directory.Catalog.GetResetVersion(shard)
-		body.PrecedesReset = request.StartCatalogVersion != 0 && request.StartCatalogVersion < resetVersion
+		shard, command := request.Shards[position], wire.Command{Body: &request.Command, Token: wire.GetTokenTag(request.TokenHash)}
 		m.groups.Propose(shard, wire.ClassMaintenance, command, m.newOperation(shard).Deadline, func(result wire.Result, err error) {
-			if err == nil {
-				err = getImportRunError(result.Status)
-			}
-			if err == nil && request.AssumedCatalogVersion != 0 && request.AssumedCatalogVersion < resetVersion {
-				err = api.ErrAssumedStartOutdated
-			}
-			// These errors ask for a flag, so they must not hide a shard that needs the command again, or refuses it permanently.
-			if firstError == nil || err != nil && (errors.Is(firstError, api.ErrImportUnconfirmed) || errors.Is(firstError, api.ErrAssumedStartOutdated)) {
-				firstError = err
-			}
-			if shard == wire.SystemShard {
-				total.StartCatalogVersion = max(result.Version, result.ConfirmedVersion)
+			if err = cmp.Or(err, getImportError(shard, result.Status)); errors.Is(err, api.ErrImportRefused) {
+				refusal = cmp.Or(refusal, err)
+			} else {
+				failure = cmp.Or(failure, err)
 			}
 			if result.Version != 0 {
 				total.StartVersions[shard] = result.Version
@@ -42,32 +62,52 @@ func (m *Maintainer) UpdateImportRun(request api.ImportRunRequest, done func(api
 			}
 			done(nil)
 		})
-	}, func(error) { done(total, firstError) })
+	}, func(error) {
+		// A refusal is final, so it must not hide a shard that needs the command again.
+		done(total, cmp.Or(failure, refusal))
+	})
 }
 
-func getImportRunError(status wire.Status) error {
-	switch status {
-	case wire.StatusApplied:
+// ListOpenImports implements api.Operations.
+func (i *Importer) ListOpenImports(shards []wire.ShardID, done func([]api.OpenImport, error)) {
+	m, imports := i.Maintainer, map[wire.WriteID]api.OpenImport{}
+	rpc.RunParallel(len(shards), importParallelism, func(position int, done func(error)) {
+		shard, request := shards[position], wire.ViewRequest{ListsImports: true, AfterVersion: math.MaxUint64}
+		m.groups.RequestView(shard, request, m.newOperation(shard).Deadline, func(view *wire.View, err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			for _, open := range view.Imports {
+				total := imports[open.Run.ID]
+				imports[open.Run.ID] = api.OpenImport{
+					ID: open.Run.ID, Token: open.Run.Token, ShardCount: total.ShardCount + 1, Counts: total.Counts.Add(open.Run.Counts),
+					Refusal: cmp.Or(total.Refusal, getImportError(shard, open.Status)),
+				}
+			}
+			done(nil)
+		})
+	}, func(err error) {
+		done(slices.SortedFunc(maps.Values(imports), func(first, second api.OpenImport) int { return bytes.Compare(first.ID[:], second.ID[:]) }), err)
+	})
+}
+
+var importErrors = map[wire.Status]error{
+	wire.StatusImportUnknown:   api.ErrImportUnknown,
+	wire.StatusImportEnded:     api.ErrImportEnded,
+	wire.StatusImportSuspended: api.ErrImportSuspended,
+	wire.StatusImportOutdated:  api.ErrImportOutdated,
+	wire.StatusImportReverted:  api.ErrImportReverted,
+	wire.StatusImportLimit:     api.ErrImportLimit,
+	wire.StatusCancelled:       api.ErrWriteCancelled,
+	wire.StatusIDExpired:       api.ErrWriteIDExpired,
+	wire.StatusFull:            api.ErrShardFull,
+	wire.StatusRestoring:       api.ErrRestoring,
+}
+
+func getImportError(shard wire.ShardID, status wire.Status) error {
+	if status == wire.StatusApplied {
 		return nil
-	case wire.StatusImportEnded:
-		return api.ErrImportEnded
-	case wire.StatusImportOutdated:
-		return api.ErrImportOutdated
-	case wire.StatusAssumedStartOutdated:
-		return api.ErrAssumedStartOutdated
-	case wire.StatusOutdated:
-		return api.ErrImportPartUndecided
-	case wire.StatusImportUnconfirmed:
-		return api.ErrImportUnconfirmed
-	case wire.StatusCancelled:
-		return api.ErrWriteCancelled
-	case wire.StatusIDExpired:
-		return api.ErrWriteIDExpired
-	case wire.StatusFull:
-		return api.ErrShardFull
-	case wire.StatusRestoring:
-		return api.ErrRestoring
-	default:
-		return api.ErrUnavailable
 	}
+	return fmt.Errorf("shard %d: %w", shard, cmp.Or(importErrors[status], api.ErrUnavailable))
 }

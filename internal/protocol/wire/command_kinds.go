@@ -129,7 +129,7 @@ func (s *Swap) getKind() CommandKind {
 	switch {
 	case len(s.ImportedKeys) == 0:
 		return KindFlushSwap
-	case s.ImportRun == ImportRunID{}:
+	case s.ImportRun == WriteID{}:
 		return KindRestoreSwap
 	default:
 		return KindImportSwap

@@ -65,7 +65,7 @@ type Swap struct {
 	// FreshVersions lists the records that the merge saw with a fresh value. NewPages lack their later references.
 	FreshVersions []Version
 	// ImportRun, unless zero, must be open. It is zero in a restore. ImportCounts describes ImportedKeys.
-	ImportRun    ImportRunID
+	ImportRun    WriteID
 	ImportCounts ImportCounts
 	// IsSalvage restricts the swap to the restore in the generation of Version. NewPages lack the unreadable keys of LostRanges.
 	IsSalvage  bool
@@ -122,9 +122,9 @@ const (
 	StatusMalformed
 	// StatusRestoring rejects a write to a shard whose restore is not complete.
 	StatusRestoring
-	// StatusImportEnded rejects a command of an import run that is unknown, closed, suspended or has a greater fence.
+	// StatusImportEnded refuses an import run that was finished, or a start of one that has ended in any way.
 	StatusImportEnded
-	// StatusImportOutdated rejects an import run that started before ImportTable.MinStartVersion.
+	// StatusImportOutdated refuses an import run that started before ImportTable.MinStartVersion.
 	StatusImportOutdated
 	// StatusLookupRequired rejects an unconditional write with a derived ID that needs PageSeed and PageVersion.
 	StatusLookupRequired
@@ -134,11 +134,14 @@ const (
 	StatusConflictOrCopy
 	// StatusDiskFull is a leader's answer to a write with an inline value, which it has not appended.
 	StatusDiskFull
-	// StatusImportUnconfirmed answers the completion of a run that has skipped a key only because of an assumed start.
-	StatusImportUnconfirmed
-	// StatusAssumedStartOutdated answers the opening of a part whose assumed start precedes ImportTable.MinStartVersion,
-	// and whose confirmed start does not. The run is open, but accepts no swap.
-	StatusAssumedStartOutdated
+	// StatusImportUnknown refuses an import run of which the shard has no record.
+	StatusImportUnknown
+	// StatusImportSuspended refuses an import run until its ImportResume.
+	StatusImportSuspended
+	// StatusImportReverted refuses an import run that started before ImportTable.RevertedVersion.
+	StatusImportReverted
+	// StatusImportLimit refuses the start of an import run of a token that has too many open ones.
+	StatusImportLimit
 )
 
 // ImpliesCommit reports that a proposal with this status has committed its copy sequences. A member can send the other
@@ -155,6 +158,4 @@ type Result struct {
 	Merged []MergedResult
 	// ImportCounts is set for an ImportCommand whose run exists. Version is then the run's start version.
 	ImportCounts *ImportCounts
-	// ConfirmedVersion is then that field of the run.
-	ConfirmedVersion Version
 }

@@ -2939,34 +2939,6 @@ func (z DrawOrder) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z EarlierInput) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *EarlierInput) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = EarlierInput(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z EarlierInput) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -4128,37 +4100,17 @@ func (z ImportAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint8(o, uint8(z.Action))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.Run.ID)[:])
-	o = msgp.AppendUint32(o, z.Run.Fence)
-	o = msgp.AppendUint64(o, uint64(z.MaxVersion))
+	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PreviousIDs)))
 	for za0002 := range z.PreviousIDs {
 		o = msgp.AppendBytes(o, (z.PreviousIDs[za0002])[:])
 	}
-	o, err = z.Parts.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Parts")
-		return
-	}
-	o = msgp.AppendUint16(o, z.PartNumber)
-	o = msgp.AppendUint64(o, z.HeadDigest)
+	o = msgp.AppendBool(o, z.IsTransient)
+	o = msgp.AppendUint64(o, uint64(z.MaxVersion))
 	o = msgp.AppendUint64(o, z.AttemptDigest)
-	o = msgp.AppendBool(o, z.PrecedesReset)
-	o = msgp.AppendBool(o, z.ConfirmsStart)
-	o = msgp.AppendUint64(o, uint64(z.SkippedVersion))
-	o = msgp.AppendBool(o, z.RecomputesStart)
-	o = msgp.AppendUint8(o, uint8(z.EarlierInput))
-	o = msgp.AppendBool(o, z.ResendsEntries)
-	o = msgp.AppendBool(o, z.RefusesPrepared)
-	o = msgp.AppendUint64(o, z.ReimportID)
-	o = msgp.AppendBool(o, z.HasRejectedLines)
-	o = msgp.AppendBool(o, z.RefusesByConfirmedStart)
-	o = msgp.AppendBool(o, z.RefusesLateRuns)
 	return
 }
 
@@ -4183,36 +4135,39 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Run")
+			err = msgp.WrapError(err, "PreviousIDs")
 			return
 		}
-		for zb0003 > 0 {
-			bts, err = msgp.ReadExactBytes(bts, (z.Run.ID)[:])
+		if cap(z.PreviousIDs) >= int(zb0003) {
+			z.PreviousIDs = (z.PreviousIDs)[:zb0003]
+		} else {
+			z.PreviousIDs = make([]WriteID, zb0003)
+		}
+		for za0002 := range z.PreviousIDs {
+			bts, err = msgp.ReadExactBytes(bts, (z.PreviousIDs[za0002])[:])
 			if err != nil {
-				err = msgp.WrapError(err, "Run", "ID")
+				err = msgp.WrapError(err, "PreviousIDs", za0002)
 				return
 			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Run.Fence, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Run", "Fence")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTransient, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTransient")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4229,150 +4184,9 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PreviousIDs")
-			return
-		}
-		if cap(z.PreviousIDs) >= int(zb0005) {
-			z.PreviousIDs = (z.PreviousIDs)[:zb0005]
-		} else {
-			z.PreviousIDs = make([]WriteID, zb0005)
-		}
-		for za0002 := range z.PreviousIDs {
-			bts, err = msgp.ReadExactBytes(bts, (z.PreviousIDs[za0002])[:])
-			if err != nil {
-				err = msgp.WrapError(err, "PreviousIDs", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Parts.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parts")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.PartNumber, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PartNumber")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HeadDigest, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HeadDigest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.AttemptDigest, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "AttemptDigest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.PrecedesReset, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PrecedesReset")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ConfirmsStart, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ConfirmsStart")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SkippedVersion")
-				return
-			}
-			z.SkippedVersion = Version(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RecomputesStart, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RecomputesStart")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0007 uint8
-			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlierInput")
-				return
-			}
-			z.EarlierInput = EarlierInput(zb0007)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ResendsEntries, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ResendsEntries")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RefusesPrepared, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RefusesPrepared")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ReimportID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReimportID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasRejectedLines, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasRejectedLines")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RefusesByConfirmedStart, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RefusesByConfirmedStart")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RefusesLateRuns, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RefusesLateRuns")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4392,7 +4206,7 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + z.Parts.Msgsize() + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -4459,122 +4273,21 @@ func (z ImportCounts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ImportParts) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, z.Count)
-	o = msgp.AppendUint64(o, uint64(z.Scope))
-	o = msgp.AppendUint64(o, z.InputDigest)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ImportParts) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Count, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Count")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint64
-			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Scope")
-				return
-			}
-			z.Scope = KeyHash(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.InputDigest, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "InputDigest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ImportParts) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.Run.ID)[:])
-	o = msgp.AppendUint32(o, z.Run.Fence)
-	o = msgp.AppendBool(o, z.IsSuspended)
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint64(o, uint64(z.Token))
 	o = msgp.AppendUint64(o, uint64(z.StartVersion))
 	o = msgp.AppendInt64(o, int64(z.RenewedAt))
-	o = msgp.AppendUint64(o, uint64(z.Token))
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.Counts.StoredCount)
 	o = msgp.AppendInt(o, z.Counts.CreatedCount)
 	o = msgp.AppendInt(o, z.Counts.OverwrittenCount)
-	o, err = z.Parts.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Parts")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.CompleteParts)))
-	for za0002 := range z.CompleteParts {
-		o = msgp.AppendUint16(o, z.CompleteParts[za0002])
-	}
-	o = msgp.AppendBool(o, z.IsInputAssumed)
-	o = msgp.AppendUint64(o, z.HeadDigest)
-	o = msgp.AppendUint64(o, uint64(z.ConfirmedVersion))
-	o = msgp.AppendUint64(o, uint64(z.MinSkippedVersion))
-	o = msgp.AppendBool(o, z.IsComplete)
-	o = msgp.AppendBool(o, z.IsImportOver)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.PreparedParts)))
-	for za0003 := range z.PreparedParts {
-		o = msgp.AppendUint16(o, z.PreparedParts[za0003])
-	}
-	o = msgp.AppendBool(o, z.IsAbandoned)
-	o = msgp.AppendUint64(o, z.EndedInputDigest)
-	o = msgp.AppendUint64(o, uint64(z.EndedStartVersion))
-	o = msgp.AppendUint64(o, z.ReimportID)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.ImportIDs)))
-	for za0004 := range z.ImportIDs {
-		o = msgp.AppendUint64(o, z.ImportIDs[za0004])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RejectedParts)))
-	for za0005 := range z.RejectedParts {
-		o = msgp.AppendUint16(o, z.RejectedParts[za0005])
-	}
-	o = msgp.AppendUint64(o, z.EndedImportID)
-	o = msgp.AppendBool(o, z.HasRefusedRun)
+	o = msgp.AppendBool(o, z.IsTransient)
+	o = msgp.AppendBool(o, z.IsSuspended)
 	return
 }
 
@@ -4587,44 +4300,22 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Run")
+			err = msgp.WrapError(err, "ID")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = msgp.ReadExactBytes(bts, (z.Run.ID)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Run", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Run.Fence, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Run", "Fence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsSuspended, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsSuspended")
-			return
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+			z.Token = TokenTag(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4653,31 +4344,19 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Token")
-				return
-			}
-			z.Token = TokenTag(zb0005)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Counts")
 			return
 		}
-		for zb0006 > 0 {
+		for zb0005 > 0 {
 			z.Counts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Counts", "StoredCount")
 				return
 			}
-			if zb0006--; zb0006 == 0 {
+			if zb0005--; zb0005 == 0 {
 				break
 			}
 			z.Counts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
@@ -4685,7 +4364,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Counts", "CreatedCount")
 				return
 			}
-			if zb0006--; zb0006 == 0 {
+			if zb0005--; zb0005 == 0 {
 				break
 			}
 			z.Counts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
@@ -4693,10 +4372,10 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Counts", "OverwrittenCount")
 				return
 			}
-			if zb0006--; zb0006 == 0 {
+			if zb0005--; zb0005 == 0 {
 				break
 			}
-			for ; zb0006 > 0; zb0006-- {
+			for ; zb0005 > 0; zb0005-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -4707,201 +4386,17 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Parts.UnmarshalMsg(bts)
+		z.IsTransient, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Parts")
+			err = msgp.WrapError(err, "IsTransient")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.IsSuspended, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CompleteParts")
-			return
-		}
-		if cap(z.CompleteParts) >= int(zb0007) {
-			z.CompleteParts = (z.CompleteParts)[:zb0007]
-		} else {
-			z.CompleteParts = make([]uint16, zb0007)
-		}
-		for za0002 := range z.CompleteParts {
-			z.CompleteParts[za0002], bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "CompleteParts", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsInputAssumed, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsInputAssumed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HeadDigest, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HeadDigest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ConfirmedVersion")
-				return
-			}
-			z.ConfirmedVersion = Version(zb0008)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0009 uint64
-			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "MinSkippedVersion")
-				return
-			}
-			z.MinSkippedVersion = Version(zb0009)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsComplete")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsImportOver, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsImportOver")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PreparedParts")
-			return
-		}
-		if cap(z.PreparedParts) >= int(zb0010) {
-			z.PreparedParts = (z.PreparedParts)[:zb0010]
-		} else {
-			z.PreparedParts = make([]uint16, zb0010)
-		}
-		for za0003 := range z.PreparedParts {
-			z.PreparedParts[za0003], bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "PreparedParts", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.IsAbandoned, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsAbandoned")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.EndedInputDigest, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EndedInputDigest")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EndedStartVersion")
-				return
-			}
-			z.EndedStartVersion = Version(zb0011)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ReimportID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReimportID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ImportIDs")
-			return
-		}
-		if cap(z.ImportIDs) >= int(zb0012) {
-			z.ImportIDs = (z.ImportIDs)[:zb0012]
-		} else {
-			z.ImportIDs = make([]uint64, zb0012)
-		}
-		for za0004 := range z.ImportIDs {
-			z.ImportIDs[za0004], bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ImportIDs", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0013 uint32
-		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RejectedParts")
-			return
-		}
-		if cap(z.RejectedParts) >= int(zb0013) {
-			z.RejectedParts = (z.RejectedParts)[:zb0013]
-		} else {
-			z.RejectedParts = make([]uint16, zb0013)
-		}
-		for za0005 := range z.RejectedParts {
-			z.RejectedParts[za0005], bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RejectedParts", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.EndedImportID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EndedImportID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.HasRefusedRun, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "HasRefusedRun")
+			err = msgp.WrapError(err, "IsSuspended")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4921,89 +4416,37 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 3 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + z.Parts.Msgsize() + msgp.ArrayHeaderSize + (len(z.CompleteParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PreparedParts) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportIDs) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.RejectedParts) * (msgp.Uint16Size)) + msgp.Uint64Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ImportRunID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.ID)[:])
-	o = msgp.AppendUint32(o, z.Fence)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ImportRunID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Fence, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ImportRunID) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-	for za0001 := range z.Runs {
-		o, err = z.Runs[za0001].MarshalMsg(o)
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OpenRuns)))
+	for za0001 := range z.OpenRuns {
+		o, err = z.OpenRuns[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001)
+			err = msgp.WrapError(err, "OpenRuns", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedRuns)))
+	for za0002 := range z.FinishedRuns {
+		o, err = z.FinishedRuns[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FinishedRuns", za0002)
 			return
 		}
 	}
 	o = msgp.AppendUint64(o, uint64(z.MinStartVersion))
-	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
-	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
-	o = msgp.AppendInt64(o, int64(z.UpdatedAt))
 	o = msgp.AppendUint64(o, uint64(z.MaxStartVersion))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EvictedParts)))
-	for za0002 := range z.EvictedParts {
-		o, err = z.EvictedParts[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "EvictedParts", za0002)
-			return
-		}
-	}
+	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
+	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
+	o = msgp.AppendUint64(o, uint64(z.RevertedVersion))
+	o = msgp.AppendInt64(o, int64(z.UpdatedAt))
 	return
 }
 
@@ -5019,32 +4462,41 @@ func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs")
+			err = msgp.WrapError(err, "OpenRuns")
 			return
 		}
-		if cap(z.Runs) >= int(zb0002) {
-			z.Runs = (z.Runs)[:zb0002]
+		if cap(z.OpenRuns) >= int(zb0002) {
+			z.OpenRuns = (z.OpenRuns)[:zb0002]
 		} else {
-			z.Runs = make([]ImportRun, zb0002)
+			z.OpenRuns = make([]ImportRun, zb0002)
 		}
-		for za0001 := range z.Runs {
-			bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.OpenRuns {
+			bts, err = z.OpenRuns[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Runs", za0001)
+				err = msgp.WrapError(err, "OpenRuns", za0001)
 				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FinishedRuns")
+			return
+		}
+		if cap(z.FinishedRuns) >= int(zb0003) {
+			z.FinishedRuns = (z.FinishedRuns)[:zb0003]
+		} else {
+			z.FinishedRuns = make([]ImportRun, zb0003)
+		}
+		for za0002 := range z.FinishedRuns {
+			bts, err = z.FinishedRuns[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "MinStartVersion")
+				err = msgp.WrapError(err, "FinishedRuns", za0002)
 				return
 			}
-			z.MinStartVersion = Version(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5053,22 +4505,22 @@ func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0004 uint64
 			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RestoredVersion")
+				err = msgp.WrapError(err, "MinStartVersion")
 				return
 			}
-			z.RestoredVersion = Version(zb0004)
+			z.MinStartVersion = Version(zb0004)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0005 int64
-			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RetainedUntil")
+				err = msgp.WrapError(err, "MaxStartVersion")
 				return
 			}
-			z.RetainedUntil = Timestamp(zb0005)
+			z.MaxStartVersion = Version(zb0005)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5077,10 +4529,10 @@ func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0006 int64
 			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "UpdatedAt")
+				err = msgp.WrapError(err, "RetainedUntil")
 				return
 			}
-			z.UpdatedAt = Timestamp(zb0006)
+			z.RetainedUntil = Timestamp(zb0006)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5089,31 +4541,34 @@ func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0007 uint64
 			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "MaxStartVersion")
+				err = msgp.WrapError(err, "RestoredVersion")
 				return
 			}
-			z.MaxStartVersion = Version(zb0007)
+			z.RestoredVersion = Version(zb0007)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EvictedParts")
-			return
-		}
-		if cap(z.EvictedParts) >= int(zb0008) {
-			z.EvictedParts = (z.EvictedParts)[:zb0008]
-		} else {
-			z.EvictedParts = make([]ImportRun, zb0008)
-		}
-		for za0002 := range z.EvictedParts {
-			bts, err = z.EvictedParts[za0002].UnmarshalMsg(bts)
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "EvictedParts", za0002)
+				err = msgp.WrapError(err, "RevertedVersion")
 				return
 			}
+			z.RevertedVersion = Version(zb0008)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0009 int64
+			zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpdatedAt")
+				return
+			}
+			z.UpdatedAt = Timestamp(zb0009)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -5133,32 +4588,33 @@ func (z *ImportTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportTable) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Runs {
-		s += z.Runs[za0001].Msgsize()
+	for za0001 := range z.OpenRuns {
+		s += z.OpenRuns[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.EvictedParts {
-		s += z.EvictedParts[za0002].Msgsize()
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.FinishedRuns {
+		s += z.FinishedRuns[za0002].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, uint64(z.StartVersion))
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.RestoredVersion))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
 	for za0001 := range z.DeletedKeys {
 		o = msgp.AppendString(o, z.DeletedKeys[za0001])
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedVersions)))
-	for za0002 := range z.DeletedVersions {
-		o = msgp.AppendUint64(o, uint64(z.DeletedVersions[za0002]))
-	}
-	o = msgp.AppendUint64(o, uint64(z.MaxUnrecordedVersion))
 	return
 }
 
@@ -5170,18 +4626,23 @@ func (z *ImportView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Run.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
 		return
 	}
 	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "StartVersion")
+			err = msgp.WrapError(err, "Status")
 			return
 		}
-		z.StartVersion = Version(zb0002)
+		z.Status = Status(zb0002)
 	}
 	{
 		var zb0003 uint64
@@ -5210,48 +4671,16 @@ func (z *ImportView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DeletedVersions")
-		return
-	}
-	if cap(z.DeletedVersions) >= int(zb0005) {
-		z.DeletedVersions = (z.DeletedVersions)[:zb0005]
-	} else {
-		z.DeletedVersions = make([]Version, zb0005)
-	}
-	for za0002 := range z.DeletedVersions {
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DeletedVersions", za0002)
-				return
-			}
-			z.DeletedVersions[za0002] = Version(zb0006)
-		}
-	}
-	{
-		var zb0007 uint64
-		zb0007, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MaxUnrecordedVersion")
-			return
-		}
-		z.MaxUnrecordedVersion = Version(zb0007)
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportView) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Run.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.DeletedKeys {
 		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0001])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.DeletedVersions) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -9684,8 +9113,8 @@ func (z RestoreStart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Merged)))
@@ -9705,7 +9134,6 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.ImportCounts.CreatedCount)
 		o = msgp.AppendInt(o, z.ImportCounts.OverwrittenCount)
 	}
-	o = msgp.AppendUint64(o, uint64(z.ConfirmedVersion))
 	return
 }
 
@@ -9816,18 +9244,6 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ConfirmedVersion")
-				return
-			}
-			z.ConfirmedVersion = Version(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9851,7 +9267,6 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	}
-	s += msgp.Uint64Size
 	return
 }
 
@@ -12493,10 +11908,7 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0006 := range z.FreshVersions {
 		o = msgp.AppendUint64(o, uint64(z.FreshVersions[za0006]))
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.ImportRun.ID)[:])
-	o = msgp.AppendUint32(o, z.ImportRun.Fence)
+	o = msgp.AppendBytes(o, (z.ImportRun)[:])
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.ImportCounts.StoredCount)
@@ -12658,53 +12070,27 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = msgp.ReadExactBytes(bts, (z.ImportRun)[:])
 		if err != nil {
 			err = msgp.WrapError(err, "ImportRun")
 			return
 		}
-		for zb0010 > 0 {
-			bts, err = msgp.ReadExactBytes(bts, (z.ImportRun.ID)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "ImportRun", "ID")
-				return
-			}
-			if zb0010--; zb0010 == 0 {
-				break
-			}
-			z.ImportRun.Fence, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ImportRun", "Fence")
-				return
-			}
-			if zb0010--; zb0010 == 0 {
-				break
-			}
-			for ; zb0010 > 0; zb0010-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ImportCounts")
 			return
 		}
-		for zb0011 > 0 {
+		for zb0010 > 0 {
 			z.ImportCounts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ImportCounts", "StoredCount")
 				return
 			}
-			if zb0011--; zb0011 == 0 {
+			if zb0010--; zb0010 == 0 {
 				break
 			}
 			z.ImportCounts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
@@ -12712,7 +12098,7 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ImportCounts", "CreatedCount")
 				return
 			}
-			if zb0011--; zb0011 == 0 {
+			if zb0010--; zb0010 == 0 {
 				break
 			}
 			z.ImportCounts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
@@ -12720,10 +12106,10 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ImportCounts", "OverwrittenCount")
 				return
 			}
-			if zb0011--; zb0011 == 0 {
+			if zb0010--; zb0010 == 0 {
 				break
 			}
-			for ; zb0011 > 0; zb0011-- {
+			for ; zb0010 > 0; zb0010-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -12742,31 +12128,31 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LostRanges")
 			return
 		}
-		if cap(z.LostRanges) >= int(zb0012) {
-			z.LostRanges = (z.LostRanges)[:zb0012]
+		if cap(z.LostRanges) >= int(zb0011) {
+			z.LostRanges = (z.LostRanges)[:zb0011]
 		} else {
-			z.LostRanges = make([]KeyRange, zb0012)
+			z.LostRanges = make([]KeyRange, zb0011)
 		}
 		for za0008 := range z.LostRanges {
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LostRanges", za0008)
 				return
 			}
-			for zb0013 > 0 {
+			for zb0012 > 0 {
 				z.LostRanges[za0008].Start, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LostRanges", za0008, "Start")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
 				z.LostRanges[za0008].End, bts, err = msgp.ReadStringBytes(bts)
@@ -12774,10 +12160,10 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "LostRanges", za0008, "End")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
-				for ; zb0013 > 0; zb0013-- {
+				for ; zb0012 > 0; zb0012-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -12789,16 +12175,16 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0014 uint32
-		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "MergedSeedPrefixes")
 			return
 		}
-		if cap(z.MergedSeedPrefixes) >= int(zb0014) {
-			z.MergedSeedPrefixes = (z.MergedSeedPrefixes)[:zb0014]
+		if cap(z.MergedSeedPrefixes) >= int(zb0013) {
+			z.MergedSeedPrefixes = (z.MergedSeedPrefixes)[:zb0013]
 		} else {
-			z.MergedSeedPrefixes = make([]uint64, zb0014)
+			z.MergedSeedPrefixes = make([]uint64, zb0013)
 		}
 		for za0009 := range z.MergedSeedPrefixes {
 			z.MergedSeedPrefixes[za0009], bts, err = msgp.ReadUint64Bytes(bts)
@@ -12828,7 +12214,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0008 := range z.LostRanges {
 		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0008].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0008].End)
 	}
@@ -13432,12 +12818,11 @@ func (z *View) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.CatalogFloor))
 	o = msgp.AppendBool(o, z.IsRestoring)
 	o = msgp.AppendBool(o, z.IsDiverged)
-	if z.Import == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Import.MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Imports)))
+	for za0003 := range z.Imports {
+		o, err = z.Imports[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Import")
+			err = msgp.WrapError(err, "Imports", za0003)
 			return
 		}
 	}
@@ -13543,19 +12928,21 @@ func (z *View) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsDiverged")
 		return
 	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Import = nil
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Imports")
+		return
+	}
+	if cap(z.Imports) >= int(zb0007) {
+		z.Imports = (z.Imports)[:zb0007]
 	} else {
-		if z.Import == nil {
-			z.Import = new(ImportView)
-		}
-		bts, err = z.Import.UnmarshalMsg(bts)
+		z.Imports = make([]ImportView, zb0007)
+	}
+	for za0003 := range z.Imports {
+		bts, err = z.Imports[za0003].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Import")
+			err = msgp.WrapError(err, "Imports", za0003)
 			return
 		}
 	}
@@ -13589,11 +12976,9 @@ func (z *View) Msgsize() (s int) {
 	for za0002 := range z.Records {
 		s += z.Records[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
-	if z.Import == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Import.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Imports {
+		s += z.Imports[za0003].Msgsize()
 	}
 	if z.Salvage == nil {
 		s += msgp.NilSize
@@ -13606,8 +12991,8 @@ func (z *View) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ViewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -13615,11 +13000,9 @@ func (z *ViewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, uint64(z.AfterVersion))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendBytes(o, (z.ImportRun.ID)[:])
-	o = msgp.AppendUint32(o, z.ImportRun.Fence)
+	o = msgp.AppendBytes(o, (z.ImportRun)[:])
 	o = msgp.AppendString(o, z.LastImportKey)
+	o = msgp.AppendBool(o, z.ListsImports)
 	return
 }
 
@@ -13631,8 +13014,8 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -13654,40 +13037,19 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.AfterVersion = Version(zb0002)
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = msgp.ReadExactBytes(bts, (z.ImportRun)[:])
 	if err != nil {
 		err = msgp.WrapError(err, "ImportRun")
 		return
 	}
-	for zb0003 > 0 {
-		bts, err = msgp.ReadExactBytes(bts, (z.ImportRun.ID)[:])
-		if err != nil {
-			err = msgp.WrapError(err, "ImportRun", "ID")
-			return
-		}
-		if zb0003--; zb0003 == 0 {
-			break
-		}
-		z.ImportRun.Fence, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ImportRun", "Fence")
-			return
-		}
-		if zb0003--; zb0003 == 0 {
-			break
-		}
-		for ; zb0003 > 0; zb0003-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
 	z.LastImportKey, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "LastImportKey")
+		return
+	}
+	z.ListsImports, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ListsImports")
 		return
 	}
 	o = bts
@@ -13696,7 +13058,7 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ViewRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.LastImportKey)
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.LastImportKey) + msgp.BoolSize
 	return
 }
 

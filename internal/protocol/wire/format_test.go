@@ -45,7 +45,7 @@ func describeFormat() (lines []string) {
 	addLine("statuses %d", []Status{
 		StatusApplied, StatusPreconditionFailed, StatusCancelled, StatusIDReused, StatusIDExpired, StatusOutdated,
 		StatusBelowWatermark, StatusCatalogOutdated, StatusFull, StatusSealed, StatusMalformed, StatusRestoring,
-		StatusImportEnded, StatusImportOutdated,
+		StatusImportEnded, StatusImportOutdated, StatusImportUnknown, StatusImportSuspended, StatusImportReverted, StatusImportLimit,
 	})
 	addLine("refusals %d", []RefusalReason{
 		RefusalWrongGroup, RefusalRecovering, RefusalNotLeader, RefusalOverloaded, RefusalUnavailable, RefusalMissingCopy,

@@ -103,22 +103,22 @@ type ViewRequest struct {
 	Key   string
 	// AfterVersion omits the records up to that version.
 	AfterVersion Version
-	// ImportRun, unless zero, asks for View.Import, for the keys from Key to LastImportKey.
-	ImportRun     ImportRunID
+	// ImportRun, unless zero, asks for its ImportView, for the keys from Key to LastImportKey.
+	ImportRun     WriteID
 	LastImportKey string
+	// ListsImports asks instead for the Run and the Status of each open one.
+	ListsImports bool
 }
 
-// ImportView says which keys of a View an import run must skip.
+// ImportView describes an import run, and says which keys of a View it must skip.
 type ImportView struct {
-	StartVersion Version
+	Run ImportRun
+	// Status is StatusApplied if the run may store keys.
+	Status Status
 	// RestoredVersion is ImportTable.RestoredVersion.
 	RestoredVersion Version
-	// DeletedKeys lists the keys that were deleted after StartVersion, in ascending order.
+	// DeletedKeys lists the keys that were deleted after Run.StartVersion, in ascending order.
 	DeletedKeys []string
-	// DeletedVersions has the version of each of DeletedKeys.
-	DeletedVersions []Version
-	// A skipped key whose version is at most MaxUnrecordedVersion needs an ImportRecordSkip.
-	MaxUnrecordedVersion Version
 }
 
 // View is a snapshot of the key range of consecutive pages.
@@ -137,7 +137,7 @@ type View struct {
 	IsRestoring bool
 	// IsDiverged means that the shard may have lost acknowledged writes, and no administrator has accepted that.
 	IsDiverged bool
-	Import     *ImportView
+	Imports    []ImportView
 	Salvage    *Salvage
 }
 

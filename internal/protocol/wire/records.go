@@ -146,7 +146,7 @@ type State struct {
 	RecentCharges []Charge
 	// PieceCount is the number of StatePiece records that hold further items. It is set only on a disk.
 	PieceCount uint32
-	// Imports is nil unless the shard retains Tombstones for imports.
+	// Imports is nil for an empty table. Tombstones are those that it retains.
 	Imports    *ImportTable
 	Tombstones []Record
 	// Salvage is nil unless a restore has kept or dropped a part of the state.

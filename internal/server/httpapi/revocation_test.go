@@ -46,6 +46,7 @@ var publicTokenRoutes = []tokenRoute{
 	{method: "POST", target: "/v1/import", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/run?shards=1&run=" + publicapi.NewWriteID().String(), source: api.SourceAnyShard},
 	{method: "POST", target: "/v1/shards/run?shards=1&action=abort&run=" + publicapi.NewWriteID().String(), source: api.SourceAnyShard},
+	{method: "GET", target: "/v1/shards/runs?shards=1", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/generation?shard=1", source: api.SourceAnyShard},
 	{method: "GET", target: "/v1/shards/salvage?shard=1"},
 	{method: "POST", target: fmt.Sprint("/v1/shards/salvage?shard=1&generation=7&time=", time.Now().UnixMilli())},

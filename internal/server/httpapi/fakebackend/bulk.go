@@ -34,6 +34,11 @@ func (backend *Backend) UpdateImportRun(request api.ImportRunRequest, done func(
 	done(result, nil)
 }
 
+// ListOpenImports implements api.Operations.
+func (backend *Backend) ListOpenImports(_ []wire.ShardID, done func([]api.OpenImport, error)) {
+	done(nil, nil)
+}
+
 // UpdateMetadata implements api.Operations. It only records the update.
 func (backend *Backend) UpdateMetadata(_ wire.ShardID, update wire.MetadataUpdate, done func(error)) {
 	backend.MetadataUpdates = append(backend.MetadataUpdates, update)

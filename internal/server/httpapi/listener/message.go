@@ -117,7 +117,7 @@ func NewProblemResponse(problem *publicapi.Problem) Response {
 	}
 	result.ExtraHeaders = append(make([]Header, 0, 2), Header{publicapi.ProblemHeader, problem.Type})
 	switch problem.Type {
-	case publicapi.ErrOverloaded.Type, publicapi.ErrRateLimited.Type, publicapi.ErrShardFull.Type:
+	case publicapi.ErrOverloaded.Type, publicapi.ErrRateLimited.Type, publicapi.ErrShardFull.Type, publicapi.ErrTooManyImports.Type:
 		result.ExtraHeaders = append(result.ExtraHeaders, Header{"Retry-After", "1"})
 	case publicapi.ErrUnauthenticated.Type:
 		result.ExtraHeaders = append(result.ExtraHeaders, Header{"WWW-Authenticate", `Bearer realm="shiftkv"`})

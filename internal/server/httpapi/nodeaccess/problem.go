@@ -35,6 +35,8 @@ func GetProblem(err error) *publicapi.Problem {
 		return publicapi.ErrUnavailable.WithDetail("a restore of the shard is not complete")
 	case errors.Is(err, api.ErrImportRefused):
 		return publicapi.ErrImportEnded.WithDetail("%v", err)
+	case errors.Is(err, api.ErrImportLimit):
+		return publicapi.ErrTooManyImports.WithDetail(`"shiftkv import status" lists them, and "shiftkv import abort" ends one`)
 	case errors.Is(err, api.ErrRestoreEnded):
 		return publicapi.ErrPreconditionFailed.WithDetail("%v", api.ErrRestoreEnded)
 	case errors.Is(err, api.ErrNoClusterTime):

@@ -35,9 +35,10 @@ var bulkRoutes = map[string]map[string]bulkRoute{
 	publicapi.VersionPath: {http.MethodGet: {"scan", listRoles, []string{"shard"}, (*Handler).serveVersion}},
 	publicapi.ImportPath:  {http.MethodPost: {"import", wire.RoleWrite, []string{"if_absent", "max_version", "id", "cancel", "key", "restore", "delete", "run", "fence"}, (*Handler).serveImport}},
 	publicapi.RunPath: {
-		http.MethodGet:  {"other", wire.RoleWrite, runParameters, (*Handler).serveRun},
-		http.MethodPost: {"other", wire.RoleWrite, append([]string{"action"}, runParameters...), (*Handler).serveRun},
+		http.MethodGet:  {"other", wire.RoleWrite, []string{"run", "shards", "fence", "max_version", "transient"}, (*Handler).serveRun},
+		http.MethodPost: {"other", wire.RoleWrite, []string{"run", "shards", "fence", "max_version", "action"}, (*Handler).serveRun},
 	},
+	publicapi.OpenRunsPath: {http.MethodGet: {"other", wire.RoleWrite | wire.RoleAdmin, []string{"shards"}, (*Handler).serveOpenRuns}},
 	publicapi.RestorePath: {
 		http.MethodGet:  {"other", wire.RoleAdmin, nil, (*Handler).serveRestoreRun},
 		http.MethodPost: {"other", wire.RoleAdmin, []string{"generation", "time", "id", "job", "phase", "previous", "delete_extra_keys"}, (*Handler).serveUpdateRestoreRun},
@@ -66,6 +67,9 @@ func (handler *Handler) serveBulkRoute(routes map[string]bulkRoute, request *lis
 		return route.operation, listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
 	query := parseQueryParameters(string(queryText), route.parameters)
+	if query.continuesUnnamedImport() {
+		return route.operation, listener.NewProblemResponse(errUnnamedImport)
+	}
 	if query.problem != nil {
 		return route.operation, listener.NewProblemResponse(query.problem)
 	}

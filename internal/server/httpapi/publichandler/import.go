@@ -40,8 +40,10 @@ func (handler *Handler) serveImport(request *listener.Request, token wire.Token,
 		template.RestoreGeneration = wire.Generation(query.getPositiveInteger("restore", publicapi.MaxGeneration))
 	}
 	maxVersion := query.getMaxVersion()
-	if template.Run = query.getRunID(); query.values.Has("run") && (maxVersion != 0 || template.RestoreGeneration != 0) {
-		query.recordMalformed("run excludes max_version and restore")
+	if query.values.Has("run") {
+		if template.Run = query.getRunID(); maxVersion != 0 || template.RestoreGeneration != 0 {
+			query.recordMalformed("run excludes max_version and restore")
+		}
 	}
 	key := query.getKey("key")
 	switch {
@@ -98,7 +100,7 @@ func readImportEntries(request *listener.Request, token wire.Token, key string) 
 	return entries, nil
 }
 
-// importInOwnRun opens a run with the ID of attempt, and closes it before it returns. So a copy of the request that a
+// importInOwnRun starts a run with the ID of attempt, and ends it before it returns. So a copy of the request that a
 // proxy has resent either shares the run's start version, or is refused.
 func (handler *Handler) importInOwnRun(
 	origin listener.Origin, entries []entrycodec.Entry, attempt api.ImportRequest, maxVersion wire.Version, token wire.Token,
@@ -115,13 +117,13 @@ func (handler *Handler) importInOwnRun(
 		}
 	}
 	run := newAttemptRun(attempt, maxVersion, entries, status.ShardCount)
-	attempt.Run = run.Command.Run
+	attempt.Run = run.Command.ID
 	if _, err := handler.updateImportRun(run); err != nil {
 		problem = getImportProblem(err)
 	} else {
 		result, problem = handler.importEntries(origin, entries, attempt, token)
 	}
-	run.Command = wire.ImportCommand{Action: wire.ImportAbort, Run: attempt.Run}
+	run.Command = wire.ImportCommand{Action: wire.ImportAbort, ID: attempt.Run}
 	if _, err := handler.updateImportRun(run); err != nil && problem == nil {
 		problem = getImportProblem(err)
 	}

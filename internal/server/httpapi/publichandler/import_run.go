@@ -1,10 +1,7 @@
 package publichandler
 
 import (
-	"errors"
-	"fmt"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -12,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/google/uuid"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
@@ -24,31 +22,19 @@ import (
 // runShardsPerWrite is the number of shards in a request to publicapi.RunPath that count as one further write.
 const runShardsPerWrite = 16
 
-var (
-	runParameters = []string{"run", "fence", "shards", "max_version", "part", "parts", "input", "head", "earlier_input", "resend", "reimport", "rejected"}
-	runActions    = map[string]wire.ImportAction{
-		publicapi.RunSuspend: wire.ImportSuspend, publicapi.RunAbort: wire.ImportAbort, publicapi.RunComplete: wire.ImportComplete,
-		publicapi.RunPrepare: wire.ImportPrepare, publicapi.RunAbandon: wire.ImportAbandon,
-	}
-	earlierInputs = map[string]wire.EarlierInput{publicapi.EarlierInputSame: wire.EarlierInputSame, publicapi.EarlierInputOther: wire.EarlierInputOther}
-)
+// runActions keeps the documented "suspend", which stops a run's requests as "complete" does. No fence resumes it.
+var runActions = map[string]wire.ImportAction{
+	publicapi.RunResume: wire.ImportResume, publicapi.RunRenew: wire.ImportRenew, publicapi.RunAbort: wire.ImportAbort,
+	publicapi.RunComplete: wire.ImportFinish, "suspend": wire.ImportFinish,
+}
 
-// serveRun handles GET and POST /v1/shards/run.
+// errUnnamedImport answers a request that relies on a fence, or on the shards to infer the import of a part.
+var errUnnamedImport = publicapi.ErrImportEnded.WithDetail(
+	`this part or resumption is from an earlier release, and the upgrade has ended its import: upgrade the program, and see "shiftkv import start --help"`)
+
+// serveRun handles GET /v1/shards/run, which starts a run, and POST, which never does.
 func (handler *Handler) serveRun(request *listener.Request, token wire.Token, query *queryParameters) listener.Response {
-	command := wire.ImportCommand{Run: query.getRunID(), MaxVersion: query.getMaxVersion(), HeadDigest: query.getUnsignedInteger("head", 64)}
-	if command.Run.ID == (wire.WriteID{}) {
-		query.recordMalformed("run must be a UUIDv7")
-	}
-	if query.values.Has("parts") || query.values.Has("part") || query.values.Has("input") {
-		partCount := query.getPositiveInteger("parts", math.MaxUint16)
-		command.Parts = wire.ImportParts{Count: uint16(partCount), Scope: wire.HashKey(token.Prefix), InputDigest: query.getUnsignedInteger("input", 64)}
-		command.PartNumber = uint16(query.getPositiveInteger("part", partCount))
-	}
-	if command.EarlierInput = earlierInputs[query.values.Get("earlier_input")]; command.EarlierInput == wire.EarlierInputUnknown && query.values.Has("earlier_input") {
-		query.recordMalformed("earlier_input must be %s or %s", publicapi.EarlierInputSame, publicapi.EarlierInputOther)
-	}
-	command.ResendsEntries = query.getBoolean("resend")
-	command.ReimportID, command.HasRejectedLines = query.getUnsignedInteger("reimport", 64), query.getBoolean("rejected")
+	command := wire.ImportCommand{Action: wire.ImportStart, ID: query.getRunID(), MaxVersion: query.getMaxVersion(), IsTransient: query.getBoolean("transient")}
 	if request.Method == http.MethodPost {
 		var isKnown bool
 		if command.Action, isKnown = runActions[query.values.Get("action")]; !isKnown {
@@ -65,27 +51,47 @@ func (handler *Handler) serveRun(request *listener.Request, token wire.Token, qu
 			return listener.NewProblemResponse(nodeaccess.GetProblem(err))
 		}
 	}
-	shards := handler.getShardsParameter(query)
-	return handler.runAdmittedScan(token, query, func() listener.Response {
-		handler.tokenRates.chargeWrites(token, time.Now(), len(shards)/runShardsPerWrite)
+	return handler.runAdmittedShardRequest(token, query, func(shards []wire.ShardID) (any, error) {
 		result, err := handler.updateImportRun(api.ImportRunRequest{Shards: shards, Command: command, TokenHash: token.Hash})
-		if errors.Is(err, api.ErrImportPartUndecided) {
-			if command.Action != wire.ImportOpen {
-				err = fmt.Errorf("%w; %w", err, api.ErrImportUnconfirmed)
-			}
-			return listener.NewProblemResponse(publicapi.ErrUnavailable.WithDetail("%v", err))
-		}
-		if errors.Is(err, api.ErrImportUnconfirmed) || errors.Is(err, api.ErrImportPrepared) {
-			return listener.NewProblemResponse(publicapi.ErrImportEnded.WithDetail("%v", err))
-		}
-		document := publicapi.RunResponse{
-			StartVersions: map[int]string{},
-			StoredCount:   result.Counts.StoredCount, CreatedCount: result.Counts.CreatedCount, OverwrittenCount: result.Counts.OverwrittenCount,
-		}
+		document := publicapi.RunResponse{StartVersions: map[int]string{}, RunCounts: publicapi.RunCounts(result.Counts)}
 		for shard, version := range result.StartVersions {
 			document.StartVersions[int(shard)] = strconv.FormatUint(uint64(version), 10)
 		}
-		return nodeaccess.NewResultResponse(document, err)
+		return document, err
+	})
+}
+
+// serveOpenRuns handles GET /v1/shards/runs. Any writer that knows an ID can end its run, so only an administrator
+// without a prefix sees the runs of other tokens.
+func (handler *Handler) serveOpenRuns(_ *listener.Request, token wire.Token, query *queryParameters) listener.Response {
+	seesAllRuns := token.Roles&wire.RoleAdmin != 0 && token.Prefix == ""
+	return handler.runAdmittedShardRequest(token, query, func(shards []wire.ShardID) (any, error) {
+		imports, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func([]api.OpenImport, error)) {
+			operations.ListOpenImports(shards, done)
+		})
+		document := publicapi.OpenRunsResponse{Runs: []publicapi.OpenRun{}}
+		for _, open := range imports {
+			run := publicapi.OpenRun{
+				ID: uuid.UUID(open.ID).String(), StartedAt: open.ID.GetTimestamp().ToTime().UTC(), IsOwn: open.Token == wire.GetTokenTag(token.Hash),
+				ShardCount: open.ShardCount, RunCounts: publicapi.RunCounts(open.Counts),
+			}
+			if open.Refusal != nil {
+				run.Refusal = open.Refusal.Error()
+			}
+			if run.IsOwn || seesAllRuns {
+				document.Runs = append(document.Runs, run)
+			}
+		}
+		return document, err
+	})
+}
+
+// runAdmittedShardRequest is runAdmittedScan for a request to each shard in the parameter "shards".
+func (handler *Handler) runAdmittedShardRequest(token wire.Token, query *queryParameters, serve func([]wire.ShardID) (any, error)) listener.Response {
+	shards := handler.getShardsParameter(query)
+	return handler.runAdmittedScan(token, query, func() listener.Response {
+		handler.tokenRates.chargeWrites(token, time.Now(), len(shards)/runShardsPerWrite)
+		return nodeaccess.NewResultResponse(serve(shards))
 	})
 }
 
@@ -95,7 +101,7 @@ func (handler *Handler) updateImportRun(request api.ImportRunRequest) (api.Impor
 	})
 }
 
-// newAttemptRun returns the request that opens the run of an attempt that names none.
+// newAttemptRun returns the request that starts the run of an attempt that names none.
 func newAttemptRun(attempt api.ImportRequest, maxVersion wire.Version, entries []entrycodec.Entry, shardCount int) api.ImportRunRequest {
 	shards := make([]wire.ShardID, len(entries))
 	for index, entry := range entries {
@@ -106,7 +112,7 @@ func newAttemptRun(attempt api.ImportRequest, maxVersion wire.Version, entries [
 	digest := xxhash.Sum64(entrycodec.Append(attempt.TokenHash[:], entries[0]))
 	return api.ImportRunRequest{
 		Shards: slices.Compact(shards), TokenHash: attempt.TokenHash,
-		Command: wire.ImportCommand{Run: wire.ImportRunID{ID: attempt.ID}, MaxVersion: maxVersion, PreviousIDs: attempt.CancelIDs, AttemptDigest: digest},
+		Command: wire.ImportCommand{Action: wire.ImportStart, ID: attempt.ID, IsTransient: true, MaxVersion: maxVersion, PreviousIDs: attempt.CancelIDs, AttemptDigest: digest},
 	}
 }
 
@@ -126,28 +132,22 @@ func (handler *Handler) getShardsParameter(query *queryParameters) (shards []wir
 	return shards
 }
 
-// getUnsignedInteger returns zero for an absent parameter.
-func (query *queryParameters) getUnsignedInteger(name string, bitSize int) uint64 {
-	value, err := strconv.ParseUint(query.values.Get(name), 10, bitSize)
-	if err != nil && query.values.Has(name) {
-		query.recordMalformed("%s must be an unsigned integer of %d bits", name, bitSize)
-	}
-	return value
-}
-
+// getMaxVersion returns zero for an absent parameter.
 func (query *queryParameters) getMaxVersion() wire.Version {
-	version := query.getUnsignedInteger("max_version", 64)
-	if version == 0 && query.values.Has("max_version") {
+	version, err := strconv.ParseUint(query.values.Get("max_version"), 10, 64)
+	if (err != nil || version == 0) && query.values.Has("max_version") {
 		query.recordMalformed("max_version must be a version")
 	}
 	return wire.Version(version)
 }
 
-func (query *queryParameters) getRunID() wire.ImportRunID {
-	if !query.values.Has("run") && !query.values.Has("fence") {
-		return wire.ImportRunID{}
-	}
+func (query *queryParameters) getRunID() wire.WriteID {
 	id, problem := parseWriteID(query.values.Get("run"))
 	query.recordProblem(problem)
-	return wire.ImportRunID{ID: id, Fence: uint32(query.getUnsignedInteger("fence", 32))}
+	return id
+}
+
+// continuesUnnamedImport reports whether the request needs errUnnamedImport.
+func (query *queryParameters) continuesUnnamedImport() bool {
+	return query.values.Has("parts") || query.values.Has("fence") && query.values.Get("fence") != "0"
 }

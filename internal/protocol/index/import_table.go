@@ -1,0 +1,225 @@
+package index
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// ImportRunTimeout is the time without a command after which a run expires.
+	ImportRunTimeout = 72 * time.Hour
+	// TransientImportRunTimeout replaces it for a transient run, so that a program that keeps crashing regains its quota.
+	TransientImportRunTimeout = time.Hour
+	// MaxOpenImportCount limits a shard's open runs. A token starts one only while it has fewer than remain free.
+	MaxOpenImportCount = 512
+	// maxFinishedImportCount limits wire.ImportTable.FinishedRuns.
+	maxFinishedImportCount = 128
+	// maxFloorStep is the most that one change of the write ID floor ages a run. A larger one makes up for a lag.
+	maxFloorStep = 5 * time.Minute
+)
+
+// ImportTable has a shard's import runs, and the tombstones that they need because a flush drops those of recent.
+//
+// Its invariants are:
+//   - The start version of a run never changes.
+//   - A run stores keys only while it is in OpenRuns, and the table has every deletion since its start.
+//   - A run leaves OpenRuns only by a command that names it, by expiry or by a reset. No other run displaces it.
+//
+// Each "now" is the shard's write ID floor, which is its only replicated clock.
+type ImportTable struct {
+	// The slices of header are shared with clones and snapshots, so they are replaced and never modified.
+	header           wire.ImportTable
+	tombstones       *btree.Map[string, *wire.Record]
+	tombstoneSize    int
+	tombstoneHashSum uint64
+}
+
+// newImportTable retains header, which may be nil.
+func newImportTable(header *wire.ImportTable) ImportTable {
+	table := ImportTable{tombstones: new(btree.Map[string, *wire.Record])}
+	if header != nil {
+		table.header = *header
+	}
+	return table
+}
+
+// Clone returns an independent copy in constant time.
+func (t *ImportTable) Clone() ImportTable {
+	clone := *t
+	clone.tombstones = t.tombstones.Copy()
+	return clone
+}
+
+// GetHeader returns nil for an empty table.
+func (t *ImportTable) GetHeader() *wire.ImportTable {
+	if t.isEmpty() {
+		return nil
+	}
+	return new(t.header)
+}
+
+func (t *ImportTable) isEmpty() bool { return !t.isRetaining() && len(t.header.FinishedRuns) == 0 }
+
+// MayOverwrite reports whether a run may exist, now or later, that overwrites a record with version.
+func (t *ImportTable) MayOverwrite(version wire.Version) bool {
+	return t.isRetaining() && version <= t.header.MaxStartVersion
+}
+
+func findRunIndex(runs []wire.ImportRun, id wire.WriteID) int {
+	return slices.IndexFunc(runs, func(run wire.ImportRun) bool { return run.ID == id })
+}
+
+// FindRun returns the run id, and StatusApplied if it may store keys. Any other status says why not.
+func (t *ImportTable) FindRun(id wire.WriteID) (wire.ImportRun, wire.Status) {
+	if index := findRunIndex(t.header.OpenRuns, id); index >= 0 {
+		run := t.header.OpenRuns[index]
+		status := t.checkStartVersion(run.StartVersion)
+		if status == wire.StatusApplied && run.IsSuspended {
+			status = wire.StatusImportSuspended
+		}
+		return run, status
+	}
+	index := findRunIndex(t.header.FinishedRuns, id)
+	if index < 0 {
+		return wire.ImportRun{}, wire.StatusImportUnknown
+	}
+	run := t.header.FinishedRuns[index]
+	if run.StartVersion < t.header.RevertedVersion {
+		return run, wire.StatusImportReverted
+	}
+	return run, wire.StatusImportEnded
+}
+
+func (t *ImportTable) checkStartVersion(version wire.Version) wire.Status {
+	switch {
+	case version < t.header.RevertedVersion:
+		return wire.StatusImportReverted
+	case version < t.header.MinStartVersion:
+		return wire.StatusImportOutdated
+	default:
+		return wire.StatusApplied
+	}
+}
+
+// ListOpenRuns returns each open run with the status of FindRun.
+func (t *ImportTable) ListOpenRuns() (views []wire.ImportView) {
+	for _, run := range t.header.OpenRuns {
+		_, status := t.FindRun(run.ID)
+		views = append(views, wire.ImportView{Run: run, Status: status})
+	}
+	return views
+}
+
+// AddRun opens run, whose ID must be new. counter is the shard's version counter.
+func (t *ImportTable) AddRun(run wire.ImportRun, counter wire.Version, now wire.Timestamp) wire.Status {
+	ownCount := 0
+	for _, other := range t.header.OpenRuns {
+		if other.Token == run.Token {
+			ownCount++
+		}
+	}
+	if freeCount := MaxOpenImportCount - len(t.header.OpenRuns); ownCount >= freeCount {
+		return wire.StatusImportLimit
+	}
+	t.RetainTombstones(counter, now, now)
+	status := t.checkStartVersion(run.StartVersion)
+	if run.RenewedAt = now; status == wire.StatusApplied {
+		t.header.OpenRuns = append(slices.Clip(t.header.OpenRuns), run)
+	}
+	return status
+}
+
+// updateOpenRun does nothing unless the run id is open.
+func (t *ImportTable) updateOpenRun(id wire.WriteID, update func(*wire.ImportRun)) {
+	if index := findRunIndex(t.header.OpenRuns, id); index >= 0 {
+		t.header.OpenRuns = slices.Clone(t.header.OpenRuns)
+		update(&t.header.OpenRuns[index])
+	}
+}
+
+// RenewRun postpones the expiry of the run id, and adds counts to it.
+func (t *ImportTable) RenewRun(id wire.WriteID, counts wire.ImportCounts, now wire.Timestamp) {
+	t.updateOpenRun(id, func(run *wire.ImportRun) { run.Counts, run.RenewedAt = run.Counts.Add(counts), now })
+}
+
+// ResumeRun ends the suspension of the run id.
+func (t *ImportTable) ResumeRun(id wire.WriteID) {
+	t.updateOpenRun(id, func(run *wire.ImportRun) { run.IsSuspended = false })
+}
+
+// RemoveRun ends the run id if it is open. Its tombstones remain until id expires, for a retry that takes its start.
+func (t *ImportTable) RemoveRun(id wire.WriteID) (run wire.ImportRun, wasOpen bool) {
+	index := findRunIndex(t.header.OpenRuns, id)
+	if index < 0 {
+		return run, false
+	}
+	run = t.header.OpenRuns[index]
+	t.header.OpenRuns = slices.Concat(t.header.OpenRuns[:index], t.header.OpenRuns[index+1:])
+	t.header.RetainedUntil = max(t.header.RetainedUntil, id.GetTimestamp())
+	return run, true
+}
+
+// AddFinishedRun takes a result of RemoveRun. The run that it displaces is StatusImportUnknown, which is safe.
+func (t *ImportTable) AddFinishedRun(run wire.ImportRun) {
+	runs := append(slices.Clip(t.header.FinishedRuns), run)
+	t.header.FinishedRuns = runs[max(0, len(runs)-maxFinishedImportCount):]
+}
+
+// SuspendRuns stops each open run until ResumeRun, so that no process continues across a restore unasked.
+func (t *ImportTable) SuspendRuns() {
+	t.header.OpenRuns = slices.Clone(t.header.OpenRuns)
+	for index := range t.header.OpenRuns {
+		t.header.OpenRuns[index].IsSuspended = true
+	}
+}
+
+// RecordRestore follows a swap of a restore. One that changes or loses a key refuses every earlier run permanently.
+func (t *ImportTable) RecordRestore(counter wire.Version, changesKeys bool) {
+	if t.isEmpty() {
+		return
+	}
+	if t.header.RestoredVersion = counter; changesKeys {
+		t.header.RevertedVersion = counter
+	}
+}
+
+func isRunExpired(run wire.ImportRun, now wire.Timestamp) bool {
+	if run.IsTransient {
+		return run.RenewedAt.Add(TransientImportRunTimeout) < now
+	}
+	return run.RenewedAt.Add(ImportRunTimeout) < now
+}
+
+// AdvanceTime drops what has expired at now, and returns the open runs among it.
+func (t *ImportTable) AdvanceTime(now wire.Timestamp) (expiredRuns []wire.ImportRun) {
+	if t.isEmpty() {
+		return nil
+	}
+	header := &t.header
+	lag := max(0, now-header.UpdatedAt.Add(maxFloorStep))
+	ageRuns := func(runs []wire.ImportRun) (remaining, expired []wire.ImportRun) {
+		for _, run := range runs {
+			if run.RenewedAt += lag; isRunExpired(run, now) {
+				expired = append(expired, run)
+			} else {
+				remaining = append(remaining, run)
+			}
+		}
+		return remaining, expired
+	}
+	header.OpenRuns, expiredRuns = ageRuns(header.OpenRuns)
+	header.FinishedRuns, _ = ageRuns(header.FinishedRuns)
+	header.UpdatedAt, header.RetainedUntil = now, min(header.RetainedUntil+lag, max(header.RetainedUntil, now.Add(ImportRunTimeout)))
+	if len(header.OpenRuns) == 0 && header.RetainedUntil < now {
+		*t = newImportTable(&wire.ImportTable{FinishedRuns: header.FinishedRuns, RevertedVersion: header.RevertedVersion, UpdatedAt: now})
+	}
+	// A snapshot omits an empty table, so none may have a field that matters later.
+	if t.isEmpty() {
+		t.header = wire.ImportTable{}
+	}
+	return expiredRuns
+}
