@@ -225,6 +225,11 @@ func (c *Cluster) Start(id wire.NodeID) error {
 		if err != nil {
 			return nil, err
 		}
+		// The server's probe of the disk costs one sync.
+		protocol.AddReporter(func(_ *wire.NodeReport, done func()) {
+			environment.Disk.Write(nil, func() {})
+			done()
+		})
 		started.protocol = protocol
 		return protocol.HandleMessage, nil
 	})

@@ -18,7 +18,7 @@ func gatherClusterGauges(t *testing.T, configure func(*fakebackend.Backend)) map
 	synctest.Test(t, func(t *testing.T) {
 		backend, registry := fakebackend.New(), prometheus.NewRegistry()
 		configure(backend)
-		registry.MustRegister(&clusterCollector{service: &admin.Service{Backend: backend}})
+		registry.MustRegister(&clusterCollector{admin.NewSurveyor(&admin.Service{Backend: backend})})
 		families, err := registry.Gather()
 		if err != nil {
 			t.Fatal(err)
@@ -71,7 +71,7 @@ func requireSurveyInEveryScrape(t *testing.T, nodeCount, activeCount, runningCou
 			backend := fakebackend.New()
 			backend.Status.ID, backend.Status.Nodes = node.ID, roster
 			labels := prometheus.Labels{"node": strconv.Itoa(int(node.ID))}
-			prometheus.WrapRegistererWith(labels, registry).MustRegister(&clusterCollector{service: &admin.Service{Backend: backend}})
+			prometheus.WrapRegistererWith(labels, registry).MustRegister(&clusterCollector{admin.NewSurveyor(&admin.Service{Backend: backend})})
 		}
 		for scrape := range 40 {
 			families, err := registry.Gather()

@@ -14,7 +14,7 @@ func (n *Node) newRegistry(service *admin.Service) *prometheus.Registry {
 	registry.MustRegister(
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collectors.NewGoCollector(),
-		&clusterCollector{service: service},
+		&clusterCollector{admin.NewSurveyor(service)},
 		prometheus.CollectorFunc(n.collectProcessMetrics),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addTransport(n.transport.GetCounters()) }),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addStorage(n.store.GetStatistics()) }),

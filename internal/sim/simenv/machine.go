@@ -24,7 +24,9 @@ type Machine struct {
 	LossRate float64
 	// SentByteCount includes the fragments that were resent.
 	SentByteCount int
-	Capacity      Capacity
+	// HandshakeCount counts the streams that ProbeStream has opened from or to this machine.
+	HandshakeCount int
+	Capacity       Capacity
 	// CPUTime is the modeled cost of all batches.
 	CPUTime time.Duration
 	// OnCrash, unless nil, runs after each crash, including one that a failed sync causes.

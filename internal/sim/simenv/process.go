@@ -86,6 +86,8 @@ func (p *Process) ProbeStream(to wire.NodeID, onOpen func()) {
 		network.IsStreamBlocked != nil && network.IsStreamBlocked(from, to) {
 		return
 	}
+	p.machine.HandshakeCount++
+	p.world.machines[to].HandshakeCount++
 	p.RunAfter(2*handshakeRoundTripCount*network.Conditions.Latency.Draw(p.world.Random), onOpen)
 }
 
