@@ -226,7 +226,7 @@ func (c *Cluster) Start(id wire.NodeID) error {
 			return nil, err
 		}
 		// The server's probe of the disk costs one sync.
-		protocol.AddReporter(func(_ *wire.NodeReport, done func()) {
+		protocol.AddProbe(func(_ *wire.NodeReport, done func()) {
 			environment.Disk.Write(nil, func() {})
 			done()
 		})

@@ -46,7 +46,7 @@ func (c *Cluster) StartMonitoring(checkedNodes []wire.NodeID) *Monitoring {
 	m, token := &Monitoring{cluster: c}, c.Genesis.Tokens[0]
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	confirmReader := func(service *admin.Service) error {
-		_, err := service.ConfirmToken(m.ctx, token, api.SourceShardOrPeers)
+		_, err := service.ConfirmToken(m.ctx, token, api.SourcePeerSample)
 		return err
 	}
 	for index, id := range c.ListNodes() {
@@ -67,7 +67,7 @@ func (c *Cluster) StartMonitoring(checkedNodes []wire.NodeID) *Monitoring {
 			return confirmReader(statusService)
 		})
 		m.repeatRequest(index, len(checkedNodes), &m.HealthCheckCounts, func() error {
-			if _, err := healthService.GetClusterHealth(m.ctx, token); err != nil {
+			if _, err := healthService.GetRecentClusterHealth(m.ctx, token); err != nil {
 				return err
 			}
 			return confirmReader(healthService)

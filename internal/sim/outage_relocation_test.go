@@ -106,6 +106,7 @@ func checkRelocationWithStalledRotation(t *testing.T, request adminapi.Maintenan
 		writes := f.putKeys(40, objectSize)
 		f.rotateAfterOutage()
 		f.Crash(3, 4)
+		f.waitUntil("a running leader", func() bool { return f.GetNode(f.getLeader()) != nil })
 		epoch, requestedAt := f.getStatus().Epoch, wire.NewTimestamp(f.GetWallTime())
 		settings := f.runRelocation(request)
 		status := f.getStatus()

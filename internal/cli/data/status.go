@@ -74,7 +74,7 @@ func fetchStatus(ctx context.Context, flags *commonFlags) (adminapi.ClusterStatu
 		return adminapi.ClusterStatus{}, err
 	}
 	defer admin.Close()
-	return admin.GetStatusWithHealth(ctx)
+	return admin.GetStatusWithRecentHealth(ctx)
 }
 
 // isDegraded ignores a missing leader, which every rotation causes for a moment.

@@ -7,8 +7,12 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// HealthPath is the route of ClusterHealth.
-const HealthPath = "/v1/nodes/health"
+// HealthPath is the route of ClusterHealth. With ProbeQuery, the nodes of a large cluster also test their disks and
+// streams first, instead of reporting a test from the last minute.
+const (
+	HealthPath = "/v1/nodes/health"
+	ProbeQuery = "probe=true"
+)
 
 // ClusterHealth is what one node has collected from every node of its roster. It reveals no placement.
 type ClusterHealth struct {
@@ -44,7 +48,12 @@ type NodeHealth struct {
 	IsStopReserved bool `json:"is_stop_reserved,omitempty"`
 }
 
-// GetClusterHealth describes every node. It needs no shard to be available.
+// GetClusterHealth describes every node, after its probes. It needs no shard to be available.
 func (client *Client) GetClusterHealth(ctx context.Context) (ClusterHealth, error) {
+	return getDocument[ClusterHealth](ctx, client, HealthPath+"?"+ProbeQuery)
+}
+
+// GetRecentClusterHealth is GetClusterHealth without ProbeQuery, for periodic checks.
+func (client *Client) GetRecentClusterHealth(ctx context.Context) (ClusterHealth, error) {
 	return getDocument[ClusterHealth](ctx, client, HealthPath)
 }

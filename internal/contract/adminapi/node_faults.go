@@ -10,11 +10,20 @@ import (
 )
 
 // GetStatusWithHealth is GetStatus with the result of GetClusterHealth as its NodeHealth.
-func (client *Client) GetStatusWithHealth(ctx context.Context) (status ClusterStatus, _ error) {
+func (client *Client) GetStatusWithHealth(ctx context.Context) (ClusterStatus, error) {
+	return client.getStatusWith(ctx, client.GetClusterHealth)
+}
+
+// GetStatusWithRecentHealth is GetStatusWithHealth with GetRecentClusterHealth.
+func (client *Client) GetStatusWithRecentHealth(ctx context.Context) (ClusterStatus, error) {
+	return client.getStatusWith(ctx, client.GetRecentClusterHealth)
+}
+
+func (client *Client) getStatusWith(ctx context.Context, getHealth func(context.Context) (ClusterHealth, error)) (status ClusterStatus, _ error) {
 	var health ClusterHealth
 	var requests errgroup.Group
 	requests.Go(func() (err error) { status, err = client.GetStatus(ctx); return err })
-	requests.Go(func() (err error) { health, err = client.GetClusterHealth(ctx); return err })
+	requests.Go(func() (err error) { health, err = getHealth(ctx); return err })
 	err := requests.Wait()
 	status.SetNodeHealth(health.Nodes)
 	status.StopVersion = health.StopVersion

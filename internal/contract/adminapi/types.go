@@ -54,7 +54,7 @@ type ClusterStatus struct {
 	AwaitedNodesHint string `json:"awaited_nodes_hint,omitempty"`
 	// Shards is indexed by shard. Index 0 is the system shard.
 	Shards []ShardStatus `json:"shards"`
-	// NodeHealth and StopVersion are set only by Client.GetStatusWithHealth.
+	// NodeHealth and StopVersion are set only by Client.GetStatusWithHealth and Client.GetStatusWithRecentHealth.
 	NodeHealth  []NodeHealth `json:"node_health,omitempty"`
 	StopVersion wire.Version `json:"stop_version,string,omitzero"`
 }

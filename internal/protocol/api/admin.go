@@ -63,8 +63,11 @@ const (
 	SourceSystemShard TokenSource = iota
 	// SourceAnyShard knows every complete revocation, and needs only one shard to be available.
 	SourceAnyShard
-	// SourceShardOrPeers is SourceAnyShard, or without any shard the newest catalog among at least half of the nodes.
-	SourceShardOrPeers
+	// SourceAllPeers needs no shard. At least half of the active nodes must answer, and none may have a newer catalog.
+	SourceAllPeers
+	// SourcePeerSample is SourceAllPeers at a cost that does not grow with the cluster. In a large one it asks a random
+	// sample, of which placement.GetSampleQuorum must answer.
+	SourcePeerSample
 )
 
 // InitialKey is the key in a node's roster file. It identifies a repeated addition after the node has replaced it.

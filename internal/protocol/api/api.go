@@ -74,8 +74,11 @@ type Operations interface {
 	AcknowledgeDivergence(shard wire.ShardID, epoch wire.Epoch, done func(error))
 	// MeasureClusterTime returns the time of a majority of the nodes' clocks, or fails with ErrNoClusterTime.
 	MeasureClusterTime(done func(wire.Timestamp, error))
-	// CollectNodeReports asks every node of the roster for its report. It needs no shard to be available.
+	// CollectNodeReports makes every node of the roster probe its disk and its streams, and report. It needs no shard to
+	// be available. It is for an administrator's decisions, and not for periodic requests.
 	CollectNodeReports(done func([]ReportedNode, error))
+	// CollectRecentNodeReports is CollectNodeReports, except that the nodes of a large cluster report their last periodic probe.
+	CollectRecentNodeReports(done func([]ReportedNode, error))
 	// CheckOwnStreams returns wire.NodeReport.AreStreamsBlocked for this node.
 	CheckOwnStreams(done func(areBlocked bool, err error))
 	// GetNodeStatus describes this node, without contacting any other.

@@ -16,39 +16,34 @@ import (
 const (
 	// A node looks up unknown tokens at once while it does so less than lookupBurstRate times a second, and
 	// otherwise once each lookupInterval. That bounds what a flood of invalid tokens costs the system shard.
-	lookupBurstRate = 3
-	lookupInterval  = 500 * time.Millisecond
+	// A lookup counts once for each nodesPerLookupWeight nodes, so that bound holds for a flood of all nodes too.
+	lookupBurstRate      = 3
+	lookupInterval       = 500 * time.Millisecond
+	nodesPerLookupWeight = 1024
 	// maxRunningRefreshes bounds the concurrent reads of the catalog, and separately those of the floors.
 	maxRunningRefreshes = 3
-	// Each floorHedgeDelay without an answer, a read of the floors asks floorHedgeFactor times as many shards.
-	floorHedgeDelay  = 250 * time.Millisecond
-	floorHedgeFactor = 4
+	// Each floorHedgeDelay without an answer, a read of the floors asks floorHedgeSize more shards, up to maxFloorShardCount.
+	floorHedgeDelay    = 250 * time.Millisecond
+	floorHedgeSize     = 4
+	maxFloorShardCount = 9
 )
 
 // refresher merges the requests that bring this node's catalog up to date.
 type refresher struct {
-	catalogReads, floorReads, tokenLookups rpc.Batcher[func(error)]
+	catalogReads, floorReads, tokenLookups *rpc.Batcher[func(error)]
 	lookupRate                             hedging.Rate
+	// lastFloorShard is the shard that answered the last successful read of the floors.
+	lastFloorShard wire.ShardID
 }
 
 func (c *Coordinator) initializeRefresher() {
-	initializeBatcher := func(batcher *rpc.Batcher[func(error)], maxRunning int, refresh func(done func(error))) {
-		batcher.Clock, batcher.MaxRunning = c.endpoint.Clock, maxRunning
-		batcher.RunBatch = func(waiters []func(error)) {
-			refresh(func(err error) {
-				for _, waiter := range waiters {
-					waiter(err)
-				}
-				batcher.FinishBatch()
-			})
-		}
-	}
-	r := &c.refresher
-	initializeBatcher(&r.catalogReads, maxRunningRefreshes, c.readCatalog)
-	initializeBatcher(&r.floorReads, maxRunningRefreshes, c.reachAnyFloor)
-	initializeBatcher(&r.tokenLookups, 1, func(done func(error)) {
-		if r.tokenLookups.Interval = 0; r.lookupRate.Add(c.endpoint.Clock.Now(), 1) > lookupBurstRate {
-			r.tokenLookups.Interval = lookupInterval
+	r, clock := &c.refresher, c.endpoint.Clock
+	r.catalogReads = rpc.MergeCalls(clock, maxRunningRefreshes, c.readCatalog)
+	r.floorReads = rpc.MergeCalls(clock, maxRunningRefreshes, c.reachAnyFloor)
+	r.tokenLookups = rpc.MergeCalls(clock, 1, func(done func(error)) {
+		weight := max(1, c.endpoint.GetRosterSize()/nodesPerLookupWeight)
+		if r.tokenLookups.Interval = 0; r.lookupRate.Add(clock.Now(), float64(weight)) > lookupBurstRate {
+			r.tokenLookups.Interval = time.Duration(weight) * lookupInterval
 		}
 		c.RefreshCatalog(done)
 	})
@@ -71,17 +66,23 @@ func (c *Coordinator) readCatalog(done func(error)) {
 	})
 }
 
-// reachAnyFloor asks shards in random order, which spreads the load, until reachFloor succeeds for one.
+// reachAnyFloor asks shards in random order, which spreads the load, until reachFloor succeeds for one. The first hedge
+// includes the shard that answered last, so a node that has found one of few available shards keeps finding it.
 func (c *Coordinator) reachAnyFloor(done func(error)) {
 	shards, roundSize := c.endpoint.Random.Perm(c.directory.GetShardCount()+1), 1
+	if index := slices.Index(shards, int(c.refresher.lastFloorShard)); index > 1 {
+		shards[1], shards[index] = shards[index], shards[1]
+	}
+	shards = shards[:min(len(shards), maxFloorShardCount)]
 	race := &rpc.Race{Delay: floorHedgeDelay, Deadline: c.getDeadline(ReadTimeout), OnTimeout: func() { done(api.ErrUnavailable) }}
 	race.RunRound = func(int) {
 		asked := shards[:min(roundSize, len(shards))]
-		shards, roundSize = shards[len(asked):], roundSize*floorHedgeFactor
+		shards, roundSize = shards[len(asked):], floorHedgeSize
 		for _, shard := range asked {
 			c.reachFloor(wire.ShardID(shard), race.Deadline, func(isReached bool) {
 				if isReached && race.IsRunning() {
 					race.Finish()
+					c.refresher.lastFloorShard = wire.ShardID(shard)
 					done(nil)
 				}
 			})

@@ -31,7 +31,7 @@ func (n *Node) listNeighbours() (neighbours []wire.Node) {
 // missCounts has the number of consecutive surveys that each neighbour has left unanswered.
 func (n *Node) monitorAbsences(missCounts map[wire.NodeID]int) {
 	n.endpoint.Clock.RunAfter(n.directory.Catalog.Settings.EpochDuration, func() {
-		n.collectReports(n.listNeighbours(), &wire.NodeReportRequest{}, func(neighbours []api.ReportedNode, _ error) {
+		n.reports.collectReports(n.listNeighbours(), false, func(neighbours []api.ReportedNode) {
 			var update api.CatalogUpdate
 			if slices.Contains(n.directory.Catalog.Roster.AbsentNodes, n.endpoint.Self) {
 				update.EndAbsences = []wire.NodeID{n.endpoint.Self}

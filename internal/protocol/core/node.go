@@ -76,7 +76,8 @@ type Node struct {
 	// fences is indexed by reset group.
 	fences             map[wire.GroupAddress]*shardFence
 	getGenerationStart func(wire.Generation) wire.Version
-	reporters          []Reporter
+	reports            *reportService
+	catalogPolls       catalogPolls
 	leadWaiters        []leadWaiter
 }
 
@@ -136,7 +137,8 @@ func New(environment env.Env, config Config) (*Node, error) {
 	if err := n.maintainer.LoadDeletionQueues(); err != nil {
 		return nil, err
 	}
-	rpc.Handle(endpoint, n.handleReportRequest)
+	n.catalogPolls = n.newCatalogPolls()
+	n.startReports()
 	shards.StartGossip()
 	n.lease.StartRenewals()
 	startClusterTime(endpoint, shards)

@@ -43,22 +43,11 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 	startedWithNewDisk := n.hasNewDisk
 	n.maintainer.OnRefilled = n.markRefilled
 	n.maintainer.StartVerification()
-	n.AddReporter(func(report *wire.NodeReport, done func()) {
-		report.HasNewDisk = startedWithNewDisk
-		n.reportRefill(report, done)
+	n.AddReporter(func(report *wire.NodeReport) {
+		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, n.maintainer.ListRefillingShards()
+		report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
 	})
 	return nil
-}
-
-func (n *Node) reportRefill(report *wire.NodeReport, done func()) {
-	report.RefillingShards = n.maintainer.ListRefillingShards()
-	report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
-	done()
-}
-
-// refreshRefillReport repeats reportRefill after a new comparison of the copy sequences.
-func (n *Node) refreshRefillReport(report *wire.NodeReport, done func()) {
-	n.maintainer.RefreshVerification(func() { n.reportRefill(report, done) })
 }
 
 func (n *Node) markRefilled() {

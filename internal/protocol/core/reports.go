@@ -9,51 +9,137 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// With these limits, a collection from 4,096 nodes takes 6 s if none of them answers.
 const (
-	maxConcurrentReports = 1024
-	reportTimeout        = 1500 * time.Millisecond
-	reportRetryDelay     = 300 * time.Millisecond
+	reportTimeout = 1500 * time.Millisecond
+	// maxRunningCollections lets the two requests of one health check wait at the same time.
+	maxRunningCollections = 2
+	// A health check makes the nodes probe in a roster of up to maxProbedRosterSize. In a larger one, each node probes
+	// after every half to whole maxProbeInterval instead.
+	maxProbedRosterSize = 32
+	maxProbeInterval    = time.Minute
 )
 
-// Reporter sets its fields of report, and then calls done on the event loop. If that takes over a second, the
-// node may count as unreachable.
-type Reporter func(report *wire.NodeReport, done func())
+// Probe tests a part of the node, sets its fields of report, and then calls done on the event loop. If that takes over
+// a second, the node may count as unreachable.
+type Probe func(report *wire.NodeReport, done func())
 
-// AddReporter makes reporter contribute to each report of this node. Reporters start in the order of their addition.
-func (n *Node) AddReporter(reporter Reporter) { n.reporters = append(n.reporters, reporter) }
+// reportService answers and collects node reports. A report is from memory: it has the results of the last probes,
+// which cost a sync and TLS handshakes. One run of those is in progress at most.
+type reportService struct {
+	endpoint  *rpc.Endpoint
+	getRoster func() []wire.Node
+	reporters []func(*wire.NodeReport)
+	probes    []Probe
+	// refreshReporters precedes the reporters in a request that needs a probe.
+	refreshReporters func(done func())
 
-func (n *Node) handleReportRequest(caller rpc.Caller, request *wire.NodeReportRequest) {
-	status := n.GetNodeStatus()
-	report := &wire.NodeReport{IsReady: status.IsReady, CatalogVersion: status.CatalogVersion, Incarnation: n.endpoint.Incarnation}
-	reporters := n.reporters
-	if request.ChecksStreams {
-		// Only CollectNodeReports sets ChecksStreams. The periodic requests of neighbours need neither check.
-		reporters = append(slices.Clip(reporters), n.reportStreams, n.refreshRefillReport)
-	}
-	rpc.RunParallel(len(reporters), len(reporters), func(index int, done func(error)) {
-		reporters[index](report, func() { done(nil) })
-	}, func(error) { caller.Reply(report) })
+	probeResults wire.NodeReport
+	probeWaiters []func()
+	collections  rpc.Batcher[collectionWaiter]
 }
+
+type collectionWaiter struct {
+	needsProbe bool
+	done       func([]api.ReportedNode, error)
+}
+
+func (n *Node) startReports() {
+	s := &reportService{
+		endpoint: n.endpoint, getRoster: func() []wire.Node { return n.directory.Catalog.Roster.Nodes },
+		probes: []Probe{n.reportStreams}, refreshReporters: n.maintainer.RefreshVerification,
+	}
+	s.collections = rpc.Batcher[collectionWaiter]{Clock: n.endpoint.Clock, MaxRunning: maxRunningCollections, RunBatch: s.runCollection}
+	n.reports = s
+	n.AddReporter(func(report *wire.NodeReport) {
+		report.IsReady, report.CatalogVersion, report.Incarnation = n.GetNodeStatus().IsReady, n.directory.Catalog.Version, n.endpoint.Incarnation
+	})
+	rpc.Handle(n.endpoint, s.handleRequest)
+	s.schedulePeriodicProbes(n.endpoint.DrawDuration(maxProbeInterval))
+}
+
+// AddReporter makes reporter set its fields of each report, after the probes and the earlier reporters. It must not wait.
+func (n *Node) AddReporter(reporter func(*wire.NodeReport)) {
+	n.reports.reporters = append(n.reports.reporters, reporter)
+}
+
+// AddProbe makes probe contribute to the reports of this node.
+func (n *Node) AddProbe(probe Probe) { n.reports.probes = append(n.reports.probes, probe) }
 
 // CollectNodeReports implements api.Operations.
 func (n *Node) CollectNodeReports(done func([]api.ReportedNode, error)) {
-	n.collectReports(n.directory.Catalog.Roster.Nodes, &wire.NodeReportRequest{ChecksStreams: true}, done)
+	n.reports.collections.Add(collectionWaiter{needsProbe: true, done: done})
 }
 
-func (n *Node) collectReports(roster []wire.Node, request *wire.NodeReportRequest, done func([]api.ReportedNode, error)) {
-	nodes := make([]api.ReportedNode, len(roster))
-	rpc.RunParallel(len(roster), maxConcurrentReports, func(index int, done func(error)) {
-		nodes[index].Node = roster[index]
-		race := &rpc.Race{Class: wire.ClassBackground, Delay: reportRetryDelay, Deadline: n.endpoint.Clock.Now() + reportTimeout}
-		race.OnTimeout = func() { done(nil) }
-		race.RunRound = func(int) {
-			race.Call(roster[index].ID, request, func(reply wire.Value) {
-				race.Finish()
-				nodes[index].Report, _ = reply.(*wire.NodeReport)
-				done(nil)
-			})
+// CollectRecentNodeReports implements api.Operations.
+func (n *Node) CollectRecentNodeReports(done func([]api.ReportedNode, error)) {
+	n.reports.collections.Add(collectionWaiter{needsProbe: n.reports.isRosterSmall(), done: done})
+}
+
+func (s *reportService) isRosterSmall() bool { return len(s.getRoster()) <= maxProbedRosterSize }
+
+func (s *reportService) schedulePeriodicProbes(delay time.Duration) {
+	s.endpoint.Clock.RunAfter(delay, func() {
+		if !s.isRosterSmall() {
+			s.runProbes(func() {})
 		}
-		n.endpoint.StartRace(race)
-	}, func(err error) { done(nodes, err) })
+		s.schedulePeriodicProbes(maxProbeInterval - s.endpoint.DrawDuration(maxProbeInterval/2))
+	})
+}
+
+// runProbes shares a run that is in progress, so that a slow probe does not make the repeats of its request start others.
+func (s *reportService) runProbes(done func()) {
+	if s.probeWaiters = append(s.probeWaiters, done); len(s.probeWaiters) > 1 {
+		return
+	}
+	results := new(wire.NodeReport)
+	rpc.RunParallel(len(s.probes), len(s.probes), func(index int, done func(error)) {
+		s.probes[index](results, func() { done(nil) })
+	}, func(error) {
+		waiters := s.probeWaiters
+		s.probeResults, s.probeWaiters = *results, nil
+		for _, waiter := range waiters {
+			waiter()
+		}
+	})
+}
+
+func (s *reportService) handleRequest(caller rpc.Caller, request *wire.NodeReportRequest) {
+	var steps []func(done func())
+	if request.NeedsProbe {
+		steps = append(steps, s.runProbes, s.refreshReporters)
+	}
+	rpc.RunParallel(len(steps), len(steps), func(index int, done func(error)) {
+		steps[index](func() { done(nil) })
+	}, func(error) {
+		report := s.probeResults
+		for _, reporter := range s.reporters {
+			reporter(&report)
+		}
+		caller.Reply(&report)
+	})
+}
+
+func (s *reportService) runCollection(waiters []collectionWaiter) {
+	needsProbe := slices.ContainsFunc(waiters, func(waiter collectionWaiter) bool { return waiter.needsProbe })
+	s.collectReports(s.getRoster(), needsProbe, func(nodes []api.ReportedNode) {
+		for _, waiter := range waiters {
+			waiter.done(nodes, nil)
+		}
+		s.collections.FinishBatch()
+	})
+}
+
+func (s *reportService) collectReports(roster []wire.Node, needsProbe bool, done func([]api.ReportedNode)) {
+	nodes := make([]api.ReportedNode, len(roster))
+	for index, node := range roster {
+		nodes[index].Node = node
+	}
+	s.endpoint.StartFanOut(&rpc.FanOut{
+		Nodes: wire.ListNodeIDs(roster), Request: &wire.NodeReportRequest{NeedsProbe: needsProbe}, Timeout: reportTimeout,
+		AcceptReply: func(index int, reply wire.Value) bool {
+			nodes[index].Report, _ = reply.(*wire.NodeReport)
+			return true
+		},
+		Done: func() { done(nodes) },
+	})
 }

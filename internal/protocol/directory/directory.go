@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -32,6 +33,7 @@ type Directory struct {
 	histories    []groupHistory
 	catalogFetch *rpc.Race
 	nextRefresh  time.Duration
+	refreshes    hedging.Limiter
 	createdAt    wire.Timestamp
 	requests     rotationRequests
 }

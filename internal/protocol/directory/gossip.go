@@ -3,16 +3,20 @@ package directory
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
 	gossipInterval = time.Second
-	// Refresh asks refreshFanOut peers, at most once each refreshInterval.
-	refreshInterval     = 100 * time.Millisecond
-	refreshFanOut       = 2
-	catalogFetchTimeout = 2 * time.Second
+	// Refresh asks refreshFanOut peers, at most once each refreshInterval. After a burst of maxRefreshBurst, which is
+	// enough to find a new group, the shard is probably down, and it continues at sustainedRefreshRate a second.
+	refreshInterval      = 100 * time.Millisecond
+	maxRefreshBurst      = 10
+	sustainedRefreshRate = 1
+	refreshFanOut        = 2
+	catalogFetchTimeout  = 2 * time.Second
 	// maxGossipDescriptorCount bounds the burst that answers one request.
 	maxGossipDescriptorCount = 64
 )
@@ -26,6 +30,7 @@ func (d *Directory) StartGossip() {
 	})
 	// A crash may have come between the writes of the catalog and of a descriptor in it.
 	d.learnResetGroups()
+	d.refreshes = hedging.Limiter{PerSecond: sustainedRefreshRate, Capacity: maxRefreshBurst, Balance: maxRefreshBurst}
 	d.Refresh()
 	d.scheduleGossip()
 }
@@ -39,11 +44,9 @@ func (d *Directory) scheduleGossip() {
 
 // Refresh pulls from random peers now. A request calls it when the members that it knows do not answer.
 func (d *Directory) Refresh() {
-	if now := d.endpoint.Clock.Now(); now >= d.nextRefresh {
-		// The requests of an impaired node fail whatever it knows.
-		if d.nextRefresh = now + refreshInterval; d.endpoint.IsImpaired() {
-			d.nextRefresh = now + gossipInterval
-		}
+	if now := d.endpoint.Clock.Now(); now >= d.nextRefresh && d.refreshes.AllowsRepeat(now, 0) {
+		d.nextRefresh = now + refreshInterval
+		d.refreshes.RecordRepeat()
 		for range refreshFanOut {
 			d.sendGossip()
 		}

@@ -24,6 +24,8 @@ const (
 	renewalInterval       = time.Second
 	urgentRenewalInterval = 200 * time.Millisecond
 	copyTimeout           = 5 * time.Second
+	// systemReaderCount is the expected number of nodes that read the system shard in one urgentRenewalInterval, if all need to.
+	systemReaderCount = 32
 )
 
 // Hooks connects the system shard and the refill.
@@ -115,7 +117,8 @@ func (l *Lease) StartRenewals() {
 	if !l.hasCurrentRoster() {
 		remaining = 0
 	}
-	if remaining < LeaseDuration/4 || l.hooks.IsSystemLeader() {
+	// All leases expire together, and a change of the roster ends them all. The nodes that read the system shard pass theirs on.
+	if l.hooks.IsSystemLeader() || remaining < LeaseDuration/4 && l.endpoint.Random.IntN(max(1, len(nodes))) < systemReaderCount {
 		l.renewFromSystemShard()
 	}
 	if remaining < LeaseDuration/2 {

@@ -18,6 +18,8 @@ var nodeCount = flag.Int("nodes", 128, "size of the roster")
 // startLeases runs the first runningCount nodes of the roster. Node 0 leads the system shard, if that is up.
 func startLeases(t *testing.T, runningCount int, isSystemShardUp bool) (*simenv.World, []*Lease) {
 	world, leases := simenv.NewWorld(1, nil), make([]*Lease, runningCount)
+	// The default limit is reached without a livelock from about 15,000 nodes on.
+	world.MaxEventCount *= max(1, *nodeCount/4096)
 	catalog := &directory.Catalog{Version: 1, Roster: &directory.Roster{}}
 	for range *nodeCount {
 		catalog.Roster.Nodes = append(catalog.Roster.Nodes, wire.Node{ID: world.AddMachine(0).ID})

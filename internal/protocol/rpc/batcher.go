@@ -53,3 +53,17 @@ func (b *Batcher[Waiter]) startBatch() {
 	b.nextStartAt = b.Clock.Now() + b.Interval
 	b.RunBatch(waiters)
 }
+
+// MergeCalls returns a Batcher whose waiters receive the result of a call of run that starts after their Add.
+func MergeCalls(clock env.Clock, maxRunning int, run func(done func(error))) *Batcher[func(error)] {
+	b := &Batcher[func(error)]{Clock: clock, MaxRunning: maxRunning}
+	b.RunBatch = func(waiters []func(error)) {
+		run(func(err error) {
+			for _, waiter := range waiters {
+				waiter(err)
+			}
+			b.FinishBatch()
+		})
+	}
+	return b
+}

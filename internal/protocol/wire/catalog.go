@@ -152,3 +152,12 @@ type Genesis struct {
 	// FirstVersion starts the version counter of each data shard, and never changes. Zero means 1.
 	FirstVersion Version
 }
+
+// ListNodeIDs returns the ID of each of nodes.
+func ListNodeIDs(nodes []Node) []NodeID {
+	ids := make([]NodeID, len(nodes))
+	for index := range nodes {
+		ids[index] = nodes[index].ID
+	}
+	return ids
+}

@@ -4,8 +4,8 @@ package wire
 
 // NodeReportRequest asks any node for its NodeReport.
 type NodeReportRequest struct {
-	// ChecksStreams asks for NodeReport.AreStreamsBlocked.
-	ChecksStreams bool
+	// NeedsProbe makes the node test its disk, its streams and its certificates first. Otherwise it reports their last test.
+	NeedsProbe bool
 }
 
 // NodeReport is the health of one node. It must reveal no placement, because a stale catalog may authorize its reader.
@@ -13,7 +13,7 @@ type NodeReport struct {
 	SoftwareVersion string
 	// CertificateExpiresAt is zero for a node without TLS.
 	CertificateExpiresAt Timestamp
-	// IsDiskStalled means that a synced write for this report did not complete in time.
+	// IsDiskStalled means that a synced write did not complete in time.
 	IsDiskStalled bool
 	IsDiskFull    bool
 

@@ -9,14 +9,23 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// GetClusterHealth asks every node for its report, over the peer transport.
+// GetClusterHealth makes every node probe itself and report, over the peer transport.
 func (s *Service) GetClusterHealth(ctx context.Context, _ wire.Token) (adminapi.ClusterHealth, error) {
+	return s.collectHealth(ctx, api.Operations.CollectNodeReports)
+}
+
+// GetRecentClusterHealth is GetClusterHealth for periodic requests. See api.Operations.CollectRecentNodeReports.
+func (s *Service) GetRecentClusterHealth(ctx context.Context, _ wire.Token) (adminapi.ClusterHealth, error) {
+	return s.collectHealth(ctx, api.Operations.CollectRecentNodeReports)
+}
+
+func (s *Service) collectHealth(ctx context.Context, collectReports func(api.Operations, func([]api.ReportedNode, error))) (adminapi.ClusterHealth, error) {
 	// The catalog comes first, so that the roster of the reports includes every drain up to its StopVersion.
 	catalog, err := s.GetCatalog(ctx, false)
 	if err != nil {
 		return adminapi.ClusterHealth{}, err
 	}
-	nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
+	nodes, err := api.Call(ctx, s.Backend, collectReports)
 	if err != nil {
 		return adminapi.ClusterHealth{}, err
 	}

@@ -54,7 +54,7 @@ func (s *Service) OmitPlacement(ctx context.Context, actor wire.Token, status *a
 		node, _ := s.GetNodeStatus(ctx) // It fails only once the request has ended.
 		awaitedNodes, status.AwaitedNodesHint = nil, fmt.Sprintf("to list any other awaited node, node %d needs proof of access: %s", node.ID, missingProof)
 	}
-	if health, err := s.GetClusterHealth(ctx, actor); err == nil {
+	if health, err := s.GetRecentClusterHealth(ctx, actor); err == nil {
 		unreachableNodes := adminapi.ClusterStatus{NodeHealth: health.Nodes}.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable || node.HasNewDisk })
 		status.AwaitedNodes = mergeNodeLists([][]wire.NodeID{awaitedNodes, unreachableNodes})
 	}

@@ -42,7 +42,7 @@ func (s *Service) ReserveStops(ctx context.Context, actor wire.Token, request ad
 		if err := checkStopVersion(catalog, &request.CheckedVersion); err != nil {
 			return update, err
 		}
-		nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectNodeReports)
+		nodes, err := api.Call(ctx, s.Backend, api.Operations.CollectRecentNodeReports)
 		if err != nil {
 			return update, err
 		}

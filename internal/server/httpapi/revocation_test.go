@@ -78,7 +78,7 @@ var adminTokenRoutes = []tokenRoute{
 	{method: "POST", target: "/v1/nodes/reserve-stop", body: "{}"},
 	{method: "POST", target: "/v1/nodes/remove", body: "{}"},
 	{method: "POST", target: "/v1/nodes/rekey", body: "{}"},
-	{method: "POST", target: "/v1/nodes/recover-without", body: "{}", source: api.SourceShardOrPeers},
+	{method: "POST", target: "/v1/nodes/recover-without", body: "{}", source: api.SourceAllPeers},
 	{method: "POST", target: "/v1/shards/acknowledge-divergence", body: "{}"},
 	{method: "POST", target: "/v1/shards/scan-survivors", body: `{"scan_id": "1", "shard": 1}`, source: api.SourceAnyShard},
 	{method: "POST", target: "/v1/maintenance", body: "{}"},
@@ -148,7 +148,8 @@ func (route tokenRoute) expectPlacement(response apitest.Response, isExpected bo
 
 func TestNoRouteAcceptsRevokedTokenFromStaleCatalog(t *testing.T) {
 	errs := map[api.TokenSource]error{
-		api.SourceSystemShard: api.ErrUnauthenticated, api.SourceAnyShard: api.ErrUnauthenticated, api.SourceShardOrPeers: api.ErrUnauthenticated,
+		api.SourceSystemShard: api.ErrUnauthenticated, api.SourceAnyShard: api.ErrUnauthenticated,
+		api.SourceAllPeers: api.ErrUnauthenticated, api.SourcePeerSample: api.ErrUnauthenticated,
 	}
 	visitTokenRoutes(t, fakebackend.AdminSecret, errs, func(route tokenRoute, response apitest.Response) {
 		if response.Status != http.StatusUnauthorized {
@@ -161,13 +162,13 @@ func TestUnconfirmedTokenGetsOnlyHealth(t *testing.T) {
 	errs := map[api.TokenSource]error{}
 	check := func(route tokenRoute, response apitest.Response) {
 		isConfirmed := errs[route.source] == nil
-		if (response.Status != http.StatusServiceUnavailable) != (isConfirmed || route.isHealth && errs[api.SourceShardOrPeers] == nil) {
+		if (response.Status != http.StatusServiceUnavailable) != (isConfirmed || route.isHealth && errs[api.SourcePeerSample] == nil) {
 			t.Errorf("with %d unavailable sources, %s returned %d: %.200q", len(errs), route.getName(), response.Status, response.Body)
 		}
 		route.expectPlacement(response, isConfirmed)
 	}
 	visitTokenRoutes(t, fakebackend.AdminSecret, errs, check)
-	for _, source := range []api.TokenSource{api.SourceSystemShard, api.SourceAnyShard, api.SourceShardOrPeers} {
+	for _, source := range []api.TokenSource{api.SourceSystemShard, api.SourceAnyShard, api.SourcePeerSample, api.SourceAllPeers} {
 		errs = maps.Clone(errs)
 		errs[source] = api.ErrUnavailable
 		visitTokenRoutes(t, fakebackend.AdminSecret, errs, check)
@@ -243,7 +244,7 @@ func TestNoRouteAcceptsATokenThatIsRevokedDuringTheUpload(t *testing.T) {
 	setConfirmationError := func(err error) {
 		f := getFixture()
 		f.ConfigureBackend(func() {
-			f.Backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: err, api.SourceAnyShard: err, api.SourceShardOrPeers: err}
+			f.Backend.ConfirmationErrors = map[api.TokenSource]error{api.SourceSystemShard: err, api.SourceAnyShard: err, api.SourceAllPeers: err}
 		})
 	}
 	certificate := apitest.WriteCertificate(t, t.TempDir())

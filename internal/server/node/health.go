@@ -10,7 +10,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// probeTimeout is the time that a core.Reporter may take.
+// probeTimeout is the time that a core.Probe may take.
 const probeTimeout = time.Second
 
 // runProbe calls done on the event loop, after probeTimeout or once start has called complete there.
@@ -30,23 +30,25 @@ func runProbe(clock env.Clock, done func(), start func(complete func(apply func(
 	})
 }
 
-// reportDisk makes a synced write, because a node whose disk hangs still answers its peers.
-func (n *Node) reportDisk(report *wire.NodeReport, done func()) {
+// probeDisk makes a synced write, because a node whose disk hangs still answers its peers.
+func (n *Node) probeDisk(report *wire.NodeReport, done func()) {
 	if report.IsDiskStalled = true; n.store.IsStalled() {
 		done()
 		return
 	}
 	runProbe(n.loop, done, func(complete func(func())) {
-		n.store.Probe(func() {
-			complete(func() {
-				report.IsDiskStalled, report.IsDiskFull = false, n.store.GetSpaceLevel() != env.SpaceSufficient
-			})
-		})
+		n.store.Probe(func() { complete(func() { report.IsDiskStalled = false }) })
 	})
 }
 
-func (n *Node) reportProcess(report *wire.NodeReport, done func()) {
+// reportProcess adds what the node knows without a probe.
+func (n *Node) reportProcess(report *wire.NodeReport) {
 	report.SoftwareVersion = release.GetVersion()
+	report.IsDiskStalled = report.IsDiskStalled || n.store.IsStalled()
+	report.IsDiskFull = !report.IsDiskStalled && n.store.GetSpaceLevel() != env.SpaceSufficient
+}
+
+func (n *Node) probeCertificates(report *wire.NodeReport, done func()) {
 	runProbe(n.loop, done, func(complete func(func())) {
 		go func() {
 			expiry := n.getCertificateExpiry()

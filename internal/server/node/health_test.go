@@ -32,7 +32,7 @@ func TestReportFindsAHungSyncOfAnIdleNode(t *testing.T) {
 		for _, expected := range []bool{false, true} {
 			isHung.Store(expected)
 			report, finished := &wire.NodeReport{}, make(chan struct{})
-			n.loop.Run(func() { n.reportDisk(report, func() { close(finished) }) })
+			n.loop.Run(func() { n.probeDisk(report, func() { close(finished) }) })
 			if <-finished; report.IsDiskStalled != expected {
 				t.Errorf("IsDiskStalled = %t, expected %t", report.IsDiskStalled, expected)
 			}

@@ -29,9 +29,8 @@ func (s *servedOperations) GetNodeStatus() api.NodeStatus {
 	return status
 }
 
-func (s *servedOperations) reportReadiness(report *wire.NodeReport, done func()) {
+func (s *servedOperations) reportReadiness(report *wire.NodeReport) {
 	report.IsReady = s.GetNodeStatus().IsReady
-	done()
 }
 
 // ConfigurationError is an error in a node's configuration, key file or cluster file.

@@ -177,8 +177,9 @@ func (n *Node) startCore(configuration config.Node, loaded identity) error {
 		if n.served.Node = n.core; err == nil {
 			n.startsAlone = len(n.core.GetNodeStatus().Nodes) == 1
 			n.core.AddReporter(n.served.reportReadiness)
-			n.core.AddReporter(n.reportDisk)
 			n.core.AddReporter(n.reportProcess)
+			n.core.AddProbe(n.probeDisk)
+			n.core.AddProbe(n.probeCertificates)
 		}
 		results <- err
 	})

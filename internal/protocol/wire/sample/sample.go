@@ -15,7 +15,7 @@ import (
 
 // releasedFieldNames has the name that each renamed field had when the golden files of released formats were written.
 var releasedFieldNames = map[string]string{
-	"CopySequences": "Receipts", "ValueOffload": "Settlement", "Metadata": "Floors",
+	"CopySequences": "Receipts", "ValueOffload": "Settlement", "Metadata": "Floors", "NeedsProbe": "ChecksStreams",
 	"Reserved": "ClockLead", "PrefixVersion": "ClockStepVersion", "PrefixEpoch": "ClockStepEpoch",
 }
 

@@ -41,13 +41,12 @@ func (proof *accessProof) getPath(tokenHash wire.Digest, now time.Time) string {
 // confirmActor confirms the token of an action. Peers cannot rule out a revocation, because their disks may be
 // old, so a token that only they confirm also needs an accessProof.
 func (handler *Handler) confirmActor(token wire.Token, source api.TokenSource) error {
-	if source != api.SourceShardOrPeers {
+	if source != api.SourceAllPeers {
 		return handler.node.ConfirmToken(token, source)
 	}
-	if isConfirmed, err := handler.node.TryConfirmToken(token, api.SourceAnyShard); isConfirmed || err != nil {
-		return err
-	}
-	if err := handler.node.ConfirmToken(token, source); err != nil {
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	if isConfirmedByShard, err := handler.service.ConfirmToken(ctx, token, source); isConfirmedByShard || err != nil {
 		return err
 	}
 	return handler.accessProof.verify(token.Hash, adminapi.ErrAccessProofRequired)

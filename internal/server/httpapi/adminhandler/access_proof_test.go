@@ -29,7 +29,7 @@ func TestTokenThatOnlyPeersConfirmNeedsAccessToTheDataDirectory(t *testing.T) {
 	name := regexp.MustCompile(`allow-recovery-\w+`).FindString(sendRecovery(http.StatusConflict).Body)
 	apitest.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 	sendRecovery(http.StatusOK)
-	f.ConfigureBackend(func() { f.Backend.ConfirmationErrors[api.SourceShardOrPeers] = api.ErrUnauthenticated })
+	f.ConfigureBackend(func() { f.Backend.ConfirmationErrors[api.SourceAllPeers] = api.ErrUnauthenticated })
 	sendRecovery(http.StatusUnauthorized)
 }
 

@@ -97,7 +97,7 @@ func addPlacementAction[Request any, Result fmt.Stringer](handler *Handler, acti
 
 // addRecoveryAction is addAction for an action that makes an unavailable system shard available again.
 func addRecoveryAction[Request any, Result fmt.Stringer](handler *Handler, action adminapi.Action[Request, Result], perform actionFunc[Request, Result]) {
-	handler.routes[action.Path] = newActionRoute(handler, action.Name, api.SourceShardOrPeers, perform)
+	handler.routes[action.Path] = newActionRoute(handler, action.Name, api.SourceAllPeers, perform)
 }
 
 func newActionRoute[Request any, Result fmt.Stringer](handler *Handler, name string, source api.TokenSource, perform actionFunc[Request, Result]) adminRoute {

@@ -80,18 +80,11 @@ func New(node *nodeaccess.Node, config Config, metrics *listener.RequestMetrics)
 	handler.routes = map[string]adminRoute{
 		adminapi.MetricsPath: {http.MethodGet, wire.RoleMetrics | wire.RoleAdmin, handler.serveMetrics},
 		adminapi.AuditPath:   {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveAuditLog)},
-		adminapi.NodePath:    {http.MethodGet, wire.RoleAdmin, handler.serveNodeStatus},
+		adminapi.NodePath:    {http.MethodGet, wire.RoleAdmin, handler.requireReader(handler.serveNodeStatus)},
 		adminapi.LayoutPath:  {http.MethodGet, wire.RoleAdmin, handler.confirmAfter(handler.serveLayout)},
-		adminapi.StatusPath:  {http.MethodGet, wire.RoleAdmin, handler.serveClusterStatus},
+		adminapi.StatusPath:  {http.MethodGet, wire.RoleAdmin, handler.requireReader(handler.serveClusterStatus)},
 	}
 	handler.addOperationRoutes()
-	for _, path := range []string{
-		adminapi.MetricsPath, adminapi.NodePath, adminapi.StatusPath, adminapi.HealthPath, adminapi.ClusterFilePath, adminapi.TicketPath,
-	} {
-		route := handler.routes[path]
-		route.serve = handler.requireReader(route.serve)
-		handler.routes[path] = route
-	}
 	return handler
 }
 

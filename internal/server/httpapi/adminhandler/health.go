@@ -23,29 +23,47 @@ import (
 // The routes in this file are needed most during an outage. If no shard confirms a token, they answer on the
 // authority of half of the nodes or of an accessProof, and omit whatever reveals placement.
 
-// requireReader withholds the response of serve from a token that may have been revoked without this node's knowledge.
+// confirmReader fails for a token that may have been revoked without this node's knowledge.
+func (handler *Handler) confirmReader(token wire.Token) (isConfirmedByShard bool, _ error) {
+	ctx, cancel := handler.newContext()
+	defer cancel()
+	isConfirmedByShard, err := handler.service.ConfirmToken(ctx, token, api.SourcePeerSample)
+	if errors.Is(err, api.ErrUnavailable) {
+		err = handler.accessProof.verify(token.Hash, adminapi.ErrNodeIsolated)
+	}
+	return isConfirmedByShard, err
+}
+
+// requireReader withholds the response of serve unless confirmReader succeeds meanwhile.
 func (handler *Handler) requireReader(serve adminRouteFunc) adminRouteFunc {
 	return func(request *listener.Request, token wire.Token) listener.Response {
 		confirmation := make(chan error, 1)
-		go func() { confirmation <- handler.node.ConfirmToken(token, api.SourceShardOrPeers) }()
+		go func() {
+			_, err := handler.confirmReader(token)
+			confirmation <- err
+		}()
 		result := serve(request, token)
-		err := <-confirmation
-		if errors.Is(err, api.ErrUnavailable) {
-			err = handler.accessProof.verify(token.Hash, adminapi.ErrNodeIsolated)
-		}
-		if err != nil && result.Status != http.StatusUnauthorized {
+		if err := <-confirmation; err != nil && result.Status != http.StatusUnauthorized {
 			return nodeaccess.NewResultResponse(nil, err)
 		}
 		return result
 	}
 }
 
-func (handler *Handler) serveClusterHealth(_ *listener.Request, token wire.Token) listener.Response {
-	isConfirmed, err := handler.node.TryConfirmToken(token, api.SourceAnyShard)
+func (handler *Handler) serveClusterHealth(request *listener.Request, token wire.Token) listener.Response {
+	getHealth := handler.service.GetRecentClusterHealth
+	switch _, query := listener.SplitTarget(request.Target); string(query) {
+	case "":
+	case adminapi.ProbeQuery:
+		getHealth = handler.service.GetClusterHealth
+	default:
+		return listener.NewProblemResponse(publicapi.ErrMalformedRequest.WithDetail("the query must be empty or %s", adminapi.ProbeQuery))
+	}
+	isConfirmed, err := handler.confirmReader(token)
 	if err != nil {
 		return nodeaccess.NewResultResponse(nil, err)
 	}
-	health, err := runQuery(handler, token, handler.service.GetClusterHealth)
+	health, err := runQuery(handler, token, getHealth)
 	if !isConfirmed || token.Prefix != "" {
 		health.OmitPlacement()
 	}
@@ -55,8 +73,8 @@ func (handler *Handler) serveClusterHealth(_ *listener.Request, token wire.Token
 // addHealthQuery is addQuery for a result that has no placement and no token.
 func addHealthQuery[Result any](handler *Handler, path string, query func(context.Context, wire.Token) (Result, error)) {
 	handler.routes[path] = adminRoute{http.MethodGet, wire.RoleAdmin, func(_ *listener.Request, token wire.Token) listener.Response {
-		if _, err := handler.node.TryConfirmToken(token, api.SourceAnyShard); err != nil {
-			return listener.NewProblemResponse(nodeaccess.GetProblem(err))
+		if _, err := handler.confirmReader(token); err != nil {
+			return nodeaccess.NewResultResponse(nil, err)
 		}
 		return nodeaccess.NewResultResponse(runQuery(handler, token, query))
 	}}
@@ -106,9 +124,9 @@ func (handler *Handler) serveMetrics(_ *listener.Request, token wire.Token) list
 	if err != nil {
 		return listener.NewProblemResponse(publicapi.ErrInternal.WithDetail("gather metrics: %v", err))
 	}
-	isConfirmed, err := handler.node.TryConfirmToken(token, api.SourceAnyShard)
+	isConfirmed, err := handler.confirmReader(token)
 	if err != nil {
-		return listener.NewProblemResponse(nodeaccess.GetProblem(err))
+		return nodeaccess.NewResultResponse(nil, err)
 	}
 	var body bytes.Buffer
 	for _, family := range families {

@@ -47,6 +47,8 @@ type Backend struct {
 	FetchCount int
 	// Shards is indexed by shard. A nil element is an unavailable shard.
 	Shards []*api.ShardStatus
+	// ProbeCount counts the calls of CollectNodeReports.
+	ProbeCount int
 	// ConfirmationErrors has the error of ConfirmToken for each source.
 	ConfirmationErrors map[api.TokenSource]error
 	// Every shard waits for AwaitedNodes, and UnreachableNodes give no report.
@@ -250,8 +252,14 @@ func (backend *Backend) MeasureClusterTime(done func(wire.Timestamp, error)) {
 	done(backend.GetNodeStatus().Time, nil)
 }
 
-// CollectNodeReports implements api.Operations, as if every node had the status of this one.
+// CollectNodeReports implements api.Operations.
 func (backend *Backend) CollectNodeReports(done func([]api.ReportedNode, error)) {
+	backend.ProbeCount++
+	backend.CollectRecentNodeReports(done)
+}
+
+// CollectRecentNodeReports implements api.Operations, as if every node had the status of this one.
+func (backend *Backend) CollectRecentNodeReports(done func([]api.ReportedNode, error)) {
 	var nodes []api.ReportedNode
 	for _, node := range backend.Status.Nodes {
 		reported := api.ReportedNode{Node: node}

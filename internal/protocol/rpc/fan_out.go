@@ -1,0 +1,104 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	fanOutInterval = 250 * time.Millisecond
+	// A round sends at most minFanOutRoundSize requests, or as many as a pass over all nodes in maxPassRoundCount rounds needs.
+	minFanOutRoundSize = 256
+	maxPassRoundCount  = 16
+	// Each request costs one credit. With creditsPerReply, the rate doubles in each round while half of the nodes answer.
+	initialCredits  = 32
+	creditsPerRound = 8
+	creditsPerReply = 4
+)
+
+// FanOut sends one request to a set of nodes whose size depends on the cluster's. The caller fills the exported fields
+// and calls Endpoint.StartFanOut. Every such request must use it, and docs/architecture.md lists them.
+//
+// Replies pay for further requests, so silent nodes do not raise the load: a node that is cut off sends creditsPerRound
+// requests a round, at any cluster size. A Race would repeat its request to every silent node in each round.
+type FanOut struct {
+	Nodes   []wire.NodeID
+	Request wire.Value
+	// Timeout counts from the start, or without IsDecided from the first request to the last node.
+	Timeout time.Duration
+	// AcceptReply returns false if Nodes[index] must be asked again. After it has returned true, it is not called for that node.
+	AcceptReply func(index int, reply wire.Value) bool
+	// IsDecided ends the fan-out early. If it is nil, every node is asked, so the first request to each costs no credit.
+	IsDecided func() bool
+	// Done runs once: once IsDecided holds, when every node's reply has been accepted, or after Timeout.
+	Done func()
+
+	endpoint *Endpoint
+	race     Race
+	// unasked and unaccepted are queues of indexes in Nodes. A request moves its node to the end of unaccepted.
+	unasked, unaccepted []int
+	isAccepted          []bool
+	acceptedCount       int
+	roundSize, credits  int
+}
+
+// StartFanOut asks the nodes in random order.
+func (e *Endpoint) StartFanOut(f *FanOut) {
+	nodeCount := len(f.Nodes)
+	if nodeCount == 0 {
+		f.Done()
+		return
+	}
+	f.endpoint, f.unasked, f.isAccepted, f.credits = e, e.Random.Perm(nodeCount), make([]bool, nodeCount), initialCredits
+	f.roundSize = max(minFanOutRoundSize, (nodeCount+maxPassRoundCount-1)/maxPassRoundCount)
+	timeout := f.Timeout
+	if f.IsDecided == nil {
+		timeout += time.Duration((nodeCount-1)/f.roundSize) * fanOutInterval
+	}
+	// The race has one round, because its schedule lengthens under congestion, and would leave nodes unasked.
+	f.race = Race{Class: wire.ClassBackground, Delay: timeout, Deadline: e.Clock.Now() + timeout, OnTimeout: f.Done}
+	f.race.RunRound = func(int) { f.runRound() }
+	e.StartRace(&f.race)
+}
+
+func (f *FanOut) runRound() {
+	if !f.race.IsRunning() || f.endpoint.Clock.Now() >= f.race.Deadline {
+		return
+	}
+	repeatableCount, firstCount := len(f.unaccepted), min(f.roundSize, len(f.unasked))
+	if f.IsDecided != nil {
+		firstCount = min(firstCount, f.credits)
+		f.credits -= firstCount
+	}
+	for _, index := range f.unasked[:firstCount] {
+		f.askNode(index)
+	}
+	f.unasked = f.unasked[firstCount:]
+	for sentCount := firstCount; repeatableCount > 0 && sentCount < f.roundSize && f.credits > 0; repeatableCount-- {
+		index := f.unaccepted[0]
+		if f.unaccepted = f.unaccepted[1:]; !f.isAccepted[index] {
+			sentCount, f.credits = sentCount+1, f.credits-1
+			f.askNode(index)
+		}
+	}
+	f.credits += creditsPerRound
+	f.endpoint.Clock.RunAfter(fanOutInterval, f.runRound)
+}
+
+func (f *FanOut) askNode(index int) {
+	f.unaccepted = append(f.unaccepted, index)
+	f.race.Call(f.Nodes[index], f.Request, func(reply wire.Value) {
+		if f.isAccepted[index] {
+			return
+		}
+		f.credits += creditsPerReply
+		if f.isAccepted[index] = f.AcceptReply(index, reply); f.isAccepted[index] {
+			f.acceptedCount++
+		}
+		if f.acceptedCount == len(f.Nodes) || f.IsDecided != nil && f.IsDecided() {
+			f.race.Finish()
+			f.Done()
+		}
+	})
+}
