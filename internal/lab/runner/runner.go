@@ -89,7 +89,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, setUp := range []func(context.Context) error{
-		r.openRecord, r.createCluster, r.configureClientTLS, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes,
+		r.openRecord, r.createCluster, r.configureClientTLS, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes, r.startScrapes,
 	} {
 		if err := setUp(ctx); err != nil {
 			return err

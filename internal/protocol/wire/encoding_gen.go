@@ -5889,7 +5889,7 @@ func (z NodeReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendBool(o, z.ChecksStreams)
+	o = msgp.AppendBool(o, z.NeedsProbe)
 	return
 }
 
@@ -5905,9 +5905,9 @@ func (z *NodeReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
 		return
 	}
-	z.ChecksStreams, bts, err = msgp.ReadBoolBytes(bts)
+	z.NeedsProbe, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "ChecksStreams")
+		err = msgp.WrapError(err, "NeedsProbe")
 		return
 	}
 	o = bts
