@@ -26,18 +26,28 @@ type writeIDFloor struct {
 
 	// changedAt is when this member last saw the floor change, or received the state.
 	changedAt time.Duration
+	// repeatAt keeps each tick from proposing a step again while the group commits it, which would add syncs to slow disks.
+	repeatAt time.Duration
 	// hasProposedCorrection limits correctGenesisFloor to one proposal in a term.
 	hasProposedCorrection bool
 }
 
-func (f *writeIDFloor) startTerm() { f.hasProposedCorrection = false }
+func (f *writeIDFloor) startTerm() { f.hasProposedCorrection, f.repeatAt = false, 0 }
 
-func (f *writeIDFloor) recordChange() { f.changedAt = f.endpoint.Clock.Now() }
+func (f *writeIDFloor) recordChange() { f.changedAt, f.repeatAt = f.endpoint.Clock.Now(), 0 }
+
+func (f *writeIDFloor) getStepInterval() time.Duration {
+	return f.config.ResultRetention / floorStepCount
+}
 
 // advanceIfDue also catches up between steps, because a group that rotates within one step advances the floor in no other way.
 func (f *writeIDFloor) advanceIfDue() {
-	age := f.endpoint.Clock.Now() - f.changedAt
-	isStepDue := age >= f.config.ResultRetention/floorStepCount
+	now := f.endpoint.Clock.Now()
+	if now < f.repeatAt {
+		return
+	}
+	age := now - f.changedAt
+	isStepDue := age >= f.getStepInterval()
 	if isStepDue || age >= minFloorInterval && f.getCatchUpFloor() > f.machine.state.Metadata.WriteIDTime {
 		f.advanceFloor()
 	}
@@ -58,6 +68,7 @@ func (f *writeIDFloor) advanceFloor() {
 	maxFloor := max(current.Add((now-f.changedAt)*5/4), f.getCatchUpFloor())
 	floor := min(clocks[len(clocks)-f.majority].Add(-f.config.ResultRetention), maxFloor)
 	if floor > current {
+		f.repeatAt = now + f.getStepInterval()
 		f.proposals.queueProposal(&wire.Command{Body: &wire.WriteIDFloor{WriteIDTime: floor}}, nil)
 	} else {
 		f.changedAt = now
