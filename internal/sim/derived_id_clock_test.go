@@ -8,18 +8,11 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
-// sendWithoutID sends a delete through via, with an ID that is derived from the wall clock of that node.
-func (f *fixture) sendWithoutID(via wire.NodeID) (api.WriteRequest, api.WriteResult, error) {
-	request := api.WriteRequest{Key: "key", IsDelete: true, IsIDDerived: true, TokenHash: f.Genesis.Tokens[0].Hash}
-	wallTime := wire.NewTimestamp(f.GetWallTime().Add(f.GetMachine(via).ClockOffset))
-	request.ID = wire.DeriveWriteID(wire.WriteID{15: byte(via)}.WithTimestamp(wallTime), request.Key, request.ComputeFingerprint())
-	pending := new(future[api.WriteResult])
-	sim.StartCall(f.Cluster, via, func(operations api.Operations, done func(api.WriteResult, error)) { operations.Write(request, done) }, pending.complete)
-	result, err := pending.wait(f)
-	return request, result, err
+// sendWithoutID sends a delete through via.
+func (f *fixture) sendWithoutID(via wire.NodeID) (api.WriteResult, error) {
+	return resetScript{fixture: f, via: via}.write(api.WriteRequest{Key: "key", IsDelete: true, TokenHash: f.Genesis.Tokens[0].Hash})
 }
 
 // A copy of the request at another node would get an ID from another hour, and miss the first result.
@@ -33,16 +26,19 @@ func TestUnverifiedClockDecidesNoWriteWithoutAnID(t *testing.T) {
 	f.Restart(0)
 	f.RunFor(10 * time.Second)
 	f.saveVia(0, f.NewPut(0, inlineSize))
-	for _, via := range []wire.NodeID{0, 1} {
-		request, result, err := f.sendWithoutID(via)
-		f.require(result.Outcome == api.OutcomeNotAttempted && errors.Is(err, api.ErrNoClusterTime), "node %d returned %+v and %v", via, result, err)
-		pending := new(future[api.WriteResult])
-		sim.StartCall(f.Cluster, via, func(operations api.Operations, done func(api.WriteResult, error)) {
-			operations.Resolve(api.ResolveRequest{Key: request.Key, ID: request.ID, TokenHash: request.TokenHash}, done)
-		}, pending.complete)
-		result, err = pending.wait(f)
-		f.require(result.Outcome == api.OutcomeUnknown, "node %d resolved that ID as %+v and %v", via, result, err)
+	result, err := f.sendWithoutID(0)
+	f.require(result.Outcome == api.OutcomeNotAttempted && errors.Is(err, api.ErrNoClusterTime), "node 0 returned %+v and %v", result, err)
+
+	// Node 1 measured the time before its clock stepped, so a correct node must find its result.
+	result, err = f.sendWithoutID(1)
+	f.require(err == nil, "node 1 returned %+v and %v", result, err)
+	script := resetScript{fixture: f, via: 2}
+	script.saveValue("key", []byte("later"))
+	for _, via := range []wire.NodeID{1, 2} {
+		result, err = f.sendWithoutID(via)
+		f.require(errors.Is(err, api.ErrWriteIDRequired), "a copy at node %d returned %+v and %v", via, result, err)
 	}
+	script.requireValue("key", []byte("later"))
 }
 
 // Two clocks that differ by over a second determine no cluster time.
@@ -55,7 +51,7 @@ func TestSmallClockErrorsFailNoWriteWithoutAnID(t *testing.T) {
 	f.Restart(0, 1)
 	f.RunFor(5 * time.Second)
 	for _, via := range f.ListNodes() {
-		_, result, err := f.sendWithoutID(via)
+		result, err := f.sendWithoutID(via)
 		f.require(err == nil, "node %d returned %+v and %v", via, result, err)
 	}
 }
@@ -74,6 +70,6 @@ func TestSystemShardDecidesNoTimeWhileMostNodesAnswer(t *testing.T) {
 	}
 	f.Restart(members[0])
 	f.RunFor(5 * time.Second)
-	_, result, err := f.sendWithoutID(members[0])
+	result, err := f.sendWithoutID(members[0])
 	f.require(errors.Is(err, api.ErrNoClusterTime), "a node with a wrong clock returned %+v and %v", result, err)
 }

@@ -93,7 +93,7 @@ func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
 	f := startShiftedFixture(t, 16<<20, 0, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(jump) })
 	f.stepEveryClock(jump, false)
 	f.RunFor(10 * time.Second)
-	_, _, err := f.sendWithoutID(0)
+	_, err := f.sendWithoutID(0)
 	f.require(err == nil, "a write during the jump returned %v", err)
 	f.RunFor(time.Minute)
 	f.stepEveryClock(-jump, false)

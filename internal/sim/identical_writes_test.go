@@ -1,17 +1,20 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 func TestIdenticalWritesDoNotStarveRelocation(t *testing.T) {
 	f := startFixture(t, newConfig())
 	writes, worker := f.putKeys(2, objectSize), f.getNonMembers()[0]
 	write := f.NewPut(0, objectSize)
-	write.Request.ID, write.Request.IsIDDerived = wire.DeriveWriteID(write.Request.ID, write.Request.Key, write.Request.ComputeFingerprint()), true
+	write.Request.ID = wire.WriteID{}
 	writes[0] = f.save(write)
 	request := write.Request
 	// The key is first in recent, then in both recent and the page, and finally only in the page.
@@ -23,7 +26,6 @@ func TestIdenticalWritesDoNotStarveRelocation(t *testing.T) {
 		proposals := f.holdProposals(worker)
 		relocation := f.startRewrite(worker, relocateAll)
 		f.waitForCommand(proposals)
-		request.ID[15]++
 		result, err := resetScript{fixture: f, via: f.getLeader()}.write(request)
 		f.require(err == nil && result == write.Result, "the identical write returned %+v and %v", result, err)
 		f.releaseMessages(proposals)
@@ -42,7 +44,7 @@ func TestIdenticalWriteSucceedsWhileItsPageIsBlocked(t *testing.T) {
 	config.NodeCount = 40
 	f := startFixture(t, config)
 	write := f.NewPut(0, inlineSize)
-	write.Request.ID, write.Request.IsIDDerived = wire.DeriveWriteID(write.Request.ID, write.Request.Key, write.Request.ComputeFingerprint()), true
+	write.Request.ID = wire.WriteID{}
 	request := f.save(write).Request
 	// A member would read its own copy without a message.
 	for f.flush(); len(excludeNodes(f.getMembers(), f.getView().Pages[0].Object.Holders.GetNodes()...)) < len(f.getMembers()); {
@@ -50,8 +52,33 @@ func TestIdenticalWriteSucceedsWhileItsPageIsBlocked(t *testing.T) {
 	}
 	holders := f.getView().Pages[0].Object.Holders.GetNodes()
 	f.Crash(holders...)
-	request.ID[15]++
 	_, err := resetScript{fixture: f, via: f.getLeader()}.write(request)
 	f.Restart(holders...)
 	f.require(err == nil, "the identical write returned %v", err)
+}
+
+// Two identical requests of one minute draw the same derived ID with a probability of 2^-24.
+func TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother(t *testing.T) {
+	for _, isOverwritten := range []bool{false, true} {
+		config := newConfig()
+		config.Tuning.LargeGroupSize = config.NodeCount + 1
+		f := startFixture(t, config)
+		first, via := f.NewPut(0, objectSize), f.getNonMembers()[0]
+		request, proposals, second := first.Request, f.holdProposals(via), new(future[api.WriteResult])
+		request.ID = wire.WriteID{}
+		sim.StartCall(f.Cluster, via, func(operations api.Operations, done func(api.WriteResult, error)) { operations.Write(request, done) }, second.complete)
+		first.Request.ID = f.waitForCommand(proposals).Body.(*wire.Write).ID
+		current := f.saveVia(f.getLeader(), first)
+		if isOverwritten {
+			current = f.saveVia(f.getLeader(), f.NewPut(0, objectSize))
+		}
+		f.releaseMessages(proposals)
+		if result, err := second.wait(f); isOverwritten {
+			f.require(errors.Is(err, api.ErrWriteIDRequired), "the second request returned %+v and %v after another write", result, err)
+		} else {
+			f.require(err == nil && result == first.Result, "the second request returned %+v and %v, expected %+v", result, err, first.Result)
+		}
+		f.RunFor(deletionTimeout)
+		f.requireValues([]*sim.Write{current})
+	}
 }

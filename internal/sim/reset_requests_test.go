@@ -94,9 +94,7 @@ func TestResetExpiresTheIDsOfClocksThatAreAhead(t *testing.T) {
 func TestCopyOfAWriteWithoutIDHasNoEffectAfterARestore(t *testing.T) {
 	s, _ := startDisjointGroups(t, 1)
 	sendCopy := func() error {
-		request := api.WriteRequest{Key: "key", IsDelete: true, IsIDDerived: true, TokenHash: s.Genesis.Tokens[0].Hash}
-		request.ID = wire.DeriveWriteID(s.newLeadingID(0), request.Key, request.ComputeFingerprint())
-		_, err := s.write(request)
+		_, err := s.sendWithoutID(s.via)
 		return err
 	}
 	s.require(sendCopy() == nil, "the first copy failed")
@@ -108,16 +106,4 @@ func TestCopyOfAWriteWithoutIDHasNoEffectAfterARestore(t *testing.T) {
 	err := sendCopy()
 	s.require(errors.Is(err, api.ErrWriteIDRequired), "the second copy returned %v", err)
 	s.requireValue("key", []byte("later"))
-}
-
-func TestCatalogRecordsTheCancellationOfADerivedID(t *testing.T) {
-	s, _ := startDisjointGroups(t, 1)
-	id := wire.DeriveWriteID(s.newLeadingID(0), "key", 1)
-	result, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.WriteResult, error)) {
-		operations.Resolve(api.ResolveRequest{ID: id, Key: "key", TokenHash: s.Genesis.Tokens[0].Hash}, done)
-	})
-	s.require(result.Outcome == api.OutcomeFailed, "Resolve returned %+v and %v", result, err)
-	s.loseAndOpenShard()
-	catalog, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
-	s.require(err == nil && catalog.Restore.DerivedIDResolvedAt >= id.GetTimestamp(), "the catalog has %+v, with error %v", catalog.Restore, err)
 }

@@ -69,12 +69,11 @@ func TestCopyOfFlushedWriteWithoutID(t *testing.T) {
 	config.Tuning.RecentBudget = 1
 	f := startFixture(t, config)
 	write := f.NewPut(0, 8000)
-	write.Request.ID = wire.DeriveWriteID(write.Request.ID, write.Request.Key, write.Request.ComputeFingerprint())
+	write.Request.ID = wire.WriteID{}
 	request := f.saveVia(0, write).Request
 	sendCopy := func() (result api.WriteResult, err error) {
 		f.RunFor(30 * time.Second)
 		f.require(f.getStatus().RecentCount == 0, "the key was not flushed: %+v", f.getStatus())
-		request.ID[15]++
 		sim.StartCall(f.Cluster, 1, func(operations api.Operations, done func(api.WriteResult, error)) { operations.Write(request, done) },
 			func(copyResult api.WriteResult, copyErr error) { result, err = copyResult, copyErr })
 		f.RunFor(30 * time.Second)

@@ -83,7 +83,8 @@ type ResolveRequest struct {
 type WriteResponse struct {
 	Outcome string `json:"outcome"`
 	Version uint64 `json:"version,string,omitempty"`
-	WriteID string `json:"write_id"`
+	// WriteID is empty if the request had none.
+	WriteID string `json:"write_id,omitempty"`
 	// IsConflict reports that the precondition of a resolved write was false.
 	IsConflict bool `json:"is_conflict,omitempty"`
 }

@@ -134,6 +134,7 @@ type ReadResult struct {
 
 // WriteRequest stores Value under Key, or deletes Key.
 type WriteRequest struct {
+	// ID is zero if the client sent none. It is never a derived ID.
 	ID        wire.WriteID
 	Key       string
 	Value     []byte
@@ -141,10 +142,6 @@ type WriteRequest struct {
 	Condition wire.Condition
 	TokenHash wire.Digest
 	Origin    Origin
-	// IsIDDerived means that the client sent no ID, and that ID is a result of wire.DeriveWriteID.
-	IsIDDerived bool
-	// IDSalt is that of wire.Write. With it, ErrWriteIDReused means that the request needs another derived ID.
-	IDSalt uint32
 }
 
 // ResolveRequest asks for the final outcome of the write of Key with the given ID.

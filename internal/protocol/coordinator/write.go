@@ -2,20 +2,16 @@ package coordinator
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	// maxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
-	maxCurrentIDAge = 3 * time.Minute
 	// From slowSyncTime on, the syncs of a value and of its commit may not fit into WriteTimeout.
 	slowSyncTime = 500 * time.Millisecond
 	// maxWriteRestarts bounds how often a write starts again after a rejection that changed nothing.
@@ -29,6 +25,8 @@ type write struct {
 	operation   pstore.Operation
 	command     wire.Write
 	slot        slot
+	// lacksID means that the client sent no ID. request.ID is then random, and the source of the derived command.ID.
+	lacksID bool
 	// hasProposed is set once a proposal has left. From then on only a recorded result rules out an effect,
 	// because a duplicate of a rejected proposal may still commit.
 	hasProposed  bool
@@ -54,9 +52,13 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		done(api.WriteResult{Outcome: api.OutcomeNotAttempted}, api.ErrOverloaded)
 		return
 	}
+	lacksID := request.ID == wire.WriteID{}
+	if lacksID {
+		request.ID = c.drawWriteID()
+	}
 	var w *write
 	w = &write{
-		coordinator: c, request: request, slot: acquired,
+		coordinator: c, request: request, lacksID: lacksID, slot: acquired,
 		done: func(result api.WriteResult, err error) {
 			w.slot.releaseSlot(result.Outcome == api.OutcomeSaved || result.Outcome == api.OutcomeFailed)
 			w.releaseValues(result, err)
@@ -65,7 +67,7 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassWrite, Deadline: c.getDeadline(WriteTimeout - request.Origin.Age)},
 		command: wire.Write{
 			ID: request.ID, Condition: request.Condition, Record: wire.Record{Key: request.Key, IsTombstone: request.IsDelete},
-			IDScope: wire.ComputeIDScope(request.Key), IDSalt: request.IDSalt,
+			IDScope: wire.ComputeIDScope(request.Key),
 			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID),
 		},
 	}
@@ -78,20 +80,6 @@ func (c *Coordinator) Write(request api.WriteRequest, done func(api.WriteResult,
 		return
 	}
 	w.authorize()
-}
-
-// CheckWriteIDs refuses an ID that is too far ahead of the cluster time. Until this node has measured that
-// time, its own clock may be the wrong one, so the error lets the client try another node.
-func (c *Coordinator) CheckWriteIDs(ids ...wire.WriteID) error {
-	limit := c.endpoint.GetTimestamp().Add(wire.MaxWriteIDLead)
-	switch {
-	case !slices.ContainsFunc(ids, func(id wire.WriteID) bool { return id.GetTimestamp() > limit }):
-		return nil
-	case c.endpoint.HasClusterTime():
-		return api.ErrWriteIDInFuture
-	default:
-		return api.ErrNoClusterTime
-	}
 }
 
 func (w *write) abort(err error) {
@@ -181,14 +169,6 @@ func (w *write) lookUpVersion() {
 	})
 }
 
-// computeFingerprint avoids a second hash of a stored value.
-func (w *write) computeFingerprint() uint64 {
-	if value := w.command.Record.Value; value != nil {
-		return wire.ComputeFingerprint(value.Digest, w.request.Condition)
-	}
-	return w.request.ComputeFingerprint()
-}
-
 // extendDeadline allows for slow disks, on which a commit waits for up to two running syncs before its own.
 func (w *write) extendDeadline() {
 	if syncTime := max(w.putDuration, w.coordinator.store.GetMeanSyncTime()); syncTime >= slowSyncTime {
@@ -200,8 +180,9 @@ func (w *write) propose() {
 	if !w.hasProposed {
 		w.extendDeadline()
 	}
+	w.setIdentity()
+	w.hasProposed = true
 	c, command := w.coordinator, w.command
-	command.Fingerprint, w.hasProposed = w.computeFingerprint(), true
 	proposal := wire.Command{Body: &command, Token: wire.GetTokenTag(w.request.TokenHash)}
 	propose := c.groups.Propose
 	if w.restartCount == 0 && c.hasLargeGroups() {
@@ -215,6 +196,10 @@ func (w *write) propose() {
 		}
 		if w.restartCount++; err != nil || w.restartCount > maxWriteRestarts {
 			w.abort(api.ErrUnavailable)
+			return
+		}
+		if w.lacksID && result.Status == wire.StatusIDReused {
+			w.replaceDerivedID()
 			return
 		}
 		switch result.Status {
@@ -232,18 +217,6 @@ func (w *write) propose() {
 			w.done(getWriteResult(result))
 		}
 	})
-}
-
-func (c *Coordinator) isIDOld(id wire.WriteID) bool {
-	return id.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimestamp()
-}
-
-// computeRetentionEnd returns wire.Write.RetainedUntil for id. Only a lagging write ID floor admits an ID that needs one.
-func (c *Coordinator) computeRetentionEnd(id wire.WriteID) wire.Timestamp {
-	if now := c.endpoint.GetTimestamp(); id.GetTimestamp().Add(index.DefaultResultRetention+maxCurrentIDAge) < now {
-		return now.Add(index.DefaultResultRetention - maxCurrentIDAge)
-	}
-	return 0
 }
 
 func getWriteResult(result wire.Result) (api.WriteResult, error) {

@@ -5,7 +5,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// requireApproximateTime succeeds once a majority of the clocks has confirmed this node's time approximately.
+// requireApproximateTime succeeds once a majority of the clocks has confirmed this node's time approximately. A shard
+// finds the copies of a request without an ID by the times of their derived IDs, so with a wrong clock it could apply each.
 func (n *Node) requireApproximateTime(done func(error)) {
 	if n.endpoint.HasApproximateTime() {
 		done(nil)
@@ -17,17 +18,5 @@ func (n *Node) requireApproximateTime(done func(error)) {
 		} else {
 			done(api.ErrNoClusterTime)
 		}
-	})
-}
-
-// checkDerivedIDTime refuses an ID that was derived from a wrong clock. A shard finds the copies of a request by
-// the times of their IDs, so it could apply each of them.
-func (n *Node) checkDerivedIDTime(id wire.WriteID, done func(error)) {
-	n.requireApproximateTime(func(err error) {
-		lead := id.GetTimestamp().ToTime().Sub(n.endpoint.GetTimestamp().ToTime())
-		if err == nil && (lead-wire.DerivedIDInterval/2).Abs() > wire.DerivedIDInterval {
-			err = api.ErrNoClusterTime
-		}
-		done(err)
 	})
 }

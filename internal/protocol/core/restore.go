@@ -33,8 +33,8 @@ func (n *Node) Write(request api.WriteRequest, done func(api.WriteResult, error)
 		switch {
 		case err != nil:
 			startWrite(err)
-		case request.IsIDDerived:
-			n.checkDerivedIDTime(request.ID, startWrite)
+		case request.ID == wire.WriteID{}:
+			n.requireApproximateTime(startWrite)
 		default:
 			n.recordWriteIDLead([]wire.WriteID{request.ID}, startWrite)
 		}

@@ -22,24 +22,18 @@ const (
 	leadDelayMargin = 10 * time.Millisecond
 )
 
-// leadWaiter waits until the catalog covers lead and resolvedAt.
+// leadWaiter waits until the catalog covers lead.
 type leadWaiter struct {
-	lead       time.Duration
-	resolvedAt wire.Timestamp
-	done       func(error)
+	lead time.Duration
+	done func(error)
 }
 
 func (n *Node) isWaiterCovered(waiter leadWaiter) bool {
-	return waiter.lead <= n.getMaxWriteIDLead() && waiter.resolvedAt <= n.directory.Catalog.Restore.DerivedIDResolvedAt
+	return waiter.lead <= n.getMaxWriteIDLead()
 }
 
 func (n *Node) getMaxWriteIDLead() time.Duration {
 	return max(minWriteIDLead, n.directory.Catalog.Restore.MaxWriteIDLead)
-}
-
-// recordWriteIDLead succeeds once the catalog covers the lead of ids over the cluster time.
-func (n *Node) recordWriteIDLead(ids []wire.WriteID, done func(error)) {
-	n.addLeadWaiter(ids, leadWaiter{done: done})
 }
 
 // computeLead returns the greatest lead of ids over the cluster time, or zero.
@@ -71,8 +65,9 @@ func (n *Node) startLeadTimer(ids []wire.WriteID, waiter leadWaiter, delay time.
 	return handleResult
 }
 
-func (n *Node) addLeadWaiter(ids []wire.WriteID, waiter leadWaiter) {
-	waiter.lead = n.computeLead(ids)
+// recordWriteIDLead succeeds once the catalog covers the lead of ids over the cluster time.
+func (n *Node) recordWriteIDLead(ids []wire.WriteID, done func(error)) {
+	waiter := leadWaiter{lead: n.computeLead(ids), done: done}
 	if n.isWaiterCovered(waiter) {
 		waiter.done(nil)
 		return
@@ -118,11 +113,8 @@ func (n *Node) commitWriteIDLead(waiter leadWaiter, attemptCount int, done func(
 		case err != nil || attemptCount > maxLeadConflicts:
 			done(api.ErrUnavailable)
 		default:
-			if lead := waiter.lead; lead > n.getMaxWriteIDLead() {
-				// The margin limits a cluster to 43 such commits.
-				restore.MaxWriteIDLead = max(lead, min(lead+lead/8, wire.MaxWriteIDLead))
-			}
-			restore.DerivedIDResolvedAt = max(restore.DerivedIDResolvedAt, waiter.resolvedAt)
+			// The margin limits a cluster to 43 such commits.
+			restore.MaxWriteIDLead = max(waiter.lead, min(waiter.lead+waiter.lead/8, wire.MaxWriteIDLead))
 			n.UpdateCatalog(api.CatalogUpdate{ExpectedVersion: n.directory.Catalog.Version, Restore: &restore}, func(_ wire.Version, err error) {
 				if err != nil && !errors.Is(err, api.ErrPreconditionFailed) {
 					done(api.ErrUnavailable)
@@ -136,24 +128,11 @@ func (n *Node) commitWriteIDLead(waiter leadWaiter, attemptCount int, done func(
 
 // Resolve implements api.Operations.
 func (n *Node) Resolve(request api.ResolveRequest, done func(api.WriteResult, error)) {
-	waiter := leadWaiter{done: func(err error) {
+	n.recordWriteIDLead([]wire.WriteID{request.ID}, func(err error) {
 		if err != nil {
 			done(api.WriteResult{Outcome: api.OutcomeUnknown}, err)
 		} else {
 			n.Coordinator.Resolve(request, done)
 		}
-	}}
-	if !request.ID.MayBeDerived() {
-		n.addLeadWaiter([]wire.WriteID{request.ID}, waiter)
-		return
-	}
-	n.requireApproximateTime(func(err error) {
-		if err != nil {
-			waiter.done(err)
-			return
-		}
-		// A reset may lose this cancellation, and must then still refuse the copies of its request.
-		waiter.resolvedAt = request.ID.WithTimestamp(n.endpoint.GetTimestamp()).GetIntervalEnd()
-		n.addLeadWaiter([]wire.WriteID{request.ID}, waiter)
 	})
 }

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -59,8 +58,8 @@ func (s *State) Apply(entry wire.Entry) (effect Effect, err error) {
 
 // applyCommand has a case for every wire.CommandKind.
 func (s *State) applyCommand(command *wire.Command) Effect {
-	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.Len(), s.recentSize
-	s.resultLimit = int(command.ResultLimit)
+	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.GetCount(), s.recentSize
+	s.results.SetLimit(int(command.ResultLimit))
 	s.storeCopySequences(command.CopySequences...)
 	switch body := command.Body.(type) {
 	case *wire.NoOp:
@@ -94,51 +93,6 @@ func (s *State) applyCommand(command *wire.Command) Effect {
 	}
 	s.chargeToken(command.Token, resultCount, recentSize)
 	return effect
-}
-
-// scopeWriteID mixes the key into id, and keeps the timestamp first so that results sort by age.
-func scopeWriteID(id wire.WriteID, key string) wire.WriteID { return applyIDScope(id, key, 0) }
-
-// applyIDScope is scopeWriteID with the IDScope of a command.
-func applyIDScope(id wire.WriteID, key string, scope uint64) wire.WriteID {
-	if scope == 0 {
-		scope = uint64(wire.HashKey(key))
-	}
-	binary.BigEndian.PutUint64(id[8:], binary.BigEndian.Uint64(id[8:])^scope)
-	return id
-}
-
-// findResult returns the result of an ID that has one or has expired.
-func (s *State) findResult(id wire.WriteID) (recorded wire.WriteRecord, hasResult bool) {
-	if id.GetTimestamp() < s.Metadata.WriteIDTime {
-		return wire.WriteRecord{Status: wire.StatusIDExpired}, true
-	}
-	return s.results.Get(wire.WriteRecord{ID: id})
-}
-
-func (s *State) recordResult(record wire.WriteRecord) wire.Result {
-	s.results.Set(record)
-	s.itemHashSum += s.hashItem(&record)
-	return getResult(record)
-}
-
-func getResult(record wire.WriteRecord) wire.Result {
-	return wire.Result{Status: record.Status, Version: record.Version}
-}
-
-func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Result {
-	id := applyIDScope(cancel.ID, cancel.Key, cancel.IDScope)
-	if cancel.IsIDOld {
-		id = getLateResultID(id)
-	}
-	if recorded, hasResult := s.findWriteResult(cancel.ID, cancel.Key, cancel.IDScope); hasResult {
-		return getResult(recorded)
-	}
-	if !s.hasRoomForResult(token) || cancel.IsIDOld && !s.hasRoomForLateResult() {
-		return wire.Result{Status: wire.StatusFull}
-	}
-	s.postponeCatchUp(cancel.RetainedUntil)
-	return s.recordResult(wire.WriteRecord{ID: id, Status: s.selectCancelStatus(cancel)})
 }
 
 func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
@@ -184,7 +138,7 @@ func (s *State) applySwapOnce(swap *wire.Swap, token wire.TokenTag, effect *Effe
 	if status := s.checkImportSwap(swap); status != wire.StatusApplied {
 		return status
 	}
-	if !s.hasRoomForResult(token) {
+	if !s.results.HasRoom(token) {
 		return wire.StatusFull
 	}
 	return s.recordResult(wire.WriteRecord{ID: swapID, Status: s.applySwap(swap, effect)}).Status

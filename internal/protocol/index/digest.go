@@ -6,16 +6,19 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// hashItem returns the term that a page, a record or a result adds to State.itemHashSum. A sum needs no
+// itemHasher reuses one buffer for the encodings that it hashes.
+type itemHasher struct{ encodingBuffer []byte }
+
+// hashItem returns the term that a page, a record or a result adds to the digest. A sum needs no
 // order, so a change costs one hash, and the pieces of any partition of the state can be summed separately.
-func (s *State) hashItem(item wire.Value) uint64 {
-	s.encodingBuffer = wire.AppendValue(s.encodingBuffer[:0], item)
-	return xxhash.Sum64(s.encodingBuffer)
+func (h *itemHasher) hashItem(item wire.Value) uint64 {
+	h.encodingBuffer = wire.AppendValue(h.encodingBuffer[:0], item)
+	return xxhash.Sum64(h.encodingBuffer)
 }
 
 // GetCheckpoint returns the applied position, and the digest of everything but Successor and TermEnds, in constant time.
 func (s *State) GetCheckpoint() wire.Checkpoint {
-	sum := s.hashItem(s.GetHeader()) + s.itemHashSum + s.imports.GetTombstoneHashSum() + s.legacyImports.GetTombstoneHashSum()
+	sum := s.hashItem(s.GetHeader()) + s.itemHashSum + s.results.GetHashSum() + s.imports.GetTombstoneHashSum() + s.legacyImports.GetTombstoneHashSum()
 	return wire.Checkpoint{Position: s.Applied, Digest: wire.NewStateDigest(sum)}
 }
 

@@ -9,18 +9,18 @@ import (
 
 func newDerivedWrite(nonce byte, sentAt time.Duration, value string, condition wire.Condition) *wire.Write {
 	write := &wire.Write{Record: wire.Record{Key: "a", Inline: []byte(value), IsTombstone: value == "-"}, Condition: condition, PageSeed: wire.Seed{1}}
-	write.Fingerprint = wire.ComputeFingerprint(wire.Digest{value[0]}, condition)
-	write.ID = wire.DeriveWriteID(wire.WriteID{15: nonce}.WithTimestamp(wire.Timestamp(0).Add(sentAt)), "a", write.Fingerprint)
+	write.Fingerprint = uint64(nonce)
+	write.ID = wire.DeriveWriteID(wire.WriteID{15: nonce}.WithTimestamp(wire.Timestamp(0).Add(sentAt)), "a", wire.ComputeFingerprint(wire.Digest{value[0]}, condition))
 	return write
 }
 
 func TestIdenticalRequestsWithoutID(t *testing.T) {
 	type step struct {
 		// A value of "-" is a delete.
-		value              string
-		ifAbsent, isCancel bool
-		status             wire.Status
-		version            wire.Version
+		value    string
+		ifAbsent bool
+		status   wire.Status
+		version  wire.Version
 	}
 	const required, failed = wire.StatusIDRequired, wire.StatusPreconditionFailed
 	for name, steps := range map[string][]step{
@@ -34,18 +34,12 @@ func TestIdenticalRequestsWithoutID(t *testing.T) {
 			{value: "y", version: 2}, {value: "x", ifAbsent: true, status: failed}, {value: "x", ifAbsent: true, status: failed},
 			{value: "-", version: 3}, {value: "x", ifAbsent: true, status: required},
 		},
-		"resolved before a copy": {{value: "x", isCancel: true, status: wire.StatusCancelled}, {value: "x", status: required}},
-		"resolved after a copy":  {{value: "x", version: 2}, {value: "x", isCancel: true, status: wire.StatusIDExpired}, {value: "x", isCancel: true, status: wire.StatusIDExpired}},
 	} {
 		for _, interval := range []time.Duration{0, 4 * time.Minute, -time.Minute} {
 			state := NewGenesisState(1, nil, 0, 0)
 			for index, step := range steps {
 				write := newDerivedWrite(byte(index), time.Hour+time.Duration(index)*interval, step.value, wire.Condition{IfNoneMatch: wire.VersionSet{IsPresent: step.ifAbsent, IsWildcard: step.ifAbsent}})
-				command := &wire.Command{Body: write}
-				if step.isCancel {
-					command = &wire.Command{Body: &wire.Cancel{ID: write.ID, Key: "a"}}
-				}
-				if result := applyCommand(state, command); result.Status != step.status || result.Version != step.version {
+				if result := applyCommand(state, &wire.Command{Body: write}); result.Status != step.status || result.Version != step.version {
 					t.Errorf("%s, interval %v, step %d: got %+v, expected %+v", name, interval, index, result, step)
 				}
 			}
@@ -166,14 +160,60 @@ func TestIdenticalDeleteSucceedsAfterItsTombstoneWasRenewed(t *testing.T) {
 func TestRequestWithACollidingDerivedIDGetsNoEarlierResult(t *testing.T) {
 	f := newImportFixture(t)
 	for _, step := range []struct {
-		salt     uint32
-		expected wire.Status
-	}{{1<<32 - 1, wire.StatusApplied}, {1<<32 - 1, wire.StatusApplied}, {0, wire.StatusApplied}, {1, wire.StatusIDReused}} {
+		fingerprint uint64
+		expected    wire.Status
+	}{{1<<32 - 1, wire.StatusApplied}, {1<<32 - 1, wire.StatusApplied}, {1, wire.StatusIDReused}} {
 		write := newDerivedWrite(1, f.state.Metadata.WriteIDTime.ToTime().Sub(time.UnixMilli(0)), "x", wire.Condition{})
-		write.IDSalt = step.salt
+		write.Fingerprint = step.fingerprint
 		if result := applyCommand(f.state, &wire.Command{Body: write}); result.Status != step.expected {
-			t.Errorf("the request with salt %d returned %+v, expected status %v", step.salt, result, step.expected)
+			t.Errorf("the request with fingerprint %d returned %+v, expected status %v", step.fingerprint, result, step.expected)
 		}
 		f.transferState()
+	}
+}
+
+func TestIdenticalRequestRepeatsTheVersionOfAKeyThatARestoreHasKept(t *testing.T) {
+	state := NewGenesisState(1, nil, 0, 0)
+	first := applyCommand(state, &wire.Command{Body: newDerivedWrite(1, time.Hour, "x", wire.Condition{})})
+	applyCommand(state, &wire.Command{Body: &wire.RestoreStart{Version: 1 << wire.VersionGenerationShift, RestoringGeneration: 1}})
+	applyCommand(state, &wire.Command{Body: &wire.RestoreEnd{RestoredGeneration: 1}})
+	if result := applyCommand(state, &wire.Command{Body: newDerivedWrite(2, time.Hour+time.Minute, "x", wire.Condition{})}); result.Status != wire.StatusApplied || result.Version != first.Version {
+		t.Errorf("the identical request got %+v, expected version %d", result, first.Version)
+	}
+}
+
+// A client can compute the hash in a derived ID, but it can send only UUID version 7.
+func TestClientIDNamesNoResultOfARequestWithoutID(t *testing.T) {
+	state, saved, cancelled := NewGenesisState(1, nil, 0, 0), newDerivedWrite(1, 0, "x", wire.Condition{}), newDerivedWrite(1, 0, "y", wire.Condition{})
+	applyCommand(state, &wire.Command{Body: saved})
+	for _, write := range []*wire.Write{saved, cancelled} {
+		if result := applyCommand(state, &wire.Command{Body: &wire.Cancel{ID: convertToVersion7(write.ID), Key: "a"}}); result.Status != wire.StatusCancelled {
+			t.Errorf("the cancellation got %+v, expected a result of its own", result)
+		}
+	}
+	if result := applyCommand(state, &wire.Command{Body: cancelled}); result.Status != wire.StatusApplied {
+		t.Errorf("the request without an ID got %+v after the cancellation of a client's ID", result)
+	}
+}
+
+func convertToVersion7(id wire.WriteID) wire.WriteID {
+	id[6] = 0x70 | id[6]&0x0f
+	return id
+}
+
+func TestCopyOfARequestFromBeforeTheUpgradeChangesNoValue(t *testing.T) {
+	oldID := convertToVersion7(newDerivedWrite(1, time.Hour, "x", wire.Condition{}).ID)
+	state, err := LoadState(&wire.State{
+		Shard: 1, Epoch: 1, Metadata: wire.ShardMetadata{Version: 3}, Pages: []wire.Page{{}},
+		Recent: []wire.Record{{Key: "a", Version: 3, Inline: []byte("y")}}, Results: []wire.WriteRecord{{ID: scopeWriteID(oldID, "a"), Version: 2}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result := applyCommand(state, &wire.Command{Body: newDerivedWrite(2, time.Hour+time.Minute, "x", wire.Condition{})}); result.Status != wire.StatusIDRequired {
+		t.Errorf("the copy got %+v, expected status %d", result, wire.StatusIDRequired)
+	}
+	if result := applyCommand(state, &wire.Command{Body: &wire.Cancel{ID: oldID, Key: "a"}}); result.Status != wire.StatusApplied || result.Version != 2 {
+		t.Errorf("the ID that the old program returned resolves as %+v, expected version 2", result)
 	}
 }

@@ -17,16 +17,13 @@ const (
 // updateAttemptCounts does nothing if id has expired.
 func (s *State) updateAttemptCounts(id wire.WriteID, update func(*wire.WriteRecord)) {
 	id = scopeWriteID(id, countsScope)
-	record, exists := s.findResult(id)
+	record, _ := s.findResult(id)
 	if record.Status == wire.StatusIDExpired {
 		return
 	}
 	updated := record
 	if update(&updated); updated == record {
 		return
-	}
-	if exists {
-		s.itemHashSum -= s.hashItem(&record)
 	}
 	updated.ID, updated.Status = id, wire.StatusCancelled
 	s.recordResult(updated)
@@ -82,7 +79,7 @@ func (s *State) hasLaterAttempt(command *wire.ImportCommand) bool {
 
 // findNextResultTime returns the least timestamp of a result after timestamp, or zero.
 func (s *State) findNextResultTime(timestamp wire.Timestamp) (next wire.Timestamp) {
-	s.results.Ascend(wire.WriteRecord{ID: wire.WriteID{}.WithTimestamp(timestamp + 1)}, func(record wire.WriteRecord) bool {
+	s.results.AscendRecords(wire.WriteID{}.WithTimestamp(timestamp+1), func(record wire.WriteRecord) bool {
 		if record.ID.GetTimestamp() > timestamp {
 			next = record.ID.GetTimestamp()
 		}

@@ -66,7 +66,7 @@ func (s *State) startImport(command *wire.ImportCommand, token wire.TokenTag) wi
 		return wire.StatusIDExpired
 	case hasResult || s.hasLaterAttempt(command):
 		return wire.StatusImportEnded
-	case !s.hasRoomForResult(token):
+	case !s.results.HasRoom(token):
 		return wire.StatusFull
 	}
 	counter, now := s.Metadata.Version, s.Metadata.WriteIDTime

@@ -362,7 +362,6 @@ func TestCopyOfAWriteWithoutIDHasNoEffectAfterAReset(t *testing.T) {
 			f.transferState()
 			delayed := newDerivedWrite(3, restoredAt+13*time.Minute, "x", wire.Condition{})
 			f.requireStatus(wire.StatusIDRequired, wire.Command{Body: delayed})
-			f.requireStatus(wire.StatusIDExpired, wire.Command{Body: &wire.Cancel{ID: delayed.ID, Key: "a", IDScope: delayed.IDScope}})
 			f.advanceTime(15 * time.Minute)
 			f.requireStatus(wire.StatusApplied, wire.Command{Body: newDerivedWrite(4, restoredAt+34*time.Minute, "x", wire.Condition{})})
 		})

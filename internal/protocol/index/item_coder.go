@@ -76,9 +76,13 @@ func (c *itemCoder) codeResult(result, previous *wire.WriteRecord) {
 		result.Fingerprint = binary.BigEndian.Uint64(fingerprint[:])
 	}
 	// Before format 5, this integer has only the status.
-	saltAndStatus := uint64(result.IDSalt)<<8 | uint64(result.Status)
-	codeInteger(c, &saltAndStatus, 0)
-	result.IDSalt, result.Status = uint32(saltAndStatus>>8), wire.Status(saltAndStatus)
+	const lateBit = 1 << 40
+	packed := uint64(result.IDSalt)<<8 | uint64(result.Status)
+	if result.IsLate {
+		packed |= lateBit
+	}
+	codeInteger(c, &packed, 0)
+	result.IsLate, result.IDSalt, result.Status = packed&lateBit != 0, uint32(packed>>8), wire.Status(packed)
 	codeInteger(c, &result.Version, previous.Version)
 }
 

@@ -23,15 +23,14 @@ func getKeyMarkerID(hash wire.KeyHash, timestamp wire.Timestamp) (id wire.WriteI
 func (s *State) findKeyMarker(hash wire.KeyHash) (marker wire.WriteRecord, isFound bool) {
 	oldest := max(1, s.Metadata.WriteIDTime, s.Metadata.KeyMarkerTime-(keyMarkerIntervalCount-1)*keyMarkerInterval)
 	for timestamp := s.Metadata.KeyMarkerTime; timestamp >= oldest && !isFound; timestamp -= keyMarkerInterval {
-		marker, isFound = s.results.Get(wire.WriteRecord{ID: getKeyMarkerID(hash, timestamp)})
+		marker, isFound = s.results.GetRecord(getKeyMarkerID(hash, timestamp))
 	}
 	return marker, isFound
 }
 
 func (s *State) deleteKeyMarker(hash wire.KeyHash) {
 	if marker, isFound := s.findKeyMarker(hash); isFound {
-		s.results.Delete(marker)
-		s.itemHashSum -= s.hashItem(&marker)
+		s.results.DeleteRecord(marker.ID)
 	}
 }
 
@@ -39,15 +38,18 @@ func (s *State) deleteKeyMarker(hash wire.KeyHash) {
 func (s *State) updateKeyMarker(write *wire.Write) {
 	hash := wire.HashKey(write.Record.Key)
 	s.deleteKeyMarker(hash)
-	if s.results.Len() >= s.getResultLimit()/8 || !write.ID.IsDerivedFrom(write.Record.Key, write.Fingerprint) {
+	if s.results.GetCount() >= s.results.GetLimit()/8 || !write.ID.IsDerived() {
 		return
 	}
 	s.Metadata.KeyMarkerTime = max(s.Metadata.KeyMarkerTime, (write.ID.GetTimestamp()/keyMarkerInterval+1)*keyMarkerInterval)
 	s.recordResult(wire.WriteRecord{ID: getKeyMarkerID(hash, s.Metadata.KeyMarkerTime), Version: s.Metadata.Version})
 }
 
-// hasKeyMarker reports whether a marker proves that identical is still the last change of key.
-func (s *State) hasKeyMarker(key string, identical wire.WriteRecord) bool {
+// isLastChange reports whether recent or a marker proves that key has not changed since version.
+func (s *State) isLastChange(key string, version wire.Version) bool {
+	if recent := s.FindRecent(key); recent != nil {
+		return recent.Version == version
+	}
 	marker, isFound := s.findKeyMarker(wire.HashKey(key))
-	return isFound && marker.Version == identical.Version && marker.Version.GetGeneration() == s.Metadata.Version.GetGeneration()
+	return isFound && marker.Version == version && version.GetGeneration() == s.Metadata.Version.GetGeneration()
 }

@@ -57,27 +57,24 @@ func (s legacyStorage) StorePage(row *wire.Page)                     { s.storePa
 func (s legacyStorage) DeletePage(row *wire.Page)                    { s.deletePage(row) }
 
 func (s legacyStorage) GetResult(id wire.WriteID) (wire.WriteRecord, bool) {
-	return s.results.Get(wire.WriteRecord{ID: id})
+	return s.results.GetRecord(id)
 }
 
 func (s legacyStorage) StoreResult(result wire.WriteRecord) {
-	s.DeleteResult(result.ID)
-	s.recordResult(result)
+	s.results.StoreRecord(result)
 }
 
 func (s legacyStorage) DeleteResult(id wire.WriteID) {
-	if result, exists := s.results.Delete(wire.WriteRecord{ID: id}); exists {
-		s.itemHashSum -= s.hashItem(&result)
-	}
+	s.results.DeleteRecord(id)
 }
 
 func (s legacyStorage) AscendResults(start wire.WriteID, visit func(wire.WriteRecord) bool) {
-	s.results.Ascend(wire.WriteRecord{ID: start}, visit)
+	s.results.AscendRecords(start, visit)
 }
 
-func (s legacyStorage) GetResultLimit() int { return s.getResultLimit() }
+func (s legacyStorage) GetResultLimit() int { return s.results.GetLimit() }
 
-func (s legacyStorage) HasRoomForResult(token wire.TokenTag) bool { return s.hasRoomForResult(token) }
+func (s legacyStorage) HasRoomForResult(token wire.TokenTag) bool { return s.results.HasRoom(token) }
 
 func (s legacyStorage) HasRoomForRecord(token wire.TokenTag) bool {
 	return s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize)

@@ -15,7 +15,6 @@ func (s *State) applyDerivedIDTime(end *wire.RestoreEnd) {
 		return
 	}
 	s.Metadata.DerivedIDTime, s.Metadata.OpeningVersion = max(s.Metadata.DerivedIDTime, end.DerivedIDTime), s.Metadata.Version
-	s.Metadata.StrictDerivedIDTime = max(s.Metadata.StrictDerivedIDTime, end.StrictDerivedIDTime)
 	if !s.copySalvage().KeepsDerivedResults {
 		// A copy may precede a write of the backup.
 		s.Metadata.StrictDerivedIDTime = s.Metadata.DerivedIDTime
@@ -38,18 +37,17 @@ func (s *State) recordDeletionAfterReset(record *wire.Record) {
 }
 
 func (s *State) isDeletedAfterReset(key string) bool {
-	_, isDeleted := s.results.Get(wire.WriteRecord{ID: s.getDeletionMarkerID(key)})
+	_, isDeleted := s.results.GetRecord(s.getDeletionMarkerID(key))
 	return isDeleted
 }
 
-// mayApplyLostCopy reports whether write, which has a derived ID, may take effect although it may be a copy of a request
-// whose result a reset has lost. current is the key's version, or zero if it is absent. A conditional request may have
-// been reported as failed.
+// mayApplyLostCopy reports whether write, which is unconditional and has a derived ID, may take effect although it may be a copy of a request
+// whose result a reset has lost. current is the key's version, or zero if it is absent.
 func (s *State) mayApplyLostCopy(write *wire.Write, current wire.Version) bool {
 	timestamp, key := write.ID.GetTimestamp(), write.Record.Key
-	if timestamp >= s.Metadata.DerivedIDTime || timestamp < s.Metadata.StrictDerivedIDTime || !write.Condition.IsUnconditional() {
+	if timestamp >= s.Metadata.DerivedIDTime || timestamp < s.Metadata.StrictDerivedIDTime {
 		return false
 	}
-	_, hasResult := s.findRecordedIdenticalResult(applyIDScope(write.ID, key, write.IDScope))
+	_, hasResult := s.findIdenticalResult(applyIDScope(write.ID, key, write.IDScope))
 	return !hasResult && current <= s.Metadata.OpeningVersion && !s.isDeletedAfterReset(key)
 }

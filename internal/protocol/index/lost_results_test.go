@@ -13,12 +13,12 @@ func (f *importFixture) startResetFromSource(resetAt time.Duration) {
 	f.state = f.state.StartReset(descriptor)
 }
 
-func (f *importFixture) resetFromSource(resetAt time.Duration, strictUntil wire.Timestamp) {
+func (f *importFixture) resetFromSource(resetAt time.Duration) {
 	f.startResetFromSource(resetAt)
 	now := wire.Timestamp(0).Add(resetAt)
 	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreEnd{
 		RestoredGeneration: f.state.Epoch.GetGeneration(), WriteIDTime: now,
-		DerivedIDTime: now.Add(16 * time.Minute), StrictDerivedIDTime: strictUntil,
+		DerivedIDTime: now.Add(16 * time.Minute),
 	}})
 	f.transferState()
 }
@@ -72,14 +72,9 @@ func TestResetRefusesOnlyTheWritesWithoutIDThatMayUndoAnother(t *testing.T) {
 		},
 		"second reset": func(f *importFixture) {
 			f.sendDerivedWrite(wire.StatusApplied, resetAt, "n", 0)
-			f.resetFromSource(resetAt+5*time.Minute, 0)
+			f.resetFromSource(resetAt + 5*time.Minute)
 			f.sendDerivedWrite(wire.StatusIDRequired, resetAt+14*time.Minute, "lost", 0)
 			f.sendDerivedWrite(wire.StatusApplied, resetAt+16*time.Minute, "lost", 0)
-		},
-		"lost cancellation": func(f *importFixture) {
-			f.resetFromSource(time.Hour, wire.Timestamp(0).Add(time.Hour+5*time.Minute))
-			f.sendDerivedWrite(wire.StatusIDRequired, time.Hour, "lost", 0)
-			f.sendDerivedWrite(wire.StatusApplied, time.Hour+5*time.Minute, "lost", 0)
 		},
 		"lost conflict": func(f *importFixture) {
 			f.requireStatus(wire.StatusIDRequired, wire.Command{Body: newDerivedWrite(0, resetAt, "lost", wire.Condition{IfNoneMatch: wire.VersionSet{IsPresent: true}})})
@@ -89,7 +84,7 @@ func TestResetRefusesOnlyTheWritesWithoutIDThatMayUndoAnother(t *testing.T) {
 			f := newImportFixture(t)
 			f.sendDerivedWrite(wire.StatusApplied, 0, "x", 0)
 			f.sendDerivedWrite(wire.StatusApplied, 0, "y", 0)
-			f.resetFromSource(resetAt, 0)
+			f.resetFromSource(resetAt)
 			run(f)
 		})
 	}

@@ -53,14 +53,7 @@ func (s *State) raiseWriteIDFloor(floor wire.Timestamp, retainsDerivedResults bo
 	if s.Metadata.WriteIDTime = max(s.Metadata.WriteIDTime, floor); retainsDerivedResults {
 		s.renewDerivedResults()
 	}
-	for {
-		oldest, exists := s.results.Min()
-		if !exists || oldest.ID.GetTimestamp() >= s.Metadata.WriteIDTime {
-			return
-		}
-		s.results.PopMin()
-		s.itemHashSum -= s.hashItem(&oldest)
-	}
+	s.results.EvictRecords(s.Metadata.WriteIDTime)
 }
 
 // HasGenesisFloor reports that the write ID floor has always been genesisFloor, and that no restore relies on it. The

@@ -97,7 +97,7 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 		})
 	case kindResult:
 		encodeItem := newRunEncoder(e, e.codeResult)
-		s.results.Ascend(wire.WriteRecord{ID: cursor.resultID}, func(result wire.WriteRecord) bool {
+		s.results.AscendRecords(cursor.resultID, func(result wire.WriteRecord) bool {
 			cursor.resultID, hasRoom = result.ID, encodeItem(result)
 			return hasRoom
 		})
@@ -141,7 +141,7 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		case kindLegacyTombstone:
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.legacyImports.StoreTombstone(&record) })
 		case kindResult:
-			decodeRun(c, count, c.codeResult, s.newResultLoader())
+			decodeRun(c, count, c.codeResult, s.results.LoadRecord)
 		case kindCopySequence:
 			decodeRun(c, count, c.codeCopySequence, func(copySequence wire.CopySequence) { s.storeCopySequences(copySequence) })
 		default:

@@ -57,23 +57,19 @@ func (q quota) addCharge(token wire.TokenTag, oldUsage, newUsage, limit int) quo
 	return next
 }
 
-func (s *State) hasRoomForResult(token wire.TokenTag) bool {
-	return s.resultQuota.hasRoom(token, s.results.Len(), s.getResultLimit())
-}
-
 // chargeToken charges token, unless it is zero, with the growth from oldResultCount and oldRecentSize.
 func (s *State) chargeToken(token wire.TokenTag, oldResultCount, oldRecentSize int) {
 	if token == 0 {
 		return
 	}
-	s.resultQuota = s.resultQuota.addCharge(token, oldResultCount, s.results.Len(), s.getResultLimit())
+	s.results.ChargeToken(token, oldResultCount)
 	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recentSize, MaxRecentSize)
 }
 
 // IsFull reports whether the shard has no room for a write of some token.
 func (s *State) IsFull() bool {
 	// The zero charge stands for the tokens without one.
-	return s.Shard != wire.SystemShard && slices.ContainsFunc(slices.Concat(s.resultQuota, s.recentQuota, quota{{}}), func(charge wire.Charge) bool {
-		return !s.hasRoomForResult(charge.Token) || !s.recentQuota.hasRoom(charge.Token, s.recentSize, MaxRecentSize)
+	return s.Shard != wire.SystemShard && slices.ContainsFunc(slices.Concat(s.results.GetCharges(), s.recentQuota, quota{{}}), func(charge wire.Charge) bool {
+		return !s.results.HasRoom(charge.Token) || !s.recentQuota.hasRoom(charge.Token, s.recentSize, MaxRecentSize)
 	})
 }

@@ -15,61 +15,20 @@ const (
 	resultMemorySize = 96
 )
 
-// getLateResultID returns the ID under which the result of a write with IsIDOld is stored. It expires one retention
-// period after id. The changed nonce separates it from a client's ID that differs from id only in its timestamp.
-func getLateResultID(id wire.WriteID) wire.WriteID {
-	for index := wire.DerivedIDPrefixSize; index < len(id); index++ {
-		id[index] ^= 0xa5
-	}
-	return id.WithTimestamp(id.GetTimestamp().Add(DefaultResultRetention))
-}
-
-// hasRoomForLateResult keeps results that last up to twice as long from displacing the others.
-func (s *State) hasRoomForLateResult() bool { return s.results.Len() < s.getResultLimit()/2 }
-
-func getResultID(write *wire.Write) wire.WriteID {
-	id := applyIDScope(write.ID, write.Record.Key, write.IDScope)
-	if write.IsIDOld {
-		return getLateResultID(id)
-	}
-	return id
-}
-
-// findWriteResult is findResult for the write of key with id. It also finds a result of format 2, which had no scope.
-func (s *State) findWriteResult(id wire.WriteID, key string, scope uint64) (recorded wire.WriteRecord, hasResult bool) {
-	scoped := applyIDScope(id, key, scope)
-	for _, resultID := range [...]wire.WriteID{scoped, getLateResultID(scoped)} {
-		if recorded, hasResult = s.results.Get(wire.WriteRecord{ID: resultID}); hasResult {
-			return s.expireRestoredResult(recorded), true
-		}
-	}
-	return s.findResult(scopeWriteID(id, key))
-}
-
-// expireRestoredResult expires a write that was saved before the last restore, which may have erased it. The restore's
-// write ID floor misses late results, and those of IDs that are ahead of it.
-func (s *State) expireRestoredResult(recorded wire.WriteRecord) wire.WriteRecord {
-	if s.precedesRestore(recorded) && !s.hasGenerationMarker(recorded) {
-		return wire.WriteRecord{Status: wire.StatusIDExpired}
-	}
-	return recorded
-}
-
 // GetCatchUpFloor returns how far the write ID floor must advance at once, if the clocks agree, before the shard fills.
 // After an outage, no new result would otherwise expire for 0.8 times the outage's duration.
 func (s *State) GetCatchUpFloor() wire.Timestamp {
-	result, _ := s.results.GetAt(s.results.Len() - max(catchUpResultCount, s.getResultLimit()*3/8))
-	return s.computeCatchUpFloor(result.ID)
+	return s.computeCatchUpFloor(s.results.GetNewestID(max(catchUpResultCount, s.results.GetLimit()*3/8)))
 }
 
 // GetClientCatchUpFloor is GetCatchUpFloor for a shard that has space. Only a client's clock proves a lag then,
 // because the timestamps of derived IDs and key markers come from the nodes' clocks.
 func (s *State) GetClientCatchUpFloor() wire.Timestamp {
-	result, _ := s.results.GetAt(s.results.Len() - catchUpResultCount)
-	if result.ID.MayBeDerived() || result.ID.GetTimestamp()%keyMarkerInterval == 0 {
+	id := s.results.GetNewestID(catchUpResultCount)
+	if id.MayBeDerived() || id.GetTimestamp()%keyMarkerInterval == 0 {
 		return s.Metadata.WriteIDTime
 	}
-	return s.computeCatchUpFloor(result.ID)
+	return s.computeCatchUpFloor(id)
 }
 
 // postponeCatchUp replaces a later time too, which a wrong clock may have set.
@@ -84,19 +43,12 @@ func (s *State) computeCatchUpFloor(id wire.WriteID) wire.Timestamp {
 	switch floor, timestamp := s.Metadata.WriteIDTime, id.GetTimestamp(); {
 	case timestamp > floor.Add(maxFloorLag+DefaultResultRetention):
 		return timestamp
-	case timestamp > floor.Add(maxFloorLag) && !s.hasRoomForLateResult():
+	case timestamp > floor.Add(maxFloorLag) && s.results.GetCount() >= s.results.GetLimit()/2:
 		// These may be late results above a current floor, so they count only when space is short, and with their original time.
 		return timestamp.Add(-DefaultResultRetention)
 	default:
 		return floor
 	}
-}
-
-func (s *State) getResultLimit() int {
-	if s.resultLimit == 0 {
-		return MaxResultCount
-	}
-	return min(s.resultLimit, MaxResultCount)
 }
 
 // ComputeResultLimit divides 3/8 of memoryLimit between the results of groupCount shards. A memoryLimit of zero means none.

@@ -20,7 +20,7 @@ func TestLateResultsDoNotRaiseTheCatchUpFloorAboveTheirIDs(t *testing.T) {
 	}
 	for resultLimit, expected := range map[int]wire.Timestamp{MaxResultCount: floor, 2 * catchUpResultCount: writtenAt} {
 		state := newState(snapshot)
-		state.resultLimit = resultLimit
+		state.results.SetLimit(resultLimit)
 		if actual := state.GetCatchUpFloor(); actual != expected {
 			t.Errorf("resultLimit %d: the catch-up floor is %d ms from now, expected %d", resultLimit, actual-now, expected-now)
 		}

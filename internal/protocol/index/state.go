@@ -2,7 +2,6 @@
 package index
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -31,20 +30,17 @@ type State struct {
 
 	pages         *btree.Map[string, *wire.Page]
 	recent        *btree.Map[string, *wire.Record]
-	results       *btree.BTreeG[wire.WriteRecord]
+	results       ResultTable
 	recentSize    int
 	freshSize     int
-	resultQuota   quota
 	recentQuota   quota
 	copySequences []uint64
-	// resultLimit is the ResultLimit of the command that is being applied. It is not part of a snapshot.
-	resultLimit   int
 	imports       ImportTable
 	salvage       *wire.Salvage
 	legacyImports legacy.Imports
-	// itemHashSum is the sum of hashItem over pages, recent, results and copy sequences.
-	itemHashSum    uint64
-	encodingBuffer []byte
+	// itemHashSum is the sum of hashItem over pages, recent and copy sequences.
+	itemHashSum uint64
+	itemHasher
 }
 
 // NewGenesisState returns the state of a shard in a new cluster, with records at version 1.
@@ -85,15 +81,13 @@ func LoadState(snapshot *wire.State) (*State, error) {
 func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Metadata: snapshot.Metadata,
-		Watermark: snapshot.Watermark, Successor: snapshot.Successor, resultQuota: snapshot.ResultCharges, recentQuota: snapshot.RecentCharges,
+		Watermark: snapshot.Watermark, Successor: snapshot.Successor, recentQuota: snapshot.RecentCharges,
 		TermEnds: snapshot.TermEnds,
 		salvage:  snapshot.Salvage,
 		pages:    new(btree.Map[string, *wire.Page]),
 		imports:  newImportTable(snapshot.Imports),
 		recent:   new(btree.Map[string, *wire.Record]),
-		results: btree.NewBTreeGOptions(func(first, second wire.WriteRecord) bool {
-			return bytes.Compare(first.ID[:], second.ID[:]) < 0
-		}, btree.Options{NoLocks: true}),
+		results:  newResultTable(snapshot.ResultCharges),
 	}
 	for index := range snapshot.Pages {
 		state.storePage(&snapshot.Pages[index])
@@ -104,9 +98,8 @@ func newState(snapshot *wire.State) *State {
 	for index := range snapshot.Tombstones {
 		state.imports.storeTombstone(&snapshot.Tombstones[index])
 	}
-	loadResult := state.newResultLoader()
 	for _, result := range snapshot.Results {
-		loadResult(result)
+		state.results.LoadRecord(result)
 	}
 	for node, sequence := range snapshot.CopySequences {
 		state.storeCopySequences(wire.CopySequence{Node: wire.NodeID(node), Sequence: sequence})
@@ -114,21 +107,11 @@ func newState(snapshot *wire.State) *State {
 	return state
 }
 
-// newResultLoader returns a function that adds a result, fastest in ascending order and with no allocation of its own.
-func (s *State) newResultLoader() func(wire.WriteRecord) {
-	var loaded wire.WriteRecord
-	return func(result wire.WriteRecord) {
-		loaded = result
-		s.results.Load(result)
-		s.itemHashSum += s.hashItem(&loaded)
-	}
-}
-
 // GetHeader returns the fields of a snapshot that have a small, bounded size.
 func (s *State) GetHeader() *wire.State {
 	return &wire.State{
 		Shard: s.Shard, Epoch: s.Epoch, Applied: s.Applied, Metadata: s.Metadata, Watermark: s.Watermark,
-		ResultCharges: s.resultQuota, RecentCharges: s.recentQuota, Imports: s.imports.GetHeader(), Salvage: s.salvage,
+		ResultCharges: s.results.GetCharges(), RecentCharges: s.recentQuota, Imports: s.imports.GetHeader(), Salvage: s.salvage,
 		LegacyImports: s.legacyImports.GetEncodedTable(),
 	}
 }
@@ -136,7 +119,7 @@ func (s *State) GetHeader() *wire.State {
 // GetSnapshot returns the header with all items.
 func (s *State) GetSnapshot() *wire.State {
 	snapshot := s.GetHeader()
-	snapshot.Successor, snapshot.Results = s.Successor, s.results.Items()
+	snapshot.Successor, snapshot.Results = s.Successor, s.results.ListRecords()
 	snapshot.Pages, snapshot.Recent = make([]wire.Page, 0, s.pages.Len()), make([]wire.Record, 0, s.recent.Len())
 	for _, page := range s.pages.Values() {
 		snapshot.Pages = append(snapshot.Pages, *page)
@@ -160,7 +143,7 @@ func (s *State) GetSnapshot() *wire.State {
 func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer, clone.legacyImports = nil, s.legacyImports.Clone()
-	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Copy()
+	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Clone()
 	clone.copySequences, clone.imports = slices.Clone(s.copySequences), s.imports.Clone()
 	return &clone
 }
@@ -195,7 +178,7 @@ func (s *State) GetRecentSize() int { return s.recentSize }
 func (s *State) GetPageCount() int { return s.pages.Len() }
 
 // GetResultCount returns the number of write IDs with a recorded result.
-func (s *State) GetResultCount() int { return s.results.Len() }
+func (s *State) GetResultCount() int { return s.results.GetCount() }
 
 // storeRecord puts record in recent, and returns the one that it replaces, or nil.
 func (s *State) storeRecord(record *wire.Record) *wire.Record {

@@ -36,13 +36,13 @@ func (s *State) applyWrites(final *wire.Write, command *wire.Command, effect *Ef
 
 // admitWrite returns the recorded result or the rejection of write, or reports that it has neither.
 func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.MergedResult, isAdmitted bool) {
-	recorded, isRecorded := s.findWriteResult(write.ID, write.Record.Key, write.IDScope)
+	recorded, isRecorded := s.findFinalResult(write.ID, write.Record.Key, write.IDScope)
 	hasFingerprint := isRecorded && (recorded.Status == wire.StatusApplied || recorded.Status == wire.StatusPreconditionFailed)
 	switch {
 	// This precedes the write ID, so that a revoked token cannot read a recorded result.
 	case write.CatalogVersion < s.Metadata.CatalogVersion:
 		result.Status = wire.StatusCatalogOutdated
-	case hasFingerprint && (recorded.Fingerprint != write.Fingerprint || write.IDSalt != 0 && write.IDSalt != recorded.IDSalt):
+	case hasFingerprint && recorded.Fingerprint != write.Fingerprint:
 		result.Status = wire.StatusIDReused
 	case isRecorded:
 		result = wire.MergedResult{Status: recorded.Status, Version: recorded.Version}
@@ -50,9 +50,7 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 		result.Status = wire.StatusRestoring
 	case write.Record.Value != nil && write.Record.Value.Epoch < s.Watermark:
 		result.Status = wire.StatusBelowWatermark
-	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.hasRoomForResult(token):
-		result.Status = wire.StatusFull
-	case write.IsIDOld && !s.hasRoomForLateResult():
+	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.results.HasRoomForWrite(token, write.IsIDOld):
 		result.Status = wire.StatusFull
 	default:
 		isAdmitted = true
@@ -60,57 +58,61 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 	return result, isAdmitted
 }
 
-// decideWrite evaluates the condition of an admitted write, and records its result. Without mayStore, a write that
-// would succeed changes nothing.
+// decideWrite applies an admitted write, and records its result. Without mayStore, a write that would store its value
+// changes nothing.
 func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore bool, effect *Effect) wire.MergedResult {
-	defer s.chargeToken(token, s.GetResultCount(), s.recentSize)
-	record, current := write.Record, write.PageVersion
-	identical, hasIdentical := s.findIdenticalWrite(write)
-	if recent := s.FindRecent(record.Key); recent != nil {
-		current = recent.GetLiveVersion()
-	} else if !write.Condition.IsUnconditional() && s.FindPage(record.Key).Object.Seed != write.PageSeed {
-		return wire.MergedResult{Status: wire.StatusOutdated}
-	} else if hasIdentical && s.FindPage(record.Key).Object.Seed != write.PageSeed {
-		if !s.hasKeyMarker(record.Key, identical) {
-			return wire.MergedResult{Status: wire.StatusLookupRequired}
-		}
-		current = identical.Version
+	result, record := s.selectWriteResult(write), write.Record
+	// A rejection is not recorded, because that would prolong the refusal of each identical request.
+	if result.Status != wire.StatusApplied && result.Status != wire.StatusPreconditionFailed {
+		return result
 	}
-	outcome := wire.WriteRecord{ID: getResultID(write), Fingerprint: write.Fingerprint, IDSalt: write.IDSalt}
-	switch {
-	case hasIdentical && !s.needsNewTombstone(write, identical, current) && !s.mayApplyLostCopy(write, current):
-		result := s.decideIdenticalWrite(write, identical, current)
-		// A recorded refusal would prolong the refusal of each retry.
-		if result.Status == wire.StatusConflictOrCopy || result.Status == wire.StatusIDRequired {
-			return result
-		}
-		outcome.Status, outcome.Version = result.Status, result.Version
-		switch record.Version = result.Version; {
-		case result.Status != wire.StatusApplied || !s.needsNewCopies(&record):
-			effect.addSuperseded(&record)
-		case !mayStore:
-			return wire.MergedResult{Status: wire.StatusOutdated}
-		default:
-			s.replaceCopies(&record, effect)
-		}
-	case !write.Condition.Accepts(current):
-		outcome.Status = wire.StatusPreconditionFailed
+	defer s.chargeToken(token, s.GetResultCount(), s.recentSize)
+	isSaved, isNewVersion := result.Status == wire.StatusApplied, result.Version > s.Metadata.Version
+	switch record.Version = result.Version; {
+	case !isSaved || !isNewVersion && !s.needsNewCopies(&record):
 		effect.addSuperseded(&record)
 	case !mayStore:
 		return wire.MergedResult{Status: wire.StatusOutdated}
-	default:
-		s.Metadata.Version++
-		record.Version, outcome.Version = s.Metadata.Version, s.Metadata.Version
+	case isNewVersion:
+		s.Metadata.Version = result.Version
 		effect.addSuperseded(s.storeRecord(&record))
 		s.imports.RecordWrite(&record)
 		s.updateKeyMarker(write)
+	default:
+		s.replaceCopies(&record, effect)
+	}
+	if isSaved {
+		s.recordDeletionAfterReset(&record)
 	}
 	s.postponeCatchUp(write.RetainedUntil)
-	if s.recordResult(outcome); outcome.Status == wire.StatusApplied {
-		s.recordDeletionAfterReset(&record)
-		s.recordGenerationMarker(outcome)
+	recorded := newWriteResult(write.ID, record.Key, write.IDScope, write.IsIDOld)
+	recorded.Fingerprint, recorded.Status, recorded.Version = write.Fingerprint, result.Status, result.Version
+	s.recordResult(recorded)
+	return result
+}
+
+// selectWriteResult returns the result of an admitted write, and changes nothing.
+func (s *State) selectWriteResult(write *wire.Write) wire.MergedResult {
+	if identical, hasIdentical := s.findIdenticalWrite(write); hasIdentical {
+		return s.selectRepeatedWriteResult(write, identical)
 	}
-	return wire.MergedResult{Status: outcome.Status, Version: outcome.Version}
+	if !write.Condition.IsUnconditional() {
+		if current, isKnown := s.findCurrentVersion(write); !isKnown {
+			return wire.MergedResult{Status: wire.StatusOutdated}
+		} else if !write.Condition.Accepts(current) {
+			return wire.MergedResult{Status: wire.StatusPreconditionFailed}
+		}
+	}
+	return wire.MergedResult{Version: s.Metadata.Version + 1}
+}
+
+// findCurrentVersion returns the version of the key of write, or zero if it is absent. Unless the key is in recent, that
+// needs a lookup in its current page.
+func (s *State) findCurrentVersion(write *wire.Write) (current wire.Version, isKnown bool) {
+	if recent := s.FindRecent(write.Record.Key); recent != nil {
+		return recent.GetLiveVersion(), true
+	}
+	return write.PageVersion, s.FindPage(write.Record.Key).Object.Seed == write.PageSeed
 }
 
 // addSuperseded adds the value of record, if there is a record and it has a reference.

@@ -92,9 +92,8 @@ func (i *Imports) storeTable(table *importTable) {
 	i.table, i.encodedTable = table, wire.AppendValue(nil, table)
 }
 
-// Upgrade prepares s for its first current command. It closes every run, so that its ID cannot start another import,
-// and deletes the table.
-func (s *Shard) Upgrade() {
+// endImports closes every run, so that its ID cannot start another import, and deletes the table.
+func (s *Shard) endImports() {
 	if s.Imports.table == nil {
 		return
 	}

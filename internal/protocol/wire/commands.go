@@ -18,7 +18,7 @@ type CopyUpdate struct {
 // Write stores Record, under a version that the state machine assigns.
 type Write struct {
 	ID WriteID
-	// Fingerprint is a hash of the request, which detects a reused ID.
+	// Fingerprint detects a reused ID. It is a hash of the request, or random with a derived ID, which has such a hash.
 	Fingerprint uint64
 	Record      Record
 	Condition   Condition
@@ -33,8 +33,6 @@ type Write struct {
 	IDScope uint64
 	// RetainedUntil, unless zero, sets ShardMetadata.CatchUpTime, because ID is too old for IsIDOld alone to retain its result.
 	RetainedUntil Timestamp
-	// IDSalt, unless zero, distinguishes identical requests that have drawn the same derived ID.
-	IDSalt uint32
 }
 
 // Cancel records that the write of Key with the given ID failed, unless it has a result already.

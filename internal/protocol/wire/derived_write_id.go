@@ -1,17 +1,20 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
 )
 
-// A request without a write ID gets a derived one, by which its shard finds the results of identical requests. It is a
-// UUIDv7 with the last millisecond of the current DerivedIDInterval, 50 bits of a hash of the request, and a 24-bit nonce.
+// A request without a write ID gets a derived one, by which its shard finds the results of identical requests. It has the
+// last millisecond of the current DerivedIDInterval, 50 bits of a hash of the request, and a 24-bit nonce. Its UUID version
+// is 8 and that of a client's ID is 7, so no client can resolve or repeat it.
 const (
 	DerivedIDInterval = time.Minute
 	// DerivedIDPrefixSize is the number of bytes before the nonce.
 	DerivedIDPrefixSize = 13
+	derivedIDVersion    = 8
 )
 
 // ComputeFingerprint hashes what makes two requests for one key the same request. valueDigest is zero for a delete.
@@ -31,16 +34,19 @@ func DeriveWriteID(source WriteID, key string, fingerprint uint64) WriteID {
 	hash := sha256.Sum256(binary.BigEndian.AppendUint64([]byte(key), fingerprint))
 	id := source.WithTimestamp(source.GetIntervalEnd())
 	copy(id[6:DerivedIDPrefixSize], hash[:])
-	id[6], id[8] = 0x70|id[6]&0x0f, 0x80|id[8]&0x3f
+	id[6], id[8] = derivedIDVersion<<4|id[6]&0x0f, 0x80|id[8]&0x3f
 	return id
 }
 
-// IsDerivedFrom reports whether id is a result of DeriveWriteID for key and fingerprint.
-func (id WriteID) IsDerivedFrom(key string, fingerprint uint64) bool {
-	return id.MayBeDerived() && id == DeriveWriteID(id, key, fingerprint)
+// IsDerived reports whether id is a result of DeriveWriteID.
+func (id WriteID) IsDerived() bool { return id[6]>>4 == derivedIDVersion && id.MayBeDerived() }
+
+// IsIdenticalRequest reports whether id and other were derived from identical requests.
+func (id WriteID) IsIdenticalRequest(other WriteID) bool {
+	return id.IsDerived() && bytes.Equal(id[6:DerivedIDPrefixSize], other[6:DerivedIDPrefixSize])
 }
 
-// MayBeDerived reports whether id has the timestamp of a derived ID.
+// MayBeDerived reports whether id has the timestamp of a derived ID. Unlike IsDerived, it covers those of formats 3 to 6.
 func (id WriteID) MayBeDerived() bool { return id.GetTimestamp() == id.GetIntervalEnd() }
 
 // GetIntervalEnd returns the last millisecond of the DerivedIDInterval of id.

@@ -8911,13 +8911,12 @@ func (z *Restore) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RestoreEnd) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
 	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
-	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
 	return
 }
 
@@ -8978,18 +8977,6 @@ func (z *RestoreEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0006 int64
-			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "StrictDerivedIDTime")
-				return
-			}
-			z.StrictDerivedIDTime = Timestamp(zb0006)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9004,7 +8991,7 @@ func (z *RestoreEnd) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RestoreEnd) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -9827,13 +9814,14 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, z.Format)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendInt64(o, int64(z.WriteIDTime))
 	o = msgp.AppendInt64(o, int64(z.ReplacedWriteIDTime))
+	o = msgp.AppendInt64(o, int64(z.CancelledIDTime))
 	o = msgp.AppendInt64(o, int64(z.CatchUpTime))
 	o = msgp.AppendUint32(o, uint32(z.RestoringGeneration))
 	o = msgp.AppendUint32(o, uint32(z.RestoredGeneration))
@@ -9915,22 +9903,22 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0006 int64
 			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "CatchUpTime")
+				err = msgp.WrapError(err, "CancelledIDTime")
 				return
 			}
-			z.CatchUpTime = Timestamp(zb0006)
+			z.CancelledIDTime = Timestamp(zb0006)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0007 int64
+			zb0007, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RestoringGeneration")
+				err = msgp.WrapError(err, "CatchUpTime")
 				return
 			}
-			z.RestoringGeneration = Generation(zb0007)
+			z.CatchUpTime = Timestamp(zb0007)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -9939,34 +9927,34 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RestoredGeneration")
+				err = msgp.WrapError(err, "RestoringGeneration")
 				return
 			}
-			z.RestoredGeneration = Generation(zb0008)
+			z.RestoringGeneration = Generation(zb0008)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0009 uint64
-			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoredGeneration")
+				return
+			}
+			z.RestoredGeneration = Generation(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0010 uint64
+			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OpeningVersion")
 				return
 			}
-			z.OpeningVersion = Version(zb0009)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0010 int64
-			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "DerivedIDTime")
-				return
-			}
-			z.DerivedIDTime = Timestamp(zb0010)
+			z.OpeningVersion = Version(zb0010)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -9975,10 +9963,10 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0011 int64
 			zb0011, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "StrictDerivedIDTime")
+				err = msgp.WrapError(err, "DerivedIDTime")
 				return
 			}
-			z.StrictDerivedIDTime = Timestamp(zb0011)
+			z.DerivedIDTime = Timestamp(zb0011)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -9987,22 +9975,22 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0012 int64
 			zb0012, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "KeyMarkerTime")
+				err = msgp.WrapError(err, "StrictDerivedIDTime")
 				return
 			}
-			z.KeyMarkerTime = Timestamp(zb0012)
+			z.StrictDerivedIDTime = Timestamp(zb0012)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0013 uint64
-			zb0013, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0013 int64
+			zb0013, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DivergedEpoch")
+				err = msgp.WrapError(err, "KeyMarkerTime")
 				return
 			}
-			z.DivergedEpoch = Epoch(zb0013)
+			z.KeyMarkerTime = Timestamp(zb0013)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -10011,10 +9999,22 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0014 uint64
 			zb0014, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
+				err = msgp.WrapError(err, "DivergedEpoch")
+				return
+			}
+			z.DivergedEpoch = Epoch(zb0014)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0015 uint64
+			zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
 				err = msgp.WrapError(err, "AcknowledgedEpoch")
 				return
 			}
-			z.AcknowledgedEpoch = Epoch(zb0014)
+			z.AcknowledgedEpoch = Epoch(zb0015)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -10033,7 +10033,7 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardMetadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -13151,8 +13151,8 @@ func (z *WakeNotice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	o, err = z.Record.MarshalMsg(o)
@@ -13178,7 +13178,6 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsIDOld)
 	o = msgp.AppendUint64(o, z.IDScope)
 	o = msgp.AppendInt64(o, int64(z.RetainedUntil))
-	o = msgp.AppendUint32(o, z.IDSalt)
 	return
 }
 
@@ -13309,14 +13308,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IDSalt, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IDSalt")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13331,7 +13322,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.Uint32Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + z.Record.Msgsize() + 1 + z.Condition.IfMatch.Msgsize() + z.Condition.IfNoneMatch.Msgsize() + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -13410,13 +13401,14 @@ func (z WriteIDFloor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, z.Fingerprint)
 	o = msgp.AppendUint8(o, uint8(z.Status))
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint32(o, z.IDSalt)
+	o = msgp.AppendBool(o, z.IsLate)
 	return
 }
 
@@ -13477,6 +13469,14 @@ func (z *WriteRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsLate, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13491,6 +13491,6 @@ func (z *WriteRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteRecord) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }

@@ -16,6 +16,8 @@ type ShardMetadata struct {
 	WriteIDTime Timestamp
 	// ReplacedWriteIDTime, unless zero, is the floor that a GenesisFloorCorrection has lowered. There is no second one.
 	ReplacedWriteIDTime Timestamp
+	// CancelledIDTime fails each client's write ID before it that has no result.
+	CancelledIDTime Timestamp
 	// Until the cluster time CatchUpTime, a lagging WriteIDTime advances only gradually. It may decrease.
 	CatchUpTime Timestamp
 
@@ -82,9 +84,8 @@ type RestoreEnd struct {
 	RestoredGeneration Generation
 	CatalogVersion     Version
 	WriteIDTime        Timestamp
-	// DerivedIDTime and StrictDerivedIDTime are zero unless the restore follows a reset.
-	DerivedIDTime       Timestamp
-	StrictDerivedIDTime Timestamp
+	// DerivedIDTime is zero unless the restore follows a reset.
+	DerivedIDTime Timestamp
 }
 
 func (*CatalogFloor) updatesMetadata()              {}

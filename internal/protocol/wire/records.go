@@ -85,8 +85,10 @@ type WriteRecord struct {
 	Fingerprint uint64
 	Status      Status
 	Version     Version
-	// IDSalt is that of the Write.
+	// IDSalt is zero, except in a result of formats 5 and 6, whose replay compares it.
 	IDSalt uint32
+	// IsLate marks the result of a Write or a Cancel with IsIDOld, from format 7 on.
+	IsLate bool
 }
 
 // Position identifies an entry of one group's log. An empty log ends at the zero value.

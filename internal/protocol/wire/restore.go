@@ -34,7 +34,7 @@ type Restore struct {
 	ReplacedGeneration Generation
 	// MaxWriteIDLead is at least the time by which any client's ID was ahead of the cluster time, if that was over 2 s.
 	MaxWriteIDLead time.Duration
-	// DerivedIDResolvedAt is the end of the last DerivedIDInterval in which a client has resolved a derived ID.
+	// DerivedIDResolvedAt is unused. It reserves the position of a field of formats 4 to 6.
 	DerivedIDResolvedAt Timestamp
 }
 

@@ -169,10 +169,6 @@ func (s *Service) FinishRestore(ctx context.Context, actor wire.Token, request a
 		}
 		// A delayed import of an interrupted run would otherwise overwrite a client's write.
 		end.WriteIDTime, end.DerivedIDTime = max(request.Time, now), now.Add(derivedIDRefusalDuration)
-		if catalog, err = s.GetCatalog(ctx, true); err != nil {
-			return request, err
-		}
-		end.StrictDerivedIDTime = min(catalog.Restore.DerivedIDResolvedAt, now).Add(derivedIDRefusalDuration)
 	}
 	return request, s.updateMetadata(ctx, request.Shard, end)
 }

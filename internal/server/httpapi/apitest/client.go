@@ -99,7 +99,7 @@ func (client *Client) SendStream(method, target string, body io.Reader, headers 
 		client.Errorf("expected HTTP/2, got %s", response.Proto)
 	}
 	result := DecodeResponse(client, response)
-	result.NeedsWriteID = request.Header.Get(publicapi.WriteIDHeader) != ""
+	result.sentWriteID = request.Header.Get(publicapi.WriteIDHeader)
 	return result
 }
 

@@ -16,8 +16,8 @@ type Response struct {
 	Header  http.Header
 	Body    string
 	Problem publicapi.Problem
-	// NeedsWriteID means that the node had a write ID before it could refuse the request.
-	NeedsWriteID bool
+	// sentWriteID is the Idempotency-Key of the request.
+	sentWriteID string
 }
 
 func DecodeResponse(t testing.TB, response *http.Response) Response {
@@ -57,8 +57,8 @@ func (r Response) ExpectHeader(name, value string) Response {
 
 func (r Response) ExpectProblem(problem *publicapi.Problem, outcome api.Outcome) Response {
 	r.Helper()
-	needsWriteID := outcome != "" && (r.NeedsWriteID || outcome != api.OutcomeNotAttempted)
-	if r.Problem.Type != problem.Type || r.Problem.Outcome != string(outcome) || (needsWriteID && r.Problem.WriteID == "") {
+	lacksWriteID := outcome != "" && r.sentWriteID != "" && r.Problem.WriteID == ""
+	if r.Problem.Type != problem.Type || r.Problem.Outcome != string(outcome) || lacksWriteID {
 		r.Errorf("expected problem %s with outcome %q, got %.300q", problem.Type, outcome, r.Body)
 	}
 	r.ExpectHeader("Cache-Control", "private, no-cache")

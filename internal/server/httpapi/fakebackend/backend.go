@@ -163,7 +163,7 @@ func (backend *Backend) Write(request api.WriteRequest, done func(api.WriteResul
 	done(backend.WriteNow(request))
 }
 
-// WriteNow applies a write at most once. Call it only inside Submit.
+// WriteNow applies a write with an ID at most once. Call it only inside Submit.
 func (backend *Backend) WriteNow(request api.WriteRequest) (api.WriteResult, error) {
 	request.Origin = api.Origin{}
 	key := resultKey{request.Key, request.ID}
@@ -183,7 +183,9 @@ func (backend *Backend) WriteNow(request api.WriteRequest) (api.WriteResult, err
 		}
 		recorded = recordedResult{&request, api.WriteResult{Outcome: api.OutcomeSaved, Version: backend.version}, nil}
 	}
-	backend.results[key] = recorded
+	if request.ID != (wire.WriteID{}) {
+		backend.results[key] = recorded
+	}
 	return recorded.result, recorded.err
 }
 

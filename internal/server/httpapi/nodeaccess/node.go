@@ -83,10 +83,3 @@ func (node *Node) TryConfirmToken(token wire.Token, source api.TokenSource) (isC
 	}
 	return err == nil, err
 }
-
-// EstimateClusterTime advances the time of the cached status monotonically, so a step of the wall clock has no effect.
-func (node *Node) EstimateClusterTime() time.Time {
-	node.statusMutex.Lock()
-	defer node.statusMutex.Unlock()
-	return node.statusCachedAt.Round(0).Add(time.Since(node.statusCachedAt) - node.cachedStatus.ClockError)
-}

@@ -37,8 +37,7 @@ func newWrongClusterResponse(request *listener.Request, clusterID string) listen
 	if request.Method != http.MethodPut && request.Method != http.MethodDelete {
 		return listener.NewProblemResponse(problem)
 	}
-	writeID, _ := getWriteIDText(request)
-	return newWriteProblemResponse(problem, string(writeID[:min(len(writeID), maxEchoedWriteIDSize)]), api.OutcomeNotAttempted)
+	return newWriteProblemResponse(problem, getEchoedWriteID(request), api.OutcomeNotAttempted)
 }
 
 func moveParametersToHeaders(request *listener.Request) {

@@ -30,7 +30,6 @@ type Handler struct {
 	auditRestore             func(request *listener.Request, token wire.Token, detail string) error
 	endpointCache            endpointCache
 	uploads                  uploadTable
-	nonces                   nonceAllocator
 }
 
 // Config configures a Handler.

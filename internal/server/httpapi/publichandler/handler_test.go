@@ -156,9 +156,9 @@ func TestBackendErrorsKeepTheirOutcomeAndLoseTheirText(t *testing.T) {
 				done(api.WriteResult{Outcome: test.outcome}, fmt.Errorf("member 17: %w", test.err))
 			}
 		})
-		withoutID := f.Send("PUT", "/v1/kv/a", "v", apitest.AdminAuthorization)
-		withoutID.NeedsWriteID = true // The backend is called after the body was read.
-		withoutID.ExpectProblem(test.problem, test.outcome)
+		if withoutID := f.Send("PUT", "/v1/kv/a", "v", apitest.AdminAuthorization).ExpectProblem(test.problem, test.outcome); strings.Contains(withoutID.Body, "write_id") {
+			t.Errorf("a request without a write ID got one: %s", withoutID.Body)
+		}
 		if body := f.Send("PUT", "/v1/kv/a", "v", apitest.AdminAuthorization, apitest.NewWriteIDHeader()).ExpectProblem(test.problem, test.outcome).Body; strings.Contains(body, "member") {
 			t.Errorf("response reveals placement: %s", body)
 		}

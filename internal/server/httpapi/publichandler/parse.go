@@ -90,14 +90,6 @@ func parseVersionSet(name string, value []byte, isWeakComparison bool) (wire.Ver
 		`%s must be * or 1 to %d entity tags in double quotes, such as "42"`, name, wire.MaxConditionVersions)
 }
 
-func parseWriteID(text string) (wire.WriteID, *publicapi.Problem) {
-	id, err := publicapi.ParseWriteID(text)
-	if err != nil {
-		return wire.WriteID{}, publicapi.ErrInvalidWriteID.WithDetail("%v", err)
-	}
-	return wire.WriteID(id), nil
-}
-
 // parseResolveBody rejects invalid UTF-8 and unpaired surrogates, which encoding/json would replace, so naming
 // another key.
 func parseResolveBody(body []byte) (string, wire.WriteID, *publicapi.Problem) {

@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -19,17 +16,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
 )
 
-// maxEchoedWriteIDSize limits how much of a malformed write ID is repeated in the response.
-const maxEchoedWriteIDSize = 64
-
 // serveWrite handles PUT and DELETE of a key.
 func (handler *Handler) serveWrite(request *listener.Request, pathSuffix, query []byte) listener.Response {
-	var id wire.WriteID
-	if text, isPresent := getWriteIDText(request); isPresent {
-		var problem *publicapi.Problem
-		if id, problem = parseWriteID(string(text)); problem != nil {
-			return newWriteProblemResponse(problem, string(text[:min(len(text), maxEchoedWriteIDSize)]), api.OutcomeFailed)
-		}
+	id, problem := parseWriteIDHeader(request)
+	if problem != nil {
+		return newWriteProblemResponse(problem, getEchoedWriteID(request), api.OutcomeFailed)
 	}
 	write, token, problem := handler.checkWrite(request, pathSuffix, query)
 	if problem == nil && request.IsBodyWithheld {
@@ -37,20 +28,17 @@ func (handler *Handler) serveWrite(request *listener.Request, pathSuffix, query 
 	}
 	var result api.WriteResult
 	if write.ID = id; problem == nil {
-		result, problem = handler.submitWrite(request, &write, token)
+		result, problem = handler.submitWrite(request, write, token)
 	}
 	switch {
 	case result.Outcome == api.OutcomeSaved:
-		saved := newOutcomeResponse(write.ID, result)
+		saved := newOutcomeResponse(id, result)
 		saved.Version = result.Version
 		return saved
-	case write.ID != wire.WriteID{}:
-		return newWriteProblemResponse(problem, formatWriteID(write.ID), cmp.Or(result.Outcome, api.OutcomeNotAttempted))
-	case isRefusedByEveryNode(problem):
-		return newWriteProblemResponse(problem, publicapi.NewWriteID().String(), api.OutcomeFailed)
+	case id == wire.WriteID{} && isRefusedByEveryNode(problem):
+		return newWriteProblemResponse(problem, "", api.OutcomeFailed)
 	default:
-		// An ID that is not derived from the body would resolve as failed, even if a copy of the request is saved.
-		return newWriteProblemResponse(problem, "", api.OutcomeNotAttempted)
+		return newWriteProblemResponse(problem, formatWriteID(id), cmp.Or(result.Outcome, api.OutcomeNotAttempted))
 	}
 }
 
@@ -62,13 +50,6 @@ func isRefusedByEveryNode(problem *publicapi.Problem) bool {
 	default:
 		return false
 	}
-}
-
-func getWriteIDText(request *listener.Request) (text []byte, isPresent bool) {
-	if text, isPresent = request.Headers.GetHeader(publicapi.WriteIDCopyHeader); isPresent {
-		return text, true
-	}
-	return request.Headers.GetHeader(publicapi.WriteIDHeader)
 }
 
 // checkWrite does every check that needs no body. Its result lacks ID and Value.
@@ -105,8 +86,8 @@ func checkValueHeaders(request *listener.Request) *publicapi.Problem {
 	return request.CheckLengthIsDeclared()
 }
 
-// submitWrite admits the write, reads its value, sets a missing ID and runs it. The outcome is empty if it was not submitted.
-func (handler *Handler) submitWrite(request *listener.Request, write *api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
+// submitWrite admits the write, reads its value and runs it. The outcome is empty if it was not submitted.
+func (handler *Handler) submitWrite(request *listener.Request, write api.WriteRequest, token wire.Token) (api.WriteResult, *publicapi.Problem) {
 	size, bodyLimit := request.ContentLength, wire.MaxValueSize
 	if write.IsDelete {
 		size, bodyLimit = 0, maxIgnoredBodySize
@@ -126,46 +107,33 @@ func (handler *Handler) submitWrite(request *listener.Request, write *api.WriteR
 	if !write.IsDelete && len(body) > 0 {
 		write.Value = body
 	}
-	result, err := handler.runWrite(request, write)
+	result, err := nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
+		write.Origin = request.GetAPIOrigin()
+		operations.Write(write, done)
+	})
 	switch result.Outcome {
 	case api.OutcomeSaved:
 		return result, nil
 	case api.OutcomeFailed, api.OutcomeNotAttempted, api.OutcomeExpired:
 		return result, nodeaccess.GetProblem(err)
 	}
-	for cause, problem := range map[error]*publicapi.Problem{api.ErrPreconditionFailed: publicapi.ErrPreconditionFailed, api.ErrWriteIDRequired: publicapi.ErrWriteIDRequired} {
-		if errors.Is(err, cause) {
-			return api.WriteResult{Outcome: api.OutcomeUnknown}, problem.WithDetail(
-				"%v, and this one may be a proxy's copy of it; give each write a new UUIDv7 as %s", api.ErrWriteIDRequired, publicapi.WriteIDHeader)
-		}
-	}
-	if errors.Is(err, api.ErrShardFull) || errors.Is(err, api.ErrDiskFull) || errors.Is(err, api.ErrRestoring) {
-		// The outcome stays unknown, because a duplicate of the rejected proposal may still commit.
-		return api.WriteResult{Outcome: api.OutcomeUnknown}, nodeaccess.GetProblem(err)
-	}
-	return api.WriteResult{Outcome: api.OutcomeUnknown}, publicapi.ErrOutcomeUnknown
+	return api.WriteResult{Outcome: api.OutcomeUnknown}, getUnknownOutcomeProblem(err)
 }
 
-// runWrite sets a missing ID, and replaces that if an identical request has drawn it too.
-func (handler *Handler) runWrite(request *listener.Request, write *api.WriteRequest) (result api.WriteResult, err error) {
-	const maxDrawCount = 8
-	write.IsIDDerived = write.ID == wire.WriteID{}
-	for range maxDrawCount {
-		if write.IsIDDerived {
-			if write.ID, err = handler.deriveWriteID(write); err != nil {
-				return api.WriteResult{Outcome: api.OutcomeNotAttempted}, err
-			}
-			write.IDSalt = max(1, rand.Uint32())
-		}
-		result, err = nodeaccess.CallWithTimeout(handler.node, func(operations api.Operations, done func(api.WriteResult, error)) {
-			write.Origin = request.GetAPIOrigin()
-			operations.Write(*write, done)
-		})
-		if !write.IsIDDerived || !errors.Is(err, api.ErrWriteIDReused) {
-			break
-		}
+// getUnknownOutcomeProblem names the causes that a client can act on. Their outcome is still unknown, because another copy
+// of the request, or a duplicate of the rejected proposal, may be saved.
+func getUnknownOutcomeProblem(err error) *publicapi.Problem {
+	const format = "%v, and this one may be a proxy's copy of it; %s"
+	switch {
+	case errors.Is(err, api.ErrWriteIDRequired):
+		return publicapi.ErrWriteIDRequired.WithDetail(format, api.ErrWriteIDRequired, writeIDAdvice)
+	case errors.Is(err, api.ErrPreconditionFailed):
+		return publicapi.ErrPreconditionFailed.WithDetail(format, api.ErrWriteIDRequired, writeIDAdvice)
+	case errors.Is(err, api.ErrShardFull), errors.Is(err, api.ErrDiskFull), errors.Is(err, api.ErrRestoring):
+		return nodeaccess.GetProblem(err)
+	default:
+		return publicapi.ErrOutcomeUnknown
 	}
-	return result, err
 }
 
 // writeCharge is the memory that is reserved for one write.
@@ -251,5 +219,3 @@ func newWriteProblemResponse(problem *publicapi.Problem, writeID string, outcome
 	extended.WriteID, extended.Outcome = writeID, string(outcome)
 	return listener.NewProblemResponse(&extended)
 }
-
-func formatWriteID(id wire.WriteID) string { return uuid.UUID(id).String() }

@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxCurrentIDAge leaves the result of a write 15 minutes of the retention, and one for its commit. An older ID needs IsIDOld.
+const maxCurrentIDAge = 3 * time.Minute
+
+// drawWriteID returns a random ID with the cluster time.
+func (c *Coordinator) drawWriteID() (id wire.WriteID) {
+	binary.BigEndian.PutUint64(id[:], c.endpoint.Random.Uint64())
+	binary.BigEndian.PutUint64(id[8:], c.endpoint.Random.Uint64())
+	return id.WithTimestamp(c.endpoint.GetTimestamp())
+}
+
+// setIdentity sets the same ID and fingerprint for each proposal of w, so that the shard recognizes a duplicate.
+func (w *write) setIdentity() {
+	if w.command.Fingerprint = w.computeFingerprint(); w.lacksID {
+		w.command.ID = wire.DeriveWriteID(w.request.ID, w.request.Key, w.command.Fingerprint)
+		// Identical requests may draw the same nonce, so the random bits that the hash has replaced distinguish them.
+		w.command.Fingerprint = binary.BigEndian.Uint64(w.request.ID[wire.DerivedIDPrefixSize-8:])
+	}
+}
+
+// replaceDerivedID starts w again, after an identical request has taken its ID. The shard has collected its value.
+func (w *write) replaceDerivedID() {
+	w.request.ID, w.command.Record.Value = w.coordinator.drawWriteID(), nil
+	w.storeValue()
+}
+
+// computeFingerprint avoids a second hash of a stored value.
+func (w *write) computeFingerprint() uint64 {
+	if value := w.command.Record.Value; value != nil {
+		return wire.ComputeFingerprint(value.Digest, w.request.Condition)
+	}
+	return w.request.ComputeFingerprint()
+}
+
+// CheckWriteIDs refuses an ID that is too far ahead of the cluster time. Until this node has measured that
+// time, its own clock may be the wrong one, so the error lets the client try another node.
+func (c *Coordinator) CheckWriteIDs(ids ...wire.WriteID) error {
+	limit := c.endpoint.GetTimestamp().Add(wire.MaxWriteIDLead)
+	switch {
+	case !slices.ContainsFunc(ids, func(id wire.WriteID) bool { return id.GetTimestamp() > limit }):
+		return nil
+	case c.endpoint.HasClusterTime():
+		return api.ErrWriteIDInFuture
+	default:
+		return api.ErrNoClusterTime
+	}
+}
+
+func (c *Coordinator) isIDOld(id wire.WriteID) bool {
+	return id.GetTimestamp().Add(maxCurrentIDAge) < c.endpoint.GetTimestamp()
+}
+
+// computeRetentionEnd returns wire.Write.RetainedUntil for id. Only a lagging write ID floor admits an ID that needs one.
+func (c *Coordinator) computeRetentionEnd(id wire.WriteID) wire.Timestamp {
+	if now := c.endpoint.GetTimestamp(); id.GetTimestamp().Add(index.DefaultResultRetention+maxCurrentIDAge) < now {
+		return now.Add(index.DefaultResultRetention - maxCurrentIDAge)
+	}
+	return 0
+}

@@ -1,0 +1,130 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/tidwall/btree"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// ResultTable holds the results of a shard's recent commands, in the order of their IDs. An ID starts with its time, so
+// the oldest results are evicted first.
+//
+// Its size is bounded because a command asks HasRoom before it adds a result.
+type ResultTable struct {
+	records *btree.BTreeG[wire.WriteRecord]
+	quota   quota
+	// limit is the ResultLimit of the last command. It is not part of a snapshot.
+	limit int
+	// hashSum is the sum of hashItem over records, and lateCount the number of those with IsLate.
+	hashSum   uint64
+	lateCount int
+	// hashedRecord and hasher keep updateTotals from allocating.
+	hashedRecord wire.WriteRecord
+	hasher       itemHasher
+}
+
+func newResultTable(charges []wire.Charge) ResultTable {
+	isLess := func(first, second wire.WriteRecord) bool { return bytes.Compare(first.ID[:], second.ID[:]) < 0 }
+	return ResultTable{records: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), quota: charges}
+}
+
+// Clone returns an independent copy in constant time.
+func (t *ResultTable) Clone() ResultTable {
+	return ResultTable{records: t.records.Copy(), quota: t.quota, limit: t.limit, hashSum: t.hashSum, lateCount: t.lateCount}
+}
+
+// updateTotals takes a sign of 1 for an added record, and -1 for a removed one.
+func (t *ResultTable) updateTotals(record wire.WriteRecord, sign int) {
+	t.hashedRecord = record
+	t.hashSum += uint64(sign) * t.hasher.hashItem(&t.hashedRecord)
+	if record.IsLate {
+		t.lateCount += sign
+	}
+}
+
+// GetHashSum returns the table's term in the digest of the state.
+func (t *ResultTable) GetHashSum() uint64 { return t.hashSum }
+
+// GetCount returns the number of results.
+func (t *ResultTable) GetCount() int { return t.records.Len() }
+
+// GetRecord returns the result with id.
+func (t *ResultTable) GetRecord(id wire.WriteID) (_ wire.WriteRecord, isFound bool) {
+	return t.records.Get(wire.WriteRecord{ID: id})
+}
+
+// GetNewestID returns the ID that has rank-1 later ones, or the zero ID if the table has fewer than rank results.
+func (t *ResultTable) GetNewestID(rank int) wire.WriteID {
+	record, _ := t.records.GetAt(t.records.Len() - rank)
+	return record.ID
+}
+
+// ListRecords returns every result, in ascending order.
+func (t *ResultTable) ListRecords() []wire.WriteRecord { return t.records.Items() }
+
+// AscendRecords visits the results from start on, until visit returns false. visit must not change t.
+func (t *ResultTable) AscendRecords(start wire.WriteID, visit func(wire.WriteRecord) bool) {
+	t.records.Ascend(wire.WriteRecord{ID: start}, visit)
+}
+
+// DescendRecords is AscendRecords in the opposite direction.
+func (t *ResultTable) DescendRecords(start wire.WriteID, visit func(wire.WriteRecord) bool) {
+	t.records.Descend(wire.WriteRecord{ID: start}, visit)
+}
+
+// StoreRecord adds record, or replaces the result with its ID.
+func (t *ResultTable) StoreRecord(record wire.WriteRecord) {
+	if previous, isReplaced := t.records.Set(record); isReplaced {
+		t.updateTotals(previous, -1)
+	}
+	t.updateTotals(record, 1)
+}
+
+// LoadRecord adds a result of a snapshot. It is fastest in ascending order.
+func (t *ResultTable) LoadRecord(record wire.WriteRecord) {
+	t.records.Load(record)
+	t.updateTotals(record, 1)
+}
+
+// DeleteRecord does nothing if id has no result.
+func (t *ResultTable) DeleteRecord(id wire.WriteID) {
+	if deleted, isFound := t.records.Delete(wire.WriteRecord{ID: id}); isFound {
+		t.updateTotals(deleted, -1)
+	}
+}
+
+// EvictRecords deletes the results whose time precedes floor.
+func (t *ResultTable) EvictRecords(floor wire.Timestamp) {
+	for oldest, exists := t.records.Min(); exists && oldest.ID.GetTimestamp() < floor; oldest, exists = t.records.Min() {
+		t.records.PopMin()
+		t.updateTotals(oldest, -1)
+	}
+}
+
+// SetLimit takes the ResultLimit of the command that is being applied.
+func (t *ResultTable) SetLimit(limit int) { t.limit = limit }
+
+// GetLimit returns the number of results at which the table refuses every token.
+func (t *ResultTable) GetLimit() int { return min(cmp.Or(t.limit, MaxResultCount), MaxResultCount) }
+
+// HasRoom reports whether a command of token may add its results.
+func (t *ResultTable) HasRoom(token wire.TokenTag) bool {
+	return t.quota.hasRoom(token, t.GetCount(), t.GetLimit())
+}
+
+// HasRoomForWrite is HasRoom for the result of a write ID. Late results last up to twice as long, so they may take only
+// half of the limit. Other results do not count toward that half, or a busy shard would refuse every late retry.
+func (t *ResultTable) HasRoomForWrite(token wire.TokenTag, isLate bool) bool {
+	return t.HasRoom(token) && (!isLate || t.lateCount < t.GetLimit()/2)
+}
+
+// ChargeToken charges token with the growth from oldCount results.
+func (t *ResultTable) ChargeToken(token wire.TokenTag, oldCount int) {
+	t.quota = t.quota.addCharge(token, oldCount, t.GetCount(), t.GetLimit())
+}
+
+// GetCharges returns the tokens' shares of the table. The caller must not modify them.
+func (t *ResultTable) GetCharges() []wire.Charge { return t.quota }
