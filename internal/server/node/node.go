@@ -234,14 +234,16 @@ func (n *Node) GetClientRequestCount() uint64 { return n.server.GetClientRequest
 // GetTransportCounters returns the totals of the peer transport.
 func (n *Node) GetTransportCounters() transport.Counters { return n.transport.GetCounters() }
 
-// Wait blocks until ctx ends, the store fails or the roster proves outdated, and then stops the node. When ctx ends, the node fails /readyz
-// but serves for its shutdown delay, the requests in progress then get DrainTimeout, and the result is nil.
-// Wait must be called exactly once.
+// Wait blocks until ctx ends, the store or the transport fails, or the roster proves outdated, and then stops the node.
+// When ctx ends, the node fails /readyz but serves for its shutdown delay, the requests in progress then get
+// DrainTimeout, and the result is nil. Wait must be called exactly once.
 func (n *Node) Wait(ctx context.Context) error {
 	drainTimeout := DrainTimeout
-	var rosterErr error
+	var failure error
 	select {
-	case rosterErr = <-n.outdatedRoster:
+	case failure = <-n.outdatedRoster:
+		drainTimeout = 0
+	case failure = <-n.transport.Failures():
 		drainTimeout = 0
 	case <-ctx.Done():
 		n.logger.Info("node is stopping")
@@ -256,7 +258,7 @@ func (n *Node) Wait(ctx context.Context) error {
 	if err := n.server.Shutdown(drainContext); err != nil && drainTimeout > 0 {
 		n.logger.Warn("requests were still in progress when the node stopped", "error", err)
 	}
-	return cmp.Or(n.closeComponents(), rosterErr)
+	return cmp.Or(n.closeComponents(), failure)
 }
 
 // closeComponents closes what Start has opened, other than the HTTP listeners.

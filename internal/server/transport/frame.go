@@ -34,6 +34,8 @@ const (
 	framePing frameKind = 2
 	// frameResend requests fragments again. Its payload is the message ID and a bitmap of their indexes.
 	frameResend frameKind = 3
+	// frameCounterReport answers a repeated counter. Its payload is the session ID and the highest counter received.
+	frameCounterReport frameKind = 4
 )
 
 // frame is the unit that datagrams carry.
@@ -80,6 +82,8 @@ func decodeFrame(plaintext []byte) (decoded frame, remainder []byte, isValid boo
 		isValid = payloadSize == 0
 	case frameResend:
 		isValid = payloadSize == resendPayloadSize
+	case frameCounterReport:
+		isValid = payloadSize == counterReportSize
 	case frameFragment:
 		if len(remainder) < fragmentHeaderSize {
 			return frame{}, nil, false

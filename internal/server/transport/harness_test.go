@@ -273,3 +273,6 @@ func (n *testNode) waitForStreamsToClose(t testing.TB) {
 	}
 	n.inboundBytes.Release(int64(n.limits.inboundBytes))
 }
+
+// RunMainVariable makes the test binary act as shiftkv.
+const RunMainVariable = "SHIFTKV_TEST_RUN_MAIN"

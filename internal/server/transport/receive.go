@@ -94,8 +94,9 @@ func (r *receiver) handleSealedPacket(p *peer, received *packet, datagram []byte
 		r.counters.addDrops(DropAuthentication, 1)
 		return
 	}
-	if !s.receivedWindow.recordCounter(received.counter) {
+	if !s.received.recordPacket(received) {
 		r.counters.addDrops(DropReplay, 1)
+		r.reportCounter(p, s)
 		return
 	}
 	r.confirmSession(p, s)
@@ -127,6 +128,8 @@ func (r *receiver) handleFrame(p *peer, s *session, decoded *frame) {
 		}
 	case frameResend:
 		r.resendFragments(p, decoded.payload)
+	case frameCounterReport:
+		r.checkCounterReport(p, decoded.payload)
 	case framePing:
 		if s.canSend() {
 			r.scheduleReply(p, s)

@@ -28,7 +28,7 @@ type session struct {
 	peerChallenge challenge
 	// unconfirmedBlock goes into every datagram until one from the peer shows that it has the session.
 	unconfirmedBlock *handshakeBlock
-	receivedWindow   replayWindow
+	received         receivedCounters
 	// returnedWindow is not nil once the peer has returned a datagram, which ends sending on this session.
 	returnedWindow *replayWindow
 	sendCount      uint32

@@ -64,6 +64,7 @@ type Transport struct {
 	counters  atomicCounters
 	outbox    outbox
 	limits    queueLimits
+	failures  chan error
 	// inboundBytes has a capacity of limits.inboundBytes.
 	inboundBytes *semaphore.Weighted
 
@@ -113,6 +114,7 @@ func Listen(config Config) (*Transport, error) {
 		flushBatch: new(sendBatch),
 		privateKey: config.PrivateKey,
 		sender:     newSenderState(),
+		failures:   make(chan error, 1),
 		limits:     newQueueLimits(config.MemoryLimit),
 	}
 	t.inboundBytes = semaphore.NewWeighted(int64(t.limits.inboundBytes))
