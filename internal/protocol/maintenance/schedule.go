@@ -26,6 +26,8 @@ const (
 	// priorityShare is the relocation rate of often-read pages, as a share of the periodic rate. It is
 	// capped because an attacker can read too.
 	priorityShare = 0.25
+	// unknownPlacementTime replaces a placement time in the future, and precedes every real time.
+	unknownPlacementTime wire.Timestamp = 1
 )
 
 // A periodic relocation copies everyValue of its page, and a flush noValue.
@@ -50,6 +52,8 @@ type schedule struct {
 	// readCounts counts the lookups in each page that this leader served: a sample of the shard's reads.
 	readCounts map[wire.Seed]int
 	repair     repairSchedule
+	// hasUnknownTime holds, by seed, the pages that were seen with a placement time in the future.
+	hasUnknownTime map[wire.Seed]bool
 	// urgentAttemptCounts counts the urgent relocations of each range.
 	urgentAttemptCounts map[urgentAttempt]int
 }
@@ -72,7 +76,7 @@ func (m *Maintainer) Schedule(state *index.State) {
 		s = &schedule{
 			epoch: state.Epoch, busyUntil: map[wire.Seed]time.Duration{}, readCounts: map[wire.Seed]int{}, urgentAttemptCounts: map[urgentAttempt]int{},
 			scanCredit: m.endpoint.Random.Float64(), priorityCredit: m.endpoint.Random.Float64(), creditedAt: now,
-			repair: repairSchedule{failureCounts: map[wire.Seed]int{}},
+			repair: repairSchedule{failureCounts: map[wire.Seed]int{}}, hasUnknownTime: map[wire.Seed]bool{},
 		}
 		m.schedules[state.Shard] = s
 		m.dropScheduleLater(state.Shard, s)
@@ -110,8 +114,25 @@ func (m *Maintainer) getRecentBudget(state *index.State) int {
 // getIdleRanges returns the ranges that no rewrite is using.
 func (m *Maintainer) getIdleRanges(s *schedule, state *index.State, now time.Duration) []index.Range {
 	maps.DeleteFunc(s.busyUntil, func(_ wire.Seed, until time.Duration) bool { return now >= until })
-	ranges := state.GetCorrectedRanges(m.directory.GetPlacementBounds())
+	bounds := m.directory.GetPlacementBounds()
+	bounds.Earliest = unknownPlacementTime
+	ranges := state.GetCorrectedRanges(bounds)
+	if m.endpoint.HasClusterTime() {
+		s.retainUnknownTimes(ranges)
+	}
 	return slices.DeleteFunc(ranges, func(summary index.Range) bool { return s.busyUntil[summary.Page.Object.Seed] != 0 })
+}
+
+// retainUnknownTimes keeps a placement time unknown after it has passed. Otherwise, after a backward step of the clocks,
+// the pages that have already moved would precede the others of their epoch.
+func (s *schedule) retainUnknownTimes(ranges []index.Range) {
+	for position, summary := range ranges {
+		if seed := summary.Page.Object.Seed; summary.OldestPlacedAt == unknownPlacementTime {
+			s.hasUnknownTime[seed] = true
+		} else if s.hasUnknownTime[seed] && summary.OldestPlacedAt != index.NeverPlaced {
+			ranges[position].OldestPlacedAt = unknownPlacementTime
+		}
+	}
 }
 
 // scheduleFlushes flushes the fullest pages while recent is over its budget.
@@ -171,7 +192,8 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 	period := settings.RelocationPeriod
 	rate := float64(state.GetPageCount()) / (period - period/minAgeDivisor).Seconds()
 	elapsed := (now - s.creditedAt).Seconds()
-	s.scanCredit = min(s.scanCredit+rate*elapsed, max(2, rate))
+	// An idle leader scans once a second. The cap must hold the credit of that second and the remainder of the last scan.
+	s.scanCredit = min(s.scanCredit+rate*elapsed, 1+max(1, rate))
 	s.priorityCredit = min(s.priorityCredit+max(rate*priorityShare, 1/settings.EpochDuration.Seconds())*elapsed, 2)
 	s.creditedAt, s.nextScanAt = now, now+min(time.Second, max(planInterval, time.Duration(float64(time.Second)/rate)))
 	ranges := m.getIdleRanges(s, state, now)
@@ -186,7 +208,10 @@ func (m *Maintainer) scheduleRelocations(s *schedule, state *index.State) {
 		return
 	}
 	ranges = slices.DeleteFunc(ranges, func(summary index.Range) bool { return summary.OldestPlacedAt == index.NeverPlaced })
-	slices.SortStableFunc(ranges, func(first, second index.Range) int { return cmp.Compare(first.OldestPlacedAt, second.OldestPlacedAt) })
+	// Epochs come first, because no clock can reorder them.
+	slices.SortStableFunc(ranges, func(first, second index.Range) int {
+		return cmp.Or(cmp.Compare(first.OldestEpoch, second.OldestEpoch), cmp.Compare(first.OldestPlacedAt, second.OldestPlacedAt))
+	})
 	m.startUrgentJobs(s, state, ranges)
 	var mostRead *wire.Page
 	for position, summary := range ranges {

@@ -1,0 +1,77 @@
+package clustertime
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const testTime = wire.Timestamp(1_800_000_000_000)
+
+// stoppedCluster is a cluster of 5 nodes in which no time passes. Node 0 is the local one.
+type stoppedCluster struct {
+	env.Clock
+	// offsets has the difference of each reachable node's wall clock from testTime.
+	offsets []time.Duration
+}
+
+func (*stoppedCluster) Now() time.Duration                       { return time.Hour }
+func (c *stoppedCluster) GetWallTime() time.Time                 { return testTime.Add(c.offsets[0]).ToTime() }
+func (*stoppedCluster) RunAfter(time.Duration, func()) env.Timer { return nil }
+func (*stoppedCluster) GetActiveNodes() []wire.NodeID            { return []wire.NodeID{0, 1, 2, 3, 4} }
+func (*stoppedCluster) GetSystemMembers() []wire.NodeID          { return []wire.NodeID{0, 1, 2} }
+
+func (c *stoppedCluster) ReadClocks(nodes []wire.NodeID, _ time.Duration, onReading func(wire.Timestamp, time.Duration) bool, onTimeout func()) {
+	for _, node := range nodes {
+		if int(node) < len(c.offsets) && onReading(testTime.Add(c.offsets[node]), c.Now()) {
+			return
+		}
+	}
+	onTimeout()
+}
+
+func startTracker(offsets ...time.Duration) (*Tracker, *stoppedCluster) {
+	cluster := &stoppedCluster{offsets: offsets}
+	tracker := NewTracker(env.Env{Clock: cluster, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)})
+	tracker.StartClockMeasurements(cluster)
+	return tracker, cluster
+}
+
+func measureTime(tracker *Tracker) (now wire.Timestamp, err error) {
+	tracker.MeasureClusterTime(func(result wire.Timestamp, resultErr error) { now, err = result, resultErr })
+	return now, err
+}
+
+func TestMeasurementNeedsAnAgreeingMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		offsets     []time.Duration
+		expectedErr error
+	}{
+		"wrong local clock":                   {[]time.Duration{time.Hour, time.Hour, 0, 0, 0}, nil},
+		"only system members answer":          {[]time.Duration{0, 0}, nil},
+		"a majority answers, and disagrees":   {[]time.Duration{time.Hour, time.Hour, 0}, api.ErrNoClusterTime},
+		"no majority of either group answers": {[]time.Duration{0}, api.ErrNoClusterTime},
+	} {
+		tracker, _ := startTracker(test.offsets...)
+		if now, err := measureTime(tracker); !errors.Is(err, test.expectedErr) || err == nil && now != testTime {
+			t.Errorf("%s: got %d and error %v, expected %d and error %v", name, now, err, testTime, test.expectedErr)
+		}
+	}
+}
+
+func TestSteadyTimestampFollowsOnlyBackwardSteps(t *testing.T) {
+	tracker, cluster := startTracker(0, 0, 0)
+	for _, step := range []struct{ offset, expectedSteadyOffset time.Duration }{{time.Hour, 0}, {-time.Minute, -time.Minute}, {0, -time.Minute}} {
+		cluster.offsets = []time.Duration{step.offset, step.offset, step.offset}
+		now, err := measureTime(tracker)
+		if steady := tracker.GetSteadyTimestamp(); err != nil || now != testTime.Add(step.offset) || steady != testTime.Add(step.expectedSteadyOffset) {
+			t.Errorf("%+v: got the time %d, the steady time %d and error %v, relative to %d", step, now, steady, err, testTime)
+		}
+	}
+}
