@@ -118,7 +118,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB23 | fixed, except for a power loss during `export >>` | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
 | KB25 | votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
-| KB26 | fixed; open for slewed clocks, and for a relocation that waits for a rotation | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
+| KB26 | fixed, by [recorded cutoffs](recorded-cutoffs.md) | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
 | KB29 | impossible | [copied-token-survives-offboard](bug-copied-token-survives-offboard.md) |
@@ -381,6 +381,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A resumed token file activated secrets that a former operator knew | fixed | [resumed-token-file-activates-known-secrets](bug-resumed-token-file-activates-known-secrets.md) |
 | `token revoke ID` missed descendants that no stored token linked to it | fixed | [revocation-misses-untraced-descendants](bug-revocation-misses-untraced-descendants.md) |
 | A rolling reboot hid a backward clock step | fixed | [rolling-reboot-hides-clock-step](bug-rolling-reboot-hides-clock-step.md) |
+| The periodic scan of an idle shard was slower than its period | fixed | [scan-credit-lost](bug-scan-credit-lost.md) |
 | A salvage with a large fallback could not succeed | fixed | [salvage-proof-expires-during-fallback](bug-salvage-proof-expires-during-fallback.md) |
 | A few seeds fail the coverage check because they store no object | fixed (a false alarm of the simulator) | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |
 | On saturated processors, settlements kept repeating their copies | fixed | [settlement-repeats-every-copy](bug-settlement-repeats-every-copy.md) |

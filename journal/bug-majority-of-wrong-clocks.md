@@ -16,3 +16,5 @@ Rejected without being built: treating everything before a step as infinitely ol
 **What remains.** No node can see [a correction during a full outage](bug-unobserved-clock-step.md). An import that is refused while all clocks are 10 minutes behind (KB51) gets an explicit error, from the documented limit on future write IDs.
 
 **Tests.** `TestRelayoutMovesEverythingWhateverItsCutoffTime`, `TestPlacementUnderFastClocksIsExposedAfterTheirTimeHasPassed`, `TestRelocationAfterAClockStepMovesValuesWhoseTimeHasPassed`, `TestOffboardingDoesNotTrustPlacementTimes`, `TestExposureAddsTheLeadOfTheClusterTime`.
+
+**Since replaced** by [recorded cutoffs](recorded-cutoffs.md), which track no clock step. `exposure` no longer certifies a time from the operator, so `TestExposureNeverCertifiesATypedTime` replaces the last test.

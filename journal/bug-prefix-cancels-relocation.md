@@ -7,3 +7,5 @@
 **Fix.** While a relocation of all data is incomplete, the prefix becomes its first prefix. Its cutoff rises to that of the new request, so what has moved in between moves again.
 
 **Test.** `TestPrefixDoesNotCancelTheRelocationOfAllData`.
+
+With [recorded cutoffs](recorded-cutoffs.md), a relocation of all data has its own version and epoch. A prefix cannot replace it, and nothing outside the prefix moves again.

@@ -9,3 +9,5 @@
 **Cost.** After such a step, the request covers all data of its prefix, also what it has already moved.
 
 **Tests.** `TestRelocationContinuesAfterAClockCorrection`, `TestRelocationCutoffAddsTheLeadOfTheClusterTime`.
+
+**Since replaced** by [recorded cutoffs](recorded-cutoffs.md), which track no clock step. `--cutoff` no longer limits a relocation, so only the first test remains.

@@ -12,3 +12,5 @@ Clock replies alone would not do, because a recovery can end before any arrives.
 **Cost.** Three integers in those replies. The step is underestimated by the delay of a reply.
 
 **Test.** `TestPlacementIsExposedAfterARollingRebootCorrectsTheClocks`, which also checks that further restarts do not count the step again.
+
+**Since replaced** by [recorded cutoffs](recorded-cutoffs.md), which track no clock step. The test keeps its schedule, and checks a recorded cutoff.

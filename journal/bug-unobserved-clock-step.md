@@ -1,4 +1,7 @@
-# `exposure` missed a clock correction that no node saw (open for slewing)
+# `exposure` missed a clock correction that no node saw
+
+**Fixed** by [recorded cutoffs](recorded-cutoffs.md), slewing and the stalled `relocation start --wait` included. That design deleted the fixes below, which this file keeps as a record.
+`TestPlacementIsExposedAfterTheClocksWereSlewed` and `TestRelocationAfterAnOutageNeverNeedsARotation` now pass.
 
 **Found by** a review of the [fix for wrong clocks](bug-majority-of-wrong-clocks.md) (KB26). If most clocks were ahead, `exposure` could exit with 0 falsely for a cutoff of the operator's own, after a correction during an outage, in steps of under 3 s, or by slewing. `offboard` and its cutoff are not affected.
 
@@ -24,12 +27,12 @@ That costs a rotation, more data than the cutoff selects, and up to 8 s for the 
 | A measured step during the relocation let `--wait` end early. | It ended the equality of the two versions. | The step raises both. Until the next request, such a step also moves the prefix's data from before a later outage. |
 | With `--prefix` and an unavailable shard, the request could take 16 of its 20 s. | It surveyed twice. | It surveys once. A survey that precedes the last request counts that request as incomplete. |
 
-**Open.** `--wait` still needs a rotation if the group has had none since its outage, because its epoch cannot separate new placements from old ones.
+**Left open by these fixes.** `--wait` still needs a rotation if the group has had none since its outage, because its epoch cannot separate new placements from old ones.
 It also does after any measured step: the settings do not show whether the group was drawn after that one, so `ClockLead` applies to its epoch.
 
 **Fix for the exposure age.** No upper bound is known, so `status` says "at least", `--max-exposure-age` warns, and `uncertain_shard_count` and `shiftkv_uncertain_shards` are positive. The gauge of the age stays, because its alert is right for a lower bound, and would otherwise be silent for a day after each upgrade.
 
-**Open: slewing.** Linux slews the monotonic clock too, so no node sees it. `CLOCK_MONOTONIC_RAW` is not slewed, but also keeps the error of the oscillator. The simulator's monotonic clock behaves like it, and gave these results with 5 nodes:
+**Also left open: slewing.** Linux slews the monotonic clock too, so no node sees it. `CLOCK_MONOTONIC_RAW` is not slewed, but also keeps the error of the oscillator. The simulator's monotonic clock behaves like it, and gave these results with 5 nodes:
 
 | Allowed drift | Slew of 8.3% | Slew of 0.09% | One oscillator 0.05% fast | One oscillator 7% fast |
 |---|---|---|---|---|
@@ -39,5 +42,5 @@ It also does after any measured step: the settings do not show whether the group
 [Virtual machines have had errors of 7%](https://github.com/microsoft/WSL/issues/8204). A time daemon can correct the monotonic clock for them, but not the raw one. Each false step costs a rotation, and makes all earlier placements count as older by the sum of all steps. So the raw clock was not adopted.
 While a slew lasts, a node has the same readings as with a fast oscillator. Counting it only at its end would leave the answer wrong until then, and a majority of oscillators fails for virtual machines on one host.
 
-**Tests.** `TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved`, `TestPlacementIsExposedAfterAClockStepDuringAnOutage`, `TestPlacementIsExposedAfterClockStepsInARow`, `TestRelocationMovesValuesFromBeforeAClockStepDuringAnOutage`, `TestRelocationAfterAnOutageMovesOnlyItsPrefixAndOnlyOnce`, `TestRelocationWithACutoffMovesPlacementsFromBeforeAnOutage`, `TestExposureAgeIsALowerBoundAfterAnOutage`. For the regressions: `TestRelocationAfterAnOutageCompletesWhileRotationIsStalled`, `TestRelocationAfterAnOutageMovesValuesWithACutoffOfZeroOrLess`, `TestMeasuredClockStepNeitherEndsNorRepeatsARelocationAfterAnOutage`, `TestPrefixRequestSurveysOnceAndKeepsARelocationThatTheSurveyLacks`.
+**Tests at that time.** `TestExposureCannotTellAfterAnOutageUntilTheDataHasMoved`, `TestPlacementIsExposedAfterAClockStepDuringAnOutage`, `TestPlacementIsExposedAfterClockStepsInARow`, `TestRelocationMovesValuesFromBeforeAClockStepDuringAnOutage`, `TestRelocationAfterAnOutageMovesOnlyItsPrefixAndOnlyOnce`, `TestRelocationWithACutoffMovesPlacementsFromBeforeAnOutage`, `TestExposureAgeIsALowerBoundAfterAnOutage`. For the regressions: `TestRelocationAfterAnOutageCompletesWhileRotationIsStalled`, `TestRelocationAfterAnOutageMovesValuesWithACutoffOfZeroOrLess`, `TestMeasuredClockStepNeitherEndsNorRepeatsARelocationAfterAnOutage`, `TestPrefixRequestSurveysOnceAndKeepsARelocationThatTheSurveyLacks`.
 Only the simulator had wrong clocks. The second test expected a failure for the placement time after an outage, which is unknowable. It now requires that the age is flagged as a lower bound. Expected failures: `TestPlacementIsExposedAfterTheClocksWereSlewed` and `TestRelocationAfterAnOutageNeverNeedsARotation`.

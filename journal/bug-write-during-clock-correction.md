@@ -9,3 +9,5 @@
 **Cost.** Such objects look up to one epoch older. A leader that cannot measure after a step delays requested rotations.
 
 **Test.** `TestNodeThatMissedAClockStepRecordsNoLateTime`.
+
+**Since replaced** by [recorded cutoffs](recorded-cutoffs.md), which track no clock step. The test keeps its schedule as `TestPlacementOfANodeThatMissedAClockStepIsExposed`.

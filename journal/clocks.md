@@ -46,3 +46,5 @@ import failed while every clock was 10 min behind. One `node remove`, started wh
 power loss, reached its timeout.
 
 Above 37 nodes the guarantee is about the sample. Before its first measurement, a node checks token expiry by its own clock.
+
+Verdicts have since stopped using the cluster time: see [Recorded cutoffs](recorded-cutoffs.md).
