@@ -47,6 +47,6 @@ That was [another bug](bug-scan-credit-lost.md).
 ## What remains
 
 - While no group can rotate, `relocation start --wait` trusts the times within the current epoch. It says so, and `exposure` certifies nothing until the rotation.
-  If the clocks also step back after the request, those objects wait for the rotation, for the cutoff's time, or for a new request.
+  If the clocks also step back after the request, those objects wait for the rotation, for the cutoff's time, or for a new request. `--wait` then exits with 2, and asks for one.
 - The leader's memory of future times ends with its leadership. A change of leader after a backward step, while no group can rotate, can therefore delay the scan.
 - Data that moves between a request and its rotation moves twice. That is about 3 s of work, or all of it while rotation is stalled.

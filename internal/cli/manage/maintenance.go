@@ -93,8 +93,7 @@ func describePause(settings adminapi.Settings) string {
 	return ""
 }
 
-// waitForRelocation waits for the request that settings hold. Only the rotation of a shard makes its count of pending
-// pages independent of the clocks, but data must be able to move while no group can rotate.
+// waitForRelocation waits for the request that settings hold.
 func (s *session) waitForRelocation(ctx context.Context, settings adminapi.Settings) error {
 	// Until the cutoff has passed, new placements add pending pages.
 	if err := sleep(ctx, wire.CutoffMargin); err != nil {
@@ -103,29 +102,42 @@ func (s *session) waitForRelocation(ctx context.Context, settings adminapi.Setti
 	rotationDeadline := time.Now().Add(relocationRotationTimeout)
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		layout, err := s.getLayoutStatus(ctx)
-		isPrefixReplaced := settings.RelocatePrefix != "" && !slices.Contains([]string{"", settings.RelocatePrefix}, layout.settings.RelocatePrefix)
-		if err == nil && isPrefixReplaced {
-			err = fmt.Errorf("another request has replaced this one, with the prefix %q", layout.settings.RelocatePrefix)
+		if err != nil {
+			return false, "", err
 		}
-		pendingCount := layout.countPendingPages()
-		progress := fmt.Sprintf("pages to relocate: %d; unavailable shards: %d.%s", pendingCount, layout.UnavailableShardCount, describePause(layout.settings))
-		// A member counts pending pages by its own copy of the settings, which may lack the request.
-		isCountStale := slices.ContainsFunc(layout.Shards, func(shard adminapi.ShardStatus) bool {
-			return shard.IsAvailable && shard.SettingsVersion < settings.RelocationVersion
-		})
-		unrotatedCount, rotationError := len(layout.Shards)-layout.countRotatedShards(settings.RelocationVersion), layout.DescribeRotationError()
-		switch {
-		case isCountStale:
-			return false, progress + " A shard has yet to learn of the request.", err
-		case pendingCount+layout.UnavailableShardCount > 0:
-			return false, progress, err
-		case unrotatedCount == 0:
-			return true, progress, err
-		case rotationError == "" && time.Now().Before(rotationDeadline):
-			return false, fmt.Sprintf("%s Groups to rotate: %d.", progress, unrotatedCount), err
-		default:
-			return true, fmt.Sprintf(`%s %d groups have not rotated, so their data has moved by its placement times. `+
-				`It moves again after their rotation, and "shiftkv exposure" certifies nothing until then.`, progress, unrotatedCount), err
-		}
+		return layout.checkRelocation(settings, layout.DescribeRotationError() == "" && time.Now().Before(rotationDeadline))
 	})
+}
+
+// checkRelocation reports whether the request in requested is complete. Only the rotation of a shard makes its count of
+// pending pages independent of the clocks, but without expectsRotation the placement times must suffice.
+func (layout layoutStatus) checkRelocation(requested adminapi.Settings, expectsRotation bool) (isComplete bool, progress string, _ error) {
+	current, pendingCount := layout.settings, layout.countPendingPages()
+	unrotatedCount := len(layout.Shards) - layout.UnavailableShardCount - layout.countRotatedShards(requested.RelocationVersion)
+	isPrefixReplaced := requested.RelocatePrefix != "" && current.RelocatePrefix != "" && current.RelocatePrefix != requested.RelocatePrefix
+	// A member counts pending pages by its own copy of the settings, which may lack the request.
+	isCountStale := slices.ContainsFunc(layout.Shards, func(shard adminapi.ShardStatus) bool {
+		return shard.IsAvailable && shard.SettingsVersion < requested.RelocationVersion
+	})
+	usesTimes := unrotatedCount > 0 && !expectsRotation
+	isCutoffInFuture := current.RelocateBefore.Sub(current.ClusterTime) > wire.CutoffMargin+wire.MaxClockSkew
+	progress = fmt.Sprintf("pages to relocate: %d; unavailable shards: %d.%s", pendingCount, layout.UnavailableShardCount, describePause(current))
+	switch {
+	case isPrefixReplaced:
+		return false, "", fmt.Errorf("another request has replaced this one, with the prefix %q", current.RelocatePrefix)
+	case isCountStale:
+		return false, progress + " A shard has yet to learn of the request.", nil
+	case pendingCount > 0 && usesTimes && isCutoffInFuture:
+		return false, "", notMetError{fmt.Errorf("the clocks have stepped back before the cutoff %s, and %d groups have not rotated: repeat the command",
+			formatCutoff(current.RelocateBefore), unrotatedCount)}
+	case pendingCount+layout.UnavailableShardCount > 0:
+		return false, progress, nil
+	case usesTimes:
+		return true, fmt.Sprintf(`%s %d groups have not rotated, so their data has moved by its placement times. `+
+			`It moves again after their rotation, and "shiftkv exposure" certifies nothing until then.`, progress, unrotatedCount), nil
+	case unrotatedCount > 0:
+		return false, fmt.Sprintf("%s Groups to rotate: %d.", progress, unrotatedCount), nil
+	default:
+		return true, progress, nil
+	}
 }
