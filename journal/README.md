@@ -67,7 +67,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | disks/kb13_damaged_log_opens_silently | fixed | [damaged-log-opens-silently](bug-damaged-log-opens-silently.md) |
 | disks/kb14_kb16_minority_or_restart_stops_shards (no flag): the wait itself | impossible | [restart-stops-small-cluster](bug-restart-stops-small-cluster.md) |
 | disks/kb14_kb16_minority_or_restart_stops_shards --lost-majority | the way out is fixed; the script also expects a minority to serve, which is impossible | [lost-system-shard-has-no-reset](bug-lost-system-shard-has-no-reset.md) |
-| disks/kb4_first_node_serves_alone | fixed; impossible while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| disks/kb4_first_node_serves_alone | fixed; open for a cluster that an earlier release grew, while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | disks/kb50_small_disks_stay_full | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
 | disks/kb53_large_write_fails_on_slow_disks | fixed | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
 | disks/kb53_large_write_fails_on_slow_disks --delay-ms=1500 | fixed; 2 of 24 first attempts still timed out, untraced | [large-write-needs-two-syncs](bug-large-write-needs-two-syncs.md) |
@@ -96,7 +96,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB1 | fixed below 10 nodes; impossible from 10 on while every intact holder is down | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB2 | fixed for the scripted schedules, otherwise open | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB3 | fixed | [import-undoes-later-write](bug-import-undoes-later-write.md) |
-| KB4 | fixed; impossible while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| KB4 | fixed; open for a cluster that an earlier release grew, while no peer reaches that node | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | KB5 | fixed | [damaged-copies-stay-unrepaired](bug-damaged-copies-stay-unrepaired.md) |
 | KB6 | fixed | [late-reference-lists-missing-copy](bug-late-reference-lists-missing-copy.md) |
 | KB7 | fixed; a disk that ignores fsync: impossible | [running-node-ignores-overwritten-files](bug-running-node-ignores-overwritten-files.md) |
@@ -117,7 +117,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB22 | fixed | [import-counts-after-retry](bug-import-counts-after-retry.md) |
 | KB23 | fixed, except for a power loss during `export >>` | [failed-export-looks-complete](bug-failed-export-looks-complete.md) |
 | KB24 | fixed for empty disks, and below two thirds of old ones; impossible from there; clocks: impossible | [old-disks-renew-lease](bug-old-disks-renew-lease.md), [frozen-clocks-keep-lease](bug-frozen-clocks-keep-lease.md) |
-| KB25 | votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
+| KB25 | narrowed by counter reports; votes: impossible with majority quorums; nonces: open, after a fix was undone | [memory-snapshot-repeats-state](bug-memory-snapshot-repeats-state.md) |
 | KB26 | fixed, by [recorded cutoffs](recorded-cutoffs.md) | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md), [unobserved-clock-step](bug-unobserved-clock-step.md) |
 | KB27 | fixed; impossible for a single URL with no ID | [unbound-client](bug-unbound-client.md) |
 | KB28 | fixed | [majority-of-wrong-clocks](bug-majority-of-wrong-clocks.md) |
@@ -130,7 +130,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB35 | fixed | [membership-leaks](bug-membership-leaks.md) |
 | KB36 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
 | KB37 | fixed | [token-prefix-covers-longer-names](bug-token-prefix-covers-longer-names.md) |
-| KB38 | open (need features) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
+| KB38 | fixed | [plaintext-reads](bug-plaintext-reads.md) |
 | KB39 | open | [probing-finds-group](bug-probing-finds-group.md) |
 | KB40 | fixed (simulator only) | [election-discards-rotation](bug-election-discards-rotation.md) |
 | KB41 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
@@ -139,7 +139,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB44 | fixed | [stale-node-answers-revoked-token](bug-stale-node-answers-revoked-token.md) |
 | KB45 | fixed | [token-descendants-survive](bug-token-descendants-survive.md) |
 | KB46 | fixed: each token keeps a fair share of the bounded log | [audit-log-eviction](bug-audit-log-eviction.md) |
-| KB47 | open (need features) | [plaintext-reads](bug-plaintext-reads.md), [forged-backup](bug-forged-backup.md) |
+| KB47 | open (needs a feature) | [forged-backup](bug-forged-backup.md) |
 | KB48 | fixed | [rekey-locks-out-node](bug-rekey-locks-out-node.md) |
 | KB49 | impossible (by argument; not traced per seed) | [old-disks-beyond-k](bug-old-disks-beyond-k.md) |
 | KB50 | fixed | [deletes-need-much-free-space](bug-deletes-need-much-free-space.md) |
@@ -204,7 +204,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 
 | Find | State | File |
 |---|---|---|
-| Joining node blocks recovery | open (the wait guards against an old disk) | [first-node-serves-alone](bug-first-node-serves-alone.md) |
+| Joining node blocks recovery | fixed: a cluster of one cannot grow | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | Core lead: no member forwards a proposal | fixed (simulator only) | [proposer-cannot-reach-leader](bug-proposer-cannot-reach-leader.md) |
 | The last misses of core/crash_restarts_outpace_rotation (both clients) | fixed | [discovery-waits-for-blocked-sample](bug-discovery-waits-for-blocked-sample.md) |
 | Serving node never ready | intended cost, documented | [restarted-member-stays-inactive](bug-restarted-member-stays-inactive.md) |
@@ -421,8 +421,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A restore recorded that it had stored every key after a reset had discarded some | fixed | [running-restore-misses-reset](bug-running-restore-misses-reset.md) |
 | No backup could be made while the second zone was down | fixed | [backup-fails-without-second-zone](bug-backup-fails-without-second-zone.md) |
 | A backup without `shard_versions` replaced the only usable fallback | fixed | [backup-replaces-usable-fallback](bug-backup-replaces-usable-fallback.md) |
-| `offboard` succeeded although an added node had its old key | fixed; open for a node that is added afterwards | [offboard-misses-added-node](bug-offboard-misses-added-node.md) |
-| `offboard` succeeds although a replacement node has its old key | open, in whole or in part | [offboard-misses-replaced-node](bug-offboard-misses-replaced-node.md) |
+| `offboard` succeeded although an added node had its old key | fixed | [offboard-misses-added-node](bug-offboard-misses-added-node.md) |
+| `offboard` succeeded although a replacement node had its old key | fixed | [offboard-misses-replaced-node](bug-offboard-misses-replaced-node.md) |
 | A removed checkpoint returned after a power loss | fixed | [checkpoint-survives-removal](bug-checkpoint-survives-removal.md) |
 | After a backup, a repeated PUT without an ID gets 428 | open | [backup-refuses-repeated-put](bug-backup-refuses-repeated-put.md) |
 | A removal left all copies of a value in one zone | fixed | [removal-leaves-copies-in-one-zone](bug-removal-leaves-copies-in-one-zone.md) |

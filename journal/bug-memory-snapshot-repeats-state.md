@@ -13,12 +13,27 @@ B and C have the same memory, disks, clocks and messages in both runs. They must
 
 | Option | Verdict |
 |---|---|
-| Peers detect a repeated counter | Only A has seen the later ones. |
+| Peers detect a repeated counter | Only A has seen the later ones. It narrows the case, and is built: see below. |
 | Restart after a jump of the clock | The snapshot restores the clocks, and the node answers before they are corrected. |
 | Restart when the hypervisor's generation ID changes | It is outside the model above, and works only where the hypervisor provides one. Every message would need a check. |
 | Quorums that intersect in k + 1 members | Safe for k such nodes, but a group of 3 then survives no failure, and larger ones fewer blocked members. |
 
-These were analysed, not built. [Leases](bug-frozen-clocks-keep-lease.md) have the same limit.
+The others were analysed, not built. [Leases](bug-frozen-clocks-keep-lease.md) have the same limit.
+
+**Counter reports.** A node now exits when a peer shows that its counter has gone back. The danger is a rule by which an attacker or a bad network stops healthy nodes.
+
+| Rule | Verdict |
+|---|---|
+| The peer tells the sender to exit at a repeated counter | Any duplicate would stop a node. |
+| Every datagram acknowledges the highest counter | Sound, but it changes the header and every fragment size, and misses a sender that has caught up. |
+| The peer answers a refused counter with the highest one, and the sender compares it with its own | Chosen. It sends nothing on a network without duplicates. |
+| In addition, the peer keeps 8 bytes of the tag of its highest datagram | Chosen. A busy sender can pass the reported counter within a round trip, but then seals a second datagram with it, which no healthy node does. |
+
+A report names its session, because a returned frame is sent again on a new one, whose counter starts at zero. Reports are 100 ms apart, because the duplicate of a report causes another.
+A planted error of one in the comparison, and a planted omission of the tag's comparison, each made `TestNoDisturbanceOfDatagramsLooksLikeARollback` fail within a second.
+
+The rollback is still missed if no peer that the node reaches has the session and its later datagrams. That is so in the runs above, and if the node was restarted between the snapshot and its
+use. The node can also vote or answer in the round trip before a report. No test restores a real process: `TestProcessExitsOnlyIfItsCounterHasGoneBack` gives its peer the state that would follow.
 
 **An undone fix of the keystream,** `d3b7f2b`. Datagrams use Tink's AES-SIV (RFC 5297), whose keystream depends on the header and the plaintext. A repeated counter reveals only whether two datagrams are equal.
 TLS repeats its keystream too, so streams apply AES-SIV inside it. Random nonces would not help, because the snapshot also restores the kernel's generator.
@@ -34,4 +49,4 @@ Clients' open TLS connections, and the sizes of stream messages, are not covered
 
 It was undone because `flood` [collapsed with it](bug-overload-collapse.md#256-nodes-on-one-machine). Only an attacker who reads peer traffic gains from the reuse, which the [threat model](../docs/transport.md#security-argument) excludes.
 
-**Tests.** The expected failures `TestSessionFromAMemorySnapshotRepeatsNoKeystream` and `TestMemberFromAMemorySnapshotVotesOnceInATerm`.
+**Tests.** `TestNodeLearnsThatItsCounterHasGoneBack`, `TestRollbackIsReportedAfterTheCounterHasCaughtUp`, and the expected failures `TestSessionFromAMemorySnapshotRepeatsNoKeystream` and `TestMemberFromAMemorySnapshotVotesOnceInATerm`.

@@ -6,11 +6,8 @@
 
 **Cause.** The command selected the nodes from one read of the roster, at the start of step 3.
 
-**Fix.** It reads the roster again at its end, and exits with 2 if that has another node. The repetition replaces the key.
+**First fix.** It read the roster again at its end, and exited with 2 if that had another node. A machine that was added after the command still kept its key.
 
-**Open.** The cluster cannot tell the age of a key that is added after the command, so a spare machine needs a new `node init`. Replacing the key at each join was not tried.
-`TestSpareNodeUsesNoKeyFromBeforeTheOffboarding` is the expected failure.
+**Fix.** [A node replaces its key before it joins.](first-keys.md) The command exits with 2 while an added node has not done so.
 
-**Cost.** One more request, and a repetition after any addition during the command.
-
-**Test.** `TestOffboardingFailsIfANodeIsAddedAfterTheKeySelection`.
+**Tests.** `TestOffboardingFailsWhileANodeThatWasAddedDuringItHasItsOldKey`, `TestSpareNodeUsesNoKeyFromBeforeTheOffboarding`.

@@ -1,4 +1,4 @@
-# `offboard` succeeds although a replacement node has its old key
+# `offboard` succeeded although a replacement node had its old key
 
 **Found by** an independent check of [the fix for added nodes](bug-offboard-misses-added-node.md).
 
@@ -6,10 +6,9 @@
 
 **Cause.** The new node takes over the ID of the old one, and the command compared only IDs.
 
-**Fix.** It reads the roster's keys after step 3, and exits with 2 if a node has none of them at the end.
+**First fix.** It read the roster's keys after step 3, and exited with 2 if a node had none of them at the end. That missed a replacement during step 3,
+because the roster does not show why a key changed.
 
-**Cost.** One more request. A `node rekey` during step 4 also needs a repetition.
+**Fix.** [A node replaces its key before it joins](first-keys.md), so the comparison is gone.
 
-**Open.** A replacement during step 3 is still missed. The roster does not show whether a key changed through the command or through a replacement. No fix was tried.
-
-**Tests.** `TestOffboardingFailsIfANodeIsReplacedAfterTheKeyReplacement`. `TestOffboardingFailsIfANodeIsReplacedDuringTheKeyReplacement` is expected to fail.
+**Tests.** `TestNodeThatIsReplacedAfterTheKeyReplacementKeepsNoOldKey`, `TestNodeThatIsReplacedDuringTheKeyReplacementKeepsNoOldKey`.

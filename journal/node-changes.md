@@ -99,6 +99,12 @@ in 30 s and with no missed read. But groups are drawn again from the nodes that 
 the groups of a large cluster would stay healthy while the loop took down every holder of a value. It now also limits the nodes
 that are down to the 12% that the copy count is sized for.
 
+## Where the checks live
+
+The checks had grown in three packages: as methods of the API's documents, in the command line, and in the administration service. The limit on replacements existed twice.
+They are now pure functions in `server/safety`. Evaluating a stop wholly on a node was rejected: the check also uses what the operator's machine sees at the public URLs,
+and `reserve-stop` would have refused requests that it is documented to accept.
+
 ## Cluster gauges
 
 A full status on each scrape of each node is nodes times shards barriers. Letting the system shard's members report would
