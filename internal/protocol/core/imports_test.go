@@ -33,24 +33,25 @@ var layers = [][]string{
 	{"pstore", "tstore", "lease"},
 	{"readserver", "httpapi/nodeaccess"},
 	{"coordinator", "maintenance"},
+	{"restore"},
 	{"core"},
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "restore", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{
 	"rpc": protocolPackages, "directory": protocolPackages, "pstore": protocolPackages, "tstore": protocolPackages,
 	"groupclient": protocolPackages, "readserver": protocolPackages, "coordinator": protocolPackages, "maintenance": protocolPackages,
 	"legacy":        {"index"},
-	"statetransfer": {"tstore"},
-	"core":          {"node", "sim", "lab/pregenerate"},
-	"node":          {"cli", "lab", "cmd", "integration"},
-	"cli":           {"cli", "lab", "cmd", "integration"},
-	"sim":           {"sim"},
-	"lab":           {"lab", "sim", "cmd/shiftkv-lab"},
-	"httpapi":       {"httpapi", "node"},
+	"statetransfer": {"tstore", "restore"}, "restore": {"core"},
+	"core":    {"node", "sim", "lab/pregenerate"},
+	"node":    {"cli", "lab", "cmd", "integration"},
+	"cli":     {"cli", "lab", "cmd", "integration"},
+	"sim":     {"sim"},
+	"lab":     {"lab", "sim", "cmd/shiftkv-lab"},
+	"httpapi": {"httpapi", "node"},
 }
 
 // httpHandlers must not import each other.

@@ -16,6 +16,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/maintenance"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/readserver"
+	"github.com/jorvik-press/shiftkv/internal/protocol/restore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -64,21 +65,20 @@ const (
 type Node struct {
 	*coordinator.Coordinator
 	*maintenance.Importer
-	endpoint   *rpc.Endpoint
-	directory  *directory.Directory
-	store      *tstore.Store
-	maintainer *maintenance.Maintainer
-	clusterID  wire.ClusterID
-	hasNewDisk bool
-	isReady    bool
-	contact    peerContact
-	lease      *lease.Lease
-	// fences is indexed by reset group.
-	fences             map[wire.GroupAddress]*shardFence
-	getGenerationStart func(wire.Generation) wire.Version
-	reports            *reportService
-	catalogPolls       catalogPolls
-	leadWaiters        []leadWaiter
+	*restore.Resetter
+	*restore.Salvager
+	endpoint     *rpc.Endpoint
+	directory    *directory.Directory
+	store        *tstore.Store
+	maintainer   *maintenance.Maintainer
+	clusterID    wire.ClusterID
+	hasNewDisk   bool
+	isReady      bool
+	contact      peerContact
+	lease        *lease.Lease
+	reports      *reportService
+	catalogPolls catalogPolls
+	writeGuard   *restore.WriteGuard
 }
 
 var _ api.Operations = (*Node)(nil)
@@ -122,10 +122,10 @@ func New(environment env.Env, config Config) (*Node, error) {
 		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
 		FreshBudget: cmp.Or(tuning.FreshBudget, index.DefaultFreshBudget),
 	})
+	n.writeGuard = restore.NewWriteGuard(endpoint, shards, n.Coordinator)
 	groups.GetCopySequences = objects.GetCopySequences
-	n.Importer = &maintenance.Importer{Maintainer: n.maintainer, Authorizer: n.Coordinator, CheckRestore: n.checkRestore, RecordWriteIDLead: n.recordWriteIDLead}
+	n.Importer = &maintenance.Importer{Maintainer: n.maintainer, Authorizer: n.Coordinator, CheckRestore: n.writeGuard.CheckRestore, RecordWriteIDLead: n.writeGuard.RecordWriteIDLead}
 	readServer.OnPagedRead = n.maintainer.CountPagedRead
-	n.fences, n.getGenerationStart = map[wire.GroupAddress]*shardFence{}, config.Genesis.GetGenerationStart
 	n.lease = lease.NewLease(endpoint, shards.Catalog, lease.Hooks{
 		HasNewDisk:     func() bool { return n.hasNewDisk },
 		RefreshCatalog: n.RefreshCatalog, IsSystemLeader: func() bool { return store.GetLedState(wire.SystemShard) != nil },
@@ -139,6 +139,10 @@ func New(environment env.Env, config Config) (*Node, error) {
 	}
 	n.catalogPolls = n.newCatalogPolls()
 	n.startReports()
+	n.Resetter = restore.NewResetter(endpoint, shards, n.Coordinator, store, n.lease, restore.ResetHooks{
+		MeasureClusterTime: n.MeasureClusterTime, GetGenerationStart: config.Genesis.GetGenerationStart,
+	})
+	n.Salvager = restore.NewSalvager(endpoint, shards, n.Coordinator, store, n.maintainer)
 	shards.StartGossip()
 	n.lease.StartRenewals()
 	startClusterTime(endpoint, shards)

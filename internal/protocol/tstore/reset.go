@@ -61,7 +61,12 @@ func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
 	}
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), s.directory.Catalog.Roster.IsRemoved)
-	s.querySurvivors(nodes, &wire.SurvivorRequest{Group: descriptor.Group}, done)
+	s.QuerySurvivors(shard, nodes, done)
+}
+
+// QuerySurvivors is FindSurvivors for the given nodes.
+func (s *Store) QuerySurvivors(shard wire.ShardID, nodes []wire.NodeID, done func(Survivors)) {
+	s.querySurvivors(nodes, &wire.SurvivorRequest{Group: s.directory.GetDescriptor(shard).Group}, done)
 }
 
 func (s *Store) querySurvivors(nodes []wire.NodeID, request *wire.SurvivorRequest, done func(Survivors)) {

@@ -13,7 +13,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -89,9 +88,6 @@ type Store struct {
 	retiredLogs []appliedLog
 	divergences divergenceReporter
 	client      *groupclient.Client
-	// survivorStates holds the states of the scans in progress.
-	survivorStates     []*SurvivorState
-	survivorStateTimer env.Timer
 }
 
 // New returns a store that has not started.

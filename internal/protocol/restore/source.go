@@ -1,0 +1,103 @@
+package restore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// maxBackupClockLag is how far the clock that set ResetRequest.BackupFinishedAt may be behind the cluster's.
+const maxBackupClockLag = 5 * time.Minute
+
+// maxUndecidedKeyBytes bounds ResetSource.UndecidedRanges, which every node receives with the descriptor.
+const maxUndecidedKeyBytes = 32 << 10
+
+// isAwaitingSource reports that the members of a reset group may still lack the state of its source.
+func isAwaitingSource(descriptor *wire.Descriptor) bool {
+	return descriptor.Source != nil && !descriptor.IsEstablished
+}
+
+// isOlderThanBackup reports that source may lack a write that the backup has.
+func isOlderThanBackup(source *wire.ResetSource, request api.ResetRequest) bool {
+	if request.BackupVersion == 0 && request.BackupFinishedAt != 0 {
+		return source.DrawnAt < request.BackupFinishedAt.Add(maxBackupClockLag)
+	}
+	return source.Version < request.BackupVersion
+}
+
+// getUndecidedRanges returns those of the last reset of shard.
+func getUndecidedRanges(catalog *directory.Catalog, shard wire.ShardID) []wire.KeyRange {
+	if reset := catalog.FindReset(shard); reset != nil && reset.Source != nil {
+		return reset.Source.UndecidedRanges
+	}
+	return nil
+}
+
+// listUndecidedRanges returns those of source, and those of an earlier reset whose restore is not complete.
+func listUndecidedRanges(shards *directory.Directory, source *wire.ResetSource) []wire.KeyRange {
+	shard := source.Group.Shard
+	isRestoringReset := source.IsRestoring && source.Group.Epoch.GetGeneration() == source.Version.GetGeneration()
+	if isRestoringReset || isAwaitingSource(shards.GetDescriptor(shard)) {
+		return slices.Concat(source.UndecidedRanges, getUndecidedRanges(shards.Catalog, shard))
+	}
+	return source.UndecidedRanges
+}
+
+// canInstallState reports that a member of reset has the state newest, or that its members ask a node that has it.
+func canInstallState(reset *wire.Descriptor, newest *wire.ResetSource) bool {
+	isSource := newest.Group == reset.Source.Group && reset.Source.HasCheckpoint(newest.Checkpoint)
+	isAsked := slices.ContainsFunc(newest.Nodes, func(node wire.NodeID) bool { return slices.Contains(reset.Source.Nodes, node) })
+	return newest.Group == reset.Group || isSource && isAsked
+}
+
+// hasReachedSeal reports that newest, which may be nil, is the sealed state from which successor starts, or a later one.
+func hasReachedSeal(successor *wire.Descriptor, newest *wire.ResetSource) bool {
+	if newest == nil || successor.IsReset() {
+		return false
+	}
+	isSealedPredecessor := newest.Group == successor.Predecessor && newest.Checkpoint.Position.Index >= successor.Seal.Index
+	return isSealedPredecessor || newest.Group == successor.Group
+}
+
+// isSuperseded reports that source, which may be nil, precedes the backup at backupVersion or a restore that replaced
+// all keys. Keeping its records would undo those.
+func isSuperseded(source *wire.ResetSource, backupVersion wire.Version, catalog *directory.Catalog) bool {
+	return source == nil || source.Version < backupVersion || source.PrecedesRestore(catalog.Restore.ReplacedGeneration)
+}
+
+// findSource passes done the state that a reset keeps, or nil if none is as new as the backup and the last restore
+// that replaced all keys.
+func (r *Resetter) findSource(request api.ResetRequest, done func(*wire.ResetSource, error)) {
+	lost := r.directory.GetDescriptor(request.Shard)
+	r.store.FindSurvivors(request.Shard, func(survivors tstore.Survivors) {
+		source, hasMajority := survivors.Source, r.hasMajorityInRoster(lost.GetNodes())
+		isInstallingSource := source != nil && isAwaitingSource(lost) && canInstallState(lost, source)
+		switch {
+		// The survivors know a later group, which checkReset has not seen.
+		case r.directory.GetDescriptor(request.Shard).Group != lost.Group:
+			done(nil, api.ErrUnavailable)
+		// A group with a majority is replaced only if it can never get its state.
+		case hasMajority && (!r.mayLackState(lost) || hasReachedSeal(lost, source)):
+			done(nil, api.ErrMembersRemain)
+		case hasMajority && isInstallingSource:
+			done(nil, api.ErrResetInProgress)
+		// A silent node may have that state, or a newer one than source.
+		case len(survivors.SilentNodes) > 0 && (hasMajority || request.RequiresAllSurvivors):
+			done(nil, fmt.Errorf("%w: %v", api.ErrSurvivorsSilent, survivors.SilentNodes))
+		case isSuperseded(source, request.BackupVersion, r.directory.Catalog):
+			done(nil, nil)
+		// Without a BackupVersion, the comparison of times can prove only that the state is newer.
+		case isOlderThanBackup(source, request):
+			done(nil, api.ErrBackupOrderUnknown)
+		default:
+			source.IsOutdated = source.PrecedesRestore(r.directory.Catalog.Restore.ImportedGeneration)
+			source.UndecidedRanges = wire.MergeKeyRanges(listUndecidedRanges(r.directory, source), maxUndecidedKeyBytes)
+			done(source, nil)
+		}
+	})
+}
