@@ -10,8 +10,9 @@ import (
 const (
 	// readinessTimeout is how long a node waits for every shard. After it one shard is enough, so that a
 	// lost shard does not keep every restarted node out of service.
-	readinessTimeout    = 30 * time.Second
-	readinessRetryDelay = 200 * time.Millisecond
+	readinessTimeout     = 30 * time.Second
+	readinessRetryDelay  = 200 * time.Millisecond
+	readinessLogInterval = 10 * time.Second
 	// disconnectionTimeout spans many gossip intervals, in each of which a node receives about one message.
 	disconnectionTimeout = 15 * time.Second
 	// maxCheckedShards bounds the cost of a start in a large cluster.
@@ -23,6 +24,7 @@ const (
 func (n *Node) startReadinessCheck() {
 	clock, shardCount := n.endpoint.Clock, n.directory.GetShardCount()+1
 	deadline, first, hasAnswer := clock.Now()+readinessTimeout, n.endpoint.Random.IntN(shardCount), false
+	nextLogAt := clock.Now() + readinessLogInterval
 	var waitForShard func(offset int, done func(error))
 	waitForShard = func(offset int, done func(error)) {
 		if hasAnswer && clock.Now() >= deadline {
@@ -32,7 +34,16 @@ func (n *Node) startReadinessCheck() {
 		shard := wire.ShardID((first + offset) % shardCount)
 		n.CheckShard(shard, func(isServing bool) {
 			hasAnswer = hasAnswer || isServing
-			if isServing && n.directory.GetDescriptor(shard).Group.Epoch > 1 && n.maintainer.IsVerified(shard) || clock.Now() >= deadline {
+			hasRotated, isVerified := n.directory.GetDescriptor(shard).Group.Epoch > 1, n.maintainer.IsVerified(shard)
+			if isServing && hasRotated && isVerified {
+				done(nil)
+				return
+			}
+			if now := clock.Now(); now >= nextLogAt {
+				nextLogAt = now + readinessLogInterval
+				n.endpoint.Logger.Info("readiness waits for a shard", "shard", shard, "is_serving", isServing, "has_rotated", hasRotated, "is_verified", isVerified)
+			}
+			if clock.Now() >= deadline {
 				done(nil)
 			} else {
 				clock.RunAfter(readinessRetryDelay, func() { waitForShard(offset, done) })

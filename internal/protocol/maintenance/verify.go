@@ -18,8 +18,8 @@ const (
 	reverifyDelay = relocateTimeout
 	// maxVerifyInterval is the interval of later comparisons. A random delay of up to the same length is added.
 	maxVerifyInterval = 5 * time.Minute
-	// reverifyJitterPerNode limits nodes that start together to 200 requests a second for each shard.
-	reverifyJitterPerNode = 5 * time.Millisecond
+	// minVerifyIntervalPerShard, times the shard count, takes precedence. It bounds a node's rate of those comparisons.
+	minVerifyIntervalPerShard = 2 * time.Second
 	// refreshTimeout bounds the delay that RefreshVerification adds to a node's report.
 	refreshTimeout = 250 * time.Millisecond
 )
@@ -29,9 +29,9 @@ const (
 func (m *Maintainer) StartVerification() {
 	m.scrubCounts = map[wire.ShardID]int{}
 	m.endpoint.Disk.SetDamageHandler(m.refillDamagedShards)
-	m.verifyShards(m.listDataShards(), m.startScrub, func() {
-		jitter := m.endpoint.DrawDuration(time.Duration(len(m.directory.Catalog.Roster.Nodes)) * reverifyJitterPerNode)
-		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), m.finishVerification, func() {}) })
+	m.verifyShards(m.listDataShards(), 0, m.startScrub, func() {
+		jitter := m.endpoint.DrawDuration(m.endpoint.GetSpreadInterval())
+		m.endpoint.Clock.RunAfter(reverifyDelay+jitter, func() { m.verifyShards(m.listDataShards(), 0, m.finishVerification, func() {}) })
 	})
 	for _, shard := range m.listDataShards() {
 		m.schedulePeriodicVerification(shard, 2*reverifyDelay)
@@ -40,7 +40,7 @@ func (m *Maintainer) StartVerification() {
 
 // RefreshVerification repeats the comparison in each shard that is between its first and its second one, because a
 // copy sequence of the previous process may have committed since. A shard that does not answer within refreshTimeout keeps
-// its last result, as do all shards if calls exceed the rate of reverifyJitterPerNode.
+// its last result, as do all shards within rpc.Endpoint.GetSpreadInterval of the last call.
 func (m *Maintainer) RefreshVerification(done func()) {
 	var shards []wire.ShardID
 	for offset := range m.directory.GetShardCount() {
@@ -53,7 +53,7 @@ func (m *Maintainer) RefreshVerification(done func()) {
 		done()
 		return
 	}
-	m.refill.nextRefreshAt = now + time.Duration(len(m.directory.Catalog.Roster.Nodes))*reverifyJitterPerNode
+	m.refill.nextRefreshAt = now + m.endpoint.GetSpreadInterval()
 	m.endpoint.Random.Shuffle(len(shards), func(first, second int) { shards[first], shards[second] = shards[second], shards[first] })
 	isFinished := false
 	finishRefresh := func() {
@@ -74,6 +74,7 @@ func (m *Maintainer) RefreshVerification(done func()) {
 
 // schedulePeriodicVerification finds the copy sequences of earlier processes that commit late, since no delay bounds a proposal.
 func (m *Maintainer) schedulePeriodicVerification(shard wire.ShardID, interval time.Duration) {
+	interval = max(interval, time.Duration(m.directory.GetShardCount())*minVerifyIntervalPerShard)
 	m.endpoint.Clock.RunAfter(interval+m.endpoint.DrawDuration(interval), func() {
 		m.verifyShard(shard, func(bool) { m.schedulePeriodicVerification(shard, min(2*interval, maxVerifyInterval)) })
 	})
@@ -108,8 +109,9 @@ func (m *Maintainer) listDataShards() (shards []wire.ShardID) {
 	return shards
 }
 
-// verifyShards calls onVerified for each of shards when it has answered, and then done.
-func (m *Maintainer) verifyShards(shards []wire.ShardID, onVerified func(wire.ShardID), done func()) {
+// verifyShards calls onVerified for each of shards when it has answered, and then done. failureCount is the number of
+// earlier passes in which they did not.
+func (m *Maintainer) verifyShards(shards []wire.ShardID, failureCount int, onVerified func(wire.ShardID), done func()) {
 	var failed []wire.ShardID
 	rpc.RunParallel(len(shards), verifyParallelism, func(index int, done func(error)) {
 		m.verifyShard(shards[index], func(isAnswered bool) {
@@ -124,7 +126,8 @@ func (m *Maintainer) verifyShards(shards []wire.ShardID, onVerified func(wire.Sh
 		if len(failed) == 0 {
 			done()
 		} else {
-			m.endpoint.Clock.RunAfter(verifyRetryDelay, func() { m.verifyShards(failed, onVerified, done) })
+			delay := m.endpoint.DrawRetryDelay(verifyRetryDelay, failureCount+1)
+			m.endpoint.Clock.RunAfter(delay, func() { m.verifyShards(failed, failureCount+1, onVerified, done) })
 		}
 	})
 }

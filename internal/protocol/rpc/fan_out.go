@@ -25,11 +25,12 @@ const (
 type FanOut struct {
 	Nodes   []wire.NodeID
 	Request wire.Value
-	// Timeout counts from the start, or without IsDecided from the first request to the last node.
+	// Timeout counts from the start, or without IsDecided from the time by which the rounds have asked every node.
 	Timeout time.Duration
 	// AcceptReply returns false if Nodes[index] must be asked again. After it has returned true, it is not called for that node.
 	AcceptReply func(index int, reply wire.Value) bool
-	// IsDecided ends the fan-out early. If it is nil, every node is asked, so the first request to each costs no credit.
+	// IsDecided ends the fan-out early. If it is nil, every node is asked, so the first request to each costs no credit,
+	// and each reply starts one at once.
 	IsDecided func() bool
 	// Done runs once: once IsDecided holds, when every node's reply has been accepted, or after Timeout.
 	Done func()
@@ -71,10 +72,7 @@ func (f *FanOut) runRound() {
 		firstCount = min(firstCount, f.credits)
 		f.credits -= firstCount
 	}
-	for _, index := range f.unasked[:firstCount] {
-		f.askNode(index)
-	}
-	f.unasked = f.unasked[firstCount:]
+	f.askNextNodes(firstCount)
 	for sentCount := firstCount; repeatableCount > 0 && sentCount < f.roundSize && f.credits > 0; repeatableCount-- {
 		index := f.unaccepted[0]
 		if f.unaccepted = f.unaccepted[1:]; !f.isAccepted[index] {
@@ -84,6 +82,13 @@ func (f *FanOut) runRound() {
 	}
 	f.credits += creditsPerRound
 	f.endpoint.Clock.RunAfter(fanOutInterval, f.runRound)
+}
+
+func (f *FanOut) askNextNodes(count int) {
+	for _, index := range f.unasked[:count] {
+		f.askNode(index)
+	}
+	f.unasked = f.unasked[count:]
 }
 
 func (f *FanOut) askNode(index int) {
@@ -99,6 +104,8 @@ func (f *FanOut) askNode(index int) {
 		if f.acceptedCount == len(f.Nodes) || f.IsDecided != nil && f.IsDecided() {
 			f.race.Finish()
 			f.Done()
+		} else if f.IsDecided == nil {
+			f.askNextNodes(min(1, len(f.unasked)))
 		}
 	})
 }

@@ -17,6 +17,8 @@ type respondingNetwork struct {
 	isAnswered    func(to wire.NodeID, attemptCount int) bool
 	attemptCounts map[wire.NodeID]int
 	requestCount  int
+	// duration is the time until FanOut.Done.
+	duration time.Duration
 }
 
 func (n *respondingNetwork) Send(to wire.NodeID, payload []byte) {
@@ -34,7 +36,7 @@ const testFanOutTimeout = 8 * time.Second
 func runFanOut(t *testing.T, nodeCount, quorum int, isAnswered func(to wire.NodeID, attemptCount int) bool) (network *respondingNetwork, replyCount int) {
 	world, doneCount := simenv.NewWorld(1, nil), 0
 	network = &respondingNetwork{isAnswered: isAnswered, attemptCounts: map[wire.NodeID]int{}}
-	fanOut := &FanOut{Request: &wire.PingRequest{}, Timeout: testFanOutTimeout, Done: func() { doneCount++ }}
+	fanOut := &FanOut{Request: &wire.PingRequest{}, Timeout: testFanOutTimeout, Done: func() { doneCount, network.duration = doneCount+1, world.Now() }}
 	fanOut.AcceptReply = func(int, wire.Value) bool { replyCount++; return true }
 	if quorum > 0 {
 		fanOut.IsDecided = func() bool { return replyCount >= quorum }
@@ -73,6 +75,13 @@ func TestFanOutRepeatsLostRequests(t *testing.T) {
 				t.Errorf("with quorum %d, %d of %d nodes answered", quorum, replyCount, nodeCount)
 			}
 		}
+	}
+}
+
+func TestFanOutToAllNodesAdvancesWithItsReplies(t *testing.T) {
+	network, replyCount := runFanOut(t, 4096, 0, func(wire.NodeID, int) bool { return true })
+	if replyCount != 4096 || network.requestCount != 4096 || network.duration > fanOutInterval {
+		t.Errorf("%d requests got %d replies in %v, expected 4096 of each within one round", network.requestCount, replyCount, network.duration)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -71,37 +70,32 @@ func (s *Store) QuerySurvivors(shard wire.ShardID, nodes []wire.NodeID, done fun
 
 func (s *Store) querySurvivors(nodes []wire.NodeID, request *wire.SurvivorRequest, done func(Survivors)) {
 	var replies []*wire.SurvivorReply
-	silentNodes := nodes
-	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: groupclient.SlowCallDelay, Deadline: s.endpoint.Clock.Now() + survivorTimeout}
-	race.OnTimeout = func() {
+	hasReplied := make([]bool, len(nodes))
+	query := &rpc.FanOut{Nodes: nodes, Request: request, Timeout: survivorTimeout}
+	query.AcceptReply = func(index int, body wire.Value) bool {
+		reply, isReply := body.(*wire.SurvivorReply)
+		if hasReplied[index] = isReply && reply.Descriptor != nil; hasReplied[index] {
+			s.directory.Learn(reply.Descriptor, nodes[index])
+			replies = append(replies, reply)
+		}
+		return hasReplied[index]
+	}
+	query.Done = func() {
 		source, committed := selectResetSource(replies)
 		// One member may know of a commit whose entries only another has.
 		if source != nil && source.Checkpoint.Position.Index < committed.Index && request.Committed.Index == 0 {
 			s.querySurvivors(nodes, &wire.SurvivorRequest{Group: source.Group, Committed: committed}, done)
-		} else {
-			done(Survivors{Source: source, SilentNodes: silentNodes})
+			return
 		}
-	}
-	race.RunRound = func(int) {
-		for _, node := range silentNodes {
-			race.Call(node, request, func(body wire.Value) {
-				reply, isReply := body.(*wire.SurvivorReply)
-				if !isReply || reply.Descriptor == nil || !slices.Contains(silentNodes, node) {
-					return
-				}
-				s.directory.Learn(reply.Descriptor, node)
-				if replies, silentNodes = append(replies, reply), excludeNodes(silentNodes, node); len(silentNodes) == 0 {
-					race.Finish()
-					race.OnTimeout()
-				}
-			})
+		survivors := Survivors{Source: source}
+		for index, node := range nodes {
+			if !hasReplied[index] {
+				survivors.SilentNodes = append(survivors.SilentNodes, node)
+			}
 		}
+		done(survivors)
 	}
-	if len(nodes) == 0 {
-		done(Survivors{})
-	} else {
-		s.endpoint.StartRace(race)
-	}
+	s.endpoint.StartFanOut(query)
 }
 
 // selectResetSource returns the newest state in replies, or nil, and the newest committed position of its group.
