@@ -409,13 +409,13 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A resumed token file activated secrets that a second operator had read | fixed | [second-operator-knows-secrets](bug-second-operator-knows-secrets.md) |
 | A failed part joined an import that had refused it | fixed | [abort-joins-prepared-import](bug-abort-joins-prepared-import.md) |
 | A part whose input failed within 4 KiB lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
-| A part that was refused for an assumed start counted as complete | fixed; open for a refusal from before the upgrade | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
+| A part that was refused for an assumed start counted as complete | fixed by [named imports](named-imports.md) | [unconfirmed-refusal-ends-import](bug-unconfirmed-refusal-ends-import.md) |
 | The part of a new import succeeded as a duplicate | fixed | [late-part-succeeds-as-duplicate](bug-late-part-succeeds-as-duplicate.md) |
 | A full table evicted the start of a stopped part | fixed | [eviction-loses-import-start](bug-eviction-loses-import-start.md) |
 | A part that read an unfinished export lost its start | fixed | [short-input-loses-start](bug-short-input-loses-start.md) |
 | The end of an import dropped the start of a stopped reimport | fixed | [reimport-takes-duplicate-start](bug-reimport-takes-duplicate-start.md) |
 | A delayed completion let the repetition of a late part overwrite writes | fixed | [delayed-completion-drops-start](bug-delayed-completion-drops-start.md) |
-| A part whose run was evicted succeeded without ending its import | fixed; open after 1,024 more evictions | [evicted-part-is-not-counted](bug-evicted-part-is-not-counted.md) |
+| A part whose run was evicted succeeded without ending its import | fixed by [named imports](named-imports.md) | [evicted-part-is-not-counted](bug-evicted-part-is-not-counted.md) |
 | An import succeeded after a reset had discarded its keys | fixed | [import-succeeds-after-reset](bug-import-succeeds-after-reset.md) |
 | `import` refuses the complete export of no keys | open | [empty-export-is-refused](bug-empty-export-is-refused.md) |
 | A restore recorded that it had stored every key after a reset had discarded some | fixed | [running-restore-misses-reset](bug-running-restore-misses-reset.md) |

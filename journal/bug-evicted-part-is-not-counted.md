@@ -13,6 +13,7 @@ Counting every unknown run was rejected, because a delayed request would count f
 
 **Cost.** One more stored field, in format version 6. An evicted run's checkpoint is still refused, which ends that part. That is [a documented limit](../docs/backup.md), and the error says that a new import overwrites earlier writes.
 
-**Open.** The list has at most 1,024 runs, so a part is still not counted if that many other parts are evicted before it closes its run. `TestEvictedPartEndsItsImportAfterManyMoreEvictions` is the expected failure.
+**The rest.** The list had at most 1,024 runs, so a part was still not counted if that many other parts were evicted before it closed its run.
+[Named imports](named-imports.md) fixed that, and replaced the list: nothing is evicted, and no part ends an import.
 
-**Tests.** `TestPartWhoseRunWasEvictedEndsItsImport`, `TestPartThatFailsForAnEvictionKeepsItsStart` and `TestEvictedDuplicateDoesNotCountForTheNextImport`.
+**Tests.** `TestTokenAtItsImportQuotaEvictsNothing` and `TestTokenAtItsImportQuotaCannotStartAnother`.

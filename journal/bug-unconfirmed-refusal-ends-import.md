@@ -12,8 +12,8 @@ A separate list of refused parts was rejected. The shards that the restore did n
 **Cost.** Format version 6, because replicas must apply old log entries as before. The parts are refused until they have `--earlier-input other` or the stopped part expires, instead of once each.
 An older command line that resumes a checkpoint still completes the refused part.
 
-**Open.** An independent test of divided imports found that a refusal by cc7fc4f still counts as final after the upgrade, which lost 21 of 40 writes. Its record equals that of a complete part, so the upgrade requires finished imports.
-`TestPartsShareTheirStartAfterARefusalOfFormatFive` is the expected failure.
+**The rest.** An independent test of divided imports found that a refusal by cc7fc4f still counted as final after the upgrade, which lost 21 of 40 writes. Its record equalled that of a complete part.
+[Named imports](named-imports.md) fixed that: no part ends an import, and the upgrade ends every open one. They replaced the states and tests below, and `TestRequestsOfThePreviousRelease` shows the refusal of an old part.
 
 **Tests.** `TestPartsShareTheirStartAfterARefusalForAnAssumedStart`, `TestPartThatIsRefusedForAnAssumedStartKeepsLaterWrites`, `TestPartsShareTheirStartAfterAResetRefusesAnAssumedStart` and `TestRefusalOfFormatFiveCountsForAnAssumedStart`.
 

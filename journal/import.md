@@ -1,5 +1,7 @@
 # Bulk import and listing
 
+[Named imports](named-imports.md) describes how an import keeps later writes today.
+
 All figures are from `shiftkv dev` on 8 cores at the lowest priority, with a load average of 140 to 350 on the machine.
 The nodes got about two cores in all. Ratios and CPU times mean more than the rates.
 
