@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 )
 
 func TestRestoreIsAudited(t *testing.T) {
@@ -24,7 +24,7 @@ func (c *testCluster) floodAuditLog(token string) string {
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {
-			for range index.AuditCapacity/2/workerCount + 16 {
+			for range catalogtable.AuditCapacity/2/workerCount + 16 {
 				sendRequest(http.MethodPost, c.getAdminURL(0)+"/v1/maintenance", token, "{}")
 			}
 		})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -150,7 +150,7 @@ func TestTokensLeaveCapacityForOtherRecords(t *testing.T) {
 	config.NodeCount = 1
 	f := startFixture(t, config)
 	tokenCount := byte(0)
-	for size := index.MaxCatalogSize / 2; size > 0; {
+	for size := catalogtable.MaxSize / 2; size > 0; {
 		token := wire.Token{Hash: wire.Digest{1, tokenCount}, Roles: wire.RoleWrite, Holder: strings.Repeat("h", size)}
 		_, err := runCall(f, 0, func(operations api.Operations, done func(wire.Version, error)) {
 			operations.UpdateCatalog(api.CatalogUpdate{PutTokens: []wire.Token{token}}, done)

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -44,7 +44,7 @@ func (c *Coordinator) UpdateCatalog(update api.CatalogUpdate, done func(wire.Ver
 		if change.SizeLimit = directory.CreationSizeLimit; len(update.DeleteTokens) > 0 {
 			change.SizeLimit = directory.ReplacementSizeLimit
 		}
-	case slices.ContainsFunc(change.Records, func(record wire.Record) bool { return strings.HasPrefix(record.Key, index.HolderKeyPrefix) }):
+	case slices.ContainsFunc(change.Records, func(record wire.Record) bool { return strings.HasPrefix(record.Key, catalogtable.HolderKeyPrefix) }):
 		// The revocation of one holder frees space. That of many issuers of the same token may not.
 		if !c.directory.Catalog.HasCapacityForReplacement(change.Records) {
 			done(0, api.ErrShardFull)

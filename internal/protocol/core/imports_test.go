@@ -23,7 +23,7 @@ const (
 var layers = [][]string{
 	{"wire"},
 	{"placement", "page"},
-	{"legacy"},
+	{"catalogtable", "legacy"},
 	{"api", "env", "hedging", "index", "contract/entrycodec", "config", "lab/history"},
 	{"clustertime"},
 	{"rpc", "eventloop", "transport", "contract/publicapi", "sim/simenv", "httpapi/admission"},
@@ -38,7 +38,7 @@ var layers = [][]string{
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "restore", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "catalogtable", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "restore", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{

@@ -8,19 +8,19 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 func getAuditLog(records *btree.Map[string, wire.Record]) api.AuditLog {
-	log := readAuditRing(records, index.GetAuditRing(false))
-	log.Restricted = new(readAuditRing(records, index.GetAuditRing(true)))
+	log := readAuditRing(records, catalogtable.GetAuditRing(false))
+	log.Restricted = new(readAuditRing(records, catalogtable.GetAuditRing(true)))
 	return log
 }
 
-func readAuditRing(records *btree.Map[string, wire.Record], ring index.AuditRing) api.AuditLog {
+func readAuditRing(records *btree.Map[string, wire.Record], ring catalogtable.AuditRing) api.AuditLog {
 	counter, _ := records.Get(ring.KeyPrefix)
-	count := index.DecodeAuditCount(&counter)
+	count := catalogtable.DecodeAuditCount(&counter)
 	var entries []wire.Record
 	for overflow, slot := ring.GetOverflow(), uint64(0); slot < overflow.Capacity; slot++ {
 		if record, exists := records.Get(overflow.GetKey(slot)); exists {
@@ -35,7 +35,7 @@ func readAuditRing(records *btree.Map[string, wire.Record], ring index.AuditRing
 		entries = append(entries, record)
 	}
 	for _, record := range entries {
-		entry, _, _ := bytes.Cut(record.Inline, []byte(index.AuditOwnerSeparator))
+		entry, _, _ := bytes.Cut(record.Inline, []byte(catalogtable.AuditOwnerSeparator))
 		log.Entries = append(log.Entries, entry)
 	}
 	return log

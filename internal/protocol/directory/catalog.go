@@ -11,8 +11,8 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -25,7 +25,7 @@ const (
 	retiredKeyPrefix  = "retired/"
 	absenceKeyPrefix  = "absence/"
 	resetKeyPrefix    = "reset/"
-	tokenKeyPrefix    = index.TokenKeyPrefix
+	tokenKeyPrefix    = catalogtable.TokenKeyPrefix
 	subjectKeyPrefix  = "subject/"
 	restoreKey        = "restore"
 	settingsKey       = "settings"
@@ -36,11 +36,11 @@ const (
 // maxEpochDuration keeps multiples of the epoch duration within the range of time.Duration.
 const maxEpochDuration = 365 * 24 * time.Hour
 
-// reservedCatalogSize is the part of index.MaxCatalogSize that new tokens cannot use. An absent node,
+// reservedCatalogSize is the part of catalogtable.MaxSize that new tokens cannot use. An absent node,
 // a new node and the reset of a shard each need a record, and the audit log takes up to 6.5 MiB.
 const reservedCatalogSize = 7 << 20
 
-// Catalog is this node's copy of the system shard, as of Version. Tombstones are kept up to an index.TombstoneCompaction, so any node can
+// Catalog is this node's copy of the system shard, as of Version. Tombstones are kept up to an catalogtable.TombstoneCompaction, so any node can
 // give any other the records after a version. Only the catalog changes its exported fields.
 type Catalog struct {
 	Version  wire.Version
@@ -175,7 +175,7 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 		addRecord(getResetKey(descriptor.Group.Shard), descriptor)
 	}
 	for _, token := range update.PutTokens {
-		addRecord(index.GetTokenKey(token.Hash), &token)
+		addRecord(catalogtable.GetTokenKey(token.Hash), &token)
 	}
 	for _, hash := range update.DeleteTokens {
 		records = append(records, encodeTokenTombstone(hash, update.TombstoneLineages[hash]))
@@ -234,7 +234,7 @@ func (c *Catalog) Merge(view *wire.View) {
 	}
 	for _, record := range view.Records {
 		c.records.Set(record.Key, record)
-		isRosterUnchanged = isRosterUnchanged && (strings.HasPrefix(record.Key, tokenKeyPrefix) || strings.HasPrefix(record.Key, index.AuditKeyPrefix) ||
+		isRosterUnchanged = isRosterUnchanged && (strings.HasPrefix(record.Key, tokenKeyPrefix) || strings.HasPrefix(record.Key, catalogtable.AuditKeyPrefix) ||
 			strings.HasPrefix(record.Key, subjectKeyPrefix))
 		mutations = append(mutations, env.Mutation{Key: []byte(catalogDiskPrefix + record.Key), Value: wire.EncodeDiskRecord(&record)})
 	}
@@ -310,7 +310,7 @@ func (c *Catalog) rebuildRoster() {
 
 // Authorize returns the token with the given hash, if it has not expired and has one of roles.
 func (c *Catalog) Authorize(hash wire.Digest, roles wire.Roles) (token wire.Token, err error) {
-	record, _ := c.records.Get(index.GetTokenKey(hash))
+	record, _ := c.records.Get(catalogtable.GetTokenKey(hash))
 	if !decodeRecord(record, &token) || token.ExpiresAt != 0 && token.ExpiresAt <= c.endpoint.GetTimestamp() {
 		return wire.Token{}, api.ErrUnauthenticated
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -23,7 +23,7 @@ func encodeTokenTombstone(hash wire.Digest, lineageID string) wire.Record {
 	if lineageID == wire.GetTokenID(hash) {
 		lineageID = ownLineageMarker
 	}
-	return wire.Record{Key: index.GetTokenKey(hash), Version: 1, IsTombstone: true, Inline: append([]byte(nil), lineageID...)}
+	return wire.Record{Key: catalogtable.GetTokenKey(hash), Version: 1, IsTombstone: true, Inline: append([]byte(nil), lineageID...)}
 }
 
 func (history catalogHistory) VisitRevokedTokens(yield func(wire.Digest, string) bool) {
@@ -73,9 +73,9 @@ const holderDigestSize = 24
 // getSubjectKey hashes the name of a holder if it has at least holderDigestSize bytes.
 func getSubjectKey(subject string) string {
 	key := subjectKeyPrefix + subject
-	if name, isHolder := strings.CutPrefix(key, index.HolderKeyPrefix); isHolder && len(name) >= holderDigestSize {
+	if name, isHolder := strings.CutPrefix(key, catalogtable.HolderKeyPrefix); isHolder && len(name) >= holderDigestSize {
 		digest := sha256.Sum256([]byte(name))
-		return index.HolderKeyPrefix + string(digest[:holderDigestSize])
+		return catalogtable.HolderKeyPrefix + string(digest[:holderDigestSize])
 	}
 	return key
 }
@@ -89,6 +89,6 @@ func GetSubjectKeys(subjects []string) (keys []string) {
 }
 
 func (history catalogHistory) GetCompactionVersion() wire.Version {
-	record, _ := history.records.Get(index.TombstoneCompactionKey)
-	return index.DecodeTombstoneCompaction(&record).Version
+	record, _ := history.records.Get(catalogtable.TombstoneCompactionKey)
+	return catalogtable.DecodeTombstoneCompaction(&record).Version
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -17,7 +17,7 @@ const (
 	// compactionSlackSize is freed beyond the need, so that few creations have to raise the tombstone compaction.
 	compactionSlackSize = 1 << 20
 	// CreationSizeLimit is the size up to which new tokens may grow the catalog.
-	CreationSizeLimit = index.MaxCatalogSize - reservedCatalogSize
+	CreationSizeLimit = catalogtable.MaxSize - reservedCatalogSize
 	// ReplacementSizeLimit adds the part of reservedCatalogSize that replacements of tokens and tombstones of holders may use.
 	ReplacementSizeLimit = CreationSizeLimit + 256<<10
 )
@@ -33,7 +33,7 @@ func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record,
 	if excessSize <= 0 {
 		return records, true
 	}
-	compaction := index.TombstoneCompaction{Version: c.Version, KeptTokens: c.genesisTokens}
+	compaction := catalogtable.TombstoneCompaction{Version: c.Version, KeptTokens: c.genesisTokens}
 	droppableSize, sizes := -keptTombstoneSize, map[wire.Version]int{}
 	c.visitRecords("", func(record wire.Record) {
 		if compaction.DropsRecord(&record) {
@@ -59,7 +59,7 @@ func (c *Catalog) PlanCapacityForTokens(records []wire.Record) (_ []wire.Record,
 func (c *Catalog) HasCapacityForReplacement(records []wire.Record) bool {
 	size, addedSize := 0, 0
 	c.visitRecords("", func(record wire.Record) {
-		if !strings.HasPrefix(record.Key, index.AuditKeyPrefix) {
+		if !strings.HasPrefix(record.Key, catalogtable.AuditKeyPrefix) {
 			size += page.GetRecordSize(&record)
 		}
 	})
@@ -72,15 +72,15 @@ func (c *Catalog) HasCapacityForReplacement(records []wire.Record) bool {
 	return addedSize <= 0 || size+addedSize <= ReplacementSizeLimit
 }
 
-func findTombstoneCompaction(view *wire.View) index.TombstoneCompaction {
-	if recordIndex := slices.IndexFunc(view.Records, func(record wire.Record) bool { return record.Key == index.TombstoneCompactionKey }); recordIndex >= 0 {
-		return index.DecodeTombstoneCompaction(&view.Records[recordIndex])
+func findTombstoneCompaction(view *wire.View) catalogtable.TombstoneCompaction {
+	if recordIndex := slices.IndexFunc(view.Records, func(record wire.Record) bool { return record.Key == catalogtable.TombstoneCompactionKey }); recordIndex >= 0 {
+		return catalogtable.DecodeTombstoneCompaction(&view.Records[recordIndex])
 	}
-	return index.TombstoneCompaction{}
+	return catalogtable.TombstoneCompaction{}
 }
 
 // dropTombstones returns the deletions from the disk.
-func (c *Catalog) dropTombstones(compaction index.TombstoneCompaction) (mutations []env.Mutation) {
+func (c *Catalog) dropTombstones(compaction catalogtable.TombstoneCompaction) (mutations []env.Mutation) {
 	if compaction.Version == 0 {
 		return nil
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
-	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -15,10 +14,6 @@ const (
 	MaxRecentSize  = 16 << 20
 	MaxResultCount = 1 << 20
 )
-
-// MaxCatalogSize limits the system shard, which is never flushed and keeps the tombstones of its tokens. Its
-// view must fit one message.
-const MaxCatalogSize = 48 << 20
 
 // Effect is what applying one entry did.
 type Effect struct {
@@ -58,7 +53,7 @@ func (s *State) Apply(entry wire.Entry) (effect Effect, err error) {
 
 // applyCommand has a case for every wire.CommandKind.
 func (s *State) applyCommand(command *wire.Command) Effect {
-	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.GetCount(), s.recentSize
+	effect, resultCount, recentSize := Effect{Nonce: command.Nonce}, s.results.GetCount(), s.recent.GetSize()
 	s.results.SetLimit(int(command.ResultLimit))
 	s.storeCopySequences(command.CopySequences...)
 	switch body := command.Body.(type) {
@@ -99,25 +94,15 @@ func (s *State) applyCatalogChange(change *wire.CatalogChange) wire.Result {
 	if recorded, hasResult := s.findResult(change.ID); hasResult {
 		return getResult(recorded)
 	}
-	if change.ExpectedVersion != 0 && change.ExpectedVersion != s.Metadata.Version || !s.hasTokens(change.RequiredTokens) ||
-		change.ChecksConflicts && s.hasCatalogConflict(change) || s.exceedsSizeLimit(change) {
-		return s.recordResult(wire.WriteRecord{ID: change.ID, Status: wire.StatusPreconditionFailed})
-	}
-	addedSize, records := 0, slices.Concat(change.Records, s.getLineageTombstones(change), s.getAuditRecords(change.AuditEntry, GetAuditRing(change.IsAuditEntryRestricted)))
-	for index := range records {
-		if record := &records[index]; !record.IsTombstone && s.FindRecent(record.Key) == nil {
-			addedSize += page.GetRecordSize(record)
-		}
-	}
-	if change.SizeLimit == 0 && addedSize > 0 && s.recentSize+addedSize > MaxCatalogSize {
+	catalog, result := s.getCatalog(), wire.WriteRecord{ID: change.ID}
+	switch result.Status = catalog.Apply(change); result.Status {
+	case wire.StatusFull:
 		return wire.Result{Status: wire.StatusFull}
+	case wire.StatusApplied:
+		s.Metadata.Version, result.Version = catalog.GetVersion(), catalog.GetVersion()
+	default:
 	}
-	s.Metadata.Version++
-	for _, record := range records {
-		record.Version = s.Metadata.Version
-		s.storeCatalogRecord(&record)
-	}
-	return s.recordResult(wire.WriteRecord{ID: change.ID, Version: s.Metadata.Version})
+	return s.recordResult(result)
 }
 
 // applySwapOnce records the result of a swap that imports keys. Its proposer tries again after a rejection,
@@ -169,7 +154,7 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 	}
 	var merged []*wire.Record
 	hasConflict := false
-	s.visitRecent(start, end, func(record *wire.Record) {
+	s.recent.VisitRecords(start, end, func(record *wire.Record) {
 		if isRecordMerged(record, swap) {
 			merged = append(merged, record)
 		} else if slices.Contains(swap.ImportedKeys, wire.HashKey(record.Key)) {
@@ -184,7 +169,7 @@ func (s *State) applySwap(swap *wire.Swap, effect *Effect) wire.Status {
 		return wire.StatusOutdated
 	}
 	for _, record := range merged {
-		if s.deleteRecord(record); record.Value != nil && slices.Contains(swap.FreshVersions, record.Version) {
+		if s.recent.DeleteRecord(record); record.Value != nil && slices.Contains(swap.FreshVersions, record.Version) {
 			effect.addSuperseded(record)
 		}
 	}

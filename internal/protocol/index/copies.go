@@ -51,7 +51,7 @@ func (s *State) applyPageCopies(updates []wire.PageCopies) {
 			page.Object.Holders, page.Substitutes, page.Revision = repair.Holders, repair.Substitutes, page.Revision+1
 			for _, record := range repair.Recent {
 				if current := s.FindRecent(record.Key); current != nil && current.Version == record.Version && (record.Value == nil || RefersTo(current, record.Value)) {
-					s.storeRecord(&record)
+					s.recent.StoreRecord(&record)
 				}
 			}
 		}
@@ -78,7 +78,7 @@ type CopyShortfall struct {
 // GetCopyShortfall compares the page table and recent with holders.
 func (s *State) GetCopyShortfall(holders *placement.HolderSet) CopyShortfall {
 	missingCounts := map[*wire.Page]int{}
-	s.visitRecent("", "", func(record *wire.Record) {
+	s.recent.VisitRecords("", "", func(record *wire.Record) {
 		if missingCount := holders.TargetCount - holders.GetMinCopyCount([]wire.Record{*record}); missingCount > 0 {
 			page := s.FindPage(record.Key)
 			missingCounts[page] = max(missingCounts[page], missingCount)

@@ -18,7 +18,7 @@ func (h *itemHasher) hashItem(item wire.Value) uint64 {
 
 // GetCheckpoint returns the applied position, and the digest of everything but Successor and TermEnds, in constant time.
 func (s *State) GetCheckpoint() wire.Checkpoint {
-	sum := s.hashItem(s.GetHeader()) + s.itemHashSum + s.results.GetHashSum() + s.imports.GetTombstoneHashSum() + s.legacyImports.GetTombstoneHashSum()
+	sum := s.hashItem(s.GetHeader()) + s.itemHashSum + s.recent.GetHashSum() + s.results.GetHashSum() + s.imports.GetTombstoneHashSum() + s.legacyImports.GetTombstoneHashSum()
 	return wire.Checkpoint{Position: s.Applied, Digest: wire.NewStateDigest(sum)}
 }
 

@@ -17,12 +17,12 @@ func GetFreshValueSize(record *wire.Record) int {
 }
 
 // GetFreshSize returns the part of GetRecentSize that is fresh values.
-func (s *State) GetFreshSize() int { return s.freshSize }
+func (s *State) GetFreshSize() int { return s.recent.GetFreshSize() }
 
 // GetOldestFreshRecords returns the fresh records that were written first, until their values reach size bytes.
 func (s *State) GetOldestFreshRecords(size int) (oldest []wire.Record) {
 	var fresh []*wire.Record
-	s.visitRecent("", "", func(record *wire.Record) {
+	s.recent.VisitRecords("", "", func(record *wire.Record) {
 		if GetFreshValueSize(record) > 0 {
 			fresh = append(fresh, record)
 		}
@@ -44,7 +44,7 @@ func (s *State) applyValueOffload(offload *wire.ValueOffload, effect *Effect) wi
 	for _, record := range offload.Records {
 		current := s.FindRecent(record.Key)
 		if hasCurrentRoster && current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {
-			s.storeRecord(&record)
+			s.recent.StoreRecord(&record)
 		} else {
 			effect.addSuperseded(&record)
 		}

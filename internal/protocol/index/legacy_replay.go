@@ -38,7 +38,10 @@ func (s *State) upgradeLegacyState() {
 }
 
 func (s *State) getLegacyShard() *legacy.Shard {
-	return &legacy.Shard{Storage: legacyStorage{s}, ID: s.Shard, Epoch: s.Epoch, Watermark: s.Watermark, Metadata: &s.Metadata, Imports: &s.legacyImports}
+	return &legacy.Shard{
+		Storage: legacyStorage{s}, Recent: &s.recent, ID: s.Shard, Epoch: s.Epoch, Watermark: s.Watermark,
+		Metadata: &s.Metadata, Imports: &s.legacyImports,
+	}
 }
 
 // legacyStorage implements legacy.Storage.
@@ -47,14 +50,8 @@ type legacyStorage struct{ *State }
 func (s legacyStorage) GetSalvage() wire.Salvage         { return s.copySalvage() }
 func (s legacyStorage) SetSalvage(salvage *wire.Salvage) { s.salvage = salvage }
 
-func (s legacyStorage) VisitRecent(start, end string, visit func(*wire.Record)) {
-	s.visitRecent(start, end, visit)
-}
-
-func (s legacyStorage) StoreRecord(record *wire.Record) *wire.Record { return s.storeRecord(record) }
-func (s legacyStorage) DeleteRecord(record *wire.Record)             { s.deleteRecord(record) }
-func (s legacyStorage) StorePage(row *wire.Page)                     { s.storePage(row) }
-func (s legacyStorage) DeletePage(row *wire.Page)                    { s.deletePage(row) }
+func (s legacyStorage) StorePage(row *wire.Page)  { s.storePage(row) }
+func (s legacyStorage) DeletePage(row *wire.Page) { s.deletePage(row) }
 
 func (s legacyStorage) GetResult(id wire.WriteID) (wire.WriteRecord, bool) {
 	return s.results.GetRecord(id)
@@ -77,7 +74,7 @@ func (s legacyStorage) GetResultLimit() int { return s.results.GetLimit() }
 func (s legacyStorage) HasRoomForResult(token wire.TokenTag) bool { return s.results.HasRoom(token) }
 
 func (s legacyStorage) HasRoomForRecord(token wire.TokenTag) bool {
-	return s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize)
+	return s.recentQuota.hasRoom(token, s.recent.GetSize(), MaxRecentSize)
 }
 
 func (s legacyStorage) ChargeToken(token wire.TokenTag, oldResultCount, oldRecentSize int) {

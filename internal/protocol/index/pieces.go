@@ -84,7 +84,7 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 			return hasRoom
 		})
 	case kindRecord, kindTombstone, kindLegacyTombstone:
-		encodeItem, ascend := newRunEncoder(e, e.codeRecord), s.recent.Ascend
+		encodeItem, ascend := newRunEncoder(e, e.codeRecord), s.recent.AscendRecords
 		switch cursor.kind {
 		case kindTombstone:
 			ascend = s.imports.AscendTombstones
@@ -135,7 +135,7 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		case kindPage:
 			decodeRun(c, count, c.codePage, func(page wire.Page) { s.storePage(&page) })
 		case kindRecord:
-			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.storeRecord(&record) })
+			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.recent.StoreRecord(&record) })
 		case kindTombstone:
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.imports.storeTombstone(&record) })
 		case kindLegacyTombstone:

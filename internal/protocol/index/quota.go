@@ -63,13 +63,13 @@ func (s *State) chargeToken(token wire.TokenTag, oldResultCount, oldRecentSize i
 		return
 	}
 	s.results.ChargeToken(token, oldResultCount)
-	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recentSize, MaxRecentSize)
+	s.recentQuota = s.recentQuota.addCharge(token, oldRecentSize, s.recent.GetSize(), MaxRecentSize)
 }
 
 // IsFull reports whether the shard has no room for a write of some token.
 func (s *State) IsFull() bool {
 	// The zero charge stands for the tokens without one.
 	return s.Shard != wire.SystemShard && slices.ContainsFunc(slices.Concat(s.results.GetCharges(), s.recentQuota, quota{{}}), func(charge wire.Charge) bool {
-		return !s.results.HasRoom(charge.Token) || !s.recentQuota.hasRoom(charge.Token, s.recentSize, MaxRecentSize)
+		return !s.results.HasRoom(charge.Token) || !s.recentQuota.hasRoom(charge.Token, s.recent.GetSize(), MaxRecentSize)
 	})
 }

@@ -23,7 +23,7 @@ func (s *State) needsNewCopies(record *wire.Record) bool {
 // replaceCopies stores record at the key's current version. A swap with the superseded reference must not remove record
 // from recent, so a new revision rejects that swap where isRecordMerged cannot tell.
 func (s *State) replaceCopies(record *wire.Record, effect *Effect) {
-	previous := s.storeRecord(record)
+	previous := s.recent.StoreRecord(record)
 	effect.addSuperseded(previous)
 	if previous != nil && record.Value == nil && GetFreshValueSize(record) == 0 {
 		page := *s.FindPage(record.Key)

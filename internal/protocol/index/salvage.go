@@ -43,7 +43,7 @@ func (s *State) NeedsSalvage() bool {
 	isOldRecord := func(record *wire.Record) bool {
 		return !record.IsTombstone && record.Version.GetGeneration() < generation
 	}
-	return s.copySalvage().HasResetSource && (slices.ContainsFunc(s.pages.Values(), isOldPage) || slices.ContainsFunc(s.recent.Values(), isOldRecord))
+	return s.copySalvage().HasResetSource && (slices.ContainsFunc(s.pages.Values(), isOldPage) || slices.ContainsFunc(s.recent.ListRecords(), isOldRecord))
 }
 
 // IsKeyLost reports whether key is in one of salvage.LostRanges.

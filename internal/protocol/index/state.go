@@ -8,8 +8,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
-	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -29,16 +29,14 @@ type State struct {
 	TermEnds []wire.Position
 
 	pages         *btree.Map[string, *wire.Page]
-	recent        *btree.Map[string, *wire.Record]
+	recent        recordTable
 	results       ResultTable
-	recentSize    int
-	freshSize     int
 	recentQuota   quota
 	copySequences []uint64
 	imports       ImportTable
 	salvage       *wire.Salvage
 	legacyImports legacy.Imports
-	// itemHashSum is the sum of hashItem over pages, recent and copy sequences.
+	// itemHashSum is the sum of hashItem over pages and copy sequences.
 	itemHashSum uint64
 	itemHasher
 }
@@ -86,14 +84,14 @@ func newState(snapshot *wire.State) *State {
 		salvage:  snapshot.Salvage,
 		pages:    new(btree.Map[string, *wire.Page]),
 		imports:  newImportTable(snapshot.Imports),
-		recent:   new(btree.Map[string, *wire.Record]),
+		recent:   newRecordTable(),
 		results:  newResultTable(snapshot.ResultCharges),
 	}
 	for index := range snapshot.Pages {
 		state.storePage(&snapshot.Pages[index])
 	}
 	for index := range snapshot.Recent {
-		state.storeRecord(&snapshot.Recent[index])
+		state.recent.StoreRecord(&snapshot.Recent[index])
 	}
 	for index := range snapshot.Tombstones {
 		state.imports.storeTombstone(&snapshot.Tombstones[index])
@@ -120,11 +118,11 @@ func (s *State) GetHeader() *wire.State {
 func (s *State) GetSnapshot() *wire.State {
 	snapshot := s.GetHeader()
 	snapshot.Successor, snapshot.Results = s.Successor, s.results.ListRecords()
-	snapshot.Pages, snapshot.Recent = make([]wire.Page, 0, s.pages.Len()), make([]wire.Record, 0, s.recent.Len())
+	snapshot.Pages, snapshot.Recent = make([]wire.Page, 0, s.pages.Len()), []wire.Record{}
 	for _, page := range s.pages.Values() {
 		snapshot.Pages = append(snapshot.Pages, *page)
 	}
-	for _, record := range s.recent.Values() {
+	for _, record := range s.recent.ListRecords() {
 		snapshot.Recent = append(snapshot.Recent, *record)
 	}
 	s.imports.AscendTombstones("", func(_ string, record *wire.Record) bool {
@@ -143,7 +141,7 @@ func (s *State) GetSnapshot() *wire.State {
 func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer, clone.legacyImports = nil, s.legacyImports.Clone()
-	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Copy(), s.results.Clone()
+	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Clone(), s.results.Clone()
 	clone.copySequences, clone.imports = slices.Clone(s.copySequences), s.imports.Clone()
 	return &clone
 }
@@ -157,9 +155,11 @@ func (s *State) StartSuccessor() *State {
 }
 
 // FindRecent returns the record of key in recent, or nil. The caller must not modify it.
-func (s *State) FindRecent(key string) *wire.Record {
-	record, _ := s.recent.Get(key)
-	return record
+func (s *State) FindRecent(key string) *wire.Record { return s.recent.FindRecord(key) }
+
+// getCatalog returns the records of the system shard as a catalog.
+func (s *State) getCatalog() *catalogtable.Table {
+	return catalogtable.New(&s.recent, s.Metadata.Version)
 }
 
 // FindPage returns the page that covers key. The caller must not modify it.
@@ -172,34 +172,13 @@ func (s *State) FindPage(key string) (page *wire.Page) {
 }
 
 // GetRecentSize returns the approximate encoded size of recent in bytes.
-func (s *State) GetRecentSize() int { return s.recentSize }
+func (s *State) GetRecentSize() int { return s.recent.GetSize() }
 
 // GetPageCount returns the number of rows in the page table.
 func (s *State) GetPageCount() int { return s.pages.Len() }
 
 // GetResultCount returns the number of write IDs with a recorded result.
 func (s *State) GetResultCount() int { return s.results.GetCount() }
-
-// storeRecord puts record in recent, and returns the one that it replaces, or nil.
-func (s *State) storeRecord(record *wire.Record) *wire.Record {
-	previous, isReplaced := s.recent.Set(record.Key, record)
-	s.recentSize += page.GetRecordSize(record)
-	s.freshSize += GetFreshValueSize(record)
-	s.itemHashSum += s.hashItem(record)
-	if isReplaced {
-		s.recentSize -= page.GetRecordSize(previous)
-		s.freshSize -= GetFreshValueSize(previous)
-		s.itemHashSum -= s.hashItem(previous)
-	}
-	return previous
-}
-
-func (s *State) deleteRecord(record *wire.Record) {
-	s.recent.Delete(record.Key)
-	s.recentSize -= page.GetRecordSize(record)
-	s.freshSize -= GetFreshValueSize(record)
-	s.itemHashSum -= s.hashItem(record)
-}
 
 func (s *State) storePage(page *wire.Page) {
 	s.itemHashSum += s.hashItem(page)
@@ -211,17 +190,6 @@ func (s *State) storePage(page *wire.Page) {
 func (s *State) deletePage(page *wire.Page) {
 	s.pages.Delete(page.Start)
 	s.itemHashSum -= s.hashItem(page)
-}
-
-// visitRecent visits the records of recent from start up to end. An empty end means no upper bound.
-func (s *State) visitRecent(start, end string, visit func(*wire.Record)) {
-	s.recent.Ascend(start, func(key string, record *wire.Record) bool {
-		if end != "" && key >= end {
-			return false
-		}
-		visit(record)
-		return true
-	})
 }
 
 // GetPageRun returns up to count pages from the one that starts at start, and the first key after them.
@@ -241,14 +209,14 @@ func (s *State) GetPageRun(start string, count int) (pages []wire.Page, end stri
 // up to afterVersion.
 func (s *State) GetView(key string, pageCount int, afterVersion wire.Version) *wire.View {
 	view := &wire.View{Shard: s.Shard, Version: s.Metadata.Version, CatalogFloor: s.Metadata.CatalogVersion, IsRestoring: s.IsRestoring(), Salvage: s.salvage}
-	if s.Shard == wire.SystemShard && (view.Version.ReplacesCatalog(afterVersion) || afterVersion < DecodeTombstoneCompaction(s.FindRecent(TombstoneCompactionKey)).Version) {
+	if s.Shard == wire.SystemShard && !s.getCatalog().CanUpdateCopy(afterVersion) {
 		afterVersion = 0
 	}
 	view.Pages, view.End = s.GetPageRun(s.FindPage(key).Start, pageCount)
 	if afterVersion > 0 && afterVersion >= view.Version {
 		return view
 	}
-	s.visitRecent(view.Pages[0].Start, view.End, func(record *wire.Record) {
+	s.recent.VisitRecords(view.Pages[0].Start, view.End, func(record *wire.Record) {
 		if record.Version > afterVersion {
 			view.Records = append(view.Records, *record)
 		}

@@ -45,7 +45,7 @@ func (s *State) GetCorrectedRanges(bounds wire.PlacementBounds) []Range {
 		}
 	}
 	remaining := ranges
-	s.visitRecent("", "", func(record *wire.Record) {
+	s.recent.VisitRecords("", "", func(record *wire.Record) {
 		for len(remaining) > 1 && record.Key >= remaining[0].End {
 			remaining = remaining[1:]
 		}

@@ -50,7 +50,7 @@ func (s *State) admitWrite(write *wire.Write, token wire.TokenTag) (result wire.
 		result.Status = wire.StatusRestoring
 	case write.Record.Value != nil && write.Record.Value.Epoch < s.Watermark:
 		result.Status = wire.StatusBelowWatermark
-	case !s.recentQuota.hasRoom(token, s.recentSize, MaxRecentSize) || !s.results.HasRoomForWrite(token, write.IsIDOld):
+	case !s.recentQuota.hasRoom(token, s.recent.GetSize(), MaxRecentSize) || !s.results.HasRoomForWrite(token, write.IsIDOld):
 		result.Status = wire.StatusFull
 	default:
 		isAdmitted = true
@@ -66,7 +66,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 	if result.Status != wire.StatusApplied && result.Status != wire.StatusPreconditionFailed {
 		return result
 	}
-	defer s.chargeToken(token, s.GetResultCount(), s.recentSize)
+	defer s.chargeToken(token, s.GetResultCount(), s.recent.GetSize())
 	isSaved, isNewVersion := result.Status == wire.StatusApplied, result.Version > s.Metadata.Version
 	switch record.Version = result.Version; {
 	case !isSaved || !isNewVersion && !s.needsNewCopies(&record):
@@ -75,7 +75,7 @@ func (s *State) decideWrite(write *wire.Write, token wire.TokenTag, mayStore boo
 		return wire.MergedResult{Status: wire.StatusOutdated}
 	case isNewVersion:
 		s.Metadata.Version = result.Version
-		effect.addSuperseded(s.storeRecord(&record))
+		effect.addSuperseded(s.recent.StoreRecord(&record))
 		s.imports.RecordWrite(&record)
 		s.updateKeyMarker(write)
 	default:

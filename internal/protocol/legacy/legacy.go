@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -93,14 +94,6 @@ type Storage interface {
 	GetSalvage() wire.Salvage
 	SetSalvage(*wire.Salvage)
 
-	FindRecent(key string) *wire.Record
-	// VisitRecent visits the keys from start up to end. An empty end means no upper bound.
-	VisitRecent(start, end string, visit func(*wire.Record))
-	// StoreRecord returns the record that it replaces, or nil.
-	StoreRecord(*wire.Record) *wire.Record
-	DeleteRecord(*wire.Record)
-	GetRecentSize() int
-
 	FindPage(key string) *wire.Page
 	GetPageRun(start string, count int) (pages []wire.Page, end string)
 	StorePage(*wire.Page)
@@ -124,6 +117,7 @@ type Storage interface {
 // Shard is the state that an old command changes.
 type Shard struct {
 	Storage
+	Recent           page.RecordStore
 	ID               wire.ShardID
 	Epoch, Watermark wire.Epoch
 	Metadata         *wire.ShardMetadata
@@ -132,7 +126,7 @@ type Shard struct {
 
 // Apply applies what c.GetUnchangedPart omits. It returns the keys whose values have changed, or nil.
 func (s *Shard) Apply(c *Command) (changed *wire.KeyRange) {
-	old, resultCount, recentSize := &c.stored, s.GetResultCount(), s.GetRecentSize()
+	old, resultCount, recentSize := &c.stored, s.GetResultCount(), s.Recent.GetSize()
 	switch version := s.Metadata.Version; {
 	case old.Write != nil:
 		// Each write charges its own token.

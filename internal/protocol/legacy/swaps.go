@@ -46,7 +46,7 @@ func (s *Shard) applySwap(swap *swapCommand) wire.Status {
 	}
 	var merged []*wire.Record
 	hasConflict := false
-	s.VisitRecent(start, end, func(record *wire.Record) {
+	s.Recent.VisitRecords(start, end, func(record *wire.Record) {
 		if swap.replacesRecord(record) {
 			merged = append(merged, record)
 		} else {
@@ -61,7 +61,7 @@ func (s *Shard) applySwap(swap *swapCommand) wire.Status {
 		return wire.StatusOutdated
 	}
 	for _, record := range merged {
-		s.DeleteRecord(record)
+		s.Recent.DeleteRecord(record)
 	}
 	for _, row := range oldPages {
 		s.DeletePage(&row)

@@ -37,7 +37,7 @@ func (s *Shard) isWriteAdmitted(write *writeCommand, token wire.TokenTag) bool {
 
 // decideWrite records the result of an admitted write. Without mayStore, a write that would succeed changes nothing.
 func (s *Shard) decideWrite(write *writeCommand, token wire.TokenTag, mayStore bool) {
-	defer s.ChargeToken(token, s.GetResultCount(), s.GetRecentSize())
+	defer s.ChargeToken(token, s.GetResultCount(), s.Recent.GetSize())
 	identical, hasIdentical := s.findIdenticalWrite(write)
 	current, isKnown := s.findCurrentVersion(write, identical, hasIdentical)
 	if !isKnown {
@@ -67,7 +67,7 @@ func (s *Shard) decideWrite(write *writeCommand, token wire.TokenTag, mayStore b
 	default:
 		s.Metadata.Version++
 		record.Version, outcome.Version = s.Metadata.Version, s.Metadata.Version
-		s.StoreRecord(&record)
+		s.Recent.StoreRecord(&record)
 		s.retainTombstone(&record)
 		s.updateKeyMarker(write)
 	}
@@ -81,7 +81,7 @@ func (s *Shard) decideWrite(write *writeCommand, token wire.TokenTag, mayStore b
 // findCurrentVersion returns the key's version, or zero if it is absent. It fails if write needs a newer lookup.
 func (s *Shard) findCurrentVersion(write *writeCommand, identical wire.WriteRecord, hasIdentical bool) (_ wire.Version, isKnown bool) {
 	key := write.Record.Key
-	if recent := s.FindRecent(key); recent != nil {
+	if recent := s.Recent.FindRecord(key); recent != nil {
 		return recent.GetLiveVersion(), true
 	}
 	switch {
@@ -104,7 +104,7 @@ func (s *Shard) mayRepeatSuccess(write *writeCommand, identical wire.WriteRecord
 }
 
 func (s *Shard) isKeyUnchanged(write *writeCommand, version, current wire.Version) bool {
-	if recent := s.FindRecent(write.Record.Key); recent != nil {
+	if recent := s.Recent.FindRecord(write.Record.Key); recent != nil {
 		return recent.Version == version
 	}
 	return current == version || current == 0 && write.Record.IsTombstone
@@ -114,7 +114,7 @@ func (s *Shard) needsNewTombstone(write *writeCommand, identical wire.WriteRecor
 	if !write.RenewsRecord || !write.Record.IsTombstone || !s.mayRepeatSuccess(write, identical) {
 		return false
 	}
-	if recent := s.FindRecent(write.Record.Key); recent != nil {
+	if recent := s.Recent.FindRecord(write.Record.Key); recent != nil {
 		return write.RenewsTombstone && recent.IsTombstone && recent.Version != identical.Version
 	}
 	return s.isKeyUnchanged(write, identical.Version, current)
@@ -133,7 +133,7 @@ func (s *Shard) mayApplyLostCopy(write *writeCommand, current wire.Version) bool
 
 func (s *Shard) needsNewCopies(record *wire.Record) bool {
 	const minInterval = 3 * time.Second
-	switch recent := s.FindRecent(record.Key); {
+	switch recent := s.Recent.FindRecord(record.Key); {
 	case recent == nil:
 		return !record.IsTombstone
 	case recent.Value == nil || record.Value == nil:
@@ -144,7 +144,7 @@ func (s *Shard) needsNewCopies(record *wire.Record) bool {
 }
 
 func (s *Shard) replaceCopies(write *writeCommand, record *wire.Record) {
-	if previous := s.StoreRecord(record); !write.RenewsRecord || previous != nil && isStoredInPage(record) {
+	if previous := s.Recent.StoreRecord(record); !write.RenewsRecord || previous != nil && isStoredInPage(record) {
 		row := *s.FindPage(record.Key)
 		row.Revision++
 		s.StorePage(&row)

@@ -12,7 +12,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -56,14 +56,14 @@ func (s *Service) attachOwnRemovalOutcome(ctx context.Context, update *api.Catal
 	return err
 }
 
-// encodeAuditEntry truncates the longest texts of entry until it fits index.MaxAuditEntrySize.
+// encodeAuditEntry truncates the longest texts of entry until it fits catalogtable.MaxAuditEntrySize.
 func encodeAuditEntry(entry adminapi.AuditEntry) ([]byte, error) {
-	for maxLength := index.MaxAuditEntrySize; ; maxLength = maxLength * 7 / 8 {
+	for maxLength := catalogtable.MaxAuditEntrySize; ; maxLength = maxLength * 7 / 8 {
 		encoded, err := json.Marshal(entry, jsontext.AllowInvalidUTF8(true))
 		if entry.OwnerPath != "" {
-			encoded = append(encoded, index.AuditOwnerSeparator+entry.OwnerPath...)
+			encoded = append(encoded, catalogtable.AuditOwnerSeparator+entry.OwnerPath...)
 		}
-		if err != nil || len(encoded) <= index.MaxAuditEntrySize || maxLength == 0 {
+		if err != nil || len(encoded) <= catalogtable.MaxAuditEntrySize || maxLength == 0 {
 			return encoded, err
 		}
 		for _, text := range []*string{&entry.Detail, &entry.Result} {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -76,7 +76,7 @@ func TestReplicatedAuditEntryIsBoundedAndKeepsItsHolder(t *testing.T) {
 	entry := adminapi.AuditEntry{Holder: strings.Repeat(`"`, maxHolderSize), Detail: strings.Repeat("\x00\xff\u00e5", 10000), Result: strings.Repeat("r", 10000)}
 	encoded, err := encodeAuditEntry(entry)
 	var decoded adminapi.AuditEntry
-	if err != nil || len(encoded) > index.MaxAuditEntrySize || json.Unmarshal(encoded, &decoded) != nil ||
+	if err != nil || len(encoded) > catalogtable.MaxAuditEntrySize || json.Unmarshal(encoded, &decoded) != nil ||
 		decoded.Holder != entry.Holder || !strings.HasSuffix(decoded.Detail, "...") {
 		t.Fatalf("got %d bytes and error %v: %s", len(encoded), err, encoded)
 	}

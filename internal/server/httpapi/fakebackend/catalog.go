@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -28,7 +28,7 @@ func (backend *Backend) GetCatalog(_ bool, done func(api.Catalog, error)) {
 // UpdateCatalog implements api.Operations. It stores only the audit entry.
 func (backend *Backend) UpdateCatalog(update api.CatalogUpdate, done func(wire.Version, error)) {
 	if backend.UpdateError == nil && len(update.AuditEntry) > 0 {
-		entry, _, _ := bytes.Cut(update.AuditEntry, []byte(index.AuditOwnerSeparator))
+		entry, _, _ := bytes.Cut(update.AuditEntry, []byte(catalogtable.AuditOwnerSeparator))
 		backend.AuditEntries = append(backend.AuditEntries, entry)
 	}
 	done(1, backend.UpdateError)

@@ -1,4 +1,4 @@
-package index
+package catalogtable
 
 import (
 	"testing"
@@ -7,12 +7,8 @@ import (
 )
 
 func TestRevocationCommitsDespiteConcurrentCreationsAndCoversThem(t *testing.T) {
-	state, changeCount := NewGenesisState(wire.SystemShard, nil, 0, 0), byte(0)
-	apply := func(change wire.CatalogChange) wire.Result {
-		changeCount++
-		change.ID = wire.WriteID{1, changeCount}
-		return state.applyCatalogChange(&change)
-	}
+	table := newEmptyTable()
+	apply := func(change wire.CatalogChange) wire.Status { return table.Apply(&change) }
 	storeToken := func(hash byte, parent *wire.Token) *wire.Token {
 		token := &wire.Token{Hash: wire.Digest{hash}}
 		if parent != nil {
@@ -26,21 +22,21 @@ func TestRevocationCommitsDespiteConcurrentCreationsAndCoversThem(t *testing.T) 
 	revocation := wire.CatalogChange{
 		Records: []wire.Record{{Key: GetTokenKey(stolen.Hash), IsTombstone: true}}, RequiredTokens: []wire.Digest{operator.Hash},
 		RevokedLineages: wire.TokenIDList(stolen.GetLineageID()), SparedLineages: wire.TokenIDList(operator.GetLineageID()),
-		PlannedVersion: state.Metadata.Version,
+		PlannedVersion: table.version,
 	}
 	child, spared := storeToken(3, stolen), storeToken(4, operator)
 	grandchild := storeToken(5, child)
 	replacement := &wire.Token{Hash: wire.Digest{6}, EarlierIDs: wire.TokenIDList(wire.GetTokenID(wire.Digest{6})).AppendID(stolen.GetLineageID())}
 	apply(wire.CatalogChange{Records: []wire.Record{{Key: GetTokenKey(replacement.Hash), Inline: wire.AppendValue(nil, replacement)}}})
-	if result := apply(revocation); result.Status != wire.StatusApplied {
-		t.Fatalf("the revocation has the status %d", result.Status)
+	if status := apply(revocation); status != wire.StatusApplied {
+		t.Fatalf("the revocation has the status %d", status)
 	}
 	opposite := wire.CatalogChange{Records: []wire.Record{{Key: GetTokenKey(operator.Hash), IsTombstone: true}}, RequiredTokens: []wire.Digest{stolen.Hash}}
-	if result := apply(opposite); result.Status != wire.StatusPreconditionFailed {
-		t.Errorf("the revocation by the revoked token has the status %d", result.Status)
+	if status := apply(opposite); status != wire.StatusPreconditionFailed {
+		t.Errorf("the revocation by the revoked token has the status %d", status)
 	}
 	for token, expected := range map[*wire.Token]bool{stolen: false, replacement: false, child: false, grandchild: false, operator: true, spared: true} {
-		if state.hasTokens([]wire.Digest{token.Hash}) != expected {
+		if table.hasTokens([]wire.Digest{token.Hash}) != expected {
 			t.Errorf("the existence of token %d is not %t", token.Hash[0], expected)
 		}
 	}

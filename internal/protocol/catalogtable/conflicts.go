@@ -1,4 +1,4 @@
-package index
+package catalogtable
 
 import (
 	"slices"
@@ -11,50 +11,50 @@ import (
 // HolderKeyPrefix starts the keys that date the revocations by holder.
 const HolderKeyPrefix = "subject/holder/"
 
-// hasCatalogConflict implements wire.CatalogChange.ChecksConflicts.
-func (s *State) hasCatalogConflict(change *wire.CatalogChange) bool {
-	hasConflict := change.PlannedVersion > s.Metadata.Version || s.Metadata.Version.ReplacesCatalog(change.PlannedVersion)
+// hasConflict implements wire.CatalogChange.ChecksConflicts.
+func (t *Table) hasConflict(change *wire.CatalogChange) bool {
+	hasConflict := change.PlannedVersion > t.version || t.version.ReplacesCatalog(change.PlannedVersion)
 	checkRecord := func(record *wire.Record) {
 		hasConflict = hasConflict || record != nil && record.Version > change.PlannedVersion
 	}
 	start := ""
 	for _, skipped := range slices.Sorted(slices.Values([]string{AuditKeyPrefix, HolderKeyPrefix, TokenKeyPrefix})) {
-		s.visitRecent(start, skipped, checkRecord)
+		t.records.VisitRecords(start, skipped, checkRecord)
 		start = getKeyAfterPrefix(skipped)
 	}
-	s.visitRecent(start, "", checkRecord)
+	t.records.VisitRecords(start, "", checkRecord)
 	for _, record := range change.Records {
-		checkRecord(s.FindRecent(record.Key))
+		checkRecord(t.records.FindRecord(record.Key))
 	}
 	for _, key := range change.DependencyKeys {
-		checkRecord(s.FindRecent(key))
+		checkRecord(t.records.FindRecord(key))
 	}
 	return hasConflict
 }
 
 // exceedsSizeLimit implements wire.CatalogChange.SizeLimit.
-func (s *State) exceedsSizeLimit(change *wire.CatalogChange) bool {
+func (t *Table) exceedsSizeLimit(change *wire.CatalogChange) bool {
 	if change.SizeLimit == 0 {
 		return false
 	}
 	addedSize := 0
 	for _, record := range change.Records {
 		if compaction := DecodeTombstoneCompaction(&record); compaction.Version != 0 {
-			for _, dropped := range s.selectDroppedRecords(compaction) {
+			for _, dropped := range t.selectDroppedRecords(compaction) {
 				addedSize -= page.GetRecordSize(dropped)
 			}
 			continue
 		}
 		addedSize += page.GetRecordSize(&record)
-		if stored := s.FindRecent(record.Key); stored != nil {
+		if stored := t.records.FindRecord(record.Key); stored != nil {
 			addedSize -= page.GetRecordSize(stored)
 		}
 	}
-	size := s.recentSize + addedSize
+	size := t.records.GetSize() + addedSize
 	if addedSize <= 0 || size <= change.SizeLimit {
 		return false
 	}
-	s.visitRecent(AuditKeyPrefix, getKeyAfterPrefix(AuditKeyPrefix), func(record *wire.Record) { size -= page.GetRecordSize(record) })
+	t.records.VisitRecords(AuditKeyPrefix, getKeyAfterPrefix(AuditKeyPrefix), func(record *wire.Record) { size -= page.GetRecordSize(record) })
 	return size > change.SizeLimit
 }
 

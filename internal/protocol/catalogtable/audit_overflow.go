@@ -1,4 +1,4 @@
-package index
+package catalogtable
 
 import (
 	"bytes"
@@ -26,10 +26,10 @@ type overflowEntry struct {
 
 // selectOverflowKey returns a free slot, or else the oldest entry of the largest owner at each level of the owner paths.
 // So an owner and its descendants together displace only owners that have at least as many entries.
-func (s *State) selectOverflowKey(overflow AuditRing) string {
+func (t *Table) selectOverflowKey(overflow AuditRing) string {
 	var entries []overflowEntry
 	for slot := range overflow.Capacity {
-		record := s.FindRecent(overflow.GetKey(slot))
+		record := t.records.FindRecord(overflow.GetKey(slot))
 		if record == nil {
 			return overflow.GetKey(slot)
 		}

@@ -1,4 +1,4 @@
-package index
+package catalogtable
 
 import (
 	"bytes"
@@ -44,14 +44,14 @@ func DecodeAuditCount(record *wire.Record) (count uint64) {
 }
 
 // getAuditRecords returns the records that append entry, or none if it is empty.
-func (s *State) getAuditRecords(entry []byte, ring AuditRing) []wire.Record {
+func (t *Table) getAuditRecords(entry []byte, ring AuditRing) []wire.Record {
 	if len(entry) == 0 {
 		return nil
 	}
-	count := DecodeAuditCount(s.FindRecent(ring.KeyPrefix))
+	count := DecodeAuditCount(t.records.FindRecord(ring.KeyPrefix))
 	records := []wire.Record{{Key: ring.GetKey(count), Inline: entry}, {Key: ring.KeyPrefix, Inline: binary.AppendUvarint(nil, count+1)}}
-	if evicted := s.FindRecent(ring.GetKey(count)); evicted != nil && bytes.Contains(entry, []byte(AuditOwnerSeparator)) {
-		records = append(records, wire.Record{Key: s.selectOverflowKey(ring.GetOverflow()), Inline: evicted.Inline})
+	if evicted := t.records.FindRecord(ring.GetKey(count)); evicted != nil && bytes.Contains(entry, []byte(AuditOwnerSeparator)) {
+		records = append(records, wire.Record{Key: t.selectOverflowKey(ring.GetOverflow()), Inline: evicted.Inline})
 	}
 	return records
 }

@@ -1,4 +1,4 @@
-package index
+package catalogtable
 
 import (
 	"encoding/binary"
@@ -51,21 +51,21 @@ func (compaction TombstoneCompaction) DropsRecord(record *wire.Record) bool {
 		isToken && !slices.ContainsFunc(compaction.KeptTokens, func(kept wire.Digest) bool { return string(kept[:]) == hash })
 }
 
-// storeCatalogRecord is storeRecord, except that a tombstone compaction drops its tombstones and never decreases.
-func (s *State) storeCatalogRecord(record *wire.Record) {
+// storeRecord is StoreRecord, except that a tombstone compaction drops its tombstones and never decreases.
+func (t *Table) storeRecord(record *wire.Record) {
 	if compaction := DecodeTombstoneCompaction(record); compaction.Version != 0 {
-		if compaction.Version < DecodeTombstoneCompaction(s.FindRecent(TombstoneCompactionKey)).Version {
+		if compaction.Version < DecodeTombstoneCompaction(t.records.FindRecord(TombstoneCompactionKey)).Version {
 			return
 		}
-		for _, stored := range s.selectDroppedRecords(compaction) {
-			s.deleteRecord(stored)
+		for _, stored := range t.selectDroppedRecords(compaction) {
+			t.records.DeleteRecord(stored)
 		}
 	}
-	s.storeRecord(record)
+	t.records.StoreRecord(record)
 }
 
-func (s *State) selectDroppedRecords(compaction TombstoneCompaction) (dropped []*wire.Record) {
-	s.visitRecent("", "", func(stored *wire.Record) {
+func (t *Table) selectDroppedRecords(compaction TombstoneCompaction) (dropped []*wire.Record) {
+	t.records.VisitRecords("", "", func(stored *wire.Record) {
 		if compaction.DropsRecord(stored) {
 			dropped = append(dropped, stored)
 		}

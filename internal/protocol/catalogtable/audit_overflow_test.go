@@ -1,4 +1,4 @@
-package index
+package catalogtable
 
 import (
 	"fmt"
@@ -9,12 +9,12 @@ import (
 )
 
 func TestAuditFloodThroughManyTokensDisplacesOnlyItsOwnEntries(t *testing.T) {
-	state, ring := NewGenesisState(wire.SystemShard, nil, 0, DefaultResultRetention), AuditRing{AuditKeyPrefix, 64}
+	table, ring := newEmptyTable(), AuditRing{AuditKeyPrefix, 64}
 	appendEntry := func(path string) {
-		state.Metadata.Version++
-		for _, record := range state.getAuditRecords([]byte("{}"+AuditOwnerSeparator+path), ring) {
-			record.Version = state.Metadata.Version
-			state.storeRecord(&record)
+		table.version++
+		for _, record := range table.getAuditRecords([]byte("{}"+AuditOwnerSeparator+path), ring) {
+			record.Version = table.version
+			table.records.StoreRecord(&record)
 		}
 	}
 	const expectedCount = 6
@@ -26,7 +26,7 @@ func TestAuditFloodThroughManyTokensDisplacesOnlyItsOwnEntries(t *testing.T) {
 		appendEntry(fmt.Sprintf("root contractor child-%d token.create", sequence))
 	}
 	keptCount, totalCount := 0, 0
-	state.visitRecent("", "", func(record *wire.Record) {
+	table.records.VisitRecords("", "", func(record *wire.Record) {
 		if strings.HasPrefix(record.Key, ring.GetOverflow().KeyPrefix) {
 			if totalCount++; !strings.Contains(string(record.Inline), "contractor") {
 				keptCount++

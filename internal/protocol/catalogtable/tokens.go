@@ -1,9 +1,8 @@
-package index
+package catalogtable
 
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -14,16 +13,16 @@ const TokenKeyPrefix = "token/"
 // GetTokenKey returns the key of the token with the given hash.
 func GetTokenKey(hash wire.Digest) string { return TokenKeyPrefix + string(hash[:]) }
 
-func (s *State) hasTokens(hashes []wire.Digest) bool {
+func (t *Table) hasTokens(hashes []wire.Digest) bool {
 	return !slices.ContainsFunc(hashes, func(hash wire.Digest) bool {
-		record := s.FindRecent(GetTokenKey(hash))
+		record := t.records.FindRecord(GetTokenKey(hash))
 		return record == nil || record.IsTombstone
 	})
 }
 
 // getLineageTombstones returns the deletions that change.RevokedLineages selects. Of a lineage that is also spared,
 // only the replacements are deleted.
-func (s *State) getLineageTombstones(change *wire.CatalogChange) (tombstones []wire.Record) {
+func (t *Table) getLineageTombstones(change *wire.CatalogChange) (tombstones []wire.Record) {
 	if change.RevokedLineages == "" {
 		return nil
 	}
@@ -35,18 +34,14 @@ func (s *State) getLineageTombstones(change *wire.CatalogChange) (tombstones []w
 	for _, id := range change.SparedLineages.GetIDs() {
 		isRevoked[id] = false
 	}
-	s.recent.Ascend(TokenKeyPrefix, func(key string, record *wire.Record) bool {
-		if !strings.HasPrefix(key, TokenKeyPrefix) {
-			return false
-		}
+	t.records.VisitRecords(TokenKeyPrefix, getKeyAfterPrefix(TokenKeyPrefix), func(record *wire.Record) {
 		var token wire.Token
 		if record.Version <= change.PlannedVersion || record.IsTombstone || wire.DecodeValue(record.Inline, &token) != nil {
-			return true
+			return
 		}
 		if isLineageRevoked(&token, isRevoked) || slices.ContainsFunc(token.EarlierIDs.GetIDs(), func(id string) bool { return isReplacementRevoked[id] }) {
-			tombstones = append(tombstones, wire.Record{Key: key, IsTombstone: true})
+			tombstones = append(tombstones, wire.Record{Key: record.Key, IsTombstone: true})
 		}
-		return true
 	})
 	return tombstones
 }
