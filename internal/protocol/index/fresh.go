@@ -40,7 +40,7 @@ func (s *State) applyValueOffload(offload *wire.ValueOffload, effect *Effect) wi
 	if recorded, isRecorded := s.findResult(offload.ID); isRecorded {
 		return getResult(recorded)
 	}
-	hasCurrentRoster := offload.CatalogVersion == 0 || offload.CatalogVersion >= s.Metadata.CatalogVersion
+	hasCurrentRoster := offload.CatalogVersion >= s.Metadata.CatalogVersion
 	for _, record := range offload.Records {
 		current := s.FindRecent(record.Key)
 		if hasCurrentRoster && current != nil && current.Version == record.Version && GetFreshValueSize(current) > 0 && record.Value != nil && record.Value.Epoch >= s.Watermark {

@@ -1,14 +1,16 @@
 // Package legacy decodes the snapshots and replays the log entries of formats 1 to 6. Only package index imports it.
 //
 // The members of a group have snapshots at different indexes, so each must get from an old entry exactly the state that
-// the old program got. The rules here are therefore frozen, defects included: they share no decision with the current
-// rules, which may change. They compute only the state, because no proposer waits for the result of an old entry. An
+// the old program got. The rules here are therefore frozen, defects included, and the current
+// rules may change. They compute only the state, because no proposer waits for the result of an old entry. An
 // object that such an entry supersedes is deleted by the watermark. See journal/command-kinds.md.
 package legacy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -69,7 +71,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 	return command, nil
 }
 
-// GetUnchangedPart returns, as a current command, the part of c whose rules have never changed. The caller applies
+// GetUnchangedPart returns, as a current command, the part of c to which the current rules apply. The caller applies
 // it, and then passes c to Shard.Apply.
 func (c *Command) GetUnchangedPart() *wire.Command {
 	old := &c.stored
@@ -80,7 +82,10 @@ func (c *Command) GetUnchangedPart() *wire.Command {
 	case old.Seal != nil:
 		command.Body = &wire.Seal{Successor: *old.Seal}
 	case old.ValueOffload != nil:
-		command.Body = old.ValueOffload
+		offload := *old.ValueOffload
+		// Without a catalog version, an offload passes any catalog floor.
+		offload.CatalogVersion = cmp.Or(offload.CatalogVersion, math.MaxUint64)
+		command.Body = &offload
 	case len(old.PageCopies) > 0:
 		command.Body = &wire.CopyUpdate{Pages: old.PageCopies}
 	}

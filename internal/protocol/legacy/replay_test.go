@@ -1,6 +1,7 @@
 package legacy_test
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/gob"
 	"flag"
@@ -32,10 +33,9 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 func runTraces(t *testing.T, run func(t *testing.T, steps []traceStep)) {
-	file, err := os.Open(*tracePath)
+	data, err := os.ReadFile(*tracePath)
 	requireSuccess(t, err)
-	defer file.Close()
-	reader, err := gzip.NewReader(file)
+	reader, err := gzip.NewReader(bytes.NewReader(data))
 	requireSuccess(t, err)
 	var traces [][]traceStep
 	if requireSuccess(t, gob.NewDecoder(reader).Decode(&traces)); len(traces) == 0 {
@@ -57,7 +57,7 @@ func hashObservableState(state *index.State) uint32 {
 		fmt.Fprintln(hash, page.Start, page.Object.Seed, page.RecordCount, page.Revision, page.MinCopyCount)
 	}
 	for _, record := range s.Recent {
-		if fmt.Fprintln(hash, record.Key, record.Version, record.IsTombstone, record.Inline); record.Value != nil {
+		if fmt.Fprintf(hash, "%s %d %t %d\n", record.Key, record.Version, record.IsTombstone, record.Inline); record.Value != nil {
 			fmt.Fprintln(hash, record.Value.Seed)
 		}
 	}

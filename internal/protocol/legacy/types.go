@@ -148,11 +148,10 @@ const (
 // earlierInput is a caller's statement on the input of the earlier parts that have not reported theirs.
 type earlierInput uint8
 
-// The statements.
+// The statements. Zero is none.
 const (
-	earlierInputUnknown earlierInput = iota
 	// earlierInputSame confirms the start of those parts.
-	earlierInputSame
+	earlierInputSame earlierInput = iota + 1
 	// earlierInputOther ignores it.
 	earlierInputOther
 )

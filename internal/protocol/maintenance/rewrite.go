@@ -108,7 +108,7 @@ type rewrite struct {
 }
 
 // getRosterVersion returns the catalog version for a command whose copies are placed from now on. A drain raises the
-// catalog floor of each shard, which then rejects copies that may be on the draining nodes. Zero would skip that check.
+// catalog floor of each shard, which then rejects copies that may be on the draining nodes.
 func (m *Maintainer) getRosterVersion() wire.Version { return max(1, m.directory.Catalog.Version) }
 
 func (m *Maintainer) loadRewrite(view *wire.View, done func(*rewrite, error)) {

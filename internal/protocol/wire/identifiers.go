@@ -2,7 +2,8 @@
 //
 // Values are MessagePack tuples, so a change to the fields of a type changes the format and requires a
 // new FormatVersion. A stored type only ever gains fields at its end: a value of an earlier format decodes with
-// those fields zero, so zero must mean what that format meant. Run "go generate ./internal/protocol/wire" after any change.
+// those fields zero, so zero must mean what that format meant. Commands and snapshot headers are the exception: package
+// legacy has their earlier types. Run "go generate ./internal/protocol/wire" after any change.
 package wire
 
 import (

@@ -33,7 +33,7 @@ type ValueOffload struct {
 	ID WriteID
 	// Records replace the fresh records that have the same key and version.
 	Records []Record
-	// CatalogVersion, unless zero, is that of the roster that placed the values. Below the floor, no record is stored.
+	// CatalogVersion is that of the roster that placed the values. Below the floor, no record is stored.
 	CatalogVersion Version
 }
 

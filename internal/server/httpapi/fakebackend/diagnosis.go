@@ -9,7 +9,9 @@ import (
 
 // DiagnoseShard implements api.Operations. Node 0 has the newest entry of every shard.
 func (backend *Backend) DiagnoseShard(_ api.DiagnosisRequest, done func(wire.Diagnosis, error)) {
-	done(wire.Diagnosis{AwaitedNodes: slices.Clone(backend.AwaitedNodes), SilentNodes: backend.AwaitedNodes, NewestNodes: []wire.NodeID{0}}, nil)
+	done(wire.Diagnosis{
+		AwaitedNodes: slices.Clone(backend.AwaitedNodes), SilentNodes: backend.AwaitedNodes, NewestNodes: []wire.NodeID{0}, CommandError: backend.CommandError,
+	}, nil)
 }
 
 // AcknowledgeDivergence implements api.Operations.
