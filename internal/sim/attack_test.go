@@ -151,51 +151,12 @@ func TestHotKeyIsRelayedWithinLoadRatio(t *testing.T) {
 	}
 }
 
-// startRelayedRead sends a read of key to relay, as a coordinator in its region would.
-func (f *fixture) startRelayedRead(relay wire.NodeID, key history.KeyIndex) *rule {
-	return f.startRequest(relay, &wire.ReadRequest{Group: wire.GroupAddress{Shard: dataShard}, Key: sim.GetKeyName(key), IsForRelay: true, Weight: 1})
-}
-
-func (f *fixture) requireRelayedVersion(replies *rule, expected *sim.Write) {
-	f.t.Helper()
-	reply, _ := f.waitForReply(replies).(*wire.ReadReply)
-	f.require(reply != nil && reply.Version == expected.Result.Version, "the relay returned %+v, expected version %d", reply, expected.Result.Version)
-}
-
-// A relay has sent one request for two merged reads, and its reply is delayed past a write. A read that
-// arrives after the write must not receive that reply, from a forwarding relay or from a replica.
-func TestRelayedReadNeverJoinsSentRequest(t *testing.T) {
-	for name, readWeight := range map[string]uint32{"forwarding relay": 1, "read replica": 200} {
-		t.Run(name, func(t *testing.T) {
-			config := newConfig()
-			config.Tuning.ReadWeight = readWeight
-			f := startFixture(t, config)
-			old, relay := f.putKeys(1, inlineSize)[0], f.getNonMembers()[0]
-			f.requireRelayedVersion(f.startRelayedRead(relay, 0), old)
-			f.RunFor(5 * time.Millisecond)
-			replies := dropMessages(f, func(sent message, _ wire.Value) bool {
-				return sent.to == relay && sent.IsReply && sent.Class == wire.ClassRead
-			})
-			oldReads := []*rule{f.startRelayedRead(relay, 0), f.startRelayedRead(relay, 0)}
-			oldReply := f.waitForMessage("the member's reply", replies)
-			current := f.save(f.NewPut(0, inlineSize))
-			newRead := f.startRelayedRead(relay, 0)
-			f.RunFor(time.Millisecond)
-
-			f.removeRules(replies)
-			f.deliver(oldReply)
-			f.requireRelayedVersion(oldReads[0], old)
-			f.requireRelayedVersion(oldReads[1], old)
-			f.requireRelayedVersion(newRead, current)
-			_, isReplicaReply := oldReply.Body.(*wire.FollowReply)
-			f.require(isReplicaReply == (readWeight > 1), "the member's reply is a %T", oldReply.Body)
-		})
-	}
-}
-
 // Reads of many distinct keys go to one shard, during writes and rotations. With the default thresholds,
-// the relays must become replicas, and the history must stay linearizable.
-func TestHotShardGetsReadReplicas(t *testing.T) { runHotShardReads(t, 2000) }
+// relays must answer from their ranges, and the history must stay linearizable.
+func TestHotShardIsReadFromCachedRanges(t *testing.T) {
+	f, load := runHotShardReads(t, 2000)
+	f.require(f.GetCounters().RangeReads > uint64(load.readCount/2), "cached ranges answered at most half of the reads")
+}
 
 // At 300 reads a second for each node, a round trip to another relay would cost one request for each read.
 func TestBusyCoordinatorIsItsOwnRelay(t *testing.T) {
@@ -219,7 +180,7 @@ func runHotShardReads(t *testing.T, readRate int) (*fixture, readLoad) {
 	load := f.runReads(f.ListNodes(), readRate, duration, func() history.KeyIndex { return history.KeyIndex(f.Random.IntN(keyCount)) })
 	t.Logf("load = %+v, counters = %+v", load, f.GetCounters())
 	f.require(load.errorCount == 0 && f.getEpoch() > epoch, "a read failed, or the shard did not rotate")
-	f.require(f.GetCounters().ReplicaReads > uint64(load.readCount/2), "replicas answered at most half of the reads")
+	f.require(f.GetCounters().RelayedReads > uint64(load.readCount/2), "relays answered at most half of the reads")
 	return f, load
 }
 

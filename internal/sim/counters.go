@@ -10,7 +10,7 @@ type Counters struct {
 	Flushes           uint64
 	Relocations       uint64
 	RelayedReads      uint64
-	ReplicaReads      uint64
+	RangeReads        uint64
 	DamagedCopies     uint64
 	MalformedMessages uint64
 }
@@ -23,7 +23,7 @@ func (c *Counters) Add(other Counters) {
 	c.Flushes += other.Flushes
 	c.Relocations += other.Relocations
 	c.RelayedReads += other.RelayedReads
-	c.ReplicaReads += other.ReplicaReads
+	c.RangeReads += other.RangeReads
 	c.DamagedCopies += other.DamagedCopies
 	c.MalformedMessages += other.MalformedMessages
 }
@@ -36,7 +36,7 @@ func (c *Counters) addProcess(process api.Counters) {
 		Flushes:           process.Flushes,
 		Relocations:       process.Relocations,
 		RelayedReads:      process.RelayedReads,
-		ReplicaReads:      process.ReplicaReads,
+		RangeReads:        process.RangeReads,
 		DamagedCopies:     process.DamagedCopies,
 		MalformedMessages: process.MalformedMessages,
 	})

@@ -2,12 +2,12 @@ package sim_test
 
 import (
 	"bytes"
-	"errors"
 	"flag"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,24 +26,30 @@ var (
 	hotEpochDuration = flag.Duration("hot.epoch", 20*time.Second, "the epoch of TestHotShardWithAFullState, whose attack starts after 17 s")
 )
 
-// hotShardAttack draws the keys of an attack. expected is nil for an absent key.
 type hotShardAttack struct {
-	name    string
+	name string
+	// drawKey returns nil as the expected value of an absent key.
 	drawKey func(*hotShardRun) (key string, expected []byte)
+	// needsFlag skips the attack without -hot.nodes.
+	needsFlag bool
+	// loadRatioBug, unless empty, names the known bug by which the attack exceeds A3. No bug excuses a missed read.
+	loadRatioBug string
 }
 
 var hotShardAttacks = []hotShardAttack{
-	{"absent", func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(r.Random.IntN(keysPerShard)) }},
-	{"values", func(r *hotShardRun) (string, []byte) {
+	{name: "absent", drawKey: func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(r.Random.IntN(keysPerShard)) }},
+	{name: "values", drawKey: func(r *hotShardRun) (string, []byte) {
 		return r.getStoredKey(r.Random.IntN(keysPerShard/objectValueStride) * objectValueStride)
 	}},
-	{"recent", func(r *hotShardRun) (string, []byte) {
+	{name: "recent", needsFlag: true, drawKey: func(r *hotShardRun) (string, []byte) {
 		return r.getStoredKey(r.content.recentPositions[r.Random.IntN(len(r.content.recentPositions))])
 	}},
 	// The most-written key is in the first page.
-	{"one-page", func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(0) }},
-	{"16-pages", func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(r.Random.IntN(16) * (keysPerShard / 16)) }},
-	{"moving-page", func(r *hotShardRun) (string, []byte) {
+	{name: "one-page", drawKey: func(r *hotShardRun) (string, []byte) { return r.drawAbsentKey(0) }},
+	{name: "16-pages", needsFlag: true, drawKey: func(r *hotShardRun) (string, []byte) {
+		return r.drawAbsentKey(r.Random.IntN(16) * (keysPerShard / 16))
+	}},
+	{name: "moving-page", loadRatioBug: "bug-moving-hot-range", drawKey: func(r *hotShardRun) (string, []byte) {
 		const stride = 100_003
 		return r.drawAbsentKey(int(r.Now()/(100*time.Millisecond)) * stride % keysPerShard)
 	}},
@@ -58,6 +64,7 @@ type hotShardRun struct {
 	latencies      map[string]appLoad
 	pendingCount   int
 	absentKeyCount int
+	loggedCount    int
 	// clientRequestCounts is indexed by node. So is mergedCounts, which counts all operations of a batch but the first.
 	clientRequestCounts, mergedCounts []int
 	// samples has the counters of the healthy nodes after each second.
@@ -102,26 +109,76 @@ func (r *hotShardRun) runSecond(attack *hotShardAttack) {
 		rate *= 2
 	}
 	for endsAt := r.Now() + time.Second; r.Now() < endsAt && r.GetFailure() == nil; r.RunFor(time.Second / time.Duration(rate)) {
-		read, kind := appRead{key: sim.GetKeyName(r.drawKey())}, "other shards"
-		read.onAttempt = func(node wire.NodeID) { r.clientRequestCounts[node]++ }
-		switch {
+		switch key := sim.GetKeyName(r.drawKey()); {
 		case attack == nil:
-			kind = "before the attack"
+			r.startRead("before the attack", key, nil)
 		case r.Random.IntN(2) == 0:
 			key, expected := attack.drawKey(r)
-			read.key, kind, read.onResult = key, "attack", func(result api.ReadResult) {
-				if !bytes.Equal(result.Value, expected) || (result.Version == 0) != (expected == nil) {
-					r.Fail(fmt.Errorf("key %q has version %d and value %q, expected %q", key, result.Version, result.Value, expected))
-				}
-			}
-		case wire.GetShard(read.key, r.Config.ShardCount) == r.content.shard:
-			kind = "honest, of the hot shard"
+			r.startRead("attack", key, expected)
+		case wire.GetShard(key, r.Config.ShardCount) == r.content.shard:
+			r.startRead("honest, of the hot shard", key, nil)
+		default:
+			r.startRead("other shards", key, nil)
 		}
-		r.pendingCount++
-		r.sendAppRead(&r.apps[r.Random.IntN(len(r.apps))], read, func(latency time.Duration) {
-			r.latencies[kind], r.pendingCount = append(r.latencies[kind], latency), r.pendingCount-1
-		})
 	}
+}
+
+// startRead checks each answer to the attack, whose keys nobody writes. It logs the attempts of the first slow reads.
+func (r *hotShardRun) startRead(kind, key string, expected []byte) {
+	const slowLatency, maxLoggedCount = appTimeout * 3 / 4, 20
+	type attempt struct {
+		node               wire.NodeID
+		startedAt, endedAt time.Duration
+		err                error
+	}
+	var attempts []*attempt
+	startedAt := r.Now()
+	read := appRead{key: key, onAttempt: func(node wire.NodeID) func(api.ReadResult, error) {
+		started := &attempt{node: node, startedAt: r.Now() - startedAt}
+		attempts = append(attempts, started)
+		r.clientRequestCounts[node]++
+		return func(result api.ReadResult, err error) {
+			started.endedAt, started.err = r.Now()-startedAt, err
+			if isRight := bytes.Equal(result.Value, expected) && (result.Version == 0) == (expected == nil); kind == "attack" && err == nil && !isRight {
+				r.Fail(fmt.Errorf("key %q has version %d and value %q, expected %q", key, result.Version, result.Value, expected))
+			}
+		}
+	}}
+	r.pendingCount++
+	r.sendAppRead(&r.apps[r.Random.IntN(len(r.apps))], read, func(latency time.Duration) {
+		r.latencies[kind], r.pendingCount = append(r.latencies[kind], latency), r.pendingCount-1
+		if latency < slowLatency || r.loggedCount == maxLoggedCount {
+			return
+		}
+		r.loggedCount++
+		r.t.Logf("slow read (%s) at %v took %v", kind, startedAt, latency)
+		for _, started := range attempts {
+			r.t.Logf("  from %v to %v at node %d, with loss rate %v: %v", started.startedAt, started.endedAt, started.node, r.GetMachine(started.node).LossRate, started.err)
+		}
+	})
+}
+
+// inspectMessage counts a message. For a LocateReply it charges the sender the CPU time of BenchmarkLocate, rounded up.
+func (r *hotShardRun) inspectMessage(sent simenv.Message) simenv.Verdict {
+	const keyCPUTime, rangeCPUTime, addedLocationCPUTime = 3 * time.Microsecond, 50 * time.Microsecond, time.Microsecond
+	r.countMessage(sent)
+	if !strings.HasPrefix(r.traffic[sent.Payload[1]].name, "*wire.Locate") {
+		return simenv.Deliver
+	}
+	envelope, _ := wire.DecodeMessage(sent.Payload)
+	switch body := envelope.Body.(type) {
+	case *wire.LocateRequest:
+		r.mergedCounts[sent.To] += len(body.Keys) + len(body.Ranges) - 1
+	case *wire.LocateReply:
+		cpuTime := time.Duration(len(body.Keys.Pages)+len(body.Keys.Records)) * keyCPUTime
+		for _, update := range body.Ranges {
+			if update != nil {
+				cpuTime += rangeCPUTime + time.Duration(len(update.Added.Pages)+len(update.Added.Records))*addedLocationCPUTime
+			}
+		}
+		r.GetMachine(sent.From).ChargeCPU(cpuTime)
+	}
+	return simenv.Deliver
 }
 
 func (r *hotShardRun) sampleCounters() {
@@ -173,12 +230,13 @@ func (r *hotShardRun) runAttack(attack hotShardAttack) {
 	r.waitUntil("the last read", func() bool { return r.pendingCount == 0 })
 }
 
+// checkGates fails the test for a missed read, and returns a violation of A3.
 func (r *hotShardRun) checkGates() (violation error) {
 	for _, kind := range []string{"before the attack", "attack", "honest, of the hot shard", "other shards"} {
 		reads := r.latencies[kind]
 		slices.Sort(reads)
 		if r.t.Logf("%s: median %v, %v", kind, reads.getQuantile(0.5), reads); reads.countMisses() > 0 {
-			violation = errors.Join(violation, fmt.Errorf("%s: %d reads missed 2 s, expected none", kind, reads.countMisses()))
+			r.t.Errorf("%s: %d reads missed 2 s, expected none", kind, reads.countMisses())
 		}
 	}
 	duration := time.Duration(*hotSecondCount) * time.Second
@@ -186,7 +244,7 @@ func (r *hotShardRun) checkGates() (violation error) {
 		ratio, meanRate, busiest := r.getLoadRatio(counter, min(*hotSecondCount, loadWindowSeconds))
 		r.t.Logf("%s: ratio %.2f to a mean of %.0f/s, at a node that received %v", counter, ratio, meanRate, r.listFrequentMessages(busiest, duration))
 		if counter == "requests" && ratio > 4 {
-			violation = errors.Join(violation, fmt.Errorf("A3 is %.2f, expected at most 4", ratio))
+			violation = fmt.Errorf("A3 is %.2f, expected at most 4", ratio)
 		}
 	}
 	r.logTraffic(duration)
@@ -204,14 +262,16 @@ func TestHotShardWithAFullState(t *testing.T) {
 	}
 	for _, attack := range hotShardAttacks {
 		t.Run(attack.name, func(t *testing.T) {
-			if *hotNodeCount == 0 && attack.name != "absent" {
+			if attack.needsFlag && *hotNodeCount == 0 {
 				t.Skip("-hot.nodes is not set")
 			}
 			run := startHotShardRun(t, nodeCount, shardCount, groupSize)
 			run.runAttack(attack)
-			knownbug.ExpectFailure(t, "bug-hot-shard-outgrows-its-group", run.checkGates())
+			if violation := run.checkGates(); attack.loadRatioBug != "" {
+				knownbug.ExpectFailure(t, attack.loadRatioBug, violation)
+			} else if violation != nil {
+				t.Error(violation)
+			}
 		})
 	}
 }
-
-func (r *hotShardRun) inspectMessage(sent simenv.Message) simenv.Verdict { return r.countMessage(sent) }

@@ -23,30 +23,6 @@ func (f *fixture) limitCapacity() {
 	}
 }
 
-// Each replica follows the log with its values, so only a few nodes may be replicas.
-func TestHotShardWithWritesUsesFewReplicas(t *testing.T) {
-	t.Parallel()
-	const duration, writeCount, valueSize = 3 * time.Second, 180, 1 << 10
-	f := startProfileFixture(t, readProfile{nodeCount: 128, roundTrip: 2 * time.Millisecond}, 1)
-	f.limitCapacity()
-	drawKey := func() history.KeyIndex { return f.FindKey(dataShard, history.KeyIndex(f.Random.IntN(50_000))) }
-	for index := range writeCount {
-		f.Schedule(duration*time.Duration(index)/writeCount, func() { f.startAttempt(wire.NodeID(index%f.Config.NodeCount), f.NewPut(drawKey(), valueSize)) })
-	}
-	replicas := map[wire.NodeID]bool{}
-	recordMessages(f, func(sent message, request *wire.FollowRequest) bool {
-		if request.NeedsBarrier {
-			replicas[sent.from] = true
-		}
-		return false
-	})
-	load := f.runReads(f.ListNodes(), 9000, duration, drawKey)
-	replicaReadCount := int(f.GetCounters().ReplicaReads)
-	t.Logf("load = %+v; %d replicas served %d reads", load, len(replicas), replicaReadCount)
-	f.require(load.errorCount == 0 && replicaReadCount > load.readCount*3/4, "a read failed, or replicas served at most 3/4 of the reads")
-	f.require(len(replicas) <= f.Config.NodeCount/3, "over a third of the nodes became replicas")
-}
-
 // TestSkewedReads runs the read patterns of the scenarios with the same names, with the default tuning and the client's policy.
 func TestSkewedReads(t *testing.T) {
 	if *skewNodeCount == 0 {
@@ -84,9 +60,9 @@ func runSkewedReads(t *testing.T, scenario string) {
 		load, reads := f.measurePeerLoadAtRate(apps, healthy, ratePerNode, func() (history.KeyIndex, bool) { return drawKey(), true })
 		after, readCount := f.GetCounters(), float64(len(reads))
 		loadRatio := load.maxRequestCount * float64(len(healthy)) / load.requestCount
-		t.Logf("%s: median %v, %v; A3 %.2f; for each read %.2f requests, %.2f relayed, %.2f at replicas", name, reads.getQuantile(0.5), reads,
+		t.Logf("%s: median %v, %v; A3 %.2f; for each read %.2f requests, %.2f relayed, %.2f from ranges", name, reads.getQuantile(0.5), reads,
 			loadRatio, load.readRequestCount/readCount, float64(after.RelayedReads-before.RelayedReads)/readCount,
-			float64(after.ReplicaReads-before.ReplicaReads)/readCount)
+			float64(after.RangeReads-before.RangeReads)/readCount)
 		t.Logf("  the busiest node received %v", phase.listFrequentMessages(load.busiestNode, *floodDuration))
 		phase.logTraffic(*floodDuration)
 		if reads.countMisses() > 0 || loadRatio > 4 {

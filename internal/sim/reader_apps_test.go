@@ -38,11 +38,11 @@ func (f *fixture) createReaderApps() []readerApp {
 	return apps
 }
 
-// appRead is a read of key. Its callbacks may be nil.
+// appRead is a read of key.
 type appRead struct {
-	key       string
-	onAttempt func(wire.NodeID)
-	onResult  func(api.ReadResult)
+	key string
+	// onAttempt, unless nil, returns the function that receives the attempt's outcome, also after the read has ended.
+	onAttempt func(wire.NodeID) func(api.ReadResult, error)
 }
 
 func (f *fixture) startAppRead(app *readerApp, key history.KeyIndex, done func(time.Duration)) {
@@ -65,8 +65,9 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 			index := attemptCount
 			attemptCount++
 			app.attemptCount++
+			recordOutcome := func(api.ReadResult, error) {}
 			if read.onAttempt != nil {
-				read.onAttempt(wire.NodeID(node))
+				recordOutcome = read.onAttempt(wire.NodeID(node))
 			}
 			kind := call.GetKind(index)
 			sendRead := func(operations api.Operations, done func(api.ReadResult, error)) {
@@ -77,9 +78,7 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 				operations.Read(api.ReadRequest{Key: read.key, Origin: api.Origin{Client: app.address, IsRepeat: kind != hedging.FirstAttempt}}, done)
 			}
 			sim.StartCall(f.Cluster, wire.NodeID(node), sendRead, func(result api.ReadResult, err error) {
-				if err == nil && read.onResult != nil {
-					read.onResult(result)
-				}
+				recordOutcome(result, err)
 				switch {
 				case isDone:
 				case err == nil:

@@ -228,8 +228,8 @@ func TestDivergedReplicaConvergesAndIsReported(t *testing.T) {
 	}
 }
 
-// Every member loses a write, so only the read replicas outside the group have it.
-func TestReadReplicaWithALostWriteGetsASnapshot(t *testing.T) {
+// Every member loses a write, so only a non-voting replica has it.
+func TestNonVotingReplicaWithALostWriteGetsASnapshot(t *testing.T) {
 	f := startFixture(t, newConfig())
 	f.ExceedFaultBound()
 	group, rollBackDisks := f.getDescriptor().Group, f.saveDisks(f.getMembers()...)
@@ -239,7 +239,7 @@ func TestReadReplicaWithALostWriteGetsASnapshot(t *testing.T) {
 	rollBackDisks()
 	f.freezeLayout()
 	f.putKeys(3, inlineSize)
-	reply, isReply := f.sendRequest(f.getLeader(), &wire.FollowRequest{Group: group, Applied: lost, NeedsBarrier: true}).(*wire.FollowReply)
+	reply, isReply := f.sendRequest(f.getLeader(), &wire.FollowRequest{Group: group, Applied: lost}).(*wire.FollowReply)
 	f.require(isReply && reply.NeedsState && len(reply.Entries) == 0, "reply = %+v, expected NeedsState", reply)
 	f.require(f.getStatus().DivergedEpoch != 0, "status = %+v, expected a DivergedEpoch", f.getStatus())
 }

@@ -74,9 +74,8 @@ func (s resetScript) requireClientsRefused() {
 		result, err := s.read(node, "restored")
 		s.require(errors.Is(err, api.ErrUnavailable), "a read through node %d returned %+v and %v", node, result, err)
 	}
-	// With a high ReadWeight, the first of these makes the relay a read replica.
-	for range 3 {
-		reply := s.sendRequest(s.via, &wire.ReadRequest{Group: wire.GroupAddress{Shard: dataShard}, Key: "restored", IsForRelay: true, Weight: 1})
+	for _, kind := range relayKinds {
+		reply := s.sendRequest(s.via, &wire.ReadRequest{Group: wire.GroupAddress{Shard: dataShard}, Key: "restored", Relay: kind, Weight: 1})
 		_, isRefusal := reply.(*wire.Refusal)
 		s.require(isRefusal, "a relay replied %+v", reply)
 	}

@@ -39,7 +39,9 @@ func TestSeeds(t *testing.T) {
 		}
 		options.Trace = os.Stdout
 	}
-	runSeeds(t, first, count, options)
+	if report := runSeeds(t, first, count, options); count >= quickSeedCount && report.Counters.RangeReads == 0 {
+		t.Errorf("no relay answered from a cached range in %d seeds", count)
+	}
 }
 
 func TestLargeBudgetsOfRecent(t *testing.T) {

@@ -198,7 +198,7 @@ type Counters struct {
 	Hedges            uint64
 	Barriers          uint64
 	RelayedReads      uint64
-	ReplicaReads      uint64
+	RangeReads        uint64
 	// Rotations counts the seals that this node committed as leader, and Elections those that it won.
 	Rotations  uint64
 	Elections  uint64

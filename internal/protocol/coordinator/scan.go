@@ -132,7 +132,7 @@ func (c *Coordinator) GetShardStatus(shard wire.ShardID, done func(api.ShardStat
 	}
 	c.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(2 * ReadTimeout),
-		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value { return &wire.StatusRequest{Group: group} },
+		BuildRequest: func(group wire.GroupAddress) wire.Value { return &wire.StatusRequest{Group: group} },
 		Done: func(reply wire.Value) {
 			if status, isStatus := reply.(*wire.ShardStatus); isStatus {
 				done(*status, nil)

@@ -59,7 +59,7 @@ func (w *write) checkAdmission(done func(error)) {
 	}
 	c.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassWrite, Deadline: w.operation.Deadline,
-		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			return &wire.AdmissionRequest{Group: group, Write: w.command, Token: wire.GetTokenTag(w.request.TokenHash)}
 		},
 		Done: func(reply wire.Value) {
@@ -118,7 +118,7 @@ func (u *unsettledValue) requestRelease() {
 	c.values.runningCount++
 	c.groups.CallMember(groupclient.MemberCall{
 		Shard: u.shard, Class: wire.ClassMaintenance, Deadline: c.getDeadline(ReadTimeout),
-		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			request := u.request
 			request.Group = group
 			return &request

@@ -130,7 +130,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 		HasNewDisk:     func() bool { return n.hasNewDisk },
 		RefreshCatalog: n.RefreshCatalog, IsSystemLeader: func() bool { return store.GetLedState(wire.SystemShard) != nil },
 	})
-	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: n.maintainer.DeleteSuperseded, OnUnstored: n.maintainer.CollectUnstoredValues, CountDemand: readServer.CountDemand, HoldsLease: n.lease.CoversRoster}
+	store.Hooks = tstore.Hooks{OnLeaderProgress: n.maintainer.Schedule, OnSuperseded: n.maintainer.DeleteSuperseded, OnUnstored: n.maintainer.CollectUnstoredValues, HoldsLease: n.lease.CoversRoster}
 	if err := store.Start(&config.Genesis); err != nil {
 		return nil, err
 	}

@@ -79,13 +79,12 @@ type Sizes struct {
 type Roster struct {
 	Sizes
 	// Nodes is sorted by ID. Order leaves out the draining ones.
-	Nodes       []wire.Node
-	Order       placement.Order
-	RelayRegion []wire.NodeID
-	NextNodeID  wire.NodeID
-	HostCount   int
-	ZoneCount   int
-	Zones       placement.ZoneSizes
+	Nodes      []wire.Node
+	Order      placement.Order
+	NextNodeID wire.NodeID
+	HostCount  int
+	ZoneCount  int
+	Zones      placement.ZoneSizes
 	// AbsentNodes have not answered for many epochs. Holders leaves them out, and the draining ones.
 	AbsentNodes []wire.NodeID
 	Holders     *placement.HolderSet
@@ -301,7 +300,6 @@ func (c *Catalog) rebuildRoster() {
 		roster.Nodes = c.laterNodes
 	}
 	roster.computePlacement(c.shards)
-	roster.RelayRegion = roster.Order.GetRelayRegion(c.endpoint.Self)
 	c.setHolders(roster)
 	c.Roster, c.FenceVersion = roster, c.computeFenceVersion()
 	c.RosterVersion, c.unjoinedNodes = c.computeRosterVersion(), c.listUnjoinedNodes()

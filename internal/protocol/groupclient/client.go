@@ -1,4 +1,4 @@
-// Package groupclient sends requests to a shard's current group, from any node. It selects the member or the relay,
+// Package groupclient sends requests to a shard's current group, from any node. It selects the member,
 // follows redirects and hedges. It needs only the directory, and holds no state of a shard.
 package groupclient
 
@@ -14,10 +14,12 @@ import (
 const (
 	// MaxLocalGroupSize is the largest group in which a member's own barrier is cheaper than a hop.
 	MaxLocalGroupSize = 7
-	// relayRoundCount is the number of relays that a read tries before it goes to a member.
-	relayRoundCount = 2
-	// minReadHedgeDelay lets a member wait for a barrier and hedge once itself, before its caller hedges.
-	minReadHedgeDelay = 30 * time.Millisecond
+	// MinReadHedgeDelay lets a member wait for a barrier and hedge once itself, before its caller hedges.
+	MinReadHedgeDelay = 30 * time.Millisecond
+	// maxReadHedgeDelay, plus readRoundTripCount round trips, leaves a read the time for several silent members or relays.
+	// Congestion prolongs a round by itself (rpc.Endpoint.GetBackoff).
+	maxReadHedgeDelay  = 200 * time.Millisecond
+	readRoundTripCount = 4
 	// SlowCallDelay is the hedge delay of calls that are not reads, whose latency is not estimated.
 	SlowCallDelay = 150 * time.Millisecond
 )
@@ -33,7 +35,6 @@ type Client struct {
 	// leaders holds the last leader that was heard of for each shard.
 	leaders         map[wire.ShardID]leaderHint
 	breakers        []shardBreakers
-	regionRelays    []regionRelays
 	readLatency     hedging.Latency
 	proposalLatency hedging.Latency
 }
@@ -49,8 +50,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, getMaxLinger func(
 		GetCopySequences: func(wire.ShardID) ([]wire.CopySequence, func()) { return nil, func() {} },
 		endpoint:         endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]shardBreakers, shards.GetShardCount()+1),
-		regionRelays:    make([]regionRelays, shards.GetShardCount()+1),
-		readLatency:     hedging.Latency{Minimum: minReadHedgeDelay, Maximum: 600 * time.Millisecond, DeviationCount: 4},
+		readLatency:     hedging.Latency{Minimum: MinReadHedgeDelay, DeviationCount: 4},
 		proposalLatency: hedging.Latency{Maximum: 500 * time.Millisecond, DeviationCount: 4},
 	}
 }

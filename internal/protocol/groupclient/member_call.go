@@ -1,25 +1,13 @@
 package groupclient
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-)
-
-// Route says where the first attempts of a MemberCall go.
-type Route uint8
-
-const (
-	// RouteMember uses no relay.
-	RouteMember Route = iota
-	// RouteRelay uses the relays in this node's region of the roster.
-	RouteRelay
-	// RouteOwnRelay is RouteRelay with this node as the first relay.
-	RouteOwnRelay
-	// RouteKeyRelay uses relays from the whole roster, which MemberCall.Key and MemberCall.Lane select.
-	RouteKeyRelay
 )
 
 // MemberCall is a request that any member can serve.
@@ -27,16 +15,16 @@ type MemberCall struct {
 	Shard    wire.ShardID
 	Class    wire.Class
 	Deadline time.Duration
-	Route    Route
-	Key      wire.KeyHash
-	Lane     int
+	// Latency, unless nil, gives the hedge delay of a read instead of the estimate for single reads at members.
+	// CallMember sets its maximum.
+	Latency *hedging.Latency
+	// SelectRelay, unless nil, returns the node that takes an attempt instead of a member.
+	SelectRelay func(group wire.GroupAddress) wire.NodeID
 	// SlotWidth, if above 1, is the number of members that share each time slot.
 	SlotWidth uint8
 	// BuildRequest returns the request for one attempt, or nil to give up.
-	BuildRequest func(group wire.GroupAddress, isForRelay bool) wire.Value
-	// OnRedirect, unless nil, runs when RefusalHotShard changes Route to RouteRelay.
-	OnRedirect func()
-	// Done receives the first reply that is not a refusal, or nil.
+	BuildRequest func(group wire.GroupAddress) wire.Value
+	// Done receives the first reply that is not a refusal, a wire.RefusalHotShard, or nil.
 	Done func(wire.Value)
 }
 
@@ -46,8 +34,7 @@ type memberCall struct {
 	race   rpc.Race
 	group  wire.GroupAddress
 	// tried holds the members of group that have received an attempt.
-	tried             []wire.NodeID
-	relayAttemptCount int
+	tried []wire.NodeID
 }
 
 // CallMember sends a request to the member of the current time slot, and hedges to the following ones.
@@ -62,7 +49,8 @@ func (c *Client) CallMember(request MemberCall) {
 			request.Done(nil)
 			return
 		}
-		call.race.Latency, call.race.Breaker = &c.readLatency, &c.breakers[request.Shard].reads
+		call.race.Latency, call.race.Breaker = cmp.Or(request.Latency, &c.readLatency), &c.breakers[request.Shard].reads
+		call.race.Latency.Maximum = maxReadHedgeDelay + readRoundTripCount*c.endpoint.RoundTrip.GetBase()
 	}
 	c.endpoint.StartRace(&call.race)
 }
@@ -70,9 +58,8 @@ func (c *Client) CallMember(request MemberCall) {
 func (call *memberCall) runRound(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
-	if relay, isRelayed := call.selectRelay(call.relayAttemptCount, group.ID); isRelayed {
-		call.relayAttemptCount++
-		call.sendAttempt(relay, group, true)
+	if call.SelectRelay != nil {
+		call.sendAttempt(call.SelectRelay(group), group)
 		return
 	}
 	if round >= 3 {
@@ -80,7 +67,7 @@ func (call *memberCall) runRound(round int) {
 	}
 	member := call.selectMember(group)
 	call.tried = append(call.tried, member)
-	call.sendAttempt(member, group, false)
+	call.sendAttempt(member, group)
 }
 
 // selectMember returns the first untried member in the order of the present slot. A hedge in a later slot thus
@@ -105,8 +92,8 @@ func (call *memberCall) selectMember(group wire.GroupAddress) wire.NodeID {
 	return candidates[max(slices.IndexFunc(candidates, func(node wire.NodeID) bool { return !slices.Contains(call.tried, node) }), 0)]
 }
 
-func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, isForRelay bool) {
-	request := call.BuildRequest(group, isForRelay)
+func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress) {
+	request := call.BuildRequest(group)
 	if request == nil {
 		if call.race.IsRunning() {
 			call.race.Cancel()
@@ -116,7 +103,7 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, i
 	}
 	call.race.Call(node, request, func(reply wire.Value) {
 		refusal, isRefusal := reply.(*wire.Refusal)
-		if !isRefusal {
+		if !isRefusal || refusal.Reason == wire.RefusalHotShard {
 			call.race.Finish()
 			call.Done(reply)
 			return
@@ -125,13 +112,7 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress, i
 		if c.directory.Learn(refusal.Descriptor, node); refusal.Reason == wire.RefusalMissingCopy {
 			c.breakers[call.Shard].reads.RecordAnswer(c.endpoint.Clock.Now())
 		}
-		if refusal.Reason == wire.RefusalHotShard && call.OnRedirect != nil {
-			if call.Route == RouteMember {
-				call.Route = RouteRelay
-				call.OnRedirect()
-				call.race.FollowRedirect()
-			}
-		} else if c.directory.GetDescriptor(call.Shard).Group != group {
+		if c.directory.GetDescriptor(call.Shard).Group != group {
 			call.race.FollowRedirect()
 		} else if refusal.Reason != wire.RefusalOverloaded {
 			call.race.Retry()

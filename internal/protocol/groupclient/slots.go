@@ -15,8 +15,6 @@ const (
 	// slotsPerMember is the number of slots that each member serves in a cycle. Independent draws load the members
 	// unevenly, and with one slot each an attacker could count the members in a blocked set (journal/probing.md).
 	slotsPerMember = 3
-	// laneDistance separates the relays of one key by more nodes than a lane advances in 10 s.
-	laneDistance = 101
 )
 
 func (c *Client) getSlot() uint64 {
@@ -48,23 +46,4 @@ func getSlotMember(memberCount int, group wire.GroupID, slot uint64) int {
 		}
 	})
 	return position % memberCount
-}
-
-// selectRelay returns the relay of round, unless the round goes to a member. Relays take turns.
-func (call *memberCall) selectRelay(round int, group wire.GroupID) (relay wire.NodeID, isRelayed bool) {
-	c, roster := call.client, call.client.directory.Catalog.Roster
-	switch {
-	case call.Route == RouteMember || round >= min(relayRoundCount, len(roster.RelayRegion)):
-		return 0, false
-	case call.Route == RouteOwnRelay && round == 0:
-		return c.endpoint.Self, true
-	case call.Route == RouteKeyRelay:
-		var relays [relayRoundCount + 1]wire.NodeID
-		offsets := rand.NewPCG(uint64(call.Key), uint64(group))
-		for index := range relays {
-			relays[index] = roster.Order[(offsets.Uint64()+c.getSlot()+laneDistance*uint64(call.Lane))%uint64(len(roster.Order))]
-		}
-		return c.endpoint.OrderCandidates(relays[:], 0)[round], true
-	}
-	return c.endpoint.OrderCandidates(c.getRegionRelays(call.Shard, group), 0)[round], true
 }

@@ -17,7 +17,7 @@ func (c *Client) GetView(shard wire.ShardID, key string, afterVersion wire.Versi
 func (c *Client) RequestView(shard wire.ShardID, request wire.ViewRequest, deadline time.Duration, done func(*wire.View, error)) {
 	c.CallMember(MemberCall{
 		Shard: shard, Class: wire.ClassMaintenance, Deadline: deadline,
-		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			addressed := request
 			addressed.Group = group
 			return &addressed

@@ -37,6 +37,9 @@ func (t *recordTable) FindRecord(key string) *wire.Record {
 	return record
 }
 
+// IterateRecords returns an iterator in key order, which is valid until the table changes.
+func (t *recordTable) IterateRecords() btree.MapIter[string, *wire.Record] { return t.records.Iter() }
+
 // AscendRecords visits the records from the key start on, until visit returns false.
 func (t *recordTable) AscendRecords(start string, visit func(key string, record *wire.Record) bool) {
 	t.records.Ascend(start, visit)

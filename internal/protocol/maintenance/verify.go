@@ -163,7 +163,7 @@ func (m *Maintainer) ListRefillingShards() (shards []wire.ShardID) {
 func (m *Maintainer) getInventory(shard wire.ShardID, start string, pageCount uint8, done func(*wire.InventoryReply)) {
 	m.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassMaintenance, Deadline: m.newOperation(shard).Deadline,
-		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			return &wire.InventoryRequest{Group: group, Start: start, PageCount: pageCount}
 		},
 		Done: func(reply wire.Value) {

@@ -47,14 +47,6 @@ func NewOrder(nodes []wire.Node) Order {
 	return order
 }
 
-// GetRelayRegion returns the run of the ring that contains id, whose nodes relay for each other.
-func (order Order) GetRelayRegion(id wire.NodeID) []wire.NodeID {
-	regionCount := max(1, len(order)/min(64, max(2, len(order)/8)))
-	region := max(0, slices.Index(order, id)) * regionCount / max(1, len(order))
-	getStart := func(region int) int { return (region*len(order) + regionCount - 1) / regionCount }
-	return order[getStart(region):getStart(region+1)]
-}
-
 // HolderSequence yields the distinct candidate holders of one object: the four public roots of its name,
 // then one random node in each of the regions of n/64, n/4 and n nodes around each root, then spares that
 // are uniform over the ring.

@@ -89,18 +89,6 @@ func TestOrderSeparatesHostsAndOmitsDrainingNodes(t *testing.T) {
 	}
 }
 
-func TestRelayRegionsPartitionTheRing(t *testing.T) {
-	for nodeCount := 1; nodeCount <= 600; nodeCount += 1 + nodeCount/16 {
-		order := NewOrder(newNodes(nodeCount, 2))
-		for _, node := range order {
-			region := order.GetRelayRegion(node)
-			if !slices.Contains(region, node) || len(region) < min(2, nodeCount) || !slices.Equal(region, order.GetRelayRegion(region[0])) {
-				t.Fatalf("node %d of %d has the region %v", node, nodeCount, region)
-			}
-		}
-	}
-}
-
 func TestSelectMembersKeepsOrderAndRelaxesLimitsOnlyToFillTheGroup(t *testing.T) {
 	var candidates []Candidate
 	for index, host := range []string{"a", "a", "a", "b", "c", "d"} {

@@ -49,7 +49,7 @@ func (s *Server) getDemand(shard wire.ShardID) *demand {
 	return d
 }
 
-// countKeyDemand is CountDemand for the reads of one key. Each of the slotWidth members of a slot receives only its share
+// countKeyDemand is countDemand for the reads of one key. Each of the slotWidth members of a slot receives only its share
 // of the shard's reads, so it multiplies them. Otherwise a wide slot would end the relaying that it serves.
 func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uint32, slotWidth uint8) (isShardHot, isKeyHot bool) {
 	const hotCount = uint32(hotKeyRate * groupclient.SlotDuration / time.Second)
@@ -61,11 +61,11 @@ func (s *Server) countKeyDemand(shard wire.ShardID, key wire.KeyHash, weight uin
 	counts[key] = min(previousCount+weight, hotCount)
 	memberCount := uint32(max(1, min(int(slotWidth), s.directory.Catalog.Roster.GroupSize)))
 	shardWeight := min(counts[key]*memberCount, hotCount) - min(previousCount*memberCount, hotCount)
-	return s.CountDemand(shard, shardWeight), previousCount+weight > hotCount
+	return s.countDemand(shard, shardWeight), previousCount+weight > hotCount
 }
 
-// CountDemand counts weight client reads that reach this member, and reports whether the shard is hot.
-func (s *Server) CountDemand(shard wire.ShardID, weight uint32) bool {
+// countDemand counts weight client reads that reach this member, and reports whether the shard is hot.
+func (s *Server) countDemand(shard wire.ShardID, weight uint32) bool {
 	if !s.isConcentrated(1) {
 		return false
 	}
@@ -84,13 +84,13 @@ func (s *Server) getHotCount() float64 {
 	return float64(hotRatePerMember*s.directory.Catalog.Roster.GroupSize) * groupclient.SlotDuration.Seconds()
 }
 
-// isOverloaded reports, after CountDemand, whether shard is more than slightly hot.
+// isOverloaded reports, after countDemand, whether shard is more than slightly hot.
 func (s *Server) isOverloaded(shard wire.ShardID) bool {
 	d := &s.shards[shard].demand
 	return d.readCount > overloadFactor*s.getHotCount() || s.endpoint.Clock.Now() < d.hotUntil
 }
 
-// computeSlotWidth counts a request after CountDemand. It returns zero while the window is too short to tell.
+// computeSlotWidth counts a request after countDemand. It returns zero while the window is too short to tell.
 func (s *Server) computeSlotWidth(request *wire.ReadRequest) uint8 {
 	d := &s.shards[request.Group.Shard].demand
 	// Hedges have no weight. They arrive in the one slot after an unresponsive member's, but a hint lasts for many slots.

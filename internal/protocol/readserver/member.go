@@ -11,8 +11,15 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// resolveTimeout bounds a member's search for a page and a value.
-const resolveTimeout = 900 * time.Millisecond
+const (
+	// resolveTimeout bounds the search for a page and a value.
+	resolveTimeout = 900 * time.Millisecond
+	// maxRangeUpdateSize lets an update fit the datagrams of one message. Above maxRangeByteRate, an update has
+	// at most minRangeUpdateSize, so a range that is written heavily ceases to be cached.
+	maxRangeUpdateSize, minRangeUpdateSize = 56 << 10, 2 << 10
+	// maxRangeByteRate is a fifth of a link of 100 Mbit/s. Ranges that filled the link would cause hedges, and so more ranges.
+	maxRangeByteRate = 2_500_000
+)
 
 // handleRead serves a read as a relay, or as a member: barrier, then recent or the page, then the value.
 func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
@@ -20,7 +27,7 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 	if !s.directory.HasShard(shard) {
 		return
 	}
-	if request.IsForRelay {
+	if request.Relay != wire.RelayNone {
 		s.relayRead(caller, request)
 		return
 	}
@@ -37,18 +44,13 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		return
 	}
 	fetch := &prefetch{key: request.Key, resolveKey: func(state *index.State, done func(*wire.ReadReply)) {
-		s.resolveKey(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout)}, state, request, done)
+		location := state.LocateKey(request.Key)
+		if location.Page != nil {
+			s.OnPagedRead(shard, location.Page)
+		}
+		s.resolveLocation(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout)}, location, request, done)
 	}}
-	s.store.PassBarrier(request.Group, tstore.Reader{From: caller.Node, Key: hash, Prefetch: fetch.start, Done: func(state *index.State, refusal *wire.Refusal) {
-		if refusal != nil {
-			caller.Reply(refusal)
-			return
-		}
-		// A member must not report a key as absent that a restore has yet to import.
-		if state.IsRestoring() || s.store.IsClosedByDivergence(state) {
-			caller.Refuse(wire.RefusalUnavailable)
-			return
-		}
+	s.passBarrier(caller, request.Group, tstore.Reader{Key: hash, Prefetch: fetch.start}, func(state *index.State) {
 		fetch.finish(state, func(reply *wire.ReadReply) {
 			if reply == nil {
 				caller.Refuse(wire.RefusalMissingCopy)
@@ -57,18 +59,70 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 			reply.IsHot, reply.IsKeyHot, reply.SlotWidth = isHot, isKeyHot, slotWidth
 			caller.Reply(reply)
 		})
-	}})
+	})
 }
 
-// resolveKey answers request from state, which it reads only before it returns: everything that the state
-// refers to is immutable. done receives nil if a page or the value has no reachable copy.
-func (s *Server) resolveKey(operation pstore.Operation, state *index.State, request *wire.ReadRequest, done func(*wire.ReadReply)) {
-	if record := state.FindRecent(request.Key); record != nil {
-		s.attachValue(operation, request, record, &wire.ReadReply{}, done)
+// handleLocate answers a relay's batch from memory.
+func (s *Server) handleLocate(caller rpc.Caller, request *wire.LocateRequest) {
+	shard := request.Group.Shard
+	if !s.directory.HasShard(shard) {
 		return
 	}
-	page := state.FindPage(request.Key)
-	s.OnPagedRead(state.Shard, page)
+	reply := &wire.LocateReply{IsHot: s.countDemand(shard, request.Weight*uint32(request.SlotWidth))}
+	s.passBarrier(caller, request.Group, tstore.Reader{NeedsAllKeys: true, SlotWidth: request.SlotWidth}, func(state *index.State) {
+		reply.Keys = state.LocateKeys(request.Keys)
+		for _, requested := range request.Ranges {
+			reply.Ranges = append(reply.Ranges, s.locateRange(state, requested))
+		}
+		if now, ranges := s.endpoint.Clock.Now(), &s.shards[shard].ranges; request.NeedsSplitKeys && reply.IsHot {
+			if ranges.getFreshSplitKeys(now) == nil {
+				ranges.learnSplitKeys(now, state.GetSplitKeys(s.getRelayCount(), maxSplitKeySize))
+			}
+			reply.SplitKeys = ranges.splitKeys
+		}
+		caller.Reply(reply)
+	})
+}
+
+// locateRange extends a relay's range only within maxRangeByteRate, and returns nil if nothing of it is cached either.
+// The relay then names its keys, which takes far fewer bytes.
+func (s *Server) locateRange(state *index.State, request wire.RangeRequest) *wire.RangeUpdate {
+	now, maxSize := s.endpoint.Clock.Now(), maxRangeUpdateSize
+	if s.rangeByteRate.Add(now, 0) > maxRangeByteRate {
+		if request.CachedVersion == 0 {
+			return nil
+		}
+		request.Keys.End, maxSize = request.CachedEnd, minRangeUpdateSize
+	}
+	update, addedSize := state.LocateRange(request, maxSize)
+	s.rangeByteRate.Add(now, float64(addedSize))
+	return update
+}
+
+// passBarrier passes answer the state after a barrier for reader, or refuses the request of caller.
+func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, reader tstore.Reader, answer func(*index.State)) {
+	reader.From, reader.Done = caller.Node, func(state *index.State, refusal *wire.Refusal) {
+		switch {
+		case refusal != nil:
+			caller.Reply(refusal)
+		// A member must not report a key as absent that a restore has yet to import.
+		case state.IsRestoring() || s.store.IsClosedByDivergence(state):
+			caller.Refuse(wire.RefusalUnavailable)
+		default:
+			answer(state)
+		}
+	}
+	s.store.PassBarrier(group, reader)
+}
+
+// resolveLocation answers request from location, whose page and value are immutable. done receives nil if one of
+// them has no reachable copy.
+func (s *Server) resolveLocation(operation pstore.Operation, location index.Location, request *wire.ReadRequest, done func(*wire.ReadReply)) {
+	if location.Record != nil {
+		s.attachValue(operation, request, location.Record, &wire.ReadReply{}, done)
+		return
+	}
+	page := location.Page
 	s.objects.FindRecord(operation, page, request.Key, func(record wire.Record, err error) {
 		if err != nil {
 			done(nil)

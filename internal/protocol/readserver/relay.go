@@ -3,86 +3,89 @@ package readserver
 import (
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
-	// relayInterval paces a relay's requests to the group.
-	relayInterval = 15 * time.Millisecond
-	// maxRunningBatches bounds the concurrent syncs of a replica, whose replies all carry the same entries.
-	maxRunningBatches = 2
-	maxRelayedReads   = 8192
-	// A relay that forwards replicaKeyRate keys a second gains little by merging. It becomes a read replica
-	// for replicaDuration, which must span the time between two of its slots.
-	replicaKeyRate  = 12
-	replicaDuration = 15 * time.Second
-	// maxReplicaCount applies only to a cluster of more than maxFullyReplicatedShards shards.
-	maxReplicaCount          = 4
-	maxFullyReplicatedShards = 8
-	// maxLocalRelayNodes bounds the batches that a member receives when every node is its own relay.
-	maxLocalRelayNodes = 64
-	// forwardedRequestRate is slotRequestRate for distinct keys, most of which cost a member a fetch.
-	forwardedRequestRate = slotRequestRate / 2
-	// replicaSyncTimeout leaves the time to forward the reads instead.
-	replicaSyncTimeout = 700 * time.Millisecond
+	// relayInterval paces a relay's requests to the group. A shard has more relays than a key, so theirs is longer.
+	relayInterval      = 15 * time.Millisecond
+	shardRelayInterval = 2 * relayInterval
+	maxRunningBatches  = 4
+	maxRelayedReads    = 8192
 )
 
-// relay contracts the reads of one hot shard that come from this node's region of the roster, or are of a hot key. It sends one
-// request for each key in a batch, or as a replica one request for the whole batch. A read only joins a
-// batch that has not been sent, so the barrier that answers it starts after it arrived.
+// relayID names the reads that share batches on one node.
+type relayID struct {
+	shard wire.ShardID
+	kind  wire.RelayKind
+}
+
+// relay merges reads into batches, and asks the group once for each batch, or once for each hot key in it.
+// A read only joins a batch that has not been sent, so the barrier that answers it starts after it arrived.
 type relay struct {
-	batcher      rpc.Batcher[relayedRead]
-	readCount    int
-	keyRate      hedging.Rate
-	replicaUntil time.Duration
+	relayID
+	server  *Server
+	batcher rpc.Batcher[relayedRead]
 }
 
 type relayedRead struct {
 	caller  rpc.Caller
 	request *wire.ReadRequest
+	// hasMissedRange is set once a reply's range has not covered the key, so the next batch names the key.
+	hasMissedRange bool
 }
 
 // mergedRead is the reads of one key in a batch.
 type mergedRead struct {
-	request  wire.ReadRequest
-	callers  []rpc.Caller
-	deadline time.Duration
+	request        wire.ReadRequest
+	reads          []relayedRead
+	operation      pstore.Operation
+	hasMissedRange bool
 }
 
 func (s *Server) relayRead(caller rpc.Caller, request *wire.ReadRequest) {
-	shard := request.Group.Shard
-	r := s.shards[shard].relay
-	if r == nil {
-		r = &relay{batcher: rpc.Batcher[relayedRead]{
-			Clock: s.endpoint.Clock, Interval: relayInterval, MaxRunning: maxRunningBatches,
-			RunBatch: func(reads []relayedRead) { s.runRelayBatch(shard, reads) },
-		}}
-		s.shards[shard].relay = r
+	if request.Relay > wire.RelayForSelf {
+		return
 	}
-	if r.readCount >= maxRelayedReads {
+	if s.relayedReadCount >= maxRelayedReads {
 		caller.Refuse(wire.RefusalOverloaded)
 		return
 	}
-	r.readCount++
-	r.batcher.Add(relayedRead{caller, request})
+	s.relayedReadCount++
+	s.endpoint.Counters.RelayedReads++
+	s.getRelay(relayID{request.Group.Shard, request.Relay}).batcher.Add(relayedRead{caller: caller, request: request})
 }
 
-func mergeReads(reads []relayedRead) (merged []*mergedRead) {
+func (s *Server) getRelay(id relayID) *relay {
+	r, exists := s.relays[id]
+	if exists {
+		return r
+	}
+	r = &relay{relayID: id, server: s}
+	r.batcher = rpc.Batcher[relayedRead]{Clock: s.endpoint.Clock, Interval: relayInterval, MaxRunning: maxRunningBatches, RunBatch: r.locateBatch}
+	switch id.kind {
+	case wire.RelayForKey:
+		r.batcher.RunBatch = r.forwardBatch
+	case wire.RelayForShard:
+		r.batcher.Interval = shardRelayInterval
+	}
+	s.relays[id] = r
+	return r
+}
+
+func (r *relay) mergeReads(reads []relayedRead) (merged []*mergedRead) {
 	byKey := make(map[string]*mergedRead, len(reads))
 	for _, read := range reads {
 		entry := byKey[read.request.Key]
 		if entry == nil {
-			entry = &mergedRead{request: *read.request}
-			byKey[read.request.Key] = entry
-			merged = append(merged, entry)
+			entry = &mergedRead{request: *read.request, operation: pstore.Operation{Shard: r.shard, Class: wire.ClassRead}}
+			entry.request.Weight, byKey[read.request.Key], merged = 0, entry, append(merged, entry)
 		}
-		entry.callers = append(entry.callers, read.caller)
-		entry.deadline = max(entry.deadline, read.caller.GetDeadline(resolveTimeout))
-		entry.request.Weight = uint32(len(entry.callers))
+		entry.reads, entry.hasMissedRange = append(entry.reads, read), entry.hasMissedRange || read.hasMissedRange
+		entry.operation.Deadline = max(entry.operation.Deadline, read.caller.GetDeadline(resolveTimeout))
+		entry.request.Weight += read.request.Weight
 		entry.request.OmitValue = entry.request.OmitValue && read.request.OmitValue
 		if entry.request.KnownVersion != read.request.KnownVersion {
 			entry.request.KnownVersion = 0
@@ -91,85 +94,39 @@ func mergeReads(reads []relayedRead) (merged []*mergedRead) {
 	return merged
 }
 
-func (s *Server) runRelayBatch(shard wire.ShardID, reads []relayedRead) {
-	r, merged := s.shards[shard].relay, mergeReads(reads)
-	s.endpoint.Counters.RelayedReads += uint64(len(reads))
-	// answerReads answers from state, or forwards each key if state is nil.
-	answerReads := func(state *index.State, isHot bool) {
-		if state == nil {
-			s.widenSlot(shard, merged)
-		}
-		for _, read := range merged {
-			operation := pstore.Operation{Shard: shard, Class: wire.ClassRead, Deadline: read.deadline}
-			answer := func(reply *wire.ReadReply) {
-				r.readCount -= len(read.callers)
-				for _, caller := range read.callers {
-					if reply == nil {
-						caller.Refuse(wire.RefusalUnavailable)
-					} else {
-						caller.Reply(reply)
-					}
-				}
-			}
-			if state == nil {
-				s.SendRead(operation, read.request, answer)
-				continue
-			}
-			s.endpoint.Counters.ReplicaReads += uint64(len(read.callers))
-			s.resolveKey(operation, state, &read.request, func(reply *wire.ReadReply) {
-				if reply != nil {
-					reply.IsHot = isHot
-				}
-				answer(reply)
-			})
-		}
-		r.batcher.FinishBatch()
+// forwardBatch sends each key to a member, whose cache outlasts this relay's turn.
+func (r *relay) forwardBatch(reads []relayedRead) {
+	for _, merged := range r.mergeReads(reads) {
+		r.server.SendRead(merged.operation, merged.request, func(reply *wire.ReadReply) {
+			r.answerReads(merged, reply, wire.RefusalUnavailable)
+		})
 	}
-	if s.shouldReplicate(r, merged) && s.store.PrepareReplica(shard) {
-		s.store.SyncReplica(s.groups, shard, uint32(len(reads)), s.getDeadline(replicaSyncTimeout), answerReads)
-	} else {
-		answerReads(nil, false)
-	}
+	r.batcher.FinishBatch()
 }
 
-// widenSlot raises the slot width for a forwarded batch, on the assumption that a relay of each region forwards as many keys.
-// The members' own hint would arrive only after they have fallen behind.
-func (s *Server) widenSlot(shard wire.ShardID, batch []*mergedRead) {
-	roster := s.directory.Catalog.Roster
-	requestRate := float64(countColdKeys(batch)*len(roster.Order)/max(1, len(roster.RelayRegion))) / relayInterval.Seconds()
-	if width := uint8(min(1+requestRate/forwardedRequestRate, maxSlotWidth)); width > s.getSlotWidth(shard) {
-		s.shards[shard].routingHint.slotWidth, s.shards[shard].routingHint.widthUntil = width, s.getDeadline(relayInterval)
-	}
-}
-
-func countColdKeys(batch []*mergedRead) (count int) {
-	for _, read := range batch {
-		if !read.request.IsKeyHot {
-			count++
+// answerReads sends reply, or a refusal for reason if that is nil.
+func (r *relay) answerReads(merged *mergedRead, reply *wire.ReadReply, reason wire.RefusalReason) {
+	s := r.server
+	s.relayedReadCount -= len(merged.reads)
+	splitKeys := s.shards[r.shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now())
+	for _, read := range merged.reads {
+		switch {
+		case reply == nil:
+			read.caller.Refuse(reason)
+		case read.request.NeedsSplitKeys:
+			extended := *reply
+			extended.SplitKeys = splitKeys
+			read.caller.Reply(&extended)
+		default:
+			read.caller.Reply(reply)
 		}
 	}
-	return count
 }
 
-// shouldReplicate counts the requests that a replica would save on a batch. Merging already saves those of hot keys.
-func (s *Server) shouldReplicate(r *relay, batch []*mergedRead) bool {
-	now, keyCount := s.endpoint.Clock.Now(), uint32(countColdKeys(batch))*s.config.ReadWeight
-	if r.keyRate.Add(now, float64(keyCount)) > replicaKeyRate && (now < r.replicaUntil || s.mayReplicateAllShards() || s.countReplicas() < maxReplicaCount) {
-		r.replicaUntil = now + replicaDuration
+// deferReads moves merged to the next batch.
+func (r *relay) deferReads(merged *mergedRead) {
+	for _, read := range merged.reads {
+		read.hasMissedRange = merged.hasMissedRange
+		r.batcher.Add(read)
 	}
-	return now < r.replicaUntil
-}
-
-func (s *Server) mayReplicateAllShards() bool {
-	return s.directory.GetShardCount() <= maxFullyReplicatedShards
-}
-
-func (s *Server) countReplicas() (count int) {
-	now := s.endpoint.Clock.Now()
-	for _, shard := range s.shards {
-		if shard.relay != nil && now < shard.relay.replicaUntil {
-			count++
-		}
-	}
-	return count
 }

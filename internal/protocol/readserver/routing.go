@@ -22,8 +22,13 @@ const (
 	// A key with the square of n times laneRate reads a second has n further relays in each slot. The load of
 	// a relay and that of the group thus both grow with the square root of the key's.
 	laneRate = 1000
-	// shareWindow is the time constant of getColdKeyShare. Members take a hot shard's whole load until that share has risen.
+	// shareWindow is the time constant of hasConcentratedReads. Members take a hot shard's whole load until that share has risen.
 	shareWindow = 500 * time.Millisecond
+	// maxDirectReadCount bounds the reads of one shard that all coordinators together have in progress at its members.
+	// Further reads use relays without a hint, which a member that a whole cluster has overloaded could not send.
+	maxDirectReadCount = 2048
+	// maxSelfRelayNodeCount bounds the batches that a member receives when every node is its own relay.
+	maxSelfRelayNodeCount = 64
 )
 
 // routingHint is what the members of a shard have told this node as a coordinator.
@@ -43,59 +48,93 @@ type hotKey struct {
 
 // SendClientRead sends a client's read to a member or a relay. done receives nil if none answered.
 func (s *Server) SendClientRead(operation pstore.Operation, lookup wire.ReadRequest, done func(*wire.ReadReply)) {
-	now, nodeCount := s.endpoint.Clock.Now(), len(s.directory.Catalog.Roster.Order)
 	lookup.Weight = s.config.ReadWeight
-	call, weight := groupclient.MemberCall{Key: wire.HashKey(lookup.Key)}, float64(lookup.Weight)
+	if route := s.selectRoute(operation.Shard, lookup.Key); route != nil {
+		s.sendRelayedRead(operation, lookup, route, done)
+		return
+	}
 	shard := &s.shards[operation.Shard]
+	shard.directReadCount++
+	s.sendDirectRead(operation, lookup, true, func(reply *wire.ReadReply, needsRelay bool) {
+		if shard.directReadCount--; needsRelay {
+			s.sendRelayedRead(operation, lookup, s.routeByRange(operation.Shard, lookup.Key), done)
+		} else {
+			done(reply)
+		}
+	})
+}
+
+// selectRoute counts a client's read, and returns nil if it should go to a member.
+func (s *Server) selectRoute(shardID wire.ShardID, key string) *relayRoute {
+	now, nodeCount, weight := s.endpoint.Clock.Now(), len(s.directory.Catalog.Roster.Order), float64(s.config.ReadWeight)
+	shard, hash := &s.shards[shardID], wire.HashKey(key)
 	s.readRate.Add(now, weight)
 	// This node's own reads may fill a batch, so that one request replaces a round trip for each read.
 	fillsBatch := shard.readRate.Add(now, weight)*relayInterval.Seconds() > 1
-	isShardHot := s.isShardHot(operation.Shard)
-	if key, isKnown := s.hotKeys.Peek(call.Key); isShardHot && fillsBatch && nodeCount <= maxLocalRelayNodes && s.mayReplicateAllShards() {
-		call.Route = groupclient.RouteOwnRelay
-	} else if isKnown && now < key.until {
-		laneCount := 1 + int(math.Sqrt(key.readRate.Add(now, 0)*float64(nodeCount)/laneRate))
-		key.readRate.Add(now, weight)
-		call.Route, call.Lane, lookup.IsKeyHot = groupclient.RouteKeyRelay, int(s.endpoint.Self)%laneCount, true
-	} else if shard.coldKeyReadRate.Add(now, weight); isShardHot && s.isConcentrated(s.getColdKeyShare(operation.Shard)) {
-		call.Route = groupclient.RouteRelay
-	} else {
-		call.OnRedirect = func() { s.applyRoutingHint(operation.Shard, lookup.Key, &wire.ReadReply{IsHot: true}) }
+	if fillsBatch && s.isShardHot(shardID) && nodeCount <= maxSelfRelayNodeCount {
+		return &relayRoute{kind: wire.RelayForSelf}
 	}
-	s.sendRead(operation, lookup, call, done)
+	if hot, isKnown := s.hotKeys.Peek(hash); isKnown && now < hot.until {
+		laneCount := 1 + int(math.Sqrt(hot.readRate.Add(now, 0)*float64(nodeCount)/laneRate))
+		hot.readRate.Add(now, weight)
+		return &relayRoute{kind: wire.RelayForKey, seed: uint64(hash), lane: int(s.endpoint.Self) % laneCount}
+	}
+	shard.coldKeyReadRate.Add(now, weight)
+	if shard.directReadCount >= max(1, maxDirectReadCount/nodeCount) {
+		shard.overflowedAt = now
+	}
+	if (s.isShardHot(shardID) || shard.overflowedAt == now) && s.hasConcentratedReads(shardID) {
+		return s.routeByRange(shardID, key)
+	}
+	return nil
 }
 
-// getColdKeyShare returns the share of this node's client reads that are of shard, and of no hot key.
-func (s *Server) getColdKeyShare(shard wire.ShardID) float64 {
+// hasConcentratedReads judges the share of this node's client reads that are of shard, and of no hot key.
+func (s *Server) hasConcentratedReads(shard wire.ShardID) bool {
 	now := s.endpoint.Clock.Now()
-	return s.shards[shard].coldKeyReadRate.Add(now, 0) / s.readRate.Add(now, 0)
+	return s.isConcentrated(s.shards[shard].coldKeyReadRate.Add(now, 0) / s.readRate.Add(now, 0))
 }
 
 // SendRead sends lookup to a member. done receives nil if none answered.
 func (s *Server) SendRead(operation pstore.Operation, lookup wire.ReadRequest, done func(*wire.ReadReply)) {
-	s.sendRead(operation, lookup, groupclient.MemberCall{Route: groupclient.RouteMember}, done)
+	s.sendDirectRead(operation, lookup, false, func(reply *wire.ReadReply, _ bool) { done(reply) })
 }
 
-// sendRead completes call, which has only its route.
-func (s *Server) sendRead(operation pstore.Operation, lookup wire.ReadRequest, call groupclient.MemberCall, done func(*wire.ReadReply)) {
-	lookup.SlotWidth = s.getSlotWidth(operation.Shard)
-	call.Shard, call.Class, call.Deadline, call.SlotWidth = operation.Shard, operation.Class, operation.Deadline, lookup.SlotWidth
-	call.BuildRequest = func(group wire.GroupAddress, isForRelay bool) wire.Value {
-		request := lookup
-		request.Group, request.IsForRelay = group, isForRelay
-		request.MayRedirect = !isForRelay && call.OnRedirect != nil && s.isConcentrated(s.getColdKeyShare(operation.Shard))
-		// A hedge is no further demand. Counting it would move a shard to relays whenever a member is unresponsive.
-		lookup.Weight = 0
-		return &request
+// sendDirectRead gives up with needsRelay, if mayUseRelay allows that, after a member's redirect, or instead of a hedge
+// once a later read has exceeded maxDirectReadCount.
+func (s *Server) sendDirectRead(operation pstore.Operation, lookup wire.ReadRequest, mayUseRelay bool, done func(reply *wire.ReadReply, needsRelay bool)) {
+	shard, startedAt, needsRelay := operation.Shard, s.endpoint.Clock.Now(), false
+	lookup.SlotWidth, lookup.Relay = s.getSlotWidth(shard), wire.RelayNone
+	s.groups.CallMember(groupclient.MemberCall{
+		Shard: shard, Class: operation.Class, Deadline: operation.Deadline, SlotWidth: lookup.SlotWidth,
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
+			request := lookup
+			request.Group, request.MayRedirect = group, mayUseRelay && s.hasConcentratedReads(shard)
+			if needsRelay = request.MayRedirect && s.shards[shard].overflowedAt > startedAt; needsRelay {
+				return nil
+			}
+			// A hedge is no further demand. Counting it would move a shard to relays whenever a member is unresponsive.
+			lookup.Weight = 0
+			return &request
+		},
+		Done: func(body wire.Value) {
+			if _, isRedirect := body.(*wire.Refusal); isRedirect {
+				s.applyRoutingHint(shard, lookup.Key, &wire.ReadReply{IsHot: true})
+				needsRelay = mayUseRelay
+			}
+			done(s.acceptReply(shard, lookup.Key, body), needsRelay)
+		},
+	})
+}
+
+// acceptReply applies the hints of body, and returns nil if that is no answer.
+func (s *Server) acceptReply(shard wire.ShardID, key string, body wire.Value) *wire.ReadReply {
+	reply, isReply := body.(*wire.ReadReply)
+	if isReply {
+		s.applyRoutingHint(shard, key, reply)
+		s.shards[shard].ranges.learnSplitKeys(s.endpoint.Clock.Now(), reply.SplitKeys)
 	}
-	call.Done = func(body wire.Value) {
-		reply, _ := body.(*wire.ReadReply)
-		if reply != nil {
-			s.applyRoutingHint(operation.Shard, lookup.Key, reply)
-		}
-		done(reply)
-	}
-	s.groups.CallMember(call)
+	return reply
 }
 
 func (s *Server) applyRoutingHint(shard wire.ShardID, key string, reply *wire.ReadReply) {

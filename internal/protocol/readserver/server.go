@@ -19,7 +19,7 @@ import (
 // Config tunes a Server.
 type Config struct {
 	// ReadWeight is the number of reads that each client read counts as, at least 1. A test raises it to reach the
-	// rates at which relays and replicas start.
+	// rates at which relays start.
 	ReadWeight uint32
 }
 
@@ -39,13 +39,24 @@ type Server struct {
 	// readRate counts the reads of this node's clients.
 	readRate hedging.Rate
 	hotKeys  *simplelru.LRU[wire.KeyHash, *hotKey]
+
+	relays           map[relayID]*relay
+	rangeCache       *rangeCache
+	relayedReadCount int
+	// rangeByteRate counts the locations that this node sends as a member for the ranges of relays.
+	rangeByteRate hedging.Rate
+	// shardRelayLatency is that of wire.RelayForShard, and relayLatency that of the other kinds.
+	relayLatency, shardRelayLatency, locateLatency hedging.Latency
 }
 
 // shardState is what this node has observed of one shard's read traffic.
 type shardState struct {
 	demand      demand
 	routingHint routingHint
-	relay       *relay
+	ranges      rangeTable
+	// directReadCount counts the client reads that wait for a member. At overflowedAt, it last sent one to a relay.
+	directReadCount int
+	overflowedAt    time.Duration
 	// readRate counts the reads of this node's clients, and coldKeyReadRate those that no hot key's relay or own relay takes.
 	readRate, coldKeyReadRate hedging.Rate
 }
@@ -54,15 +65,19 @@ type shardState struct {
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, groups *groupclient.Client, config Config) *Server {
 	s := &Server{
 		endpoint: endpoint, directory: shards, objects: objects, store: store, groups: groups, config: config,
-		shards: make([]shardState, shards.GetShardCount()+1),
+		shards: make([]shardState, shards.GetShardCount()+1), relays: map[relayID]*relay{}, rangeCache: newRangeCache(),
+		relayLatency:      hedging.Latency{Minimum: groupclient.MinReadHedgeDelay + relayInterval, DeviationCount: 4},
+		shardRelayLatency: hedging.Latency{Minimum: minShardRelayHedgeDelay, DeviationCount: 2},
+		locateLatency:     hedging.Latency{Minimum: minLocateHedgeDelay, DeviationCount: 2},
 	}
-	s.readRate.Window = shareWindow
+	s.readRate.Window, s.rangeByteRate.Window = shareWindow, groupclient.SlotDuration
 	for shard := range s.shards {
 		s.shards[shard].coldKeyReadRate.Window = shareWindow
 	}
 	// NewLRU fails only for a size that is not positive.
 	s.hotKeys, _ = simplelru.NewLRU[wire.KeyHash, *hotKey](maxHotKeyCount, nil)
 	rpc.Handle(endpoint, s.handleRead)
+	rpc.Handle(endpoint, s.handleLocate)
 	groups.SetShardCheck(func(shard wire.ShardID) { s.CheckShard(shard, func() {}) })
 	return s
 }

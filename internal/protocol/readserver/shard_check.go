@@ -16,7 +16,7 @@ const checkKey = ""
 func (s *Server) CheckShard(shard wire.ShardID, done func()) {
 	s.groups.CallMember(groupclient.MemberCall{
 		Shard: shard, Class: wire.ClassRead, Deadline: s.getDeadline(api.ReadTimeout),
-		BuildRequest: func(group wire.GroupAddress, _ bool) wire.Value {
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			return &wire.ReadRequest{Group: group, Key: checkKey}
 		},
 		Done: func(wire.Value) { done() },

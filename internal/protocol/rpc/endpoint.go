@@ -167,6 +167,8 @@ func countOperations(body wire.Value) uint64 {
 	switch batch := body.(type) {
 	case *wire.RaftMessage:
 		return uint64(max(1, len(batch.Entries)))
+	case *wire.LocateRequest:
+		return uint64(len(batch.Keys) + len(batch.Ranges))
 	case *wire.SupersededNotice:
 		return uint64(len(batch.Objects))
 	case *wire.DeleteNotice:

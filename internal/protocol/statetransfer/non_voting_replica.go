@@ -18,7 +18,7 @@ const (
 )
 
 // nonVotingReplica is a committed state of a shard that this node holds in memory without being a member: the
-// pre-copy of a future member, or a read replica. It never votes, and never counts in a barrier.
+// pre-copy of a future member. It never votes, and never counts in a barrier.
 type nonVotingReplica struct {
 	endpoint *rpc.Endpoint
 

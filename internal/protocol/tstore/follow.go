@@ -3,7 +3,6 @@ package tstore
 import (
 	"slices"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -35,21 +34,11 @@ type followServer struct {
 	fetchLimiters []repeatLimiter
 }
 
-// handleFollow serves committed state. Without a barrier it claims nothing about how new that state is,
+// handleFollow serves committed state. It claims nothing about how new that state is,
 // so a recovering or retired member serves it too.
 func (s *Store) handleFollow(caller rpc.Caller, request *wire.FollowRequest) {
 	g := s.findGroup(request.Group)
 	switch {
-	case request.NeedsBarrier:
-		s.PassBarrier(request.Group, Reader{From: caller.Node, NeedsAllKeys: true, Done: func(_ *index.State, refusal *wire.Refusal) {
-			if refusal != nil {
-				caller.Reply(refusal)
-				return
-			}
-			reply := g.followers.getFollowReply(request.Applied)
-			reply.IsHot = s.Hooks.CountDemand(g.address.Shard, request.Weight)
-			caller.Reply(reply)
-		}})
 	case g != nil && (g.machine.getApplied().Index > request.Applied.Position.Index || g.machine.contradictsState(request.Applied)):
 		g.followers.serveFollower(follower{caller, request.Applied, request.LogEnd})
 	case g == nil || g.isRetired:
@@ -127,6 +116,5 @@ func (f *followServer) getFollowReply(applied wire.Checkpoint) *wire.FollowReply
 		return &wire.FollowReply{NeedsState: true}
 	}
 	missing := f.machine.history[min(applied.Position.Index-f.machine.checkpoints[0].Position.Index, uint64(len(f.machine.history))):]
-	entries := limitEntries(missing, maxAppendBytes)
-	return &wire.FollowReply{Entries: entries, HasMore: len(entries) < len(missing)}
+	return &wire.FollowReply{Entries: limitEntries(missing, maxAppendBytes)}
 }

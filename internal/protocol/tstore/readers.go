@@ -27,6 +27,8 @@ const (
 	minLocalBarrierInterval = 200 * time.Microsecond
 	minBarrierInterval      = 6 * time.Millisecond
 	maxBarrierInterval      = 20 * time.Millisecond
+	// Members that share a slot share its rate of barriers too, up to maxWideSlotBarrierInterval.
+	maxWideSlotBarrierInterval = 30 * time.Millisecond
 	// maxCongestedBarrierInterval lets one barrier serve a slot.
 	maxCongestedBarrierInterval = groupclient.SlotDuration * 3 / 2
 	maxRunningBarriers          = 6
@@ -38,6 +40,8 @@ type Reader struct {
 	// Key is the key to read, unless NeedsAllKeys is set.
 	Key          wire.KeyHash
 	NeedsAllKeys bool
+	// SlotWidth, if above 1, is the number of members that run barriers for such readers at once.
+	SlotWidth uint8
 	// Prefetch, unless nil, may receive the state as the barrier starts. That state may be stale.
 	Prefetch func(*index.State)
 	// Done receives a refusal, or a state that is at least as new, for that key, as every write that was
@@ -89,14 +93,14 @@ func (q *readQueue) addReader(reader Reader) {
 		reader.Done(nil, &wire.Refusal{Reason: wire.RefusalOverloaded})
 		return
 	}
-	q.paceBarriers()
+	q.paceBarriers(reader.SlotWidth)
 	q.readerCount++
 	q.readerCounts[reader.From]++
 	q.batcher.Add(reader)
 }
 
 // paceBarriers sets the start of the barrier that the next reader joins.
-func (q *readQueue) paceBarriers() {
+func (q *readQueue) paceBarriers(slotWidth uint8) {
 	batcher, roundTrip := &q.batcher, &q.endpoint.RoundTrip
 	// The barriers of an impaired member mostly time out, after asking every member several times.
 	if batcher.MaxRunning = maxRunningBarriers; q.endpoint.IsImpaired() {
@@ -110,6 +114,7 @@ func (q *readQueue) paceBarriers() {
 	}
 	intervalPerPeer := max(barrierIntervalPerPeer, roundTrip.GetMean()/peersPerRoundTrip)
 	batcher.Interval = min(max(time.Duration(peerCount)*intervalPerPeer, minBarrierInterval), maxBarrierInterval)
+	batcher.Interval = min(batcher.Interval*time.Duration(max(1, slotWidth)), maxWideSlotBarrierInterval)
 	// Queues in the network lengthen the interval, so that congestion lowers the cost of a read. A mean of up to twice
 	// the base comes from unequal distances.
 	batcher.Interval = max(batcher.Interval, min(2*(roundTrip.GetMean()-2*roundTrip.GetBase()), maxCongestedBarrierInterval))

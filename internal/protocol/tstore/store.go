@@ -58,8 +58,6 @@ type Hooks struct {
 	OnSuperseded func(shard wire.ShardID, values ...*wire.Reference)
 	// OnUnstored runs on a leader for index.Effect.Unstored.
 	OnUnstored func(*index.State, []wire.Record)
-	// CountDemand counts weight client reads of a shard, and reports whether the shard is hot.
-	CountDemand func(shard wire.ShardID, weight uint32) bool
 	// HoldsLease reports whether this node may answer for a data shard (see package lease).
 	HoldsLease func(rosterVersion wire.Version) bool
 }

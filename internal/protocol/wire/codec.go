@@ -120,6 +120,7 @@ var messageTypes = []Value{
 	new(CheckpointSyncRequest),
 	new(CheckpointSyncReply), new(RelayProbeRequest),
 	new(OverloadRequest), new(OverloadReply),
+	new(LocateRequest), new(LocateReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

@@ -3107,8 +3107,8 @@ func (z *FetchCopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Committed.Term)
@@ -3121,8 +3121,6 @@ func (z *FollowReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.HasMore)
-	o = msgp.AppendBool(o, z.IsHot)
 	o = msgp.AppendBool(o, z.NeedsState)
 	return
 }
@@ -3135,8 +3133,8 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -3188,16 +3186,6 @@ func (z *FollowReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.HasMore, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasMore")
-		return
-	}
-	z.IsHot, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsHot")
-		return
-	}
 	z.NeedsState, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "NeedsState")
@@ -3213,20 +3201,20 @@ func (z *FollowReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Group.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Group")
-		return
-	}
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Group.Shard))
+	o = msgp.AppendUint64(o, uint64(z.Group.Epoch))
+	o = msgp.AppendUint64(o, uint64(z.Group.ID))
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
@@ -3236,8 +3224,6 @@ func (z *FollowRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.LogEnd.Term)
 	o = msgp.AppendUint64(o, z.LogEnd.Index)
-	o = msgp.AppendBool(o, z.NeedsBarrier)
-	o = msgp.AppendUint32(o, z.Weight)
 	return
 }
 
@@ -3249,39 +3235,49 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Group.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Group")
-		return
-	}
-	bts, err = z.Applied.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "LogEnd")
+		err = msgp.WrapError(err, "Group")
 		return
 	}
 	for zb0002 > 0 {
-		z.LogEnd.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LogEnd", "Term")
-			return
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
 		}
 		if zb0002--; zb0002 == 0 {
 			break
 		}
-		z.LogEnd.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "LogEnd", "Index")
-			return
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
 		}
 		if zb0002--; zb0002 == 0 {
 			break
@@ -3294,15 +3290,41 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	z.NeedsBarrier, bts, err = msgp.ReadBoolBytes(bts)
+	bts, err = z.Applied.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "NeedsBarrier")
+		err = msgp.WrapError(err, "Applied")
 		return
 	}
-	z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Weight")
+		err = msgp.WrapError(err, "LogEnd")
 		return
+	}
+	for zb0006 > 0 {
+		z.LogEnd.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogEnd", "Term")
+			return
+		}
+		if zb0006--; zb0006 == 0 {
+			break
+		}
+		z.LogEnd.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LogEnd", "Index")
+			return
+		}
+		if zb0006--; zb0006 == 0 {
+			break
+		}
+		for ; zb0006 > 0; zb0006-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -3310,7 +3332,7 @@ func (z *FollowRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FollowRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + z.Applied.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -5250,6 +5272,329 @@ func (z *LeaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z LeaseRequest) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LocateReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Keys.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+	for za0001 := range z.Ranges {
+		if z.Ranges[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Ranges[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001)
+				return
+			}
+		}
+	}
+	o = msgp.AppendBool(o, z.IsHot)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SplitKeys)))
+	for za0002 := range z.SplitKeys {
+		o = msgp.AppendString(o, z.SplitKeys[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LocateReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Keys.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranges")
+		return
+	}
+	if cap(z.Ranges) >= int(zb0002) {
+		z.Ranges = (z.Ranges)[:zb0002]
+	} else {
+		z.Ranges = make([]*RangeUpdate, zb0002)
+	}
+	for za0001 := range z.Ranges {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Ranges[za0001] = nil
+		} else {
+			if z.Ranges[za0001] == nil {
+				z.Ranges[za0001] = new(RangeUpdate)
+			}
+			bts, err = z.Ranges[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001)
+				return
+			}
+		}
+	}
+	z.IsHot, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsHot")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SplitKeys")
+		return
+	}
+	if cap(z.SplitKeys) >= int(zb0003) {
+		z.SplitKeys = (z.SplitKeys)[:zb0003]
+	} else {
+		z.SplitKeys = make([]string, zb0003)
+	}
+	for za0002 := range z.SplitKeys {
+		z.SplitKeys[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SplitKeys", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LocateReply) Msgsize() (s int) {
+	s = 1 + z.Keys.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Ranges {
+		if z.Ranges[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Ranges[za0001].Msgsize()
+		}
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.SplitKeys {
+		s += msgp.StringPrefixSize + len(z.SplitKeys[za0002])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendString(o, z.Keys[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+	for za0002 := range z.Ranges {
+		o, err = z.Ranges[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranges", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.Weight)
+	o = msgp.AppendUint8(o, z.SlotWidth)
+	o = msgp.AppendBool(o, z.NeedsSplitKeys)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	bts, err = z.Group.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	if cap(z.Keys) >= int(zb0002) {
+		z.Keys = (z.Keys)[:zb0002]
+	} else {
+		z.Keys = make([]string, zb0002)
+	}
+	for za0001 := range z.Keys {
+		z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranges")
+		return
+	}
+	if cap(z.Ranges) >= int(zb0003) {
+		z.Ranges = (z.Ranges)[:zb0003]
+	} else {
+		z.Ranges = make([]RangeRequest, zb0003)
+	}
+	for za0002 := range z.Ranges {
+		bts, err = z.Ranges[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranges", za0002)
+			return
+		}
+	}
+	z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Weight")
+		return
+	}
+	z.SlotWidth, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SlotWidth")
+		return
+	}
+	z.NeedsSplitKeys, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "NeedsSplitKeys")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LocateRequest) Msgsize() (s int) {
+	s = 1 + z.Group.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += msgp.StringPrefixSize + len(z.Keys[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Ranges {
+		s += z.Ranges[za0002].Msgsize()
+	}
+	s += msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Locations) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
+	for za0001 := range z.Pages {
+		o, err = z.Pages[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Records)))
+	for za0002 := range z.Records {
+		o, err = z.Records[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Locations) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pages")
+		return
+	}
+	if cap(z.Pages) >= int(zb0002) {
+		z.Pages = (z.Pages)[:zb0002]
+	} else {
+		z.Pages = make([]Page, zb0002)
+	}
+	for za0001 := range z.Pages {
+		bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pages", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
+		return
+	}
+	if cap(z.Records) >= int(zb0003) {
+		z.Records = (z.Records)[:zb0003]
+	} else {
+		z.Records = make([]Record, zb0003)
+	}
+	for za0002 := range z.Records {
+		bts, err = z.Records[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Records", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Locations) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Pages {
+		s += z.Pages[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Records {
+		s += z.Records[za0002].Msgsize()
+	}
 	return
 }
 
@@ -7287,10 +7632,153 @@ func (z *RaftMessage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *RangeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Keys.Start)
+	o = msgp.AppendString(o, z.Keys.End)
+	o = msgp.AppendUint64(o, uint64(z.CachedVersion))
+	o = msgp.AppendString(o, z.CachedEnd)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RangeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	for zb0002 > 0 {
+		z.Keys.Start, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", "Start")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Keys.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", "End")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CachedVersion")
+			return
+		}
+		z.CachedVersion = Version(zb0003)
+	}
+	z.CachedEnd, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CachedEnd")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RangeRequest) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Keys.Start) + msgp.StringPrefixSize + len(z.Keys.End) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CachedEnd)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RangeUpdate) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.End)
+	o = msgp.AppendUint64(o, uint64(z.Version))
+	o, err = z.Added.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Added")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Digest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RangeUpdate) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.End, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		z.Version = Version(zb0002)
+	}
+	bts, err = z.Added.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Added")
+		return
+	}
+	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RangeUpdate) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.End) + msgp.Uint64Size + z.Added.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Version))
 	o = msgp.AppendUint32(o, z.Size)
 	o = msgp.AppendBytes(o, z.Value)
@@ -7307,6 +7795,10 @@ func (z *ReadReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsHot)
 	o = msgp.AppendBool(o, z.IsKeyHot)
 	o = msgp.AppendUint8(o, z.SlotWidth)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SplitKeys)))
+	for za0002 := range z.SplitKeys {
+		o = msgp.AppendString(o, z.SplitKeys[za0002])
+	}
 	return
 }
 
@@ -7318,8 +7810,8 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -7377,6 +7869,24 @@ func (z *ReadReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SlotWidth")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SplitKeys")
+		return
+	}
+	if cap(z.SplitKeys) >= int(zb0003) {
+		z.SplitKeys = (z.SplitKeys)[:zb0003]
+	} else {
+		z.SplitKeys = make([]string, zb0003)
+	}
+	for za0002 := range z.SplitKeys {
+		z.SplitKeys[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SplitKeys", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -7389,7 +7899,10 @@ func (z *ReadReply) Msgsize() (s int) {
 	} else {
 		s += z.Reference.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0002 := range z.SplitKeys {
+		s += msgp.StringPrefixSize + len(z.SplitKeys[za0002])
+	}
 	return
 }
 
@@ -7406,8 +7919,8 @@ func (z *ReadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendBool(o, z.OmitValue)
 	o = msgp.AppendUint64(o, uint64(z.KnownVersion))
-	o = msgp.AppendBool(o, z.IsForRelay)
-	o = msgp.AppendBool(o, z.IsKeyHot)
+	o = msgp.AppendUint8(o, uint8(z.Relay))
+	o = msgp.AppendBool(o, z.NeedsSplitKeys)
 	o = msgp.AppendUint32(o, z.Weight)
 	o = msgp.AppendUint8(o, z.SlotWidth)
 	o = msgp.AppendBool(o, z.MayRedirect)
@@ -7450,14 +7963,18 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.KnownVersion = Version(zb0002)
 	}
-	z.IsForRelay, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsForRelay")
-		return
+	{
+		var zb0003 uint8
+		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Relay")
+			return
+		}
+		z.Relay = RelayKind(zb0003)
 	}
-	z.IsKeyHot, bts, err = msgp.ReadBoolBytes(bts)
+	z.NeedsSplitKeys, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "IsKeyHot")
+		err = msgp.WrapError(err, "NeedsSplitKeys")
 		return
 	}
 	z.Weight, bts, err = msgp.ReadUint32Bytes(bts)
@@ -7481,7 +7998,7 @@ func (z *ReadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 
@@ -8191,6 +8708,34 @@ func (z *RefusalReason) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RefusalReason) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RelayKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RelayKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RelayKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RelayKind) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }

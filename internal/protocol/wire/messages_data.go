@@ -63,15 +63,28 @@ type Deletion struct {
 	IsUnlisted bool
 }
 
+// RelayKind says which reads a relay merges.
+type RelayKind uint8
+
+const (
+	// RelayNone addresses a member.
+	RelayNone RelayKind = iota
+	// RelayForKey merges the reads of hot keys.
+	RelayForKey
+	// RelayForShard merges the reads of a hot shard.
+	RelayForShard
+	// RelayForSelf merges the reads of a hot shard that come from the relay's own clients.
+	RelayForSelf
+)
+
 // ReadRequest asks a member or a relay for the current state of Key.
 type ReadRequest struct {
-	Group        GroupAddress
-	Key          string
-	OmitValue    bool
-	KnownVersion Version
-	IsForRelay   bool
-	// IsKeyHot means that Key selected the relay.
-	IsKeyHot bool
+	Group          GroupAddress
+	Key            string
+	OmitValue      bool
+	KnownVersion   Version
+	Relay          RelayKind
+	NeedsSplitKeys bool
 	// Weight is the number of client reads that wait for the reply.
 	Weight uint32
 	// SlotWidth is the number of members among which the sender chose.
@@ -95,6 +108,8 @@ type ReadReply struct {
 	IsKeyHot bool
 	// SlotWidth asks the sender to spread each time slot over that many members. Zero leaves it unchanged.
 	SlotWidth uint8
+	// SplitKeys, if requested and known, are the starts of the key ranges that select the relays of a hot shard.
+	SplitKeys []string
 }
 
 // ViewRequest asks a member, behind a barrier, for the view of the page that covers Key.

@@ -164,15 +164,12 @@ type PrecopyRequest struct {
 }
 
 // FollowRequest asks a member for the committed entries after Applied.
-// Without NeedsBarrier, the member replies once it has applied a later entry.
+// The member replies once it has applied a later entry.
 type FollowRequest struct {
 	Group   GroupAddress
 	Applied Checkpoint
 	// LogEnd is the last synced entry of an asker that is a member.
-	LogEnd       Position
-	NeedsBarrier bool
-	// Weight is the number of client reads that wait for the reply, times the number of members among which the sender chose.
-	Weight uint32
+	LogEnd Position
 }
 
 // FollowReply brings the asker toward the responder's applied index.
@@ -180,9 +177,6 @@ type FollowReply struct {
 	// Committed, unless zero, is a committed entry that the asker's log has.
 	Committed Position
 	Entries   []Entry
-	// HasMore reports that the responder has applied entries after Entries.
-	HasMore bool
-	IsHot   bool
 	// NeedsState reports that the responder no longer has the entries, or that the asker's state contradicts its own.
 	NeedsState bool
 }

@@ -74,3 +74,6 @@ func (p *Process) takeBatchDuration() time.Duration {
 	}
 	return time.Duration(float64(cpuTime) / machine.Capacity.CoreShare)
 }
+
+// ChargeCPU adds duration to the CPU time of the running batch, for work that does not follow from its messages.
+func (m *Machine) ChargeCPU(duration time.Duration) { m.process.batchCPUTime += duration }

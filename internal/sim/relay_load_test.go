@@ -10,9 +10,8 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
-// The replicas of 576 nodes fetch 22 MB/s of entries here, as those of 4,096 nodes do at the design load.
-// One member's link has 12.5 MB/s.
-func TestReplicaSyncsAboveOneMemberLinkMissNoRead(t *testing.T) {
+// If each relay received every value that is written, the members would send 22 MB/s here. One member's link has 12.5 MB/s.
+func TestHeavilyWrittenHotShardMissesNoRead(t *testing.T) {
 	t.Parallel()
 	const duration, writeCount, valueSize = 5 * time.Second, 1400, 1 << 10
 	config := sim.Config{

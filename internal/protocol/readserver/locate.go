@@ -1,0 +1,153 @@
+package readserver
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// A batch names the keys of a range unless it has minRangeKeyCount of them, because a range costs more bytes.
+	minRangeKeyCount = 3
+	// maxNamedKeyCount keeps a typical LocateReply within the datagrams of one message.
+	maxNamedKeyCount = 256
+	// relaysPerSlotMember is the number of a hot shard's relays whose batches one member of a slot takes.
+	relaysPerSlotMember = 16
+	// minLocateHedgeDelay exceeds the interval between the barriers of a wide slot.
+	minLocateHedgeDelay = 50 * time.Millisecond
+)
+
+// locateCall is one LocateRequest of a relay, and the reads that wait for it.
+type locateCall struct {
+	relay    *relay
+	request  wire.LocateRequest
+	deadline time.Duration
+	// namedReads has the indexes of request.Keys, and ranges those of request.Ranges.
+	namedReads []*mergedRead
+	ranges     []rangeReads
+}
+
+type rangeReads struct {
+	query *rangeQuery
+	reads []*mergedRead
+}
+
+// locateBatch asks a member where the keys' records are, and then fetches the pages and the values on this node.
+func (r *relay) locateBatch(reads []relayedRead) {
+	s, call, merged := r.server, &locateCall{relay: r, request: wire.LocateRequest{SlotWidth: 1}}, r.mergeReads(reads)
+	slices.SortFunc(merged, func(first, second *mergedRead) int { return strings.Compare(first.request.Key, second.request.Key) })
+	if r.kind == wire.RelayForShard {
+		merged = call.addRanges(merged)
+		call.request.NeedsSplitKeys = s.shards[r.shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
+		// The members' own hint for the width would arrive only after they have fallen behind.
+		if len(reads) > 1 || s.isShardHot(r.shard) {
+			call.request.SlotWidth = uint8(min(1+(s.getRelayCount()-1)/relaysPerSlotMember, s.directory.Catalog.Roster.GroupSize))
+		}
+	}
+	for _, read := range merged {
+		if len(call.namedReads) == maxNamedKeyCount {
+			r.deferReads(read)
+			continue
+		}
+		call.namedReads, call.request.Keys = append(call.namedReads, read), append(call.request.Keys, read.request.Key)
+		call.countRead(read)
+	}
+	s.groups.CallMember(groupclient.MemberCall{
+		Shard: r.shard, Class: wire.ClassRead, Deadline: call.deadline, SlotWidth: call.request.SlotWidth, Latency: &s.locateLatency,
+		BuildRequest: call.buildRequest, Done: call.handleReply,
+	})
+}
+
+// addRanges takes reads in key order, and returns those whose keys the request must name, in that order.
+func (call *locateCall) addRanges(reads []*mergedRead) (remaining []*mergedRead) {
+	s, shard := call.relay.server, call.relay.shard
+	for table := &s.shards[shard].ranges; len(reads) > 0; {
+		_, keys := table.findRange(reads[0].request.Key)
+		count := 1
+		for count < len(reads) && keys.ContainsKey(reads[count].request.Key) {
+			count++
+		}
+		var added rangeReads
+		if table.hasRanges() && count*int(s.config.ReadWeight) >= minRangeKeyCount {
+			added.query = s.rangeCache.startQuery(s.endpoint.Clock.Now(), shard, keys)
+		}
+		for _, read := range reads[:count] {
+			if added.query == nil || read.hasMissedRange || !added.query.request.Keys.ContainsKey(read.request.Key) {
+				remaining = append(remaining, read)
+			} else {
+				added.reads = append(added.reads, read)
+				call.countRead(read)
+			}
+		}
+		if reads = reads[count:]; added.query != nil {
+			call.ranges, call.request.Ranges = append(call.ranges, added), append(call.request.Ranges, added.query.request)
+		}
+	}
+	return remaining
+}
+
+func (call *locateCall) countRead(read *mergedRead) {
+	call.request.Weight, call.deadline = call.request.Weight+read.request.Weight, max(call.deadline, read.operation.Deadline)
+}
+
+func (call *locateCall) buildRequest(group wire.GroupAddress) wire.Value {
+	request := call.request
+	// A hedge is no further demand.
+	request.Group, call.request.Weight = group, 0
+	return &request
+}
+
+func (call *locateCall) handleReply(body wire.Value) {
+	r, s := call.relay, call.relay.server
+	defer r.batcher.FinishBatch()
+	reply, isReply := body.(*wire.LocateReply)
+	if !isReply || len(reply.Ranges) != len(call.ranges) {
+		call.refuseReads()
+		return
+	}
+	s.shards[r.shard].ranges.learnSplitKeys(s.endpoint.Clock.Now(), reply.SplitKeys)
+	for _, read := range call.namedReads {
+		r.resolveRead(read, reply.Keys, reply.IsHot)
+	}
+	for position, waiting := range call.ranges {
+		confirmed := s.rangeCache.finishQuery(waiting.query, reply.Ranges[position])
+		for _, read := range waiting.reads {
+			if read.hasMissedRange = confirmed == nil || !confirmed.Keys.ContainsKey(read.request.Key); read.hasMissedRange {
+				r.deferReads(read)
+			} else {
+				s.endpoint.Counters.RangeReads += uint64(len(read.reads))
+				r.resolveRead(read, confirmed.Locations, reply.IsHot)
+			}
+		}
+	}
+}
+
+func (call *locateCall) refuseReads() {
+	reads := call.namedReads
+	for _, waiting := range call.ranges {
+		call.relay.server.rangeCache.finishQuery(waiting.query, nil)
+		reads = append(reads, waiting.reads...)
+	}
+	for _, read := range reads {
+		call.relay.answerReads(read, nil, wire.RefusalUnavailable)
+	}
+}
+
+func (r *relay) resolveRead(read *mergedRead, locations wire.Locations, isShardHot bool) {
+	location, isFound := index.FindLocation(locations, read.request.Key)
+	if !isFound {
+		r.answerReads(read, nil, wire.RefusalUnavailable)
+		return
+	}
+	r.server.resolveLocation(read.operation, location, &read.request, func(reply *wire.ReadReply) {
+		if reply != nil {
+			// A member does not see the keys of a range, so the relay reports the hot ones.
+			reply.IsHot, reply.IsKeyHot = isShardHot, float64(read.request.Weight) > hotKeyRate*r.batcher.Interval.Seconds()
+		}
+		r.answerReads(read, reply, wire.RefusalMissingCopy)
+	})
+}

@@ -1,0 +1,104 @@
+package readserver
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+const (
+	// A hot shard has a relay and a range for each nodesPerRelay nodes, up to maxRelayCount. Whatever keys are read,
+	// that bounds the batches that its members receive.
+	nodesPerRelay, maxRelayCount = 8, 128
+	// Each node has about one turn as a shard's relay in relayCycleDuration, so a turn has the same number of reads
+	// in a cluster of any size. Each turn costs the members the bytes of a range.
+	relayCycleDuration = 32 * time.Second
+	// laneDistance separates the lanes of one key by more nodes than a lane advances in 10 s.
+	laneDistance = 101
+	// The first sharedAttemptCount attempts of a read go to the relay of its range and to that relay's standby. Later ones
+	// go to random relays of the shard, so that no choice of keys can overload all relays that a read tries.
+	sharedAttemptCount = 2
+	// spareRelayCount is the number of suspected relays that an attempt can pass over.
+	spareRelayCount = 2
+	// minShardRelayHedgeDelay lets a relay wait for its batch and a barrier, and hedge once itself.
+	minShardRelayHedgeDelay = 120 * time.Millisecond
+)
+
+// relayRoute selects the relays of one read. They come from the whole roster, and all coordinators with the same route
+// select the same ones. The secret group ID hides them from an insider.
+type relayRoute struct {
+	kind wire.RelayKind
+	// seed is the hash of a hot key, or the index of a shard's relay. Only a hot key has a lane.
+	seed  uint64
+	lane  int
+	tried []wire.NodeID
+}
+
+func (s *Server) getRelayCount() int {
+	return min(max(len(s.directory.Catalog.Roster.Order)/nodesPerRelay, 1), maxRelayCount)
+}
+
+// routeByRange gives each range its own relay as the first lane. Further lanes use consecutive relays from a secret one.
+func (s *Server) routeByRange(shard wire.ShardID, key string) *relayRoute {
+	relayCount := s.getRelayCount()
+	rangeIndex, laneCount := s.shards[shard].ranges.routeKey(key, relayCount)
+	relayIndex := uint64(rangeIndex)
+	if lane := s.endpoint.Random.IntN(laneCount); lane > 0 {
+		relayIndex = rand.NewPCG(uint64(s.directory.GetDescriptor(shard).Group.ID), relayIndex).Uint64() + uint64(lane)
+	}
+	return &relayRoute{kind: wire.RelayForShard, seed: relayIndex % uint64(relayCount)}
+}
+
+// sendRelayedRead hedges only to other relays. Members would receive the hedges of all reads just when they are slow.
+func (s *Server) sendRelayedRead(operation pstore.Operation, lookup wire.ReadRequest, route *relayRoute, done func(*wire.ReadReply)) {
+	latency := &s.relayLatency
+	if route.kind == wire.RelayForShard {
+		latency = &s.shardRelayLatency
+		lookup.NeedsSplitKeys = s.isShardHot(operation.Shard) && s.shards[operation.Shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
+	}
+	s.groups.CallMember(groupclient.MemberCall{
+		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, Latency: latency,
+		SelectRelay: func(group wire.GroupAddress) wire.NodeID { return s.selectRelay(route, group.ID) },
+		BuildRequest: func(group wire.GroupAddress) wire.Value {
+			request := lookup
+			request.Group, request.Relay = group, route.kind
+			return &request
+		},
+		Done: func(body wire.Value) { done(s.acceptReply(operation.Shard, lookup.Key, body)) },
+	})
+}
+
+// selectRelay advances route to its next attempt.
+func (s *Server) selectRelay(route *relayRoute, group wire.GroupID) wire.NodeID {
+	switch attemptCount := len(route.tried); {
+	case route.kind == wire.RelayForSelf && attemptCount == 0:
+		route.tried = append(route.tried, s.endpoint.Self)
+		return s.endpoint.Self
+	case route.kind == wire.RelayForSelf, route.kind == wire.RelayForShard && attemptCount >= sharedAttemptCount:
+		route.kind, route.seed = wire.RelayForShard, uint64(s.endpoint.Random.IntN(s.getRelayCount()))
+	}
+	candidates := s.endpoint.OrderCandidates(s.listRelays(route, group), 0)
+	relay := candidates[max(0, slices.IndexFunc(candidates, func(node wire.NodeID) bool { return !slices.Contains(route.tried, node) }))]
+	route.tried = append(route.tried, relay)
+	return relay
+}
+
+// listRelays returns the relay of the current turn and its standbys. Each advances by one node in a turn.
+func (s *Server) listRelays(route *relayRoute, group wire.GroupID) []wire.NodeID {
+	order, offsets := s.directory.Catalog.Roster.Order, rand.NewPCG(route.seed, uint64(group))
+	turnMillis := uint64(groupclient.SlotDuration.Milliseconds())
+	if route.kind == wire.RelayForShard {
+		turnMillis = uint64(int(relayCycleDuration.Milliseconds()) * s.getRelayCount() / max(len(order), nodesPerRelay))
+	}
+	// Each relay has a phase of its own, so that the ranges are not all fetched at once.
+	turn := (uint64(s.endpoint.GetTimestamp()) + offsets.Uint64()%turnMillis) / turnMillis
+	relays := make([]wire.NodeID, len(route.tried)+1+spareRelayCount)
+	for position := range relays {
+		relays[position] = order[(offsets.Uint64()+turn+laneDistance*uint64(route.lane))%uint64(len(order))]
+	}
+	return relays
+}
