@@ -72,6 +72,8 @@ func TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother(t *testing.T) {
 		if isOverwritten {
 			current = f.saveVia(f.getLeader(), f.NewPut(0, objectSize))
 		}
+		// After a flush, an identical request replaces the copies of its key with its own.
+		f.flush()
 		f.releaseMessages(proposals)
 		if result, err := second.wait(f); isOverwritten {
 			f.require(errors.Is(err, api.ErrWriteIDRequired), "the second request returned %+v and %v after another write", result, err)
