@@ -350,7 +350,8 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | The checkpoint of an unread file was accepted for any other | fixed | [checkpoint-accepts-other-file](bug-checkpoint-accepts-other-file.md) |
 | A brief jump of the clocks during writes without an ID stopped all writes | open, in whole or in part | [clock-jump-with-derived-ids](bug-clock-jump-with-derived-ids.md) |
 | Objects were deleted while the only state outside a zone referred to them | fixed | [deletion-precedes-zone-confirmation](bug-deletion-precedes-zone-confirmation.md) |
-| A PUT without an ID was acknowledged with another request's result | fixed; open after a backward step of the clocks | [derived-id-collision](bug-derived-id-collision.md) |
+| A half-full shard did not resolve an old write ID | fixed | [resolve-refused-in-half-full-shard](bug-resolve-refused-in-half-full-shard.md) |
+| A PUT without an ID was acknowledged with another request's result | fixed | [derived-id-collision](bug-derived-id-collision.md) |
 | `token revoke ID` missed a descendant after the ID's tombstone was dropped | fixed | [dropped-tombstone-hides-descendant](bug-dropped-tombstone-hides-descendant.md) |
 | A cluster that was created with a fast clock refused restores | fixed | [fast-creation-clock-refuses-restores](bug-fast-creation-clock-refuses-restores.md) |
 | A writer whose clock is ahead needs the system shard | open, in whole or in part | [fast-writer-needs-system-shard](bug-fast-writer-needs-system-shard.md) |

@@ -11,4 +11,6 @@ Entries before format 5 record none. A new version instead would have applied a 
 
 **Cost.** One more result for each such request.
 
-**Test.** `TestIdenticalWriteOfAKeptKeyResolvesAsSavedUntilTheNextRestore`.
+**Later.** Such a write [has no resolvable ID](writes-without-an-id.md) from format 7 on, so the marker is gone.
+
+**Test.** `TestIdenticalRequestRepeatsTheVersionOfAKeyThatARestoreHasKept`.

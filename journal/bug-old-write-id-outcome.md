@@ -10,6 +10,6 @@
 A client that is away for over 15 minutes can still get `expired`, which is true: bounded memory cannot keep every result.
 The same holds for an ID that is resolved as `failed`, which the first fix missed (`check-writes-failed-old-id-expires-at-once`).
 
-**Cost.** Such a result lasts up to twice as long, so it is refused with `shard-full` once the shard is at half of its limit.
+**Cost.** Such a result lasts up to twice as long, so it is refused with `shard-full` once such results take half of the limit. At first [every result counted](bug-resolve-refused-in-half-full-shard.md).
 
 **Tests.** `TestResultOfOldWriteIDLastsFifteenMinutes` and `TestOldWriteIDStaysFailedForFifteenMinutesAfterItsResolution` in the simulator.

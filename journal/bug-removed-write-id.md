@@ -6,7 +6,7 @@
 
 **Cause.** The node made its own ID, and neither client compared it.
 
-**Fix.** Both clients compare the response's ID, and report `unknown` if it differs. That alone leaves a wrong `failed` when the response is lost, so they also send the ID in `Shiftkv-Write-Id`. A proxy must already forward `Shiftkv-*` headers for any answer to count.
+**Fix.** Both clients compare the response's ID, and report `unknown` if it differs or is missing. That alone leaves a wrong `failed` when the response is lost, so they also send the ID in `Shiftkv-Write-Id`. A proxy must already forward `Shiftkv-*` headers for any answer to count.
 
 **Cost.** 56 bytes in each write.
 

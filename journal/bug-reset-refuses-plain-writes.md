@@ -16,4 +16,6 @@ The shard records its version at the opening, and a marker for each key that is 
 
 **Cost.** In those 16 minutes a write without an ID reads its key's page, and a deleted key takes one more result. Resolving a derived ID needs the system shard, for at most one commit a minute. So does one client ID in 60,000, which ends a minute too.
 
-**Tests.** `TestResetRefusesOnlyTheWritesWithoutIDThatMayUndoAnother`, `TestCatalogRecordsTheCancellationOfADerivedID` and `TestLostShardIsRestoredAlone`.
+**Later.** [A derived ID cannot be resolved](writes-without-an-id.md) from format 7 on, which removed the third row and its commits.
+
+**Tests.** `TestResetRefusesOnlyTheWritesWithoutIDThatMayUndoAnother` and `TestLostShardIsRestoredAlone`.

@@ -13,4 +13,4 @@ The ID that a node derives for a request without one is up to a minute ahead. Wa
 
 **Cost.** A backup that is only minutes old may wait, at most 5 minutes, before anything is closed. A backup of an earlier release lacks the time, and waits if it is under 10 minutes old.
 
-**Tests.** `TestRestoreExpiresTheIDOfEverySavedWrite` and `TestRestoreExpiresADerivedIDWithoutWaiting`.
+**Tests.** `TestRestoreExpiresTheIDOfEverySavedWrite` and `TestRestoreDoesNotWaitForADerivedID`.

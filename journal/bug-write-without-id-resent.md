@@ -13,6 +13,8 @@ These simpler designs give wrong answers:
 - A redirect to a URL with a new ID applies a resent request a second time.
 - Applying a copy again while the key is unchanged invalidates the version that the client was given.
 
+The derived ID was returned to the client at first, and [no longer is](writes-without-an-id.md).
+
 **Cost.** Without an ID, A, B, A within 20 minutes gets 428, and so does a retry whose condition has become true. Such a write needs up to 22 more lookups in memory.
 A copy that arrives after its original's result has expired is a new request.
 

@@ -12,7 +12,7 @@ A test without a package name is in `internal/sim`. A name that ends in `.yaml` 
 | Flipped bits in logs and copies | `TestFlippedBitsAreDetectedAndAuthorizeNoDeletion` |
 | Every flipped bit and truncation of a record | `internal/protocol/wire`: `TestDiskRecordDetectsEveryFlippedBitAndTruncation` |
 | Damaged and truncated store files | `internal/server/storage`: `TestDamageAtOpenOrScanSaysWhatToDo`, `TestTruncatedManifestGivesAnOldStateOrAnError` |
-| A request body that is cut short | `internal/server/httpapi`: `TestTruncatedBodyIsNeverStored` |
+| A request body that is cut short | `internal/server/httpapi/listener`: `TestTruncatedBodyIsNeverStored` |
 
 ## S2
 
@@ -48,7 +48,7 @@ A test without a package name is in `internal/sim`. A name that ends in `.yaml` 
 | Case | Test |
 |---|---|
 | The quorum is cut after one member has stored the write | `TestWriteWithoutQuorumIsUnknownUntilResolved` |
-| Outcomes over HTTP and in the client | `internal/server/httpapi`: `TestBackendErrorsKeepTheirOutcomeAndLoseTheirText`; `client`: `TestWriteOutcomes` |
+| Outcomes over HTTP and in the client | `internal/server/httpapi/publichandler`: `TestBackendErrorsKeepTheirOutcomeAndLoseTheirText`; `client`: `TestWriteOutcomes` |
 
 ## S5
 
@@ -56,7 +56,7 @@ A test without a package name is in `internal/sim`. A name that ends in `.yaml` 
 |---|---|
 | A lost reply, an overwrite and a retry | `TestRetryAfterOverwriteReturnsFirstResult`, `TestCrashMakesAPendingWriteUnknown` |
 | Retention and clocks | `TestResultLastsFifteenMinutesAndThenExpires`, `TestOneWrongClockCannotExpireWriteIDs`, `TestMinorityOfWrongClocksDoesNotAffectCutoffs` |
-| An ID that is used again | `internal/protocol/index`: `TestWriteIDIsBoundToItsKeyAndRequest`; `internal/server/httpapi`: `TestWriteIDsAndResolve` |
+| An ID that is used again | `internal/protocol/index`: `TestWriteIDIsBoundToItsKeyAndRequest`; `internal/server/httpapi/publichandler`: `TestWriteIDsAndResolve` |
 
 ## Under attack
 
@@ -95,7 +95,7 @@ A test without a package name is in `internal/sim`. A name that ends in `.yaml` 
 | nats-server#7567 | A paused minority, a power loss, and another paused minority | `TestSwappedPauseAfterPowerLossLosesNoWrite` |
 | nats-server#7549 | Flipped bits and truncated files | The tests of S1, and `TestReadReplacesDamagedAndLostCopies` |
 | tikv/client-go#1001 | Every node answers "busy" | `TestRequestsEndByDeadlineWhenEveryPeerIsBusy`; `client`: `TestBusyClusterIsNotAmplifiedAndReadsEndByTheirDeadline` |
-| consul#12593 | Clients retry at once and without limit | `TestRetryStormIsShedAndEndsUnaided`; `internal/server/httpapi`: `TestOverloadIsRefusedWithRetryAfter`; `overload.yaml` |
+| consul#12593 | Clients retry at once and without limit | `TestRetryStormIsShedAndEndsUnaided`; `internal/server/httpapi/publichandler`: `TestOverloadIsRefusedWithRetryAfter`; `overload.yaml` |
 | foundationdb#1045 | One key takes a third of the reads, and its known holders are blocked | `TestHotKeyIsRelayedWithinLoadRatio`; `breaking-story.yaml` |
 
 ## Attacks
