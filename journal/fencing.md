@@ -51,6 +51,8 @@ of 10 s instead of 36, and 1 without the condition on the catalog.
 
 [Outdated rosters](bug-outdated-roster-renews-lease.md) and [further old disks](bug-old-disks-renew-lease.md) later needed stricter rules.
 
+Polls have since moved to [`rpc.FanOut`](fan-outs.md), which has the figures for 16,384 nodes.
+
 ## Limits
 
 - If half of the nodes are removed or unreachable, they cannot tell a reset from a lost zone, so no design can both keep them serving

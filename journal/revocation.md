@@ -25,7 +25,7 @@ resolving and the repetition of a saved write never checked the catalog's age at
 
 ## What remains, and why
 
-- A node that reaches no shard shows health to a revoked token. It cannot tell that token from the operator's.
+- A node that reaches no shard shows health to a revoked token if half of the nodes have no newer catalog. Above 128 nodes, a [sample](fan-outs.md) shows that.
 - The recovery of a stalled system shard cannot ask that shard. It uses any data shard's floor, or else needs half of the nodes to
   have no newer catalog. A revoked token passes only if all of those missed the revocation or lost it with their disks.
 - `token revoke ID` spares the tokens that this one created. Otherwise the renewal of an administrator's token would revoke every

@@ -138,7 +138,8 @@ func measurePartitions(t *testing.T, nodeCount int) map[string]phaseLoad {
 	return loads
 }
 
-// The budgets hold at any size. Their messages are for each member of a group.
+// The budgets count messages for each member of a group. Above 1,023 nodes, each node is also in more groups, and the peak
+// exceeds them (journal/fan-outs.md).
 var (
 	partitionBudget = phaseLoad{mean: nodeLoad{messages: 18, syncs: 0.3, handshakes: 0.15}, peak: nodeLoad{messages: 45, syncs: 1, handshakes: 0.5}}
 	recoveryBudget  = phaseLoad{mean: nodeLoad{messages: 5, syncs: 0.7, handshakes: 0.15}, peak: nodeLoad{messages: 20, syncs: 2, handshakes: 1}}
