@@ -38,10 +38,6 @@ type CatalogHistory interface {
 	VisitRevokedTokens(yield func(wire.Digest, string) bool)
 	// GetSubjectVersion returns the version of the last update with subject among its Subjects, or zero.
 	GetSubjectVersion(subject string) wire.Version
-	// GetKeyReleaseVersion returns the version of the update with key among its DeleteInitialKeys, or zero.
-	GetKeyReleaseVersion(key wire.PublicKey) wire.Version
-	// GetRetiredKeys returns the last value of each node in CatalogUpdate.RetiredKeys.
-	GetRetiredKeys() map[wire.NodeID][]byte
 }
 
 // AuditLog holds the latest values of CatalogUpdate.AuditEntry, oldest first, and counts the earlier ones.
@@ -76,12 +72,6 @@ type InitialKey struct {
 	Node wire.NodeID
 }
 
-// RetiredKeys has the concatenated fingerprints of the keys that a node has replaced.
-type RetiredKeys struct {
-	Node         wire.NodeID
-	Fingerprints []byte
-}
-
 // CatalogUpdate changes the catalog.
 type CatalogUpdate struct {
 	// ExpectedVersion, unless zero, fails the update with ErrPreconditionFailed at any other version.
@@ -107,8 +97,6 @@ type CatalogUpdate struct {
 	// PutInitialKeys and DeleteInitialKeys change Catalog.InitialKeys.
 	PutInitialKeys    []InitialKey
 	DeleteInitialKeys []wire.PublicKey
-	// RetiredKeys replaces the list of each of its nodes.
-	RetiredKeys []RetiredKeys
 	// AwaitFirstJoins and CompleteFirstJoins change Catalog.UnjoinedNodes.
 	AwaitFirstJoins    []wire.NodeID
 	CompleteFirstJoins []wire.NodeID

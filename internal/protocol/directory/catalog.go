@@ -22,7 +22,6 @@ import (
 const (
 	nodeKeyPrefix     = "node/"
 	initialKeyPrefix  = "key/"
-	retiredKeyPrefix  = "retired/"
 	absenceKeyPrefix  = "absence/"
 	resetKeyPrefix    = "reset/"
 	tokenKeyPrefix    = catalogtable.TokenKeyPrefix
@@ -154,9 +153,6 @@ func EncodeUpdate(update api.CatalogUpdate) (records []wire.Record) {
 	}
 	for _, key := range update.DeleteInitialKeys {
 		addRecord(getInitialKeyName(key), nil)
-	}
-	for _, retired := range update.RetiredKeys {
-		records = append(records, wire.Record{Key: getNodeKey(retiredKeyPrefix, retired.Node), Version: 1, Inline: retired.Fingerprints})
 	}
 	for _, id := range update.AwaitFirstJoins {
 		addRecord(getNodeKey(unjoinedKeyPrefix, id), &id)

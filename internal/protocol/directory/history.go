@@ -2,7 +2,6 @@ package directory
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"strings"
 
 	"github.com/tidwall/btree"
@@ -46,25 +45,6 @@ func (history catalogHistory) GetSubjectVersion(subject string) wire.Version {
 	// Format versions 3 and 4 stored every holder's name unhashed.
 	unhashed, _ := history.records.Get(subjectKeyPrefix + subject)
 	return max(record.Version, unhashed.Version)
-}
-
-func (history catalogHistory) GetKeyReleaseVersion(key wire.PublicKey) wire.Version {
-	if record, _ := history.records.Get(getInitialKeyName(key)); record.IsTombstone {
-		return record.Version
-	}
-	return 0
-}
-
-func (history catalogHistory) GetRetiredKeys() map[wire.NodeID][]byte {
-	fingerprints := map[wire.NodeID][]byte{}
-	history.records.Ascend(retiredKeyPrefix, func(key string, record wire.Record) bool {
-		id, hasPrefix := strings.CutPrefix(key, retiredKeyPrefix)
-		if hasPrefix && len(id) == 2 {
-			fingerprints[wire.NodeID(binary.BigEndian.Uint16([]byte(id)))] = record.Inline
-		}
-		return hasPrefix
-	})
-	return fingerprints
 }
 
 // holderDigestSize keeps the tombstone of a holder smaller than the space that the revocation of any token frees.

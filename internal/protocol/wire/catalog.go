@@ -44,7 +44,7 @@ type Node struct {
 // NodeSteps is a set of steps that a node performs by itself. The protocol packages ignore it.
 type NodeSteps uint8
 
-// The steps. A node performs the three steps of a key replacement in this order.
+// The steps. A node performs the three steps of a key replacement in this order, and before StepJoin.
 const (
 	// StepJoin clears IsDraining once the node is ready.
 	StepJoin NodeSteps = 1 << iota

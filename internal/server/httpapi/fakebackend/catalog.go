@@ -40,8 +40,4 @@ func (emptyHistory) VisitRevokedTokens(func(wire.Digest, string) bool) {}
 
 func (emptyHistory) GetSubjectVersion(string) wire.Version { return 0 }
 
-func (emptyHistory) GetKeyReleaseVersion(wire.PublicKey) wire.Version { return 0 }
-
-func (emptyHistory) GetRetiredKeys() map[wire.NodeID][]byte { return nil }
-
 func (emptyHistory) GetCompactionVersion() wire.Version { return 0 }
