@@ -1,4 +1,4 @@
-package adminhandler
+package httpapi
 
 import (
 	"net/http"
@@ -11,10 +11,11 @@ import (
 )
 
 func TestStatusAndMetricsReportAnUnknownCommand(t *testing.T) {
-	f := startFixture(t, fixtureConfig{Genesis: wire.Genesis{ShardCount: 2}})
+	f := startFixture(t, Config{Genesis: wire.Genesis{ShardCount: 2}})
 	f.ConfigureBackend(func() {
 		f.Backend.Shards[1], f.Backend.CommandError, f.Backend.Status.Counters.UnknownCommands = nil, "command has the unknown kind 99", 1
 	})
+	f.BaseURL = "http://" + f.server.GetAdminAddress()
 	for path, expected := range map[string]string{
 		adminapi.StatusPath: "cannot decode a committed command: command has the unknown kind 99",
 		"/metrics":          "\nshiftkv_unknown_commands_total 1\n",
