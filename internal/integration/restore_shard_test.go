@@ -65,7 +65,8 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	}
 	requireNoError(t, os.WriteFile(inputPath, []byte(input.String()), 0o600))
 	start("import %s", inputPath).requireExit(t, 0, "")
-	start("import %s --part 1/2", inputPath).requireExit(t, 0, "")
+	importID := strings.TrimSpace(start("import start").requireExit(t, 0, ""))
+	start("import %s --id %s --part 1/2", inputPath, importID).requireExit(t, 0, "")
 	start("backup create %s", backupPath).requireExit(t, 0, "")
 	var status adminapi.ClusterStatus
 	requireNoError(t, json.Unmarshal([]byte(start("status --json").requireExit(t, 0, "")), &status))
@@ -124,9 +125,13 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	if code, body := sendRequest(http.MethodPut, survivorURL+"/v1/kv/"+lastKey, cluster.Token, "copy"); code != http.StatusPreconditionRequired {
 		t.Errorf("a write without an ID returned %d: %s", code, body)
 	}
-	start("import %s --part 2/2", inputPath).requireExit(t, 1, "reset a shard")
+	start("import %s --id %s --part 2/2", inputPath, importID).requireExit(t, 1, "reset")
+	start("import %s --id %s --part 1/2", inputPath, importID).requireExit(t, 1, "reset")
+	start("import finish %s", importID).requireExit(t, 1, "reset")
 	requireValue(t, survivorURL, lastKey, "new")
-	start("import %s --part 1/2", inputPath).requireExit(t, 0, "")
-	start("import %s --part 2/2", inputPath).requireExit(t, 0, "")
+	importID = strings.TrimSpace(start("import start").requireExit(t, 0, ""))
+	start("import %s --id %s --part 1/2", inputPath, importID).requireExit(t, 0, "")
+	start("import %s --id %s --part 2/2", inputPath, importID).requireExit(t, 0, "")
+	start("import finish %s", importID).requireExit(t, 0, "")
 	requireValue(t, survivorURL, lastKey, fmt.Sprintf("%0200d", lastIndex))
 }
