@@ -10,6 +10,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/attacker"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
+	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -30,6 +31,7 @@ type Event struct {
 	BackupAt time.Duration
 	// WriteShare is the share of the writes that a FaultLoseWriteReplies affects.
 	WriteShare float64
+	Slowdown   slowdown.Slowdown
 }
 
 // IsDiskFault reports whether the event empties or rolls back a disk. Such an event has exactly one node.
@@ -45,9 +47,9 @@ type planner struct {
 	events       []Event
 }
 
-// Build returns the events of s, sorted by Start. Apart from FaultKillAll and FaultKillMachine, events that overlap
-// in time have no node in common, so crashes add to the attacked nodes. FaultKillMachine kills machineNodes, or acts
-// like FaultKill if there are none.
+// Build returns the events of s, sorted by Start. Apart from FaultKillAll, FaultKillMachine and FaultSlowMachine, events
+// that overlap in time have no node in common, so crashes add to the attacked nodes. FaultKillMachine kills
+// machineNodes, or acts like FaultKill if there are none.
 func Build(s scenario.Scenario, snapshot attacker.Snapshot, machineNodes []wire.NodeID) []Event {
 	p := planner{scenario: s, snapshot: snapshot, machineNodes: machineNodes, random: rand.New(rand.NewPCG(s.Seed, randomStream))}
 	for _, attack := range s.Attacks {
@@ -60,6 +62,10 @@ func Build(s scenario.Scenario, snapshot attacker.Snapshot, machineNodes []wire.
 			p.addRollingCrash(fault)
 		case fault.Kind == scenario.FaultLoseWriteReplies:
 			p.events = append(p.events, Event{Kind: fault.Kind, Start: fault.Start, End: end, WriteShare: fault.Share})
+		case fault.Kind == scenario.FaultSlowMachine:
+			nodes := p.getAllNodes()
+			p.random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+			p.events = append(p.events, Event{Kind: fault.Kind, Nodes: nodes[:fault.GetNodeCount(s.NodeCount)], Start: fault.Start, End: end, Slowdown: fault.Slowdown})
 		default:
 			p.addPeriodicFault(fault)
 		}
@@ -148,7 +154,8 @@ func (p *planner) addProcessEvents(event Event, nodeCount int) {
 func (p *planner) getIdleNodes(start, end time.Duration) []wire.NodeID {
 	var busyNodes []wire.NodeID
 	for _, event := range p.events {
-		if event.Kind != scenario.FaultKillAll && event.Start < end && start < event.End {
+		isExclusive := event.Kind != scenario.FaultKillAll && event.Kind != scenario.FaultSlowMachine
+		if isExclusive && event.Start < end && start < event.End {
 			busyNodes = append(busyNodes, event.Nodes...)
 		}
 	}

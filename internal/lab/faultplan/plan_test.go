@@ -111,3 +111,11 @@ func TestDiskFaultBoundWaitsForTwoRotationsOfEveryShard(t *testing.T) {
 		t.Fatal("a fault was refused after two rotations of every shard")
 	}
 }
+
+func TestSlowMachinesAreAlsoAttackedAndCrashed(t *testing.T) {
+	events := buildPlan(t, "attacks: [{share: 0.1}]\nfaults: [{kind: slow_machine, share: 1, sync_delay: 1s}, {kind: rolling_crash, share: 0.02, downtime: 10s}]")
+	attacked, others := getFaultedNodes(events, time.Minute)
+	if len(attacked) != 25 || len(others) != 256+5 {
+		t.Errorf("%d nodes are attacked and %d slow or crashed, expected 25 and 261", len(attacked), len(others))
+	}
+}

@@ -1,5 +1,5 @@
 // Package labnode runs a production node, and adds only what the harness needs to observe it and to run a
-// control: counter samples, a CPU profile and a signal that freezes the layout.
+// control: counter samples, a CPU profile, a signal that freezes the layout, and a disk that can be slow.
 package labnode
 
 import (
@@ -61,11 +61,15 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: nodeConfig.LogLevel}))
-	server, err := node.Start(nodeConfig, logger)
+	failures := make(chan error, 4)
+	fileSystem, err := openSlowFileSystem(options.ConfigPath, failures)
 	if err != nil {
 		return err
 	}
-	failures := make(chan error, 3)
+	server, err := node.StartOnFileSystem(nodeConfig, logger, fileSystem)
+	if err != nil {
+		return err
+	}
 	go func() { failures <- server.Wait(ctx) }()
 	go func() { failures <- writeSamples(ctx, server, options.SamplePath) }()
 	go func() { failures <- handleSignals(signals, server, options.ProfilePath) }()

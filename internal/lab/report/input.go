@@ -108,6 +108,7 @@ const (
 	FaultWipe         FaultKind = "wipe"
 	FaultOldDisk      FaultKind = "old_disk"
 	FaultPowerLoss    FaultKind = "power_loss"
+	FaultSlowMachine  FaultKind = "slow_machine"
 )
 
 // Fault is one fault of a set of nodes. An End of zero means that it lasted until the end of the run.

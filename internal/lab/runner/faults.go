@@ -27,6 +27,7 @@ var processFaultKinds = map[scenario.FaultKind]report.FaultKind{
 	scenario.FaultPause:       report.FaultPause,
 	scenario.FaultWipe:        report.FaultWipe,
 	scenario.FaultOldDisk:     report.FaultOldDisk,
+	scenario.FaultSlowMachine: report.FaultSlowMachine,
 }
 
 // runAttackPhase executes this machine's part of events, and returns when the phase has ended.
@@ -90,7 +91,11 @@ func (r *runner) runProcessEvents(ctx context.Context, events []faultplan.Event,
 			}
 		}
 		r.record.AddCount(fmt.Sprintf("%s faults, summed over nodes", event.Kind), len(nodes))
-		tasks.Go(func() { r.runProcessEvent(ctx, event, nodes, end, backups[index]) })
+		if event.Kind == scenario.FaultSlowMachine {
+			tasks.Go(func() { r.runSlowdown(ctx, event.Slowdown, nodes, end) })
+		} else {
+			tasks.Go(func() { r.runProcessEvent(ctx, event, nodes, end, backups[index]) })
+		}
 	}
 }
 

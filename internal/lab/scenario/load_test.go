@@ -23,6 +23,9 @@ func TestParseNamesTheLineOfEachMistake(t *testing.T) {
 		minimalScenario + "attacks:\n  - share: 0.01\n":                                           "line 6: attacks.0.share is 0.01",
 		minimalScenario + "probing:\n  share: 1\n":                                                "line 6: probing.share is 1",
 		minimalScenario + "faults:\n\n  - kind: pause\n":                                          "line 7: faults.0.downtime is 0s",
+		minimalScenario + "faults:\n  - {kind: slow_machine, share: 1}\n":                         "line 6: faults.0.sync_delay is 0s",
+		minimalScenario + "faults:\n  - {kind: slow_machine, paused_share: 0.3}\n":                "line 6: faults.0.max_pause is 0s",
+		minimalScenario + "faults:\n  - {kind: kill, downtime: 1s, sync_delay: 1s}\n":             "line 6: faults.0.kind is kill",
 		minimalScenario + "gates:\n  promises:\n    - A1\n    - A11\n":                            "line 8: gates.promises.1 is A11",
 		minimalScenario + "attacks:\n  - {share: 0.1, lossless_share: 1}\n":                       "line 6: attacks.0.mode is block",
 		minimalScenario + "attacks:\n  - {share: 0.1, mode: flood, flood_requests: large}\n":      "without keys.large_count",
@@ -65,5 +68,18 @@ func TestControlHasTheAttackAndLoadOfInsider(t *testing.T) {
 	insider.Name, insider.Faults, insider.Gates, insider.Cluster.IsLayoutFrozen = control.Name, nil, control.Gates, true
 	if !reflect.DeepEqual(insider, control) {
 		t.Errorf("control is %+v, expected %+v", control, insider)
+	}
+}
+
+func TestSlowMachinesAreTheOnlyDifferenceFromInsider(t *testing.T) {
+	insider, insiderErr := Load("../../../scenarios/insider.yaml", Overrides{})
+	slow, slowErr := Load("../../../scenarios/insider-slow-machines.yaml", Overrides{})
+	if insiderErr != nil || slowErr != nil {
+		t.Fatal(insiderErr, slowErr)
+	}
+	fault := slow.Faults[len(slow.Faults)-1]
+	insider.Name, insider.Faults = slow.Name, append(insider.Faults, fault)
+	if !reflect.DeepEqual(insider, slow) || fault.Kind != FaultSlowMachine || fault.GetNodeCount(slow.NodeCount) != slow.NodeCount/3 {
+		t.Errorf("the scenario is %+v, expected %+v with a third of the machines slow", slow, insider)
 	}
 }

@@ -4,6 +4,8 @@ package scenario
 import (
 	"math"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
 )
 
 // Scenario describes a cluster, its load and its faults. Every start time is an offset from the start of
@@ -293,6 +295,7 @@ const (
 	FaultKillAll          FaultKind = "kill_all"
 	FaultKillMachine      FaultKind = "kill_machine"
 	FaultLoseWriteReplies FaultKind = "lose_write_replies"
+	FaultSlowMachine      FaultKind = "slow_machine"
 )
 
 // Fault happens at the start of its window, and again every Period within it.
@@ -306,6 +309,8 @@ type Fault struct {
 	Downtime time.Duration `yaml:"downtime"`
 	// BackupAge is how long before a FaultOldDisk the data directory is copied.
 	BackupAge time.Duration `yaml:"backup_age"`
+	// Slowdown is zero unless Kind is FaultSlowMachine.
+	slowdown.Slowdown `yaml:",inline"`
 }
 
 // GetNodeCount returns Share of clusterSize, rounded down, but at least 1.

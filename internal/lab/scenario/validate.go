@@ -13,6 +13,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/probing"
+	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -22,6 +23,9 @@ const (
 	maxRate      = 1e6
 	// minRepeatPeriod bounds the number of events that one attack or fault expands to.
 	minRepeatPeriod = 50 * time.Millisecond
+	// These bound the rate of signals to a slow machine.
+	minMaxPause    = 10 * time.Millisecond
+	maxPausedShare = 0.9
 )
 
 var promisePattern = regexp.MustCompile(`^(S[1-5]|A[1-9]|A10)$`)
@@ -49,6 +53,7 @@ func validate(s *Scenario, root *yaml.Node) error {
 	}
 	for index, fault := range s.Faults {
 		v.enterItem("faults", index).validateFault(fault)
+		v.enterItem("faults", index).validateSlowdown(fault)
 	}
 	if s.Probing != nil {
 		v.enter("probing").validateProbing(*s.Probing, s.NodeCount)
@@ -185,14 +190,17 @@ func (v validator) validateProbing(settings Probing, nodeCount int) {
 func (v validator) validateFault(fault Fault) {
 	v.validateWindow(fault.Window)
 	requireOneOf(v, "kind", fault.Kind,
-		FaultRollingCrash, FaultKill, FaultPause, FaultWipe, FaultOldDisk, FaultKillAll, FaultKillMachine, FaultLoseWriteReplies)
+		FaultRollingCrash, FaultKill, FaultPause, FaultWipe, FaultOldDisk, FaultKillAll, FaultKillMachine, FaultLoseWriteReplies, FaultSlowMachine)
 	v.requireShare("share", fault.Share)
-	if fault.Kind == FaultLoseWriteReplies {
+	switch fault.Kind {
+	case FaultLoseWriteReplies:
 		v.require(fault.Share > 0, "share", fault.Share, "a positive share of the writes")
-	} else {
+	case FaultSlowMachine:
+		v.require(fault.Downtime == 0, "downtime", fault.Downtime, "no value, because this fault lasts for its window")
+	default:
 		v.requireDuration("downtime", fault.Downtime, minRepeatPeriod)
 	}
-	if fault.Kind == FaultLoseWriteReplies || fault.Kind == FaultRollingCrash {
+	if fault.Kind == FaultLoseWriteReplies || fault.Kind == FaultRollingCrash || fault.Kind == FaultSlowMachine {
 		v.require(fault.Period == 0, "period", fault.Period, "no value, because this fault is continuous")
 	} else if fault.Period != 0 {
 		v.requireDuration("period", fault.Period, minRepeatPeriod)
@@ -202,6 +210,21 @@ func (v validator) validateFault(fault Fault) {
 			fmt.Sprintf("a positive duration of at most start (%v)", fault.Start))
 	} else {
 		v.require(fault.BackupAge == 0, "backup_age", fault.BackupAge, "no value unless kind is old_disk")
+	}
+}
+
+func (v validator) validateSlowdown(fault Fault) {
+	if fault.Kind != FaultSlowMachine {
+		v.require(fault.Slowdown == slowdown.Slowdown{}, "kind", fault.Kind, "slow_machine, because the fault has its fields")
+		return
+	}
+	requireRange(v, "paused_share", fault.PausedShare, 0, maxPausedShare)
+	v.requireDuration("sync_delay", fault.SyncDelay, 0)
+	if fault.PausedShare > 0 {
+		v.requireDuration("max_pause", fault.MaxPause, minMaxPause)
+	} else {
+		v.require(fault.MaxPause == 0, "max_pause", fault.MaxPause, "no value without paused_share")
+		v.require(fault.SyncDelay != 0, "sync_delay", fault.SyncDelay, "a positive duration without paused_share")
 	}
 }
 

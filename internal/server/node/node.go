@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -54,6 +56,11 @@ var _ api.Backend = (*Node)(nil)
 // cannot fix has an ExitCode method that returns storage.ExitCodePermanent. Start also sets the
 // memory limit and the timer slack for the whole process.
 func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
+	return StartOnFileSystem(configuration, logger, vfs.Default)
+}
+
+// StartOnFileSystem is Start with the data directory on fileSystem, so that the harness can delay syncs.
+func StartOnFileSystem(configuration config.Node, logger *slog.Logger, fileSystem vfs.FS) (*Node, error) {
 	// This precedes the opening of the data directory, after which an earlier release would refuse it.
 	if err := configuration.CheckPlaintextListeners(); err != nil {
 		return nil, &ConfigurationError{Cause: err}
@@ -73,7 +80,7 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	if n.loop, err = eventloop.NewWithSystemTimer(eventloop.Hooks{EndBatch: n.endBatch, Flush: n.flushBatch}); err != nil {
 		return nil, err
 	}
-	if err := n.startComponents(configuration, loaded); err != nil {
+	if err := n.startComponents(configuration, loaded, fileSystem); err != nil {
 		if closeErr := n.closeComponents(); closeErr != nil && !errors.Is(err, closeErr) {
 			err = errors.Join(err, closeErr)
 		}
@@ -85,12 +92,13 @@ func Start(configuration config.Node, logger *slog.Logger) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) startComponents(configuration config.Node, loaded identity) (err error) {
+func (n *Node) startComponents(configuration config.Node, loaded identity, fileSystem vfs.FS) (err error) {
 	n.store, err = storage.Open(storage.Options{
 		Directory: configuration.DataDirectory,
 		Owner: storage.Owner{
 			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
 		},
+		FileSystem:          fileSystem,
 		Loop:                n.loop,
 		CacheSize:           n.resources.storageCacheSize,
 		MaxQueuedWriteBytes: n.resources.maxQueuedWriteBytes,

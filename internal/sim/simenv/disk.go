@@ -31,6 +31,8 @@ type pendingWrite struct {
 // runs at a time, and covers the writes that preceded its start.
 type Disk struct {
 	Conditions DiskConditions
+	// SyncDelay is added to Conditions.SyncLatency.
+	SyncDelay time.Duration
 	// IsOverloaded is the result of env.Disk.IsOverloaded.
 	IsOverloaded bool
 	// MaxPendingWriteCount, unless zero, is the number of pending writes above which env.Disk.IsQueueFull is true during a sync.
@@ -110,7 +112,7 @@ func (d *Disk) startSync(process *Process) {
 	d.isSyncing = true
 	d.SyncCount++
 	writeCount := len(d.pending)
-	process.world.Schedule(d.Conditions.SyncLatency.Draw(process.world.Random), func() {
+	process.world.Schedule(d.SyncDelay+d.Conditions.SyncLatency.Draw(process.world.Random), func() {
 		if !process.isStopped {
 			d.finishSync(process, writeCount)
 		}
