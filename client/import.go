@@ -115,7 +115,7 @@ type importBatch struct {
 func (batch *importBatch) encodeRequest(entryCount int) (url.Values, []byte) {
 	query := url.Values{"if_absent": {strconv.FormatBool(batch.options.IfAbsent)}, "delete": {strconv.FormatBool(batch.options.IsDelete)}}
 	if run := batch.options.Run; run != nil {
-		query.Set("run", run.ID)
+		run.addParameters(query)
 	}
 	if generation := batch.options.RestoreGeneration; generation != 0 {
 		query.Set("restore", strconv.FormatUint(generation, 10))

@@ -34,6 +34,8 @@ var ErrImportUnsettled = errors.New("the import could not end its run, so its de
 // Each method that takes a run may be repeated. It fails with ErrWriteCancelled if a shard refuses the run.
 type ImportRun struct {
 	ID string `json:"id"`
+	// Fence must be raised to resume the run after SuspendImportRun. The resumption stops every request with a lower one.
+	Fence uint32 `json:"fence"`
 	// Shards lists the shards of all keys of the run.
 	Shards []int `json:"-"`
 	// IsTransient says that the run ends with its process. It then expires after one hour without use instead of 72,
@@ -56,6 +58,7 @@ func NewImportRun(shards []int) *ImportRun {
 
 // OpenImportRun starts run. No other request does, and a repetition neither moves its start nor reopens it. If the token
 // has too many open runs, a transient one waits for one of them to end, and any other fails with ErrTooManyImports.
+// With a Fence, it is ResumeImportRun.
 func (client *Client) OpenImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
 	query := url.Values{"transient": {strconv.FormatBool(run.IsTransient)}}
 	if run.maxVersion != 0 {
@@ -67,6 +70,12 @@ func (client *Client) OpenImportRun(ctx context.Context, run *ImportRun) (Import
 // ResumeImportRun checks that every shard accepts the keys of run, and lets it continue after a restore that changed none.
 func (client *Client) ResumeImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
 	return client.sendRunAction(ctx, run, publicapi.RunResume)
+}
+
+// SuspendImportRun stops every request of run, until it is resumed with a greater Fence. The status covers the shards
+// that have run.
+func (client *Client) SuspendImportRun(ctx context.Context, run *ImportRun) (ImportRunStatus, error) {
+	return client.sendRunAction(ctx, run, publicapi.RunSuspend)
 }
 
 // RenewImportRun postpones the expiry of run. It fails if a shard may have lost keys that run has stored.
@@ -148,6 +157,11 @@ func (client *Client) sendRunAction(ctx context.Context, run *ImportRun, action 
 	return client.sendRunRequests(ctx, run, http.MethodPost, url.Values{"action": {action}})
 }
 
+func (run *ImportRun) addParameters(query url.Values) {
+	query.Set("run", run.ID)
+	query.Set("fence", strconv.FormatUint(uint64(run.Fence), 10))
+}
+
 // sendRunRequests continues after a refusal, so that a run also ends in the other shards.
 func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, method string, query url.Values) (ImportRunStatus, error) {
 	if len(run.Shards) == 0 {
@@ -155,7 +169,7 @@ func (client *Client) sendRunRequests(ctx context.Context, run *ImportRun, metho
 	}
 	total := ImportRunStatus{StartVersions: map[int]string{}}
 	var refusal error
-	query.Set("run", run.ID)
+	run.addParameters(query)
 	for shards := range slices.Chunk(run.Shards, publicapi.MaxRunShards) {
 		query.Set("shards", formatShards(shards))
 		var status ImportRunStatus

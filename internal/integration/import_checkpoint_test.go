@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -45,4 +46,28 @@ func TestImportAndRestoreSucceedIfTheirOutputFails(t *testing.T) {
 			t.Errorf("%v: got error %v and output %q, expected a success with a warning", arguments, err, output)
 		}
 	}
+}
+
+func TestDelayedRequestOfAFailedImportHidesNoKeyFromTheNext(t *testing.T) {
+	t.Parallel()
+	cluster, delayed := startBulkCluster(t, 1), make(chan func() int, 1)
+	proxyURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, forward func() int) {
+		delayed <- forward
+		writer.WriteHeader(http.StatusRequestEntityTooLarge)
+	})
+	arguments := []string{"import", cluster.writeFile("first", formatLines(t, racedValues)), "--checkpoint", cluster.getPath("checkpoint")}
+	cluster.requireRun(1, "resumes from", append(arguments, "--endpoints", proxyURL)...)
+	corrected := map[string]string{"put": "corrected", "deleted": "corrected", "other": "corrected"}
+	secondURL := cluster.interceptFirstImport(func(writer http.ResponseWriter, forward func() int) {
+		if status := (<-delayed)(); status != http.StatusConflict {
+			t.Errorf("the delayed request got status %d, expected 409", status)
+		}
+		forward()
+		writer.WriteHeader(http.StatusBadGateway)
+	})
+	cluster.requireRun(0, "", "import", cluster.writeFile("second", formatLines(t, corrected)), "--parallel", "1", "--endpoints", secondURL)
+	cluster.requireContent(corrected)
+	cluster.requireRun(0, "Skipped 3 keys", arguments...)
+	cluster.requireContent(corrected)
+	cluster.requireNoOpenImport()
 }

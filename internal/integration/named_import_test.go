@@ -380,11 +380,14 @@ func TestRequestsOfThePreviousRelease(t *testing.T) {
 	}{
 		{http.MethodGet, "fence=0&part=1&parts=2&input=0&head=0", http.StatusConflict},
 		{http.MethodGet, "fence=1", http.StatusConflict},
-		// These are the requests of Client.Import.
+		// These are the requests of Client.Import, and of a checkpoint.
 		{http.MethodGet, "fence=0", http.StatusOK},
 		{http.MethodPost, "fence=0&action=suspend", http.StatusOK},
 		{http.MethodPost, "action=resume", http.StatusConflict},
+		{http.MethodGet, "fence=1", http.StatusOK},
 		{http.MethodPost, "fence=0&action=complete", http.StatusOK},
+		{http.MethodGet, "fence=2", http.StatusConflict},
+		{http.MethodGet, "fence=4294967295", http.StatusBadRequest},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), test.method, job.Nodes[0].URL+publicapi.RunPath+"?shards=1&run="+id+"&"+test.query, nil)
 		requireNoError(t, err)

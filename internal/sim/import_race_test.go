@@ -22,8 +22,9 @@ type racedKey struct {
 // importRace is one import run, whose requests are duplicated, delayed and resumed beside writes of its keys.
 type importRace struct {
 	*Cluster
-	keys []*racedKey
-	run  wire.WriteID
+	keys  []*racedKey
+	run   wire.WriteID
+	fence wire.ImportFence
 }
 
 // retryCall sends a request through random nodes until it succeeds. With isDuplicated, each attempt is repeated later.
@@ -65,7 +66,7 @@ func (r *importRace) updateRun(action wire.ImportAction) api.ImportRunResult {
 			// A seed's write IDs may expire within 2 s.
 			r.run = r.drawWriteID()
 		}
-		request := api.ImportRunRequest{Shards: r.listShards(), Command: wire.ImportCommand{Action: action, ID: r.run}, TokenHash: r.Genesis.Tokens[0].Hash}
+		request := api.ImportRunRequest{Shards: r.listShards(), Command: wire.ImportCommand{Action: action, ID: r.run, Fence: r.fence}, TokenHash: r.Genesis.Tokens[0].Hash}
 		return func(operations api.Operations, done func(api.ImportRunResult, error)) {
 			operations.UpdateImportRun(request, done)
 		}
@@ -73,7 +74,7 @@ func (r *importRace) updateRun(action wire.ImportAction) api.ImportRunResult {
 }
 
 func (r *importRace) newImportAttempt(keys []*racedKey) func(api.Operations, func(api.ImportResult, error)) {
-	request := api.ImportRequest{ID: r.drawWriteID(), Run: r.run, TokenHash: r.Genesis.Tokens[0].Hash}
+	request := api.ImportRequest{ID: r.drawWriteID(), Run: r.run, Fence: r.fence, TokenHash: r.Genesis.Tokens[0].Hash}
 	for _, key := range keys {
 		request.Entries = append(request.Entries, key.ImportEntry)
 	}
@@ -114,8 +115,9 @@ func (r *importRace) runUntilClosed() {
 		switch index := r.Random.IntN(len(r.keys)); r.Random.IntN(8) {
 		case 0:
 			if simenv.DrawBool(r.Random, 0.5) {
-				r.updateRun(wire.ImportStart)
+				r.updateRun(wire.ImportSuspend)
 			}
+			r.fence++
 			r.updateRun(wire.ImportResume)
 		case 1, 2, 3:
 			attempt := r.newImportAttempt(r.keys[index:min(index+3, len(r.keys))])
@@ -130,7 +132,8 @@ func (r *importRace) runUntilClosed() {
 	if isComplete {
 		retryCall(r.Cluster, func() func(api.Operations, func(api.ImportResult, error)) { return r.newImportAttempt(r.keys) }, true)
 	}
-	storedCount, minStoredCount, maxStoredCount := r.updateRun(wire.ImportFinish).Counts.StoredCount, 0, 0
+	storedCount, minStoredCount, maxStoredCount := r.updateRun(wire.ImportSuspend).Counts.StoredCount, 0, 0
+	r.updateRun(wire.ImportAbort)
 	for _, key := range r.keys {
 		switch key.isImportedAtClose = r.readIsImported(key); {
 		case key.isImportedAtClose:

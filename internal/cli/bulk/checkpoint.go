@@ -38,6 +38,8 @@ type checkpointState struct {
 	// ImportID is empty in a restore. StartVersions shows an operator each shard's version above which a write wins.
 	ImportID      string `json:"import_id,omitempty"`
 	StartVersions any    `json:"start_versions,omitempty"`
+	// Fence is that of the last process that may have sent keys. The parts of a named import all have zero.
+	Fence uint32 `json:"fence,omitempty"`
 	// InputPath and HeadDigest identify the input until it has an InputDigest. The path is quoted, because it may not be UTF-8.
 	InputPath   string `json:"input_path,omitempty"`
 	HeadDigest  uint64 `json:"head_digest,omitempty,string"`

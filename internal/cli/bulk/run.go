@@ -78,7 +78,9 @@ func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, e
 	}
 	run := &Run{Checkpoint: checkpoint, cluster: cluster, run: client.NewImportRun(cluster.Sharding.ListShards()), isOwner: options.ID == "", isResumed: isResumed}
 	if id := cmp.Or(options.ID, checkpoint.state.ImportID); id != "" {
-		run.run.ID = id
+		if run.run.ID = id; run.isOwner {
+			run.run.Fence = checkpoint.state.Fence + 1
+		}
 		err = run.resumeImport(ctx)
 	} else {
 		run.run.IsTransient = checkpoint.path == ""
@@ -94,7 +96,8 @@ func (cluster Cluster) OpenRun(ctx context.Context, options RunOptions) (*Run, e
 
 func (run *Run) saveStatus(status client.ImportRunStatus) error {
 	run.initialStatus = status
-	run.Checkpoint.state.ImportID, run.Checkpoint.state.StartVersions = run.run.ID, status.StartVersions
+	state := &run.Checkpoint.state
+	state.ImportID, state.Fence, state.StartVersions = run.run.ID, run.run.Fence, status.StartVersions
 	return run.Checkpoint.saveState()
 }
 
@@ -128,17 +131,17 @@ func (run *Run) Discard(ctx context.Context) error {
 	return run.Checkpoint.finish(nil)
 }
 
-// Fail ends a run that no process can resume, and otherwise saves the checkpoint. It corrects totals, and returns
-// failure with its own errors.
+// Fail stops the requests of a run of its own, because a later import would skip a key that one of them stores. It ends
+// a run that no process can resume, saves the checkpoint, corrects totals, and returns failure with its own errors.
 func (run *Run) Fail(ctx context.Context, totals *ImportTotals, failure error) error {
 	run.stopRenewal()
-	action := run.cluster.Client.RenewImportRun
+	action := run.cluster.Client.SuspendImportRun
 	if run.run.IsTransient {
 		action = run.cluster.Client.AbortImportRun
 	}
 	if run.isOwner {
 		status, err := run.cluster.sendCleanupAction(ctx, action, run.run)
-		if run.correctTotals(totals, status, false); err != nil && run.run.IsTransient {
+		if run.correctTotals(totals, status, false); err != nil {
 			failure = errors.Join(failure, client.ErrImportUnsettled)
 		}
 	}

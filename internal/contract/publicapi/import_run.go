@@ -20,6 +20,7 @@ const (
 const (
 	RunResume   = "resume"
 	RunRenew    = "renew"
+	RunSuspend  = "suspend"
 	RunComplete = "complete"
 	RunAbort    = "abort"
 )

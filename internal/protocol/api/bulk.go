@@ -54,8 +54,9 @@ type ImportRequest struct {
 	TokenHash wire.Digest
 	// Origin.Age shortens no timeout, because each page has its own.
 	Origin Origin
-	// Run must be open in the shards of Entries, except in a restore. It skips the keys that changed after its start.
-	Run wire.WriteID
+	// Run must be open in the shards of Entries, and accept Fence, except in a restore. It skips the keys that changed after its start.
+	Run   wire.WriteID
+	Fence wire.ImportFence
 	// RestoreGeneration is zero for open shards, and otherwise names their restore. It needs the admin role.
 	RestoreGeneration wire.Generation
 	// IsDelete deletes the keys of Entries.

@@ -13,7 +13,7 @@ var (
 	ErrImportUnknown = fmt.Errorf("it has no record of the import, which was aborted, expired, did not start in every shard, "+
 		"or was ended by an upgrade or by a reset that may have lost its keys, so %w", ErrImportRefused)
 	ErrImportEnded     = fmt.Errorf("the import was finished or aborted, or a retry has replaced it, so %w", ErrImportRefused)
-	ErrImportSuspended = fmt.Errorf("a restore has stopped the import, and until it is resumed, %w", ErrImportRefused)
+	ErrImportSuspended = fmt.Errorf("its own failure or a restore has stopped the import, and until it is resumed, %w", ErrImportRefused)
 	ErrImportOutdated  = fmt.Errorf("it has not retained all keys that were deleted since the import started, so %w", ErrImportRefused)
 	ErrImportReverted  = fmt.Errorf("since the import started, a restore has changed keys, so %w", ErrImportRefused)
 	ErrImportRestored  = fmt.Errorf("since the import started, a restore has stored another value of one of its keys, so %w", ErrImportRefused)

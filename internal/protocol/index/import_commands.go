@@ -11,6 +11,11 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		return s.cancelAttempts(command.ID, command.PreviousIDs, token)
 	case command.Action == wire.ImportAbort:
 		return s.abortImport(command.ID, token)
+	case command.Action == wire.ImportSuspend:
+		// It succeeds without the run too, because a shard that lacks it accepts no swap.
+		s.imports.RaiseMinFence(command.ID, command.Fence+1)
+		run, _ := s.renewImport(command.ID)
+		return newRunResult(run, wire.StatusApplied)
 	case s.IsRestoring():
 		// The version counter and the keys of every run may still change.
 		return wire.Result{Status: wire.StatusRestoring}
@@ -28,7 +33,9 @@ func (s *State) applyImportCommand(command *wire.ImportCommand, token wire.Token
 		return newRunResult(s.renewImport(command.ID))
 	case wire.ImportResume:
 		s.imports.ResumeRun(command.ID)
-		return newRunResult(s.renewImport(command.ID))
+		s.imports.RaiseMinFence(command.ID, command.Fence)
+		s.renewImport(command.ID)
+		return newRunResult(s.imports.FindRunAtFence(command.ID, command.Fence))
 	case wire.ImportRenew:
 		return checkStoredKeys(s.renewImport(command.ID))
 	case wire.ImportFinish:
@@ -135,7 +142,7 @@ func (s *State) checkImportSwap(swap *wire.Swap) wire.Status {
 	if swap.ImportRun == (wire.WriteID{}) {
 		return wire.StatusApplied
 	}
-	_, status := s.imports.FindRun(swap.ImportRun)
+	_, status := s.imports.FindRunAtFence(swap.ImportRun, swap.ImportFence)
 	return status
 }
 
@@ -154,7 +161,7 @@ func (s *State) GetRequestedView(request *wire.ViewRequest) *wire.View {
 	if request.ListsImports {
 		view.Imports = s.imports.ListOpenRuns()
 	} else if request.ImportRun != (wire.WriteID{}) {
-		view.Imports = []wire.ImportView{s.imports.GetRunView(request.ImportRun, request.Key, request.LastImportKey, view.End)}
+		view.Imports = []wire.ImportView{s.imports.GetRunView(request, view.End)}
 	}
 	return view
 }

@@ -15,6 +15,8 @@ type importFixture struct {
 	*testing.T
 	state   *State
 	idCount uint64
+	// fence is that of each swap and action.
+	fence wire.ImportFence
 }
 
 func newImportFixture(t *testing.T) *importFixture {
@@ -60,7 +62,7 @@ func (f *importFixture) importKey(expected wire.Status, run wire.WriteID, create
 	id := f.newID()
 	f.requireStatus(expected, wire.Command{Body: &wire.Swap{
 		OldSeeds: []wire.Seed{f.state.FindPage("").Object.Seed}, NewPages: []wire.Page{{Object: wire.Reference{Seed: wire.Seed(id)}}}, Version: f.state.Metadata.Version,
-		ImportedKeys: []wire.KeyHash{1}, ImportID: id, ImportRun: run, ImportCounts: wire.ImportCounts{StoredCount: 1, CreatedCount: createdCount},
+		ImportedKeys: []wire.KeyHash{1}, ImportID: id, ImportRun: run, ImportFence: f.fence, ImportCounts: wire.ImportCounts{StoredCount: 1, CreatedCount: createdCount},
 	}})
 }
 
@@ -109,7 +111,7 @@ func TestImportRunSeesLaterDeletionsAfterFlushAndTransfer(t *testing.T) {
 
 func (f *importFixture) sendAction(expected wire.Status, action wire.ImportAction, run wire.WriteID) wire.Result {
 	f.Helper()
-	return f.changeRun(expected, wire.ImportCommand{Action: action, ID: run})
+	return f.changeRun(expected, wire.ImportCommand{Action: action, ID: run, Fence: f.fence})
 }
 
 // restoreKey runs a restore whose only swap creates createdCount keys.
@@ -145,6 +147,23 @@ func TestRepeatedStartKeepsTheStartVersion(t *testing.T) {
 			t.Errorf("start version = %d after %v, expected %d", version, delay, expected)
 		}
 	}
+}
+
+func TestSuspendedImportRunRejectsDelayedCommands(t *testing.T) {
+	f := newImportFixture(t)
+	run := f.openRun()
+	f.sendAction(wire.StatusApplied, wire.ImportSuspend, run)
+	f.transferState()
+	f.sendAction(wire.StatusApplied, wire.ImportStart, run)
+	f.sendAction(wire.StatusImportSuspended, wire.ImportResume, run)
+	f.importKey(wire.StatusImportSuspended, run, 1)
+	f.fence = 2
+	f.sendAction(wire.StatusApplied, wire.ImportResume, run)
+	f.fence = 1
+	f.importKey(wire.StatusImportSuspended, run, 1)
+	f.sendAction(wire.StatusApplied, wire.ImportSuspend, run)
+	f.fence = 2
+	f.importKey(wire.StatusApplied, run, 1)
 }
 
 func TestEndedImportRunRejectsDelayedCommands(t *testing.T) {

@@ -27,6 +27,7 @@ const (
 // Its invariants are:
 //   - The start version of a run never changes.
 //   - A run stores keys only while it is in OpenRuns, and the table has every deletion since its start.
+//   - The MinFence of a run never falls, so a delayed command neither revives a stopped process nor stops a later one.
 //   - A run leaves OpenRuns only by a command that names it, by expiry or by a reset. No other run displaces it.
 //
 // Each "now" is the shard's write ID floor, which is its only replicated clock.
@@ -94,6 +95,15 @@ func (t *ImportTable) FindRun(id wire.WriteID) (wire.ImportRun, wire.Status) {
 	return run, wire.StatusImportEnded
 }
 
+// FindRunAtFence is FindRun for the process with fence.
+func (t *ImportTable) FindRunAtFence(id wire.WriteID, fence wire.ImportFence) (wire.ImportRun, wire.Status) {
+	run, status := t.FindRun(id)
+	if status == wire.StatusApplied && fence < run.MinFence {
+		status = wire.StatusImportSuspended
+	}
+	return run, status
+}
+
 func (t *ImportTable) checkStartVersion(version wire.Version) wire.Status {
 	switch {
 	case version < t.header.RevertedVersion:
@@ -149,6 +159,11 @@ func (t *ImportTable) RenewRun(id wire.WriteID, counts wire.ImportCounts, now wi
 // ResumeRun ends the suspension of the run id.
 func (t *ImportTable) ResumeRun(id wire.WriteID) {
 	t.updateOpenRun(id, func(run *wire.ImportRun) { run.IsSuspended = false })
+}
+
+// RaiseMinFence makes the run id refuse the swaps with a fence below minFence.
+func (t *ImportTable) RaiseMinFence(id wire.WriteID, minFence wire.ImportFence) {
+	t.updateOpenRun(id, func(run *wire.ImportRun) { run.MinFence = max(run.MinFence, minFence) })
 }
 
 // RemoveRun ends the run id if it is open. Its tombstones remain until id expires, for a retry that takes its start.

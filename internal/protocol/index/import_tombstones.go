@@ -65,14 +65,14 @@ func (t *ImportTable) AscendTombstones(start string, visit func(key string, reco
 	t.tombstones.Ascend(start, visit)
 }
 
-// GetRunView describes the run id for the keys from firstKey to lastKey that are less than end, unless end is empty.
-func (t *ImportTable) GetRunView(id wire.WriteID, firstKey, lastKey, end string) wire.ImportView {
+// GetRunView describes the run of request, for those of its keys that are less than end, unless end is empty.
+func (t *ImportTable) GetRunView(request *wire.ViewRequest, end string) wire.ImportView {
 	view := wire.ImportView{RestoredVersion: t.header.RestoredVersion}
-	if view.Run, view.Status = t.FindRun(id); view.Status != wire.StatusApplied {
+	if view.Run, view.Status = t.FindRunAtFence(request.ImportRun, request.ImportFence); view.Status != wire.StatusApplied {
 		return view
 	}
-	t.tombstones.Ascend(firstKey, func(key string, record *wire.Record) bool {
-		isInRange := key <= lastKey && (end == "" || key < end)
+	t.tombstones.Ascend(request.Key, func(key string, record *wire.Record) bool {
+		isInRange := key <= request.LastImportKey && (end == "" || key < end)
 		if isInRange && record.Version > view.Run.StartVersion {
 			view.DeletedKeys = append(view.DeletedKeys, key)
 		}

@@ -160,7 +160,7 @@ func (t *shardImport) importNextPage() {
 // loadPage loads the page of the first entry, and returns the entries for the next swap.
 func (t *shardImport) loadPage(done func(*rewrite, []importEntry, error)) {
 	m := t.maintainer
-	request := wire.ViewRequest{Key: t.entries[0].Key, ImportRun: t.request.Run, LastImportKey: t.entries[len(t.entries)-1].Key}
+	request := wire.ViewRequest{Key: t.entries[0].Key, ImportRun: t.request.Run, ImportFence: t.request.Fence, LastImportKey: t.entries[len(t.entries)-1].Key}
 	m.groups.RequestView(t.shard, request, m.newOperation(t.shard).Deadline, func(view *wire.View, err error) {
 		if err == nil {
 			err = checkRestore(view, t.request.RestoreGeneration)
@@ -260,7 +260,7 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 		finish(err)
 		return
 	}
-	r.swap.ImportRun = t.request.Run
+	r.swap.ImportRun, r.swap.ImportFence = t.request.Run, t.request.Fence
 	r.swap.ImportCounts = wire.ImportCounts{StoredCount: len(selected), CreatedCount: counts.CreatedCount, OverwrittenCount: counts.OverwrittenCount}
 	// unproposed holds the values that no earlier swap refers to.
 	var unproposed []*wire.Reference

@@ -62,8 +62,9 @@ type Swap struct {
 	OldRevisionSum uint32
 	// FreshVersions lists the records that the merge saw with a fresh value. NewPages lack their later references.
 	FreshVersions []Version
-	// ImportRun, unless zero, must be open. It is zero in a restore. ImportCounts describes ImportedKeys.
+	// ImportRun, unless zero, must be open and accept ImportFence. It is zero in a restore. ImportCounts describes ImportedKeys.
 	ImportRun    WriteID
+	ImportFence  ImportFence
 	ImportCounts ImportCounts
 	// IsSalvage restricts the swap to the restore in the generation of Version. NewPages lack the unreadable keys of LostRanges.
 	IsSalvage  bool

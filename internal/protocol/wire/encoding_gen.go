@@ -4122,10 +4122,11 @@ func (z ImportAction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ImportCommand) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Action))
 	o = msgp.AppendBytes(o, (z.ID)[:])
+	o = msgp.AppendUint32(o, uint32(z.Fence))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PreviousIDs)))
 	for za0002 := range z.PreviousIDs {
 		o = msgp.AppendBytes(o, (z.PreviousIDs[za0002])[:])
@@ -4165,16 +4166,28 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence")
+				return
+			}
+			z.Fence = ImportFence(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "PreviousIDs")
 			return
 		}
-		if cap(z.PreviousIDs) >= int(zb0003) {
-			z.PreviousIDs = (z.PreviousIDs)[:zb0003]
+		if cap(z.PreviousIDs) >= int(zb0004) {
+			z.PreviousIDs = (z.PreviousIDs)[:zb0004]
 		} else {
-			z.PreviousIDs = make([]WriteID, zb0003)
+			z.PreviousIDs = make([]WriteID, zb0004)
 		}
 		for za0002 := range z.PreviousIDs {
 			bts, err = msgp.ReadExactBytes(bts, (z.PreviousIDs[za0002])[:])
@@ -4195,13 +4208,13 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MaxVersion")
 				return
 			}
-			z.MaxVersion = Version(zb0004)
+			z.MaxVersion = Version(zb0005)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -4228,7 +4241,7 @@ func (z *ImportCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportCommand) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint8Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.PreviousIDs) * (16 * (msgp.ByteSize))) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -4295,10 +4308,38 @@ func (z ImportCounts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ImportFence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ImportFence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = ImportFence(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ImportFence) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBytes(o, (z.ID)[:])
 	o = msgp.AppendUint64(o, uint64(z.Token))
 	o = msgp.AppendUint64(o, uint64(z.StartVersion))
@@ -4310,6 +4351,7 @@ func (z *ImportRun) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Counts.OverwrittenCount)
 	o = msgp.AppendBool(o, z.IsTransient)
 	o = msgp.AppendBool(o, z.IsSuspended)
+	o = msgp.AppendUint32(o, uint32(z.MinFence))
 	return
 }
 
@@ -4424,6 +4466,18 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MinFence")
+				return
+			}
+			z.MinFence = ImportFence(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4438,7 +4492,7 @@ func (z *ImportRun) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ImportRun) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -12427,8 +12481,8 @@ func (z *SurvivorRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OldSeeds)))
 	for za0001 := range z.OldSeeds {
 		o = msgp.AppendBytes(o, (z.OldSeeds[za0001])[:])
@@ -12454,6 +12508,7 @@ func (z *Swap) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, uint64(z.FreshVersions[za0006]))
 	}
 	o = msgp.AppendBytes(o, (z.ImportRun)[:])
+	o = msgp.AppendUint32(o, uint32(z.ImportFence))
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.ImportCounts.StoredCount)
@@ -12623,19 +12678,31 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		{
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ImportFence")
+				return
+			}
+			z.ImportFence = ImportFence(zb0010)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ImportCounts")
 			return
 		}
-		for zb0010 > 0 {
+		for zb0011 > 0 {
 			z.ImportCounts.StoredCount, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ImportCounts", "StoredCount")
 				return
 			}
-			if zb0010--; zb0010 == 0 {
+			if zb0011--; zb0011 == 0 {
 				break
 			}
 			z.ImportCounts.CreatedCount, bts, err = msgp.ReadIntBytes(bts)
@@ -12643,7 +12710,7 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ImportCounts", "CreatedCount")
 				return
 			}
-			if zb0010--; zb0010 == 0 {
+			if zb0011--; zb0011 == 0 {
 				break
 			}
 			z.ImportCounts.OverwrittenCount, bts, err = msgp.ReadIntBytes(bts)
@@ -12651,10 +12718,10 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ImportCounts", "OverwrittenCount")
 				return
 			}
-			if zb0010--; zb0010 == 0 {
+			if zb0011--; zb0011 == 0 {
 				break
 			}
-			for ; zb0010 > 0; zb0010-- {
+			for ; zb0011 > 0; zb0011-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -12673,31 +12740,31 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LostRanges")
 			return
 		}
-		if cap(z.LostRanges) >= int(zb0011) {
-			z.LostRanges = (z.LostRanges)[:zb0011]
+		if cap(z.LostRanges) >= int(zb0012) {
+			z.LostRanges = (z.LostRanges)[:zb0012]
 		} else {
-			z.LostRanges = make([]KeyRange, zb0011)
+			z.LostRanges = make([]KeyRange, zb0012)
 		}
 		for za0008 := range z.LostRanges {
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LostRanges", za0008)
 				return
 			}
-			for zb0012 > 0 {
+			for zb0013 > 0 {
 				z.LostRanges[za0008].Start, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "LostRanges", za0008, "Start")
 					return
 				}
-				if zb0012--; zb0012 == 0 {
+				if zb0013--; zb0013 == 0 {
 					break
 				}
 				z.LostRanges[za0008].End, bts, err = msgp.ReadStringBytes(bts)
@@ -12705,10 +12772,10 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "LostRanges", za0008, "End")
 					return
 				}
-				if zb0012--; zb0012 == 0 {
+				if zb0013--; zb0013 == 0 {
 					break
 				}
-				for ; zb0012 > 0; zb0012-- {
+				for ; zb0013 > 0; zb0013-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -12720,16 +12787,16 @@ func (z *Swap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0013 uint32
-		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "MergedSeedPrefixes")
 			return
 		}
-		if cap(z.MergedSeedPrefixes) >= int(zb0013) {
-			z.MergedSeedPrefixes = (z.MergedSeedPrefixes)[:zb0013]
+		if cap(z.MergedSeedPrefixes) >= int(zb0014) {
+			z.MergedSeedPrefixes = (z.MergedSeedPrefixes)[:zb0014]
 		} else {
-			z.MergedSeedPrefixes = make([]uint64, zb0013)
+			z.MergedSeedPrefixes = make([]uint64, zb0014)
 		}
 		for za0009 := range z.MergedSeedPrefixes {
 			z.MergedSeedPrefixes[za0009], bts, err = msgp.ReadUint64Bytes(bts)
@@ -12759,7 +12826,7 @@ func (z *Swap) Msgsize() (s int) {
 	for za0003 := range z.NewPages {
 		s += z.NewPages[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.ImportedKeys) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.FreshVersions) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + 1 + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0008 := range z.LostRanges {
 		s += 1 + msgp.StringPrefixSize + len(z.LostRanges[za0008].Start) + msgp.StringPrefixSize + len(z.LostRanges[za0008].End)
 	}
@@ -13536,8 +13603,8 @@ func (z *View) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ViewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -13546,6 +13613,7 @@ func (z *ViewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, uint64(z.AfterVersion))
 	o = msgp.AppendBytes(o, (z.ImportRun)[:])
+	o = msgp.AppendUint32(o, uint32(z.ImportFence))
 	o = msgp.AppendString(o, z.LastImportKey)
 	o = msgp.AppendBool(o, z.ListsImports)
 	return
@@ -13559,8 +13627,8 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -13587,6 +13655,15 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ImportRun")
 		return
 	}
+	{
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportFence")
+			return
+		}
+		z.ImportFence = ImportFence(zb0003)
+	}
 	z.LastImportKey, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "LastImportKey")
@@ -13603,7 +13680,7 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ViewRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.LastImportKey) + msgp.BoolSize
+	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.LastImportKey) + msgp.BoolSize
 	return
 }
 

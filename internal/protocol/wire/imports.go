@@ -9,7 +9,7 @@ type ImportAction uint8
 const (
 	// ImportStart creates the run, unless it exists or has ended.
 	ImportStart ImportAction = iota
-	// ImportResume checks that the run can store keys, and ends its suspension.
+	// ImportResume stops the swaps with a lower Fence, ends a restore's suspension, and checks that the run can store keys.
 	ImportResume
 	// ImportRenew postpones the run's expiry, and checks that the shard still has the keys that it stored.
 	ImportRenew
@@ -21,12 +21,18 @@ const (
 	ImportRetainTombstones
 	// ImportCancelAttempts cancels the attempts PreviousIDs, and passes their counts to the attempt ID.
 	ImportCancelAttempts
+	// ImportSuspend stops the swaps with Fence or a lower one, and leaves the run open.
+	ImportSuspend
 )
+
+// ImportFence numbers the processes that use a run one after another, so that the delayed requests of one can be stopped.
+type ImportFence uint32
 
 // ImportCommand changes one run of a shard's ImportTable. The fields after PreviousIDs are for ImportStart.
 type ImportCommand struct {
 	Action ImportAction
 	ID     WriteID
+	Fence  ImportFence
 	// PreviousIDs lists the runs that a new run ends. It takes the least of their start versions.
 	PreviousIDs []WriteID
 	IsTransient bool
@@ -60,6 +66,8 @@ type ImportRun struct {
 	IsTransient bool
 	// IsSuspended is set by a restore.
 	IsSuspended bool
+	// MinFence is the least fence whose swaps the run accepts.
+	MinFence ImportFence
 }
 
 // ImportTable is the part of index.ImportTable that has a bounded size.

@@ -118,8 +118,9 @@ type ViewRequest struct {
 	Key   string
 	// AfterVersion omits the records up to that version.
 	AfterVersion Version
-	// ImportRun, unless zero, asks for its ImportView, for the keys from Key to LastImportKey.
+	// ImportRun, unless zero, asks for its ImportView at ImportFence, for the keys from Key to LastImportKey.
 	ImportRun     WriteID
+	ImportFence   ImportFence
 	LastImportKey string
 	// ListsImports asks instead for the Run and the Status of each open one.
 	ListsImports bool

@@ -67,7 +67,7 @@ func (handler *Handler) serveBulkRoute(routes map[string]bulkRoute, request *lis
 		return route.operation, listener.NewProblemResponse(nodeaccess.GetProblem(err))
 	}
 	query := parseQueryParameters(string(queryText), route.parameters)
-	if query.continuesUnnamedImport() {
+	if query.values.Has("parts") {
 		return route.operation, listener.NewProblemResponse(errUnnamedImport)
 	}
 	if query.problem != nil {

@@ -30,7 +30,7 @@ const (
 func (handler *Handler) serveImport(request *listener.Request, token wire.Token, query *queryParameters) listener.Response {
 	template := api.ImportRequest{
 		ID: wire.WriteID(publicapi.NewWriteID()), CancelIDs: query.getWriteIDs("cancel", publicapi.MaxCancelIDs),
-		IfAbsent: query.getBoolean("if_absent"), IsDelete: query.getBoolean("delete"), TokenHash: token.Hash,
+		IfAbsent: query.getBoolean("if_absent"), IsDelete: query.getBoolean("delete"), Fence: query.getFence(), TokenHash: token.Hash,
 	}
 	ids := query.getWriteIDs("id", 1)
 	if len(ids) == 1 {

@@ -2,6 +2,7 @@ package publichandler
 
 import (
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,19 +23,23 @@ import (
 // runShardsPerWrite is the number of shards in a request to publicapi.RunPath that count as one further write.
 const runShardsPerWrite = 16
 
-// runActions keeps the documented "suspend", which stops a run's requests as "complete" does. No fence resumes it.
 var runActions = map[string]wire.ImportAction{
 	publicapi.RunResume: wire.ImportResume, publicapi.RunRenew: wire.ImportRenew, publicapi.RunAbort: wire.ImportAbort,
-	publicapi.RunComplete: wire.ImportFinish, "suspend": wire.ImportFinish,
+	publicapi.RunComplete: wire.ImportFinish, publicapi.RunSuspend: wire.ImportSuspend,
 }
 
-// errUnnamedImport answers a request that relies on a fence, or on the shards to infer the import of a part.
+// errUnnamedImport answers a request that relies on the shards to infer the import of a part.
 var errUnnamedImport = publicapi.ErrImportEnded.WithDetail(
-	`this part or resumption is from an earlier release, and the upgrade has ended its import: upgrade the program, and see "shiftkv import start --help"`)
+	`this part is from an earlier release, and the upgrade has ended its import: upgrade the program, and see "shiftkv import start --help"`)
 
-// serveRun handles GET /v1/shards/run, which starts a run, and POST, which never does.
+// serveRun handles GET /v1/shards/run, which starts a run or with a fence resumes it, and POST, which never starts one.
 func (handler *Handler) serveRun(request *listener.Request, token wire.Token, query *queryParameters) listener.Response {
-	command := wire.ImportCommand{Action: wire.ImportStart, ID: query.getRunID(), MaxVersion: query.getMaxVersion(), IsTransient: query.getBoolean("transient")}
+	command := wire.ImportCommand{
+		Action: wire.ImportStart, ID: query.getRunID(), Fence: query.getFence(), MaxVersion: query.getMaxVersion(), IsTransient: query.getBoolean("transient"),
+	}
+	if command.Fence != 0 {
+		command.Action = wire.ImportResume
+	}
 	if request.Method == http.MethodPost {
 		var isKnown bool
 		if command.Action, isKnown = runActions[query.values.Get("action")]; !isKnown {
@@ -147,7 +152,10 @@ func (query *queryParameters) getRunID() wire.WriteID {
 	return id
 }
 
-// continuesUnnamedImport reports whether the request needs errUnnamedImport.
-func (query *queryParameters) continuesUnnamedImport() bool {
-	return query.values.Has("parts") || query.values.Has("fence") && query.values.Get("fence") != "0"
+// getFence returns zero for an absent parameter. The maximum leaves room for the increment of a suspension.
+func (query *queryParameters) getFence() wire.ImportFence {
+	if !query.values.Has("fence") || query.values.Get("fence") == "0" {
+		return 0
+	}
+	return wire.ImportFence(query.getPositiveInteger("fence", math.MaxInt32))
 }
