@@ -8,7 +8,7 @@ So every eviction, reset or late request could lose writes. 21 bug files answer 
 
 ## Decision
 
-The caller names the import. Only a start creates a record, and a shard without it refuses. [The protocol](../docs/protocol.md#import-runs) has five rules, 7 actions and a record of 7 fields, and the system shard takes no part.
+The caller names the import. Only a start creates a record, and a shard without it refuses. [The protocol](../docs/protocol.md#import-runs) has five rules, 8 actions and a record of 8 fields, and the system shard takes no part.
 An [earlier entry](bug-import-undoes-later-write.md) rejected an explicit start because the documented command lines would have stayed unsafe. Making `--part` without `--id` an error removes that objection.
 
 The bug files about parts, `--earlier-input` and `--reimport` describe mechanisms and tests that no longer exist. Their schedules remain in `internal/integration/named_import_test.go`.
@@ -33,17 +33,28 @@ Each call of the Go client's `Import` is an import, and a loader would flush tha
 A fixed quota of 64 would let four tokens fill the table, and would have stopped programs with more concurrent calls. A token instead starts an import while it has fewer than remain free of 512, which is 256 for a token alone, as before.
 Without eviction, a program that crashes 256 times could import nothing for 72 hours. So an import that nothing can resume expires after one idle hour, and its process renews it every 10 minutes.
 
-### No fences
+### Fences stay
 
-A fence stopped the delayed requests of a failed import that stayed resumable. They are harmless to writes, because every copy has the same start. They can still store an unchanged key before another import of that key, which then skips it.
-A failure now prints the `import abort` command that stops them. Cancelling the unanswered attempts would miss a proxy's copy of an answered one.
+A fence stops the delayed requests of a failed import that stays resumable. The first version removed fences, because such requests are harmless to writes: every copy has the same start.
+That was a wrong guess. An independent test ran `import --checkpoint` until it failed, and then imported corrected values. A delayed request stored the old values after the second start, so the second import skipped all three keys and exited with 0.
+The previous release had promised that no request takes effect after the result, and its program could not resume a checkpoint against the new nodes either.
+
+| Option | Verdict |
+|---|---|
+| Print the `import abort` command | Built first. A script that follows the released documentation does not run it. |
+| Cancel the unanswered attempts | It misses a proxy's copy of an answered one. |
+| Set the flag that a restore sets | A delayed resumption clears it, and a delayed suspension stops the next process. |
+| Pass the start to a run with a new ID | A failure in between leaves shards with either ID, and the new one expires. |
+| A least fence in the run, which never falls | Chosen. `TestDelayedRequestOfAFailedImportHidesNoKeyFromTheNext` fails without it. |
+
+The parts of a named import share one run, so a failed part cannot stop it. Only `import finish` or `import abort` does.
 
 A restore still suspends every import, until an explicit resumption. Otherwise a process would go on storing keys into the shards that the restore had not changed.
 
 ### What stayed
 
 - The checkpoint compares the input's path, first 4 KiB and digest, now only locally.
-- `POST /v1/import` without a run, `max_version`, `fence=0` and `action=suspend` are documented, and programs that embed the previous Go client send the last two. The previous command line still imports a whole file.
+- `POST /v1/import` without a run and `max_version` are documented. The previous command line and Go client still import a whole file, and resume a checkpoint.
 
 ## Results
 
