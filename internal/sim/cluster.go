@@ -50,6 +50,8 @@ type Cluster struct {
 	nodes      []*node
 	invariants *invariantChecker
 	log        operationLog
+	// copySequences is nil if the disks start with copies, which no command has listed.
+	copySequences *copySequenceChecker
 	// oracle is nil except past the bound.
 	oracle *lossOracle
 	// pastCounters sums the counters of the processes that have ended.
@@ -94,6 +96,8 @@ func NewCluster(config Config) *Cluster {
 	var records map[wire.NodeID][]env.Mutation
 	if config.GetInitialRecords != nil {
 		records = config.GetInitialRecords(&cluster.Genesis)
+	} else {
+		cluster.copySequences = newCopySequenceChecker(cluster)
 	}
 	for _, entry := range cluster.Genesis.Nodes {
 		cluster.addNode(entry).machine.Disk.ApplyDurably(records[entry.ID])
@@ -204,6 +208,9 @@ func (c *Cluster) Start(id wire.NodeID) error {
 	c.Logger.Info("process starts", "node", id)
 	observer := c.invariants.createObserver(processID{node: id, startIndex: c.startCount})
 	observer.OnTransition = func(group wire.GroupAddress, previous wire.Checkpoint, command []byte, state *index.State) {
+		if c.copySequences != nil {
+			c.copySequences.checkCommand(command, state)
+		}
 		if c.oracle != nil {
 			started.diskHistory.entries = append(started.diskHistory.entries, c.oracle.recordEntry(group, previous, command, state))
 		}
@@ -214,6 +221,7 @@ func (c *Cluster) Start(id wire.NodeID) error {
 		genesis.LaterNodes, genesis.LaterVersion = file.nodes, file.version
 	}
 	return started.machine.Start(func(environment env.Env) (simenv.Handler, error) {
+		environment.Disk = observedDisk{environment.Disk, c, id}
 		protocol, err := core.New(environment, core.Config{
 			NodeID:      id,
 			Genesis:     genesis,

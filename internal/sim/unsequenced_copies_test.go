@@ -35,6 +35,7 @@ func TestOldDiskThatLacksCopiesOfFormat1IsRefilled(t *testing.T) {
 			node := f.getNonMembers()[0]
 			write, command := f.holdWrite(f.getNonMembers()[1])
 			command.CopySequences = nil
+			f.IgnoreCopySequences()
 			f.require(f.propose(command) == wire.StatusApplied, "the write was not applied")
 			f.RestoreDiskImage(node, sim.DiskImage{Image: simenv.NewEmptyImage(f.Genesis.Nodes[node].PublicKeys[0].GetInitialDiskID())})
 			if wasStarted {
@@ -121,7 +122,7 @@ func TestLateReferenceIsFoundWhateverItsDelay(t *testing.T) {
 }
 
 // A write has stored its copies and waits for its lookup. Meanwhile, the leader rejects another proposal of the same
-// coordinator without appending it. The reference must still commit the copy sequences that the rejected proposal carried.
+// coordinator without appending it. The reference must still commit its copy sequences.
 func TestCopySequencesOfARejectedProposalAreCommittedWithTheirReference(t *testing.T) {
 	for _, isRelayed := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isRelayed=%t", isRelayed), func(t *testing.T) {

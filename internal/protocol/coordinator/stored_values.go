@@ -38,9 +38,9 @@ func (w *write) putValue(done func(*wire.Reference, error)) {
 			done(nil, err)
 			return
 		}
-		c.objects.Put(w.operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, err error) {
+		c.objects.Put(w.operation, c.selectValueName(w.request), w.request.Value, func(reference *wire.Reference, copySequences []wire.CopySequence, err error) {
 			if err == nil {
-				w.storedValues = append(w.storedValues, reference)
+				w.storedValues, w.copySequences = append(w.storedValues, reference), copySequences
 			}
 			done(reference, err)
 		})

@@ -35,7 +35,9 @@ type write struct {
 	isInlineRefused bool
 	// storedValues holds the result of each putValue.
 	storedValues []*wire.Reference
-	putDuration  time.Duration
+	// copySequences are those of the last of storedValues.
+	copySequences []wire.CopySequence
+	putDuration   time.Duration
 	// needsLookup is set once the shard has asked for the key's version, although the write is unconditional.
 	needsLookup bool
 	done        func(api.WriteResult, error)
@@ -184,6 +186,9 @@ func (w *write) propose() {
 	w.hasProposed = true
 	c, command := w.coordinator, w.command
 	proposal := wire.Command{Body: &command, Token: wire.GetTokenTag(w.request.TokenHash)}
+	if command.Record.Value != nil {
+		proposal.CopySequences = w.copySequences
+	}
 	propose := c.groups.Propose
 	if w.restartCount == 0 && c.hasLargeGroups() {
 		propose = c.proposeThroughRelay

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -67,17 +68,9 @@ func (c *Coordinator) selectWriteRelay(shard wire.ShardID, key string, tried []w
 // proposeThroughRelay is groupclient.Client.Propose for a write. It hedges to a second relay, and proposes directly after a
 // refusal or if neither answers. done receives errInlineBudget if the value must go to the p-store first.
 func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
-	copySequences, onCommitted := c.objects.GetCopySequences(shard)
-	command.Nonce, command.CopySequences = c.groups.DrawNonce(), copySequences
-	request := &wire.RelayWriteRequest{Write: *command.Body.(*wire.Write), Token: command.Token, CopySequences: copySequences, Nonce: command.Nonce}
-	proposeDirectly := func() {
-		c.groups.Propose(shard, class, command, deadline, func(result wire.Result, err error) {
-			if err == nil && result.Status.ImpliesCommit() {
-				onCommitted()
-			}
-			done(result, err)
-		})
-	}
+	command.Nonce = c.groups.DrawNonce()
+	request := &wire.RelayWriteRequest{Write: *command.Body.(*wire.Write), Token: command.Token, CopySequences: command.CopySequences, Nonce: command.Nonce}
+	proposeDirectly := func() { c.groups.Propose(shard, class, command, deadline, done) }
 	race := &rpc.Race{Class: class, Delay: c.getRelayTimeout(), Deadline: min(deadline, c.getRelayDeadline()), OnTimeout: proposeDirectly}
 	var tried []wire.NodeID
 	race.RunRound = func(round int) {
@@ -90,9 +83,6 @@ func (c *Coordinator) proposeThroughRelay(shard wire.ShardID, class wire.Class, 
 		race.Call(tried[round], &attempt, func(reply wire.Value) {
 			race.Finish()
 			if result, isResult := reply.(*wire.Result); isResult {
-				if result.Status.ImpliesCommit() {
-					onCommitted()
-				}
 				done(*result, nil)
 			} else if refusal, isRefusal := reply.(*wire.Refusal); isRefusal && refusal.Reason == wire.RefusalInlineBudget {
 				done(wire.Result{}, errInlineBudget)
@@ -156,6 +146,7 @@ func mergeWrites(writes []relayedWrite) wire.Command {
 		merged.Write.Record.Key, merged.Write.Record.Inline = "", nil
 		command.Merged, command.CopySequences = append(command.Merged, merged), append(command.CopySequences, other.CopySequences...)
 	}
+	command.CopySequences = pstore.CompactCopySequences(command.CopySequences)
 	return command
 }
 

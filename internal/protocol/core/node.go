@@ -123,7 +123,6 @@ func New(environment env.Env, config Config) (*Node, error) {
 		FreshBudget: cmp.Or(tuning.FreshBudget, index.DefaultFreshBudget),
 	})
 	n.writeGuard = restore.NewWriteGuard(endpoint, shards, n.Coordinator)
-	groups.GetCopySequences = objects.GetCopySequences
 	n.Importer = &maintenance.Importer{Maintainer: n.maintainer, Authorizer: n.Coordinator, CheckRestore: n.writeGuard.CheckRestore, RecordWriteIDLead: n.writeGuard.RecordWriteIDLead}
 	readServer.OnPagedRead = n.maintainer.CountPagedRead
 	n.lease = lease.NewLease(endpoint, shards.Catalog, lease.Hooks{

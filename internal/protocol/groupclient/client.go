@@ -26,9 +26,6 @@ const (
 
 // Client sends requests to a shard's current group, from any node. It follows redirects and hedges.
 type Client struct {
-	// GetCopySequences returns the copy sequences that a proposal must carry. By default it returns none.
-	GetCopySequences func(wire.ShardID) (copySequences []wire.CopySequence, onCommitted func())
-
 	endpoint     *rpc.Endpoint
 	directory    *directory.Directory
 	getMaxLinger func(groupSize int) time.Duration
@@ -47,8 +44,7 @@ type shardBreakers struct {
 // New returns a client. getMaxLinger returns how long a leader may hold a proposal back, which delays its hedge.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, getMaxLinger func(groupSize int) time.Duration) *Client {
 	return &Client{
-		GetCopySequences: func(wire.ShardID) ([]wire.CopySequence, func()) { return nil, func() {} },
-		endpoint:         endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{},
+		endpoint: endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{},
 		breakers:        make([]shardBreakers, shards.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: MinReadHedgeDelay, DeviationCount: 4},
 		proposalLatency: hedging.Latency{Maximum: 500 * time.Millisecond, DeviationCount: 4},

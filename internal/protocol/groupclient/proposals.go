@@ -32,14 +32,11 @@ func (c *Client) DrawNonce() uint64 { return c.endpoint.Random.Uint64() | 1 }
 
 // Propose commits command in shard, possibly more than once, and returns the result of one application.
 // After ErrUnavailable the command may still commit, at any later time. Nodes that propose the same command may
-// set the same nonce, so that the leader appends it once. Such a command must already have its copy sequences.
+// set the same nonce, so that the leader appends it once.
 func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Command, deadline time.Duration, done func(wire.Result, error)) {
 	c.proposalLatency.Minimum = minProposalHedgeDelay + c.getMaxLinger(c.directory.Catalog.Roster.GroupSize)
-	onCommitted := func() {}
 	if command.Nonce == 0 {
-		var copySequences []wire.CopySequence
-		copySequences, onCommitted = c.GetCopySequences(shard)
-		command.Nonce, command.CopySequences = c.DrawNonce(), slices.Concat(command.CopySequences, copySequences)
+		command.Nonce = c.DrawNonce()
 	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
@@ -51,9 +48,6 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 			switch reply := body.(type) {
 			case *wire.Result:
 				race.Finish()
-				if reply.Status.ImpliesCommit() {
-					onCommitted()
-				}
 				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
 				done(*reply, nil)
 			case *wire.Refusal:

@@ -11,7 +11,7 @@ const conflictSequenceGap = wire.CopySequenceStep << 24
 // isConflicting reports that copy sequence is from another process than the committed sequence, and does not follow it. The
 // running one of the two processes may then have started from a disk that lacks a copy of the other.
 func isConflicting(copySequence wire.CopySequence, committed uint64) bool {
-	return copySequence.FirstSequence != 0 && copySequence.Sequence%wire.CopySequenceStep != committed%wire.CopySequenceStep &&
+	return copySequence.FirstSequence != 0 && copySequence.GetProcessTag() != committed%wire.CopySequenceStep &&
 		copySequence.FirstSequence/wire.CopySequenceStep <= committed/wire.CopySequenceStep
 }
 
@@ -21,7 +21,7 @@ func (s *State) storeCopySequences(copySequences ...wire.CopySequence) {
 		previous := s.GetCommittedCopySequence(copySequence.Node)
 		if isConflicting(copySequence, previous) {
 			// The holder then finds its disk behind, and refills the shard.
-			copySequence.Sequence = max(previous, copySequence.Sequence)/wire.CopySequenceStep*wire.CopySequenceStep + conflictSequenceGap + copySequence.Sequence%wire.CopySequenceStep
+			copySequence.Sequence = max(previous, copySequence.Sequence)/wire.CopySequenceStep*wire.CopySequenceStep + conflictSequenceGap + copySequence.GetProcessTag()
 		}
 		if copySequence.Sequence > previous {
 			s.copySequences = append(s.copySequences, make([]uint64, max(0, int(copySequence.Node)+1-len(s.copySequences)))...)

@@ -48,7 +48,8 @@ type shardImport struct {
 type importEntry struct {
 	api.ImportEntry
 	// reference is set once the value is in the p-store, so that a rejected swap does not store it again.
-	reference *wire.Reference
+	reference     *wire.Reference
+	copySequences []wire.CopySequence
 }
 
 // Import implements api.Operations.
@@ -271,8 +272,8 @@ func (t *shardImport) commitEntries(r *rewrite, entries []importEntry) {
 			done(nil)
 			return
 		}
-		m.objects.Put(m.newImportOperation(t.shard), entry.Key, entry.Value, func(reference *wire.Reference, err error) {
-			if entry.reference = reference; err == nil {
+		m.objects.Put(m.newImportOperation(t.shard), entry.Key, entry.Value, func(reference *wire.Reference, copySequences []wire.CopySequence, err error) {
+			if entry.reference, entry.copySequences = reference, copySequences; err == nil {
 				unproposed = append(unproposed, reference)
 			}
 			done(err)
@@ -295,6 +296,7 @@ func (r *rewrite) addImportedRecords(entries []*importEntry, isDelete bool) {
 		if entry.reference == nil {
 			imported[position].Inline = entry.Value
 		}
+		r.copies.sequences = append(r.copies.sequences, entry.copySequences...)
 		r.swap.ImportedKeys = append(r.swap.ImportedKeys, wire.HashKey(entry.Key))
 	}
 	merged, replaced := page.MergeRecords(r.records, imported)

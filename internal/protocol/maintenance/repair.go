@@ -62,12 +62,16 @@ func (r *repair) addCost(objectSize, writtenCopyCount int) {
 // repairObject passes done the new holders. Once those suffice, it omits the ones whose copies do not count.
 func (r *repair) repairObject(object *wire.Reference, done func(holders []wire.NodeID)) {
 	m := r.maintainer
-	m.objects.AddCopies(m.newOperation(r.view.Shard), object, r.candidates, func(added, failed []wire.NodeID) {
+	m.objects.AddCopies(m.newOperation(r.view.Shard), object, r.candidates, func(added []wire.CopySequence, failed []wire.NodeID) {
 		if len(failed) > 0 {
 			r.candidates = subtractNodes(r.candidates, failed)
 		}
 		r.addCost(int(object.Size), len(added))
-		holders := append(object.Holders.GetNodes(), added...)
+		r.copies.sequences = append(r.copies.sequences, added...)
+		holders := object.Holders.GetNodes()
+		for _, sequence := range added {
+			holders = append(holders, sequence.Node)
+		}
 		counted := slices.DeleteFunc(slices.Clone(holders), func(holder wire.NodeID) bool { return !r.holderSet.HasNode(holder) })
 		if len(added) > 0 && r.holderSet.CountCopies(holders) == r.holderSet.TargetCount && !r.holderSet.NeedsOtherZone(counted) {
 			holders = counted
@@ -111,7 +115,7 @@ func (r *repair) commitRow(page *wire.Page, substitutes wire.Substitutes, done f
 			return
 		}
 		update.Repair = &wire.PageRepair{Holders: wire.NewHolders(holders), Substitutes: substitutes, Recent: r.recent}
-		r.maintainer.commitPageCopies(r.view.Shard, []wire.PageCopies{update}, done)
+		r.maintainer.commitPageCopies(r.view.Shard, []wire.PageCopies{update}, &r.copies, done)
 	}
 	if page.RecordCount == 0 {
 		commitHolders(nil)

@@ -96,7 +96,7 @@ func (m *Maintainer) countCopies(shard wire.ShardID, pages []*wire.Page, done fu
 		if len(updates) == 0 {
 			done()
 		} else {
-			m.commitPageCopies(shard, updates, func(error) { done() })
+			m.commitPageCopies(shard, updates, new(newCopies), func(error) { done() })
 		}
 	})
 }
@@ -109,8 +109,8 @@ func (m *Maintainer) getPageCopies(page *wire.Page, pageHolders wire.Holders, re
 	}
 }
 
-func (m *Maintainer) commitPageCopies(shard wire.ShardID, updates []wire.PageCopies, done func(error)) {
-	m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: &wire.CopyUpdate{Pages: updates}}, m.newOperation(shard).Deadline, func(_ wire.Result, err error) { done(err) })
+func (m *Maintainer) commitPageCopies(shard wire.ShardID, updates []wire.PageCopies, copies *newCopies, done func(error)) {
+	m.groups.Propose(shard, wire.ClassMaintenance, copies.newCommand(&wire.CopyUpdate{Pages: updates}, 0), m.newOperation(shard).Deadline, func(_ wire.Result, err error) { done(err) })
 }
 
 // startRepair has a random node repair page, unless it has changed or is busy, and charges the rate limit.

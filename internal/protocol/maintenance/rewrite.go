@@ -103,8 +103,7 @@ type rewrite struct {
 	freesSpace bool
 	// copyFailureCount counts the failed gets and puts of a relocation.
 	copyFailureCount int
-	// relocated holds the new copies of values, which are garbage if the swap is never proposed.
-	relocated []*wire.Reference
+	copies           newCopies
 }
 
 // getRosterVersion returns the catalog version for a command whose copies are placed from now on. A drain raises the
@@ -185,7 +184,7 @@ func (r *rewrite) newPutOperation() pstore.Operation {
 	if len(r.swap.ImportedKeys) > 0 || r.swap.IsSalvage {
 		operation = r.maintainer.newImportOperation(r.view.Shard)
 	}
-	operation.FreesSpace = len(r.relocated) > 0 || r.freesSpace
+	operation.FreesSpace = len(r.copies.values) > 0 || r.freesSpace
 	return operation
 }
 
@@ -194,9 +193,9 @@ func (r *rewrite) commitPages(done func(error)) {
 	if len(r.swap.ImportedKeys) > 0 {
 		r.freesSpace = r.importsOnlyDeletions()
 	}
-	r.maintainer.storeInlineValues(r.newPutOperation, r.records, func(stored []*wire.Reference, err error) {
-		if r.relocated = append(r.relocated, stored...); err != nil {
-			r.maintainer.objects.DeleteLater(r.view.Shard, r.relocated...)
+	r.maintainer.storeInlineValues(r.newPutOperation, r.records, &r.copies, func(err error) {
+		if err != nil {
+			r.maintainer.objects.DeleteLater(r.view.Shard, r.copies.values...)
 			done(err)
 		} else {
 			r.swapPages(done)
@@ -216,14 +215,14 @@ func (r *rewrite) swapPages(done func(error)) {
 			previous := runs[run-1]
 			row.Start = page.GetShortestSeparator(previous[len(previous)-1].Key, runs[run][0].Key)
 		}
-		m.storePage(r.newPutOperation(), row, runs[run], done)
+		r.storePage(row, runs[run], done)
 	}, func(err error) {
 		if err != nil {
 			m.objects.DeleteLater(shard, r.listNewObjects()...)
 			done(err)
 			return
 		}
-		m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: &r.swap, Token: r.token}, r.newPutOperation().Deadline, func(result wire.Result, err error) {
+		m.groups.Propose(shard, wire.ClassMaintenance, r.copies.newCommand(&r.swap, r.token), r.newPutOperation().Deadline, func(result wire.Result, err error) {
 			switch {
 			case err != nil:
 			case result.Status == wire.StatusCancelled:
@@ -245,15 +244,17 @@ func (r *rewrite) swapPages(done func(error)) {
 	})
 }
 
-func (m *Maintainer) storePage(operation pstore.Operation, row *wire.Page, records []wire.Record, done func(error)) {
+func (r *rewrite) storePage(row *wire.Page, records []wire.Record, done func(error)) {
+	m := r.maintainer
 	if row.RecordCount = len(records); len(records) == 0 {
 		row.Object.Seed = m.objects.DrawSeed()
 		done(nil)
 		return
 	}
 	// A key names one page, whereas pages of different shards can have the same Start, and would share their roots.
-	m.objects.Put(operation, records[0].Key, page.Encode(records), func(reference *wire.Reference, err error) {
+	m.objects.Put(r.newPutOperation(), records[0].Key, page.Encode(records), func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
 		if err == nil {
+			r.copies.sequences = append(r.copies.sequences, sequences...)
 			row.Object, row.OldestEpoch, row.OldestPlacedAt = *reference, reference.Epoch, reference.PlacedAt
 			copies := m.getPageCopies(row, reference.Holders, records)
 			row.MinCopyCount, row.CountedVersion = copies.MinCopyCount, copies.CountedVersion

@@ -47,7 +47,7 @@ func (r *rewrite) watchUnconfirmedSwap() {
 
 // listNewObjects returns the values and the pages that r has stored for its swap alone.
 func (r *rewrite) listNewObjects() []*wire.Reference {
-	objects := slices.Clone(r.relocated)
+	objects := slices.Clone(r.copies.values)
 	for index := range r.swap.NewPages {
 		if page := &r.swap.NewPages[index].Object; page.Size > 0 {
 			objects = append(objects, page)

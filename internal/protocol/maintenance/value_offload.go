@@ -47,15 +47,16 @@ func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
 		}
 		return operation
 	}
-	m.storeInlineValues(newOperation, offload.Records, func(stored []*wire.Reference, err error) {
+	var copies newCopies
+	m.storeInlineValues(newOperation, offload.Records, &copies, func(err error) {
 		if err == nil {
-			m.groups.Propose(shard, wire.ClassMaintenance, wire.Command{Body: offload}, m.newOperation(shard).Deadline, finish)
+			m.groups.Propose(shard, wire.ClassMaintenance, copies.newCommand(offload, 0), m.newOperation(shard).Deadline, finish)
 			return
 		}
 		if errors.Is(err, api.ErrDiskFull) {
 			m.store.ReportFullDisks(shard)
 		}
-		m.objects.DeleteLater(shard, stored...)
+		m.objects.DeleteLater(shard, copies.values...)
 		finish(wire.Result{}, err)
 	})
 }

@@ -16,6 +16,19 @@ const valueBatchSize = 48 << 10
 // maxCopyDuration lets a relocation commit its copies within relocateTimeout, after which a flush may replace its page.
 const maxCopyDuration = 4 * stepTimeout
 
+// newCopies collects what has been stored for one command.
+type newCopies struct {
+	// values are garbage if the command is never proposed.
+	values []*wire.Reference
+	// sequences covers every copy that the command lists for the first time: of values, of pages and from repairs.
+	sequences []wire.CopySequence
+}
+
+// newCommand returns the command that proposes the references to the copies, which body must have.
+func (c *newCopies) newCommand(body wire.CommandBody, token wire.TokenTag) wire.Command {
+	return wire.Command{Body: body, Token: token, CopySequences: pstore.CompactCopySequences(c.sequences)}
+}
+
 // selectBatches divides the selected records into runs of at most valueBatchSize bytes of values, or of one value.
 func selectBatches(records []wire.Record, isSelected func(*wire.Record) bool) (batches [][]*wire.Record) {
 	size := 0
@@ -32,42 +45,38 @@ func selectBatches(records []wire.Record, isSelected func(*wire.Record) bool) (b
 	return batches
 }
 
-// putValues stores each value around the roots of its key, and makes its record refer to it. done receives the new
-// references and those that they replace, also after an error.
-func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Record, values [][]byte, done func(stored, replaced []*wire.Reference, err error)) {
+// putValues stores each value around the roots of its key, makes its record refer to it, and adds it to copies. done
+// receives the references that were replaced, also after an error.
+func (m *Maintainer) putValues(operation pstore.Operation, records []*wire.Record, values [][]byte, copies *newCopies, done func(replaced []*wire.Reference, err error)) {
 	if len(records) > 1 {
 		operation.SyncDelay = max(operation.SyncDelay, pstore.MinSyncDelay)
 	}
-	var stored, replaced []*wire.Reference
+	var replaced []*wire.Reference
 	rpc.RunParallel(len(records), len(records), func(index int, done func(error)) {
 		record := records[index]
-		m.objects.Put(operation, record.Key, values[index], func(reference *wire.Reference, err error) {
+		m.objects.Put(operation, record.Key, values[index], func(reference *wire.Reference, sequences []wire.CopySequence, err error) {
 			if err == nil {
-				if stored = append(stored, reference); record.Value != nil {
+				copies.values, copies.sequences = append(copies.values, reference), append(copies.sequences, sequences...)
+				if record.Value != nil {
 					replaced = append(replaced, record.Value)
 				}
 				record.Inline, record.Value = nil, reference
 			}
 			done(err)
 		})
-	}, func(err error) { done(stored, replaced, err) })
+	}, func(err error) { done(replaced, err) })
 }
 
-// storeInlineValues moves the values that are too large for a page from records to the p-store. done receives their
-// references, also after an error.
-func (m *Maintainer) storeInlineValues(newOperation func() pstore.Operation, records []wire.Record, done func([]*wire.Reference, error)) {
+// storeInlineValues moves the values that are too large for a page from records to the p-store, and adds them to copies.
+func (m *Maintainer) storeInlineValues(newOperation func() pstore.Operation, records []wire.Record, copies *newCopies, done func(error)) {
 	batches := selectBatches(records, func(record *wire.Record) bool { return len(record.Inline) > m.config.InlineValueSize })
-	var stored []*wire.Reference
 	rpc.RunParallel(len(batches), copyParallelism, func(index int, done func(error)) {
 		var values [][]byte
 		for _, record := range batches[index] {
 			values = append(values, record.Inline)
 		}
-		m.putValues(newOperation(), batches[index], values, func(references, _ []*wire.Reference, err error) {
-			stored = append(stored, references...)
-			done(err)
-		})
-	}, func(err error) { done(stored, err) })
+		m.putValues(newOperation(), batches[index], values, copies, func(_ []*wire.Reference, err error) { done(err) })
+	}, done)
 }
 
 // isOffRoots reports whether record is from recent, and its write kept the value off the roots of its key.
@@ -93,8 +102,8 @@ func (r *rewrite) relocateValues(limit wire.PlacementLimit, done func(isComplete
 			return
 		}
 		r.fetchValues(batches[(first+index)%len(batches)], func(records []*wire.Record, values [][]byte) {
-			r.maintainer.putValues(r.maintainer.newOperation(r.view.Shard), records, values, func(stored, replaced []*wire.Reference, err error) {
-				if r.superseded, r.relocated = append(r.superseded, replaced...), append(r.relocated, stored...); err != nil {
+			r.maintainer.putValues(r.maintainer.newOperation(r.view.Shard), records, values, &r.copies, func(replaced []*wire.Reference, err error) {
+				if r.superseded = append(r.superseded, replaced...); err != nil {
 					r.copyFailureCount++
 				}
 				done(nil)

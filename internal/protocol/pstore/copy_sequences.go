@@ -23,8 +23,8 @@ const (
 
 // shardState detects an old disk without reading the index.
 //
-// A holder numbers the copies that it syncs for a shard, and stores the number in the same write. The sender
-// commits that copy sequence in the shard, at the latest with the reference. A disk holds a prefix of its writes, so it
+// A holder numbers the copies that it syncs for a shard, and stores the number in the same write. The command
+// that proposes the reference commits that copy sequence in the shard. A disk holds a prefix of its writes, so it
 // has every listed copy if its number is not below the committed one. A process syncs no copy before it has
 // compared the two, because new copy sequences would hide the difference. A copy sequence of the previous process may still
 // commit after that, so each number has the tag of its process, and the shard raises its own far ahead if two conflict.
@@ -37,8 +37,6 @@ type shardState struct {
 	// pendingGap is added once, to the next copy sequence.
 	pendingGap  uint64
 	waitingPuts []func()
-	// uncommitted has the newest copy sequence that this node has received from each process of each holder, sorted by node and tag.
-	uncommitted []wire.CopySequence
 }
 
 // LoadHolderStates reads the disk. It must be called before the node handles a message.
@@ -141,39 +139,25 @@ func (s *Store) syncCopy(caller rpc.Caller, request *wire.PutRequest) {
 	}
 }
 
-// findCopySequence searches for a copy sequence from the same process as target.
-func findCopySequence(copySequences []wire.CopySequence, target wire.CopySequence) (index int, exists bool) {
-	return slices.BinarySearchFunc(copySequences, target, func(copySequence, target wire.CopySequence) int {
-		return cmp.Or(cmp.Compare(copySequence.Node, target.Node), cmp.Compare(copySequence.Sequence%wire.CopySequenceStep, target.Sequence%wire.CopySequenceStep))
-	})
-}
-
-// recordCopySequence reports whether reply confirms a synced copy, and if so keeps its copy sequence for the next proposal.
-func (s *Store) recordCopySequence(shard wire.ShardID, holder wire.NodeID, reply wire.Value) bool {
+// getCopySequence returns the copy sequence of reply, if that confirms a synced copy.
+func getCopySequence(holder wire.NodeID, reply wire.Value) (_ wire.CopySequence, isSynced bool) {
 	synced, isSynced := reply.(*wire.PutReply)
-	if isSynced {
-		state := &s.shards[shard]
-		copySequence := wire.CopySequence{Node: holder, Sequence: synced.Sequence, FirstSequence: synced.FirstSequence}
-		if index, exists := findCopySequence(state.uncommitted, copySequence); !exists {
-			state.uncommitted = slices.Insert(state.uncommitted, index, copySequence)
-		} else if copySequence.Sequence > state.uncommitted[index].Sequence {
-			state.uncommitted[index] = copySequence
-		}
+	if !isSynced {
+		return wire.CopySequence{}, false
 	}
-	return isSynced
+	return wire.CopySequence{Node: holder, Sequence: synced.Sequence, FirstSequence: synced.FirstSequence}, true
 }
 
-// GetCopySequences returns the copy sequences that every proposal to shard must carry, until one of them calls onCommitted.
-func (s *Store) GetCopySequences(shard wire.ShardID) (copySequences []wire.CopySequence, onCommitted func()) {
-	state := &s.shards[shard]
-	copySequences = slices.Clone(state.uncommitted)
-	return copySequences, func() {
-		state.uncommitted = slices.DeleteFunc(state.uncommitted, func(copySequence wire.CopySequence) bool {
-			index, exists := findCopySequence(copySequences, copySequence)
-			return exists && copySequences[index].Sequence >= copySequence.Sequence
-		})
-		if len(state.uncommitted) == 0 {
-			state.uncommitted = nil
+// CompactCopySequences returns what one command must carry for copySequences: the newest of each process of each holder.
+// They ascend, so a holder that restarted with an intact disk during the operation causes no conflict.
+func CompactCopySequences(copySequences []wire.CopySequence) (compacted []wire.CopySequence) {
+	for _, next := range slices.SortedFunc(slices.Values(copySequences), func(first, second wire.CopySequence) int {
+		return cmp.Or(cmp.Compare(first.Node, second.Node), cmp.Compare(first.Sequence, second.Sequence))
+	}) {
+		if last := len(compacted) - 1; last >= 0 && compacted[last].Node == next.Node && compacted[last].GetProcessTag() == next.GetProcessTag() {
+			compacted = compacted[:last]
 		}
+		compacted = append(compacted, next)
 	}
+	return compacted
 }

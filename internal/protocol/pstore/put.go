@@ -41,7 +41,9 @@ type put struct {
 	round         int
 	// pendingByteCount is this put's part of Store.outbound.
 	pendingByteCount int
-	done             func(*wire.Reference, error)
+	// copySequences has an entry for each synced target.
+	copySequences []wire.CopySequence
+	done          func(*wire.Reference, error)
 }
 
 type target struct {
@@ -58,8 +60,9 @@ type target struct {
 }
 
 // Put stores data under a fresh seed, around the roots of name. It uses spares for nodes that are
-// suspected, unresponsive or overloaded, and the reference lists the holders that synced.
-func (s *Store) Put(operation Operation, name string, data []byte, done func(*wire.Reference, error)) {
+// suspected, unresponsive or overloaded, and the reference lists the holders that synced. Each command that proposes
+// the reference must carry the copy sequences, and no other command may: a later one could follow a restart of a holder.
+func (s *Store) Put(operation Operation, name string, data []byte, done func(*wire.Reference, []wire.CopySequence, error)) {
 	roster, descriptor := s.directory.Catalog.Roster, s.directory.GetDescriptor(operation.Shard)
 	reference := &wire.Reference{
 		Digest: sha256.Sum256(data), Size: uint32(len(data)), Seed: s.DrawSeed(),
@@ -87,7 +90,7 @@ func (s *Store) Put(operation Operation, name string, data []byte, done func(*wi
 		delete(s.distributions, p.reference.Seed)
 		p.countPendingBytes(-p.pendingByteCount)
 		p.cancelSpares()
-		done(reference, err)
+		done(reference, p.copySequences, err)
 	}
 	if isLargeTransfer(p.request.Msgsize()*p.copyCount, &s.putLatency) || p.isDistributed() || operation.SyncDelay > 0 {
 		p.race.Delay, p.race.GetTransferTime = s.putLatency.GetTimeout(), p.getTransferTime
@@ -241,8 +244,8 @@ func (p *put) sendRequest(to *target, request wire.Value) {
 		}
 		wasExpected := to.isExpected
 		to.isExpected = false
-		if isSynced := p.store.recordCopySequence(p.request.Object.Shard, to.node, reply); isSynced && !to.isSynced {
-			to.isSynced = true
+		if copySequence, isSynced := getCopySequence(to.node, reply); isSynced && !to.isSynced {
+			to.isSynced, p.copySequences = true, append(p.copySequences, copySequence)
 			p.syncedCount++
 			p.lowerSyncDeadline()
 			p.continueDistribution(to)

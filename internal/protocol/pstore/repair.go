@@ -9,16 +9,18 @@ import (
 )
 
 // AddCopies has further nodes fetch the copies that an object lacks. It tries candidates in order, and passes done
-// those that synced a copy and those that did not. It hedges late, because no client waits and a hedge costs a copy.
-func (s *Store) AddCopies(operation Operation, reference *wire.Reference, candidates []wire.NodeID, done func(added, failed []wire.NodeID)) {
+// the copy sequences of those that synced a copy, as Put does, and those that did not. It hedges late, because no client
+// waits and a hedge costs a copy.
+func (s *Store) AddCopies(operation Operation, reference *wire.Reference, candidates []wire.NodeID, done func(added []wire.CopySequence, failed []wire.NodeID)) {
 	holderSet, holders := s.directory.Catalog.Roster.Holders, reference.Holders.GetNodes()
 	getMissingCount := func() int { return holderSet.TargetCount - holderSet.CountCopies(holders) }
-	request, initialCount := &wire.AddCopyRequest{Shard: operation.Shard, Object: *reference}, len(holders)
+	request := &wire.AddCopyRequest{Shard: operation.Shard, Object: *reference}
 	race := &rpc.Race{Class: operation.Class, Delay: s.putLatency.Maximum, Deadline: operation.Deadline}
 	var asked []wire.NodeID
+	var added []wire.CopySequence
 	finish := func() {
 		race.Finish()
-		done(holders[initialCount:], slices.DeleteFunc(asked, func(node wire.NodeID) bool { return slices.Contains(holders, node) }))
+		done(added, slices.DeleteFunc(asked, func(node wire.NodeID) bool { return slices.Contains(holders, node) }))
 	}
 	race.OnTimeout, race.RunRound = finish, func(int) {
 		pendingCount := 0
@@ -29,8 +31,8 @@ func (s *Store) AddCopies(operation Operation, reference *wire.Reference, candid
 			}
 			asked, pendingCount = append(asked, node), pendingCount+1
 			race.Call(node, request, func(reply wire.Value) {
-				if s.recordCopySequence(operation.Shard, node, reply) {
-					holders = append(holders, node)
+				if copySequence, isSynced := getCopySequence(node, reply); isSynced {
+					holders, added = append(holders, node), append(added, copySequence)
 				}
 				if pendingCount--; pendingCount == 0 {
 					race.Retry()

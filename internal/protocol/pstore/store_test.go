@@ -27,6 +27,8 @@ type testCluster struct {
 	t       *testing.T
 	genesis wire.Genesis
 	stores  []*Store
+	// copySequences are those of the last putValue.
+	copySequences []wire.CopySequence
 }
 
 // newTestCluster has one node in the zone of each letter of zones, and 3 copies.
@@ -73,7 +75,9 @@ func (c *testCluster) runOperation(id wire.NodeID, start func(*Store, Operation)
 
 func (c *testCluster) putValue(name string) (reference *wire.Reference, err error) {
 	c.runOperation(0, func(s *Store, operation Operation) {
-		s.Put(operation, name, testValue, func(stored *wire.Reference, putErr error) { reference, err = stored, putErr })
+		s.Put(operation, name, testValue, func(stored *wire.Reference, copySequences []wire.CopySequence, putErr error) {
+			reference, c.copySequences, err = stored, copySequences, putErr
+		})
 	})
 	return reference, err
 }
@@ -136,7 +140,7 @@ func TestRepeatedLookupsUseTheCacheAndFetchNoPage(t *testing.T) {
 		row := &wire.Page{RecordCount: 1}
 		stored := wire.Record{Key: "key", Version: version, Value: &wire.Reference{Holders: wire.NewHolders([]wire.NodeID{1})}}
 		c.runOperation(0, func(s *Store, operation Operation) {
-			s.Put(operation, "", page.Encode([]wire.Record{stored}), func(reference *wire.Reference, _ error) { row.Object = *reference })
+			s.Put(operation, "", page.Encode([]wire.Record{stored}), func(reference *wire.Reference, _ []wire.CopySequence, _ error) { row.Object = *reference })
 		})
 		findRecord := func(key string) (found wire.Record) {
 			err := api.ErrUnavailable
@@ -169,7 +173,7 @@ func TestCopySequenceRevealsAnImageThatLacksOneCopy(t *testing.T) {
 		c := newTestCluster(t, "aaa")
 		image := c.GetMachine(1).Disk.SaveImage()
 		_, firstErr := c.putValue("first")
-		copySequences, _ := c.stores[0].GetCopySequences(testShard)
+		copySequences := CompactCopySequences(c.copySequences)
 		if c.GetMachine(1).Crash(); isOld {
 			c.GetMachine(1).Disk.RestoreImage(image)
 		}
@@ -185,16 +189,15 @@ func TestCopySequenceRevealsAnImageThatLacksOneCopy(t *testing.T) {
 	}
 }
 
-func TestCommitOfOlderCopySequencesKeepsNewerOnes(t *testing.T) {
-	s := newTestCluster(t, "a").stores[0]
-	s.recordCopySequence(testShard, 2, &wire.PutReply{Sequence: 5 * wire.CopySequenceStep})
-	s.recordCopySequence(testShard, 1, &wire.PutReply{Sequence: 7 * wire.CopySequenceStep})
-	_, onCommitted := s.GetCopySequences(testShard)
-	s.recordCopySequence(testShard, 2, &wire.PutReply{Sequence: 6 * wire.CopySequenceStep})
-	s.recordCopySequence(testShard, 2, &wire.PutReply{Sequence: 4 * wire.CopySequenceStep})
-	onCommitted()
-	if copySequences, _ := s.GetCopySequences(testShard); !slices.Equal(copySequences, []wire.CopySequence{{Node: 2, Sequence: 6 * wire.CopySequenceStep}}) {
-		t.Fatalf("got %v, expected only sequence 6 of node 2", copySequences)
+func TestCompactionKeepsTheNewestCopySequenceOfEachProcessInOrder(t *testing.T) {
+	newSequence := func(node wire.NodeID, number, processTag uint64) wire.CopySequence {
+		return wire.CopySequence{Node: node, Sequence: number*wire.CopySequenceStep + processTag}
+	}
+	actual := CompactCopySequences([]wire.CopySequence{
+		newSequence(2, 5, 9), newSequence(2, 8, 1), newSequence(1, 7, 9), newSequence(2, 6, 9), newSequence(2, 4, 9), newSequence(2, 7, 1),
+	})
+	if expected := []wire.CopySequence{newSequence(1, 7, 9), newSequence(2, 6, 9), newSequence(2, 8, 1)}; !slices.Equal(actual, expected) {
+		t.Fatalf("got %v, expected %v", actual, expected)
 	}
 }
 
@@ -207,7 +210,12 @@ func TestAddCopiesSkipsHoldersAndNodesThatAreDown(t *testing.T) {
 	c.GetMachine(others[0]).Crash()
 	var added, failed []wire.NodeID
 	c.runOperation(0, func(s *Store, operation Operation) {
-		s.AddCopies(operation, reference, slices.Concat(holders[:2], others), func(synced, unsynced []wire.NodeID) { added, failed = synced, unsynced })
+		s.AddCopies(operation, reference, slices.Concat(holders[:2], others), func(synced []wire.CopySequence, unsynced []wire.NodeID) {
+			for _, copySequence := range synced {
+				added = append(added, copySequence.Node)
+			}
+			failed = unsynced
+		})
 	})
 	if !slices.Equal(added, others[1:2]) || !slices.Equal(failed, others[:1]) || !slices.Contains(c.listNodesWithCopy(reference), others[1]) {
 		t.Fatalf("added %v, expected a copy on node %d", added, others[1])
@@ -228,7 +236,7 @@ func TestLargePutSurvivesTheLossOfItsSources(t *testing.T) {
 	var reference *wire.Reference
 	for name := 0; len(crashed) == 0 && name < 10; name++ {
 		c.runOperation(0, func(s *Store, operation Operation) {
-			s.Put(operation, fmt.Sprint(name), data, func(stored *wire.Reference, _ error) { reference = stored })
+			s.Put(operation, fmt.Sprint(name), data, func(stored *wire.Reference, _ []wire.CopySequence, _ error) { reference = stored })
 		})
 	}
 	if reference == nil || len(crashed) == 0 || c.stores[0].outbound.byteCount != 0 {

@@ -143,12 +143,6 @@ const (
 	StatusImportLimit
 )
 
-// ImpliesCommit reports that a proposal with this status has committed its copy sequences. A member can send the other
-// statuses without appending the command.
-func (s Status) ImpliesCommit() bool {
-	return s != StatusDiskFull && s != StatusRestoring && s != StatusMalformed
-}
-
 // Result is the result of a command. Version is set for an applied write or catalog change.
 type Result struct {
 	Status  Status

@@ -19,6 +19,9 @@ type CopySequence struct {
 // CopySequenceStep separates two sequences of a process. A sequence modulo CopySequenceStep is the random tag of its process.
 const CopySequenceStep = 1 << 20
 
+// GetProcessTag returns the tag of the process that issued the copy sequence.
+func (c CopySequence) GetProcessTag() uint64 { return c.Sequence % CopySequenceStep }
+
 // HolderState is a node's disk record for the copies of one shard.
 type HolderState struct {
 	Shard ShardID

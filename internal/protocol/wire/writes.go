@@ -16,8 +16,7 @@ type MergedResult struct {
 	Version Version
 }
 
-// RelayWriteRequest asks a node to propose Write, merged with concurrent writes of its key. The reply is a Result,
-// which also confirms that CopySequences are committed.
+// RelayWriteRequest asks a node to propose Write, merged with concurrent writes of its key. The reply is a Result.
 type RelayWriteRequest struct {
 	Write         Write
 	Token         TokenTag
