@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -38,13 +39,12 @@ func (s *State) selectRepeatedWriteResult(write *wire.Write, identical wire.Writ
 // selectRepeatedConditionStatus never saves a write: only one of two requests may succeed, and a copy of one that has
 // failed must not become visible.
 func selectRepeatedConditionStatus(condition wire.Condition, identical wire.WriteRecord, current wire.Version, isKnown bool) wire.Status {
-	mayBeSaved := identical.Status == wire.StatusApplied || identical.Status == wire.StatusIDExpired
 	switch {
 	case !isKnown:
 		return wire.StatusOutdated
 	case condition.Accepts(current):
 		return wire.StatusIDRequired
-	case mayBeSaved:
+	case mayBeSaved(identical):
 		return wire.StatusConflictOrCopy
 	default:
 		return wire.StatusPreconditionFailed
@@ -76,13 +76,45 @@ func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord
 	clear(pivot[wire.DerivedIDPrefixSize:])
 	for timestamp := id.GetTimestamp().Add(window); timestamp >= oldest && !isFound; timestamp = timestamp.Add(-wire.DerivedIDInterval) {
 		if pivot = pivot.WithTimestamp(timestamp); timestamp <= newest {
-			s.results.AscendRecords(pivot, func(record wire.WriteRecord) bool {
-				identical, isFound = record, bytes.HasPrefix(record.ID[:], pivot[:wire.DerivedIDPrefixSize])
-				return false
-			})
+			identical, isFound = s.findResultWithPrefix(pivot)
+		}
+		if !isFound && timestamp <= s.Metadata.LegacyDerivedIDTime {
+			identical, isFound = s.findResultWithPrefix(legacy.DowngradeDerivedID(pivot))
 		}
 	}
 	return identical, isFound
+}
+
+// findResultWithPrefix returns a result whose ID is pivot with any nonce.
+func (s *State) findResultWithPrefix(pivot wire.WriteID) (result wire.WriteRecord, isFound bool) {
+	s.results.AscendRecords(pivot, func(record wire.WriteRecord) bool {
+		result, isFound = record, bytes.HasPrefix(record.ID[:], pivot[:wire.DerivedIDPrefixSize])
+		return false
+	})
+	return result, isFound
+}
+
+// mayBeSaved reports whether the requests for which identical stands may have changed their key.
+func mayBeSaved(identical wire.WriteRecord) bool {
+	return identical.Status == wire.StatusApplied || identical.Status == wire.StatusIDExpired
+}
+
+// cancelLegacyCopies returns the status of a cancel whose ID has no result. If an earlier format has derived and returned
+// that ID, a proxy's copy of its request may be saved under another one. Otherwise no later copy may be.
+func (s *State) cancelLegacyCopies(cancel *wire.Cancel, hasRoom bool) wire.Status {
+	derivedID, isOld := legacy.UpgradeDerivedID(cancel.ID)
+	if !isOld || cancel.Key == "" {
+		return wire.StatusCancelled
+	}
+	record := newWriteResult(derivedID, cancel.Key, cancel.IDScope, cancel.IsIDOld)
+	identical, isFound := s.findIdenticalResult(applyIDScope(derivedID, cancel.Key, cancel.IDScope))
+	if isFound && mayBeSaved(identical) {
+		return wire.StatusIDExpired
+	}
+	if record.Status = wire.StatusCancelled; !isFound && hasRoom {
+		s.recordResult(record)
+	}
+	return wire.StatusCancelled
 }
 
 // renewDerivedResults copies the newest result of each request without an ID from below the write ID floor into the
@@ -90,6 +122,9 @@ func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord
 func (s *State) renewDerivedResults() {
 	floor, previous := wire.WriteID{}.WithTimestamp(s.Metadata.WriteIDTime), s.results.Clone()
 	previous.DescendRecords(floor, func(record wire.WriteRecord) bool {
+		if id, isOld := legacy.UpgradeDerivedID(record.ID); isOld && id.GetTimestamp() <= s.Metadata.LegacyDerivedIDTime {
+			record.ID = id
+		}
 		if record.ID.IsDerived() {
 			record.ID = record.ID.WithTimestamp(floor.GetIntervalEnd())
 			if _, isFound := s.findIdenticalResult(record.ID); !isFound {

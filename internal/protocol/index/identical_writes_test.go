@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -182,38 +183,49 @@ func TestIdenticalRequestRepeatsTheVersionOfAKeyThatARestoreHasKept(t *testing.T
 	}
 }
 
-// A client can compute the hash in a derived ID, but it can send only UUID version 7.
-func TestClientIDNamesNoResultOfARequestWithoutID(t *testing.T) {
-	state, saved, cancelled := NewGenesisState(1, nil, 0, 0), newDerivedWrite(1, 0, "x", wire.Condition{}), newDerivedWrite(1, 0, "y", wire.Condition{})
-	applyCommand(state, &wire.Command{Body: saved})
-	for _, write := range []*wire.Write{saved, cancelled} {
-		if result := applyCommand(state, &wire.Command{Body: &wire.Cancel{ID: convertToVersion7(write.ID), Key: "a"}}); result.Status != wire.StatusCancelled {
-			t.Errorf("the cancellation got %+v, expected a result of its own", result)
-		}
-	}
-	if result := applyCommand(state, &wire.Command{Body: cancelled}); result.Status != wire.StatusApplied {
-		t.Errorf("the request without an ID got %+v after the cancellation of a client's ID", result)
-	}
+func newLegacyDerivedID(nonce byte, value string) wire.WriteID {
+	return legacy.DowngradeDerivedID(newDerivedWrite(nonce, time.Hour, value, wire.Condition{}).ID)
 }
 
-func convertToVersion7(id wire.WriteID) wire.WriteID {
-	id[6] = 0x70 | id[6]&0x0f
-	return id
-}
-
-func TestCopyOfARequestFromBeforeTheUpgradeChangesNoValue(t *testing.T) {
-	oldID := convertToVersion7(newDerivedWrite(1, time.Hour, "x", wire.Condition{}).ID)
+// loadLegacyState returns a state of format 6, in which a request without an ID has stored "x", and a later one "y".
+func loadLegacyState(t *testing.T) *importFixture {
 	state, err := LoadState(&wire.State{
 		Shard: 1, Epoch: 1, Metadata: wire.ShardMetadata{Version: 3}, Pages: []wire.Page{{}},
-		Recent: []wire.Record{{Key: "a", Version: 3, Inline: []byte("y")}}, Results: []wire.WriteRecord{{ID: scopeWriteID(oldID, "a"), Version: 2}},
+		Recent: []wire.Record{{Key: "a", Version: 3, Inline: []byte("y")}}, Results: []wire.WriteRecord{{ID: scopeWriteID(newLegacyDerivedID(1, "x"), "a"), Version: 2}},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result := applyCommand(state, &wire.Command{Body: newDerivedWrite(2, time.Hour+time.Minute, "x", wire.Condition{})}); result.Status != wire.StatusIDRequired {
-		t.Errorf("the copy got %+v, expected status %d", result, wire.StatusIDRequired)
-	}
-	if result := applyCommand(state, &wire.Command{Body: &wire.Cancel{ID: oldID, Key: "a"}}); result.Status != wire.StatusApplied || result.Version != 2 {
+	return &importFixture{T: t, state: state}
+}
+
+func TestCopyOfARequestFromBeforeTheUpgradeChangesNoValue(t *testing.T) {
+	f := loadLegacyState(t)
+	f.requireStatus(wire.StatusIDRequired, wire.Command{Body: newDerivedWrite(2, time.Hour+time.Minute, "x", wire.Condition{})})
+	if result := f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.Cancel{ID: newLegacyDerivedID(1, "x"), Key: "a"}}); result.Version != 2 {
 		t.Errorf("the ID that the old program returned resolves as %+v, expected version 2", result)
 	}
+	if count := f.state.GetResultCount(); count != 1 {
+		t.Errorf("the shard has %d results after the upgrade, expected 1", count)
+	}
+	f.transferState()
+	restoredAt := wire.Timestamp(0).Add(time.Hour + 2*time.Minute)
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreStart{Version: 1 << wire.VersionGenerationShift, RestoringGeneration: 1, WriteIDTime: restoredAt}})
+	f.requireStatus(wire.StatusApplied, wire.Command{Body: &wire.RestoreEnd{RestoredGeneration: 1}})
+	f.requireStatus(wire.StatusIDRequired, wire.Command{Body: newDerivedWrite(3, time.Hour+3*time.Minute, "x", wire.Condition{})})
+}
+
+func TestIDFromBeforeTheUpgradeResolvesAsFailedOnlyIfNoCopyIsEverSaved(t *testing.T) {
+	f := loadLegacyState(t)
+	sendCopy := func(expected wire.Status, value string) {
+		t.Helper()
+		f.requireStatus(expected, wire.Command{Body: newDerivedWrite(9, time.Hour+time.Minute, value, wire.Condition{})})
+	}
+	sendCopy(wire.StatusApplied, "saved after the upgrade")
+	for value, expected := range map[string]wire.Status{"x": wire.StatusIDExpired, "saved after the upgrade": wire.StatusIDExpired, "delayed": wire.StatusCancelled} {
+		for _, nonce := range []byte{2, 2, 3} {
+			f.requireStatus(expected, wire.Command{Body: &wire.Cancel{ID: newLegacyDerivedID(nonce, value), Key: "a"}})
+		}
+	}
+	sendCopy(wire.StatusIDRequired, "delayed")
 }

@@ -81,8 +81,8 @@ func TestFullShardResolvesOldIDsWithoutGrowing(t *testing.T) {
 		expectStatus(wire.StatusApplied, limit, newWrite(newID(nonce, 10*time.Minute)))
 	}
 	lostID, recentID := newID(9, minCancelledIDAge), newID(9, minCancelledIDAge-time.Millisecond)
-	expectStatus(wire.StatusFull, limit, &wire.Cancel{ID: recentID, Key: "a"})
-	expectStatus(wire.StatusCancelled, limit, &wire.Cancel{ID: lostID, Key: "a"})
+	expectStatus(wire.StatusFull, limit, &wire.Cancel{ID: recentID, Key: "a", IsIDOld: true})
+	expectStatus(wire.StatusCancelled, limit, &wire.Cancel{ID: lostID, Key: "a", IsIDOld: true})
 	expectStatus(wire.StatusApplied, limit, &wire.Cancel{ID: newID(0, 10*time.Minute), Key: "a"})
 	if state.GetResultCount() != limit || !state.HasWriteResult(lostID, "a", 0) {
 		t.Errorf("the shard has %d results, expected %d and a final result for the cancelled ID", state.GetResultCount(), limit)
@@ -93,4 +93,25 @@ func TestFullShardResolvesOldIDsWithoutGrowing(t *testing.T) {
 	expectStatus(wire.StatusApplied, 0, newWrite(newID(0, 10*time.Minute)))
 	expectStatus(wire.StatusApplied, 0, newWrite(recentID))
 	expectStatus(wire.StatusApplied, 0, newDerivedWrite(1, 5*time.Minute, "x", wire.Condition{}))
+}
+
+func TestResolutionAfterARestoreFailsNoCurrentWriteOfAnotherToken(t *testing.T) {
+	const limit = 64
+	state, now := NewGenesisState(1, nil, 0, 0), wire.Timestamp(0).Add(time.Hour)
+	applyCommand(state, &wire.Command{Body: &wire.RestoreStart{Version: 1 << wire.VersionGenerationShift, RestoringGeneration: 1, WriteIDTime: now}})
+	applyCommand(state, &wire.Command{Body: &wire.RestoreEnd{RestoredGeneration: 1, WriteIDTime: now}})
+	sendWrite := func(token wire.TokenTag, nonce byte) wire.Status {
+		write := &wire.Write{ID: wire.WriteID{15: nonce}.WithTimestamp(now.Add(time.Second)), Record: wire.Record{Key: "a"}}
+		return applyCommand(state, &wire.Command{Body: write, Token: token, ResultLimit: limit}).Status
+	}
+	for nonce := range byte(limit) {
+		sendWrite(1, nonce)
+	}
+	cancel := &wire.Cancel{ID: wire.WriteID{}.WithTimestamp(now.Add(4 * time.Minute)), Key: "a"}
+	if status := applyCommand(state, &wire.Command{Body: cancel, Token: 1, ResultLimit: limit}).Status; status != wire.StatusFull {
+		t.Errorf("the resolution has status %d, expected %d", status, wire.StatusFull)
+	}
+	if status := sendWrite(2, limit); status != wire.StatusApplied {
+		t.Errorf("the write of another token has status %d, expected %d", status, wire.StatusApplied)
+	}
 }

@@ -93,19 +93,22 @@ func (s *State) applyCancel(cancel *wire.Cancel, token wire.TokenTag) wire.Resul
 	if recorded, hasResult := s.findWriteResult(cancel.ID, cancel.Key, cancel.IDScope); hasResult {
 		return getResult(recorded)
 	}
-	// The floor is a lower bound on the age that no wrong clock can raise. The attempts of an import have no key.
+	// Both the node's clock and the floor must show the age, because a clock may be wrong, and a restore raises the floor to
+	// its own time. The attempts of an import have no key.
 	timestamp := cancel.ID.GetTimestamp()
-	isOldWrite := cancel.Key != "" && timestamp <= s.Metadata.WriteIDTime.Add(DefaultResultRetention-minCancelledIDAge)
+	isOldWrite := cancel.Key != "" && cancel.IsIDOld && timestamp <= s.Metadata.WriteIDTime.Add(DefaultResultRetention-minCancelledIDAge)
+	hasRoom := s.results.HasRoomForWrite(token, cancel.IsIDOld)
+	status := s.cancelLegacyCopies(cancel, hasRoom)
 	switch {
-	case s.results.HasRoomForWrite(token, cancel.IsIDOld):
+	case hasRoom:
 		record := newWriteResult(cancel.ID, cancel.Key, cancel.IDScope, cancel.IsIDOld)
-		record.Status = wire.StatusCancelled
+		record.Status = status
 		s.recordResult(record)
-	case isOldWrite:
+	case isOldWrite && status == wire.StatusCancelled:
 		s.Metadata.CancelledIDTime = max(s.Metadata.CancelledIDTime, timestamp+1)
 	default:
 		return wire.Result{Status: wire.StatusFull}
 	}
 	s.postponeCatchUp(cancel.RetainedUntil)
-	return wire.Result{Status: wire.StatusCancelled}
+	return wire.Result{Status: status}
 }

@@ -4,26 +4,27 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-// Upgrade prepares s for its first current command.
+// Upgrade prepares s for its first current command. It adds no result for a write, because the shard may be nearly full.
 func (s *Shard) Upgrade() {
 	s.endImports()
-	s.upgradeDerivedResults()
-}
-
-// upgradeDerivedResults lets a copy of an earlier request without an ID find that request's result, under the UUID version
-// that derived IDs have from format 7 on. The old results stay, because their clients may resolve them.
-func (s *Shard) upgradeDerivedResults() {
-	var upgraded []wire.WriteRecord
 	s.AscendResults(wire.WriteID{}, func(record wire.WriteRecord) bool {
-		if mayBeDerived(record.ID) && record.ID[6]>>4 == 7 {
-			// Any result of an interval stands for all identical requests, so those share one ID.
-			record.ID[6] = 0x80 | record.ID[6]&0x0f
-			clear(record.ID[derivedIDPrefixSize:])
-			upgraded = append(upgraded, record)
+		if _, isOld := UpgradeDerivedID(record.ID); isOld {
+			s.Metadata.LegacyDerivedIDTime = record.ID.GetTimestamp()
 		}
 		return true
 	})
-	for _, record := range upgraded {
-		s.StoreResult(record)
-	}
+}
+
+// UpgradeDerivedID reports whether formats 3 to 6 may have derived id, and returns its current form. Those formats gave a
+// derived ID the UUID version of a client's, and returned it. One in 60,000 IDs of clients has the same form.
+func UpgradeDerivedID(id wire.WriteID) (_ wire.WriteID, isOld bool) {
+	isOld = mayBeDerived(id) && id[6]>>4 == 7
+	id[6] = 0x80 | id[6]&0x0f
+	return id, isOld
+}
+
+// DowngradeDerivedID reverses UpgradeDerivedID.
+func DowngradeDerivedID(id wire.WriteID) wire.WriteID {
+	id[6] = 0x70 | id[6]&0x0f
+	return id
 }

@@ -10413,8 +10413,8 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, z.Format)
 	o = msgp.AppendUint64(o, uint64(z.CatalogVersion))
 	o = msgp.AppendUint64(o, uint64(z.Version))
@@ -10427,6 +10427,7 @@ func (z *ShardMetadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.OpeningVersion))
 	o = msgp.AppendInt64(o, int64(z.DerivedIDTime))
 	o = msgp.AppendInt64(o, int64(z.StrictDerivedIDTime))
+	o = msgp.AppendInt64(o, int64(z.LegacyDerivedIDTime))
 	o = msgp.AppendInt64(o, int64(z.KeyMarkerTime))
 	o = msgp.AppendUint64(o, uint64(z.DivergedEpoch))
 	o = msgp.AppendUint64(o, uint64(z.AcknowledgedEpoch))
@@ -10586,22 +10587,22 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0013 int64
 			zb0013, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "KeyMarkerTime")
+				err = msgp.WrapError(err, "LegacyDerivedIDTime")
 				return
 			}
-			z.KeyMarkerTime = Timestamp(zb0013)
+			z.LegacyDerivedIDTime = Timestamp(zb0013)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0014 uint64
-			zb0014, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0014 int64
+			zb0014, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "DivergedEpoch")
+				err = msgp.WrapError(err, "KeyMarkerTime")
 				return
 			}
-			z.DivergedEpoch = Epoch(zb0014)
+			z.KeyMarkerTime = Timestamp(zb0014)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -10610,10 +10611,22 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0015 uint64
 			zb0015, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
+				err = msgp.WrapError(err, "DivergedEpoch")
+				return
+			}
+			z.DivergedEpoch = Epoch(zb0015)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0016 uint64
+			zb0016, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
 				err = msgp.WrapError(err, "AcknowledgedEpoch")
 				return
 			}
-			z.AcknowledgedEpoch = Epoch(zb0015)
+			z.AcknowledgedEpoch = Epoch(zb0016)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -10632,7 +10645,7 @@ func (z *ShardMetadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShardMetadata) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

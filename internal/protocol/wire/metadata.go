@@ -30,6 +30,8 @@ type ShardMetadata struct {
 	DerivedIDTime Timestamp
 	// StrictDerivedIDTime refuses the older ones of those IDs even for a key that is unchanged since the reset.
 	StrictDerivedIDTime Timestamp
+	// LegacyDerivedIDTime is the time in the newest derived ID of formats 3 to 6 that had a result at the upgrade.
+	LegacyDerivedIDTime Timestamp
 	// KeyMarkerTime is the time in the ID of the newest key marker.
 	KeyMarkerTime Timestamp
 
