@@ -155,6 +155,14 @@ groups:
           summary: The replicas of a shard have diverged, so acknowledged writes may be lost.
           runbook: docs/runbook.md#diverged-shard
 
+      # The shard stays available while a majority of its members runs, so no other alert shows this.
+      - alert: ShiftkvUnknownCommand
+        expr: shiftkv_unknown_commands_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The node has stopped serving a shard, because its program cannot decode a committed command.
+          runbook: docs/runbook.md#unavailable-shard
+
       - alert: ShiftkvShardsFull
         expr: max by (job) (shiftkv_full_shards) > 0
         for: 2m

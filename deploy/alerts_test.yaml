@@ -356,6 +356,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: shiftkv_unknown_commands_total{job="shiftkv", instance="a"}
+        values: 0x10 1x20
+    alert_rule_test:
+      - {alertname: ShiftkvUnknownCommand, eval_time: 10m, exp_alerts: []}
+      - alertname: ShiftkvUnknownCommand
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: shiftkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The node has stopped serving a shard, because its program cannot decode a committed command.
+              runbook: docs/runbook.md#unavailable-shard
+
+  - interval: 1m
+    input_series:
       - series: shiftkv_full_shards{job="shiftkv", instance="a"}
         values: 0x10 1x20
     alert_rule_test:
