@@ -10,7 +10,10 @@ Fixed. Found by an independent test: `environment/resolve_refused_in_half_full_s
 2. Resolving a write that never arrived needs a new result. A shard that fills in a burst has no room until the IDs of that burst expire, so those writes could never be resolved.
 
 **Fix.** A result records that it is late, and only those count toward the half. A shard without room raises `CancelledIDTime` instead of adding a result, and fails every older ID that has none.
-That is true, because an ID above the floor with no result was never applied. It applies only to an ID that the floor shows to be 3 minutes old, so no client's or node's clock can make it fail current writes.
+That is true, because an ID above the floor with no result was never applied. It applies only to an ID that both the floor and the node's clock show to be 3 minutes old.
+
+The first version asked only the floor, which no wrong clock can raise. But a restore raises it to its own time, so for 16 minutes every ID counted as old.
+In an independent test on 3 nodes, a token at its quota resolved one ID from 4 minutes ahead, and 20 of 20 new writes of another token then failed.
 
 | Option | `resolve_refused_in_half_full_shard` | `write_id_floor_lags_after_outage` |
 |---|---|---|
@@ -26,4 +29,4 @@ Two options were not built. An expiry time in each result would remove late IDs,
 **Cost.** One bit for each result, and one timestamp for each shard. While a token is at its limit, its resolutions also fail other writers' unfinished attempts with an older ID, as from a clock that is over 3 minutes behind.
 An ID that is cancelled in this way expires 19 minutes after its own time, instead of 15 after its resolution.
 
-**Tests.** `TestOnlyLateResultsCountTowardTheirHalfOfTheLimit` and `TestFullShardResolvesOldIDsWithoutGrowing`.
+**Tests.** `TestOnlyLateResultsCountTowardTheirHalfOfTheLimit`, `TestFullShardResolvesOldIDsWithoutGrowing` and `TestResolutionAfterARestoreFailsNoCurrentWriteOfAnotherToken`.

@@ -151,3 +151,25 @@ Every new test of those fixes failed for at least one part, or, if it guards aga
 | TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops | As strict, slightly stricter | With stopsDuringRequest=false, the order of Close, the timeout of 20 s and the required nil error are unchanged. It also requires that the removal was sent. Passes. |
 | TestRelocationAfterAnOutageCompletesWhileRotationIsStalled | As strict | Only extracted into a helper, with the same empty request and assertions. Passes, as does the variant with a cutoff. |
 | TestLatePartOfAnotherFileDoesNotBlockTheNextImport | Stricter | Same commands. The expected failure became a required StatusApplied. The added run is only allocated unless hasAbortedRun. Passes. |
+
+# Review of the tests of named imports, writes without an ID and command kinds
+
+The reviewer wrote none of those changes. A verdict that names no run comes from reading the change. Of the deleted tests of parts, the reviewer read the names, and the bodies of those below.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestImportRunRejectsDelayedCommands` and `TestLaterWritesWinOverImportsUnderFaults` lost their suspensions and fences | **Loosened** | The rule still applied: [a failed import hid keys from the next](named-imports.md#fences-stay). The simulator has its old schedule again, and `TestSuspendedImportRunRejectsDelayedCommands` fails if a swap's fence is not checked. |
+| The tests of inferred parts, `prepare`, `--reimport`, `--earlier-input` and evictions | Their mechanism is gone | `named_import_test.go` has the stopped, truncated, late, rejected and restored parts, each with the values at the end and mostly with the next import. |
+| `TestAbandonedImportRunsAreBounded`, `TestRestoreSuspendsImportRunsAndEndsThemIfItChangesAKey`, `TestResetEndsTheImportsWhoseTombstonesItLoses` | As strict | Each step requires one exact status. The eviction became a quota test that uses every run afterwards. |
+| `TestImportFailsIfAShardHasLostItsRun` | Stricter | A lost record fails without a restore too, for a plain import, a checkpoint and a part. |
+| `TestNewImportTakesNoStartFromAFailedOne` | As strict | Its unreadable inputs are in `TestFailedImportThatCannotBeResumedLeavesNoRun`, and its restore in `TestEveryPartIsRefusedAfterARestoreThatChangesOneShard`. |
+| `TestLaterWritesWinOverNamedImports` and its variant with resets | New | The bound on the faults' duration is that of the other races. Both require the exact result of the finish. |
+| The seven tests of time slots, and the resolutions of derived IDs | Changed contract, with a gap | No new ID is returned, but those of c3d337a can still be resolved, and [one got `failed`](writes-without-an-id.md). `TestIDFromBeforeTheUpgradeResolvesAsFailedOnlyIfNoCopyIsEverSaved` has the two deleted schedules again. |
+| `TestUnverifiedClockDecidesNoWriteWithoutAnID` | As strict | It fails if the ID comes from the raw clock, and if an unverified node does not refuse. Node 1's refusal became a saved write whose copies must change nothing. |
+| `TestRequestWithACollidingDerivedIDGetsNoEarlierResult`, `TestBackendErrorsKeepTheirOutcomeAndLoseTheirText` | Changed contract | Each case requires one exact outcome, and now the absence of a `write_id`. |
+| `TestIdenticalRequestReplacesTheCopiesAtTheSameVersion`, `TestFullShardRefusesNewWritesAndStillAnswersRetries`, the case of format 4 for a kept key | As strict for current commands | The removed steps used flags that no current command has. |
+| `TestStoredValuesOfEarlierFormatsKeepTheirMeaning` | As strict | `TestGoldenCommandsAndHeadersKeepTheirMeaning` has the same checks of each field and of a zero value, and also counts the decoded values. |
+| Script `import_part_overwrites_write` | As strict | It adds only `import start`, `--id` and a required `import finish`. |
+| Script `resolve_refused_in_full_shard` | Stricter | It fills the shard, and requires `failed` from every node. |
+| Script `saved_write_fails_after_restore` | As strict | Only its overall timeout differs, because the restore waits for the ID's lead. |
+| Script `upgrade_after_kill` | New; one check cannot fail | Its old part is refused for the missing `--id`, before any node sees it. With real nodes, checkpoints of three releases were refused too. |

@@ -31,7 +31,14 @@ But a derived ID already contains the request's hash, so the fingerprint of its 
 
 **Clients.** Both libraries detected [a proxy that removes the ID](bug-removed-write-id.md) by the other ID in the response. They now require their own ID with every outcome. The earlier libraries cannot detect such a proxy any more.
 
-**Upgrade.** The first command of format 7 copies each old derived result to its version 8 ID, so a copy that spans the upgrade is still found. Moving them instead would resolve a returned, saved ID as `failed`.
-A shard can therefore hold up to twice its results for 20 minutes. A returned ID that has no result is an ordinary ID afterwards, so its resolution no longer considers a proxy's copies.
+**Upgrade.** A copy that spans the upgrade must find the old result, whose ID has version 7. So the first command of format 7 records the time of the newest one, and a lookup tries both versions up to that time.
+An independent test on 3 nodes broke the first design twice:
+
+| First design | Result | Now |
+|---|---|---|
+| Copy each old result to its version 8 ID. Moving it would resolve a returned, saved ID as `failed`. | After 70,000 plain writes with a limit of 131,072, the upgraded shard refused 20 of 20 writes. It would have until the results expired. | No result is copied. |
+| A returned ID without a result is an ordinary ID. | It resolved as `failed` while a proxy's copy was visible, which breaks S4. c3d337a answers `expired`. | It resolves as `expired` if an identical request may be saved. Otherwise its cancellation also stops later copies. |
+
+A write that is sent again under such an ID is an ordinary write, and may take effect besides a copy. The changelog therefore says to resolve those writes before the upgrade.
 
 **Tests.** `index/identical_writes_test.go`, `publichandler/write_id_test.go`, and `TestHistoryBehindFaultyProxy`.
