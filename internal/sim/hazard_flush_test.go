@@ -103,6 +103,8 @@ func TestConditionalWriteRejectsLookupInReplacedPage(t *testing.T) {
 	f := startFixture(t, newConfig())
 	writes, via := f.putKeys(1, objectSize), f.getNonMembers()[0]
 	f.flush()
+	// A barrier does not wait for a flush, so the followers must first learn its commit.
+	f.RunFor(300 * time.Millisecond)
 	proposals := f.holdProposals(via)
 	attempt := f.startAttempt(via, f.NewPut(0, objectSize).RequireVersion(writes[0].Result.Version))
 	lookup := f.waitForCommand(proposals).Body.(*wire.Write)

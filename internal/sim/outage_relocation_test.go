@@ -127,6 +127,7 @@ func TestRelocationAfterAnOutageNeverNeedsARotation(t *testing.T) {
 			f.RunFor(10 * time.Second)
 			f.Crash(3, 4)
 			f.removeRules(probes)
+			f.waitUntil("a running leader", func() bool { return f.GetNode(f.getLeader()) != nil })
 			f.require(f.getStatus().Epoch == epoch, "the group of epoch %d has rotated since the outage", epoch)
 		},
 		"measured step": func(f *fixture) {

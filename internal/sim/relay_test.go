@@ -110,6 +110,8 @@ func TestCachedRangeFollowsEveryChange(t *testing.T) {
 			return [2]wire.Version{old, imported.Version}
 		},
 		"rotation": func(s relayScript, old wire.Version) [2]wire.Version {
+			// As a member of the new group, the relay would send its query to itself.
+			dropMessages(s.fixture, func(sent message, _ *wire.ProbeRequest) bool { return sent.to == s.relay })
 			s.rotate(1)
 			return [2]wire.Version{old, put(s, 1)}
 		},

@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 var (
@@ -84,4 +85,33 @@ func TestInsiderOnSlowMachines(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestInsiderCausesNoMissOnSlowDisks(t *testing.T) {
+	for name, nodesPerSlowNode := range map[string]int{"a third": 3, "all": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startProfileFixture(t, readProfile{nodeCount: 40, storedKeyCount: skewKeyCount}, 2)
+			reads := runInsiderOnSlowMachines(f, slowdown.Slowdown{SyncDelay: 5 * time.Second}, nodesPerSlowNode, 25*time.Second)
+			f.require(f.GetFailure() == nil && reads.countMisses() == 0, "%v and failure %v, expected neither", reads, f.GetFailure())
+		})
+	}
+}
+
+// Up to two followers answer no barrier, so the syncs of the others leave each write and each seal undecided for a while.
+func TestReadsOfAWrittenKeyWaitForNoSyncDuringRotations(t *testing.T) {
+	const duration, minSyncTime, silentNodeCount = 55 * time.Second, time.Second, 2
+	runOnSeeds(t, newConfig(), 4, func(f *fixture) {
+		for _, node := range f.ListNodes() {
+			f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: minSyncTime, Max: 3 * minSyncTime}
+		}
+		epoch := f.getEpoch()
+		dropMessages(f, func(sent message, reply *wire.BarrierReply) bool { return sent.from < silentNodeCount && len(reply.LedTerms) == 0 })
+		for delay := time.Duration(0); delay < duration; delay += 500 * time.Millisecond {
+			f.Schedule(delay, func() { f.startAttempt(0, f.NewPut(0, inlineSize)) })
+		}
+		f.SetLayoutFrozen(false)
+		load := f.runReads(f.ListNodes(), 50, duration, func() history.KeyIndex { return 0 })
+		f.require(load.errorCount == 0 && load.maxLatency < minSyncTime/4 && f.getEpoch() >= epoch+2, "load = %+v in %d rotations", load, f.getEpoch()-epoch)
+	})
 }

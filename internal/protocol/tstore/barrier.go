@@ -1,7 +1,6 @@
 package tstore
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -16,14 +15,11 @@ const (
 	wakeRound = 3
 )
 
-// barrier asks the members for the ends of their logs, for a batch of readers.
+// barrier collects the replies that a batch of readers needs (see barrierTally).
 //
-// An entry that committed before the barrier started is in the synced log, or below the floor, of at least
-// one member of any majority. So a reader may go on once the state covers the replies of some majority. The
-// state covers a reply that does not list the reader's key, or whose last entry, or an entry of a later
-// term, has been applied. Any majority will do: if the first one leaves readers blocked, the barrier asks
-// the other members too. A write that is on a minority then blocks nobody, and one that is on a majority is
-// committed, so a read rarely waits for an election.
+// It asks a majority. If that leaves readers blocked, it asks the leader, whose reply releases them without any sync.
+// Only if that is late does it ask everyone, and infer commits. A write that is on a minority then blocks nobody, and one
+// that is on a majority is committed, so a read rarely waits for an election.
 type barrier struct {
 	*membership
 	queue *readQueue
@@ -31,18 +27,18 @@ type barrier struct {
 	race    rpc.Race
 	readers []Reader
 	request *wire.BarrierRequest
-	// replies holds each member's first reply, with its keys sorted.
-	replies    []*wire.BarrierReply
-	replyCount int
-	isAsked    []bool
-	// acknowledged holds each member's newest acknowledged entry.
-	acknowledged []wire.Position
+	tally   barrierTally
+	isAsked []bool
+	// newest is the newest applied position in a reply, from newestMember. fetchTarget is its value at the last fetch.
+	newest, fetchTarget wire.Position
+	newestMember        int
+	// mayInfer allows one call of spreadInference in each round after the first.
+	mayInfer bool
 }
 
 func (q *readQueue) startBarrier(readers []Reader) {
 	b := &barrier{
-		membership: q.membership, queue: q, readers: readers,
-		replies: make([]*wire.BarrierReply, len(q.nodes)), acknowledged: make([]wire.Position, len(q.nodes)), isAsked: make([]bool, len(q.nodes)),
+		membership: q.membership, queue: q, readers: readers, tally: newBarrierTally(q.membership), isAsked: make([]bool, len(q.nodes)),
 		request: &wire.BarrierRequest{Group: q.address, Applied: q.machine.getCheckpoint()},
 	}
 	b.race = rpc.Race{
@@ -57,8 +53,6 @@ func (q *readQueue) startBarrier(readers []Reader) {
 		}
 	}
 }
-
-func (b *barrier) hasMajority() bool { return b.replyCount >= b.majority }
 
 func (b *barrier) finish() {
 	b.race.Finish()
@@ -77,7 +71,7 @@ func (b *barrier) fail() {
 	for _, reader := range readers {
 		q.completeReader(reader, refusal)
 	}
-	if !b.hasMajority() {
+	if !b.tally.hasMajority() {
 		q.batcher.FinishBatch()
 	}
 }
@@ -89,20 +83,20 @@ func (b *barrier) runRound(round int) {
 		return
 	}
 	if round == 0 {
-		b.addReply(q.selfIndex, q.describeLog(b.request))
+		b.askMember(q.selfIndex)
 		b.askMembers(q.majority-1+q.selector.spareCount, false)
 		return
 	}
 	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
 	isOldestBlocked := q.isOldestBlocked(b)
-	if missingCount := q.majority - b.replyCount; round == 1 && missingCount > 0 {
+	if missingCount := q.majority - b.tally.replyCount; round == 1 && missingCount > 0 {
 		q.selector.recordHedge()
 		b.askMembers(2*missingCount+1, false)
 	} else {
 		b.askMembers(len(q.nodes), isOldestBlocked && round > 1)
 	}
-	if isOldestBlocked {
-		b.acknowledged[q.selfIndex] = q.log.acknowledged
+	if b.mayInfer = true; isOldestBlocked {
+		b.askMember(q.selfIndex)
 		b.fetchEntries(q.endpoint.Random.IntN(len(q.nodes)))
 	}
 	if round >= wakeRound && !q.endpoint.IsImpaired() {
@@ -112,15 +106,18 @@ func (b *barrier) runRound(round int) {
 
 // askMembers asks count members. Those that have left this barrier unanswered come last.
 func (b *barrier) askMembers(count int, includesAnswered bool) {
-	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool { return includesAnswered || b.replies[member] == nil })
+	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool { return includesAnswered || b.tally.replies[member] == nil })
 	for _, member := range members[:min(count, len(members))] {
 		b.askMember(member)
 	}
 }
 
 func (b *barrier) askMember(member int) {
-	b.isAsked[member] = true
-	b.queue.selector.recordRequest(member, b.replies[b.selfIndex].RequestRate)
+	if b.isAsked[member] = true; member == b.selfIndex {
+		b.addReply(member, b.queue.answerBarrier(b.request))
+		return
+	}
+	b.queue.selector.recordRequest(member, b.tally.replies[b.selfIndex].RequestRate)
 	b.race.Call(b.nodes[member], b.request, func(body wire.Value) {
 		if reply, isReply := body.(*wire.BarrierReply); isReply && !b.queue.divergence.detectDivergence(reply.Applied) {
 			b.queue.selector.recordReply(member, reply.RequestRate)
@@ -132,56 +129,54 @@ func (b *barrier) askMember(member int) {
 }
 
 func (b *barrier) addReply(member int, reply *wire.BarrierReply) {
-	q := b.queue
-	b.acknowledged[member] = b.acknowledged[member].GetNewer(reply.Acknowledged)
-	isFirstMajority := false
-	if b.replies[member] == nil {
-		slices.Sort(reply.Keys)
-		b.replies[member] = reply
-		b.replyCount++
-		isFirstMajority = b.replyCount == q.majority
+	q, hadMajority := b.queue, b.tally.hasMajority()
+	if b.tally.addReply(member, reply); b.newest.IsBefore(reply.Applied.Position) {
+		b.newest, b.newestMember = reply.Applied.Position, member
 	}
-	if isFirstMajority {
+	if !hadMajority && b.tally.hasMajority() {
 		q.addBlocked(b)
 	}
-	q.machine.applyThrough(reply.Applied.Position)
-	if !b.hasMajority() {
+	q.machine.applyThrough(wire.Position{Term: reply.Applied.Position.Term, Index: min(reply.Applied.Position.Index, q.log.last.Index)})
+	if !b.tally.hasMajority() {
 		return
 	}
-	q.machine.applyThrough(b.inferCommit())
-	b.releaseReaders()
-	if isFirstMajority && q.raft.hasLeader() {
-		b.fetchEntries(q.raft.getLeaderIndex())
+	if b.releaseReaders(); b.race.IsRunning() {
+		b.unblockReaders()
 	}
 }
 
-// inferCommit returns the newest entry that a majority has acknowledged in that entry's own term, or zero.
-// That is Raft's commit rule, so it holds whether or not the leader has heard the acknowledgements.
-func (b *barrier) inferCommit() wire.Position {
-	var newest wire.Position
-	for _, position := range b.acknowledged {
-		newest = newest.GetNewer(position)
+// unblockReaders applies what the replies prove to be committed, and asks for what the remaining readers need. Only
+// this applies unsynced entries, because a state that is ahead of the synced log postpones the compaction of that log.
+func (b *barrier) unblockReaders() {
+	q := b.queue
+	q.machine.applyThrough(b.newest)
+	if q.machine.applyThrough(b.tally.getRecordedCommit()); !b.race.IsRunning() {
+		return
 	}
-	if newest.Index <= b.queue.machine.getApplied().Index {
-		return wire.Position{}
+	if q.machine.getApplied().GetNewer(b.fetchTarget).IsBefore(b.newest) {
+		b.fetchTarget = b.newest
+		b.fetchEntries(b.newestMember)
 	}
-	var indexes []uint64
-	for _, position := range b.acknowledged {
-		if position.Term == newest.Term {
-			indexes = append(indexes, position.Index)
+	if leader := q.election.leaderIndex; !b.isAsked[leader] {
+		b.askMember(leader)
+	}
+	if b.mayInfer && q.isOldestBlocked(b) {
+		b.spreadInference()
+	}
+}
+
+// spreadInference has the members that hold a newly inferred commit record it.
+func (b *barrier) spreadInference() {
+	inferred := b.tally.inferCommit()
+	if !b.queue.machine.getApplied().GetNewer(b.request.Inferred).IsBefore(inferred) {
+		return
+	}
+	b.mayInfer, b.request = false, &wire.BarrierRequest{Group: b.address, Applied: b.request.Applied, Inferred: inferred}
+	for member, acknowledged := range b.tally.acknowledged {
+		if !acknowledged.IsBefore(inferred) {
+			b.askMember(member)
 		}
 	}
-	if len(indexes) < b.majority {
-		return wire.Position{}
-	}
-	slices.Sort(indexes)
-	return wire.Position{Term: newest.Term, Index: indexes[len(indexes)-b.majority]}
-}
-
-// affectsReader reports that the unapplied entries of reply may change what reader reads.
-func affectsReader(reply *wire.BarrierReply, reader Reader) bool {
-	_, isListed := slices.BinarySearch(reply.Keys, reader.Key)
-	return isListed || reply.AffectsAllKeys || reader.NeedsAllKeys
 }
 
 // releaseReaders completes each reader for which the state covers the replies of a majority.
@@ -190,23 +185,11 @@ func (b *barrier) releaseReaders() {
 	if isAwaitingState := !q.machine.hasState() && !q.isRetired; isAwaitingState || !b.race.IsRunning() {
 		return
 	}
-	var uncovered []*wire.BarrierReply
-	for _, reply := range b.replies {
-		if reply != nil && q.machine.getApplied().IsBefore(reply.Last) {
-			uncovered = append(uncovered, reply)
-		}
-	}
-	readers := b.readers
+	readers, uncovered := b.readers, b.tally.listUncoveredReplies(q.machine.getApplied())
 	b.readers = nil
 	for _, reader := range readers {
-		coveredCount := b.replyCount
-		for _, reply := range uncovered {
-			if affectsReader(reply, reader) {
-				coveredCount--
-			}
-		}
 		// In a retired group, completeReader redirects the reader.
-		if coveredCount >= q.majority || q.isRetired {
+		if q.isRetired || b.tally.coversMajority(uncovered, reader) {
 			q.completeReader(reader, nil)
 		} else {
 			b.readers = append(b.readers, reader)

@@ -80,7 +80,7 @@ func newGroup(s *Store, log *raftLog) *group {
 	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: &g.proposals, createdAt: s.createdAt, changedAt: m.openedAt}
 	g.reads = readQueue{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, recovery: &g.recovery,
-		requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
+		election: &g.election, leader: &g.leader, requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
 	}
 	g.followers = followServer{membership: m, machine: &g.machine, divergence: &g.divergence, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
 	g.schedule = rotationSchedule{
@@ -313,6 +313,7 @@ func (g *group) handleRecoveryEnd() {
 func (g *group) handleRaftStatus(previous raftStatus) {
 	if g.raft.commit > previous.commit {
 		g.election.recordCommitProgress()
+		g.leader.recordCommit()
 	}
 	if isNewTerm := g.raft.term != previous.term; isNewTerm || g.raft.leaderID != previous.leaderID {
 		g.handleLeaderChange(previous.role == raft.StateLeader, isNewTerm)
@@ -362,6 +363,10 @@ func (g *group) applyCommitted(request *pb.Message) {
 	}
 	g.finishApplying()
 }
+
+// handleReadyEnd lets a leader apply what it has committed, without waiting for its own sync. So no follower applies an entry
+// before that leader does, which a barrier relies on.
+func (g *group) handleReadyEnd() { g.machine.applyThrough(g.leader.committed) }
 
 func (g *group) handleStateChange(hasNewFloor bool) {
 	if hasNewFloor {

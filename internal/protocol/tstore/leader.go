@@ -22,6 +22,8 @@ const (
 	// for each further snapshot to that member, up to maxSnapshotDoublings times.
 	snapshotTimeout      = 2 * time.Second
 	maxSnapshotDoublings = 3
+	// maxLedTermCount bounds a barrier reply. Forgetting a term can only make a read wait for a commit.
+	maxLedTermCount = 4
 )
 
 // leader is what a member knows of the others while it leads, and the schedule of its heartbeats. Between its terms
@@ -37,6 +39,10 @@ type leader struct {
 	nextPollAt      time.Duration
 	// lastIndex is the end of the leader's log, synced or not.
 	lastIndex uint64
+	// terms holds the last terms that this process has led. It is replaced, never modified.
+	terms []uint64
+	// committed is the last entry that this process has committed as a leader.
+	committed wire.Position
 }
 
 type memberProgress struct {
@@ -63,9 +69,17 @@ func (l *leader) startTerm() {
 	for member := range l.members {
 		l.members[member].heardAt = now
 	}
+	l.terms = keepLastElements(append(slices.Clone(l.terms), l.raft.term), maxLedTermCount)
 	l.endpoint.Counters.Elections++
 	if observe := l.config.Observer.OnLeader; observe != nil {
 		observe(l.address.Shard, l.address.Epoch, l.raft.term)
+	}
+}
+
+// recordCommit must be called when the commit index has advanced. A leader advances it only to an entry of its own term.
+func (l *leader) recordCommit() {
+	if l.raft.isLeader() {
+		l.committed = wire.Position{Term: l.raft.term, Index: l.raft.commit}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -63,8 +64,10 @@ type raftLog struct {
 	snapshotBytes    int
 	hasDiskRecords   bool
 	pendingCallbacks [][]func()
-	snapshotWriter   *snapshotWriter
-	snapshotLoader   *snapshotLoader
+	// unsyncedWrites holds the messages of write that have entries or a snapshot, oldest first.
+	unsyncedWrites []*pb.Message
+	snapshotWriter *snapshotWriter
+	snapshotLoader *snapshotLoader
 	// isRestoring is set before the last write of a snapshot that replaces the log. Later writes wait in deferredCalls.
 	isRestoring   bool
 	deferredCalls []func()
@@ -118,6 +121,28 @@ func (l *raftLog) getEntries(afterIndex, lastIndex uint64) []*pb.Entry {
 	return entries
 }
 
+// getWrittenEntries returns the entries after afterIndex, up to at most lastIndex, that the log will have once all its writes
+// are synced. afterIndex must not precede the newest snapshot, synced or not.
+func (l *raftLog) getWrittenEntries(afterIndex, lastIndex uint64) (entries []*pb.Entry) {
+	if syncedIndex := min(lastIndex, l.last.Index); afterIndex < syncedIndex {
+		entries = l.getEntries(afterIndex, syncedIndex)
+	}
+	for _, message := range l.unsyncedWrites {
+		// A snapshot replaces every entry, and an entry those from its index on.
+		written, keptIndex := message.GetEntries(), afterIndex
+		if raft.IsEmptySnap(message.GetSnapshot()) {
+			keptIndex = max(afterIndex, written[0].GetIndex()-1)
+		}
+		entries = slices.Clip(entries[:min(uint64(len(entries)), keptIndex-afterIndex)])
+		for _, entry := range written {
+			if isNext := entry.GetIndex() == afterIndex+uint64(len(entries))+1; isNext && entry.GetIndex() <= lastIndex {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries
+}
+
 func (l *raftLog) getKey(suffix byte) []byte {
 	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, groupPrefixSize+9), groupDiskPrefix), uint16(l.descriptor.Group.Shard))
 	return append(binary.BigEndian.AppendUint64(key, uint64(l.descriptor.Group.Epoch)), suffix)
@@ -142,9 +167,21 @@ func (l *raftLog) writeToDisk(mutations []env.Mutation, onDurable func()) {
 // write stores the content of a MsgStorageAppend. base is the state of its snapshot, if it has one.
 // onDurable runs once this write and all earlier ones are synced.
 func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()) {
+	if base == nil && len(message.GetEntries()) == 0 {
+		l.startWrite(message, nil, onDurable)
+		return
+	}
+	l.unsyncedWrites = append(l.unsyncedWrites, message)
+	l.startWrite(message, base, func() {
+		l.unsyncedWrites = slices.Delete(l.unsyncedWrites, 0, 1)
+		onDurable()
+	})
+}
+
+func (l *raftLog) startWrite(message *pb.Message, base *index.State, onDurable func()) {
 	switch {
 	case l.isRestoring:
-		l.deferredCalls = append(l.deferredCalls, func() { l.write(message, base, onDurable) })
+		l.deferredCalls = append(l.deferredCalls, func() { l.startWrite(message, base, onDurable) })
 	case base == nil:
 		l.writeEntries(message, nil, nil, onDurable)
 	default:
@@ -161,7 +198,7 @@ func (l *raftLog) write(message *pb.Message, base *index.State, onDurable func()
 	}
 }
 
-// writeEntries completes write. mutations is the last write of base.
+// writeEntries completes startWrite. mutations is the last write of base.
 func (l *raftLog) writeEntries(message *pb.Message, base *index.State, mutations []env.Mutation, onDurable func()) {
 	entries := message.GetEntries()
 	for _, entry := range entries {

@@ -39,6 +39,8 @@ type raftListener interface {
 	// applyCommitted takes a MsgStorageApply.
 	applyCommitted(request *pb.Message)
 	sendRaftMessage(*pb.Message)
+	// handleReadyEnd runs after the output of each Ready has been passed on, and before any other event.
+	handleReadyEnd()
 	// handleCandidacySynced runs just before the vote requests are sent.
 	handleCandidacySynced()
 	// handleRaftIdle runs once the RawNode has no further output.
@@ -209,6 +211,7 @@ func (n *raftNode) processReady() {
 		if applyRequest != nil {
 			n.listener.applyCommitted(applyRequest)
 		}
+		n.listener.handleReadyEnd()
 	}
 	n.listener.handleRaftIdle()
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
@@ -59,6 +61,8 @@ type readQueue struct {
 	machine     *stateMachine
 	divergence  *divergenceDetector
 	recovery    *recovery
+	election    *election
+	leader      *leader
 	requestRate *requestRateEstimator
 	// wakeGroup asks for a commit, or else for another leader.
 	wakeGroup func()
@@ -70,6 +74,8 @@ type readQueue struct {
 	readerCounts map[wire.NodeID]int
 	// blocked holds the barriers that have a majority, and readers that wait for an entry, oldest first.
 	blocked []*barrier
+	// inferred is the newest commit that a barrier has inferred and this member has synced. It may not be applied anywhere yet.
+	inferred wire.Position
 }
 
 func (q *readQueue) open() {
@@ -171,35 +177,58 @@ func (q *readQueue) handleBarrierRequest(caller rpc.Caller, request *wire.Barrie
 	if q.divergence.detectDivergence(request.Applied) || q.recovery.isRecovering {
 		caller.Refuse(wire.RefusalRecovering)
 	} else {
-		caller.Reply(q.describeLog(request))
+		caller.Reply(q.answerBarrier(request))
 	}
 }
 
-// describeLog returns this member's reply to request. It covers only synced entries, because a barrier infers commits
+// answerBarrier returns this member's reply to request. It covers only synced entries, because a barrier infers commits
 // from it. The member does not know the keys of the entries up to its floor, so those count as every key.
-func (q *readQueue) describeLog(request *wire.BarrierRequest) *wire.BarrierReply {
-	last, appliedIndex := q.log.last, max(request.Applied.Position.Index, wire.InitialPosition.Index)
-	reply := &wire.BarrierReply{Last: last, Acknowledged: q.log.acknowledged, Applied: q.machine.getCheckpoint(), RequestRate: q.requestRate.measureRate(q.endpoint)}
+func (q *readQueue) answerBarrier(request *wire.BarrierRequest) *wire.BarrierReply {
+	if !q.log.acknowledged.IsBefore(request.Inferred) {
+		q.inferred = q.inferred.GetNewer(request.Inferred)
+	}
+	last, applied := q.log.last, request.Applied.Position
+	reply := &wire.BarrierReply{
+		Last: last, Acknowledged: q.log.acknowledged, Inferred: q.inferred, LedTerms: q.leader.terms,
+		Applied: q.machine.getCheckpoint(), RequestRate: q.requestRate.measureRate(q.endpoint),
+	}
 	if last.IsBefore(q.recovery.floor) {
 		reply.Last, reply.AffectsAllKeys = q.recovery.floor, true
 		return reply
 	}
-	if last.Index <= appliedIndex {
-		return reply
+	if appliedIndex := max(applied.Index, wire.InitialPosition.Index); last.Index > appliedIndex {
+		entries := q.log.getEntries(appliedIndex, last.Index)
+		reply.Keys, reply.AffectsAllKeys = listKeys(entries)
+		// An earlier process may have recorded the inference of any entry up to the floor.
+		if !applied.IsBefore(q.recovery.floor) {
+			reply.Terms = listTerms(entries)
+		}
 	}
-	entries := q.log.getEntries(appliedIndex, last.Index)
+	return reply
+}
+
+// listKeys returns the keys that entries may change. No entries means that they are compacted.
+func listKeys(entries []*pb.Entry) (keys []wire.KeyHash, affectsAllKeys bool) {
 	if len(entries) == 0 || len(entries) > maxListedKeys {
-		reply.AffectsAllKeys = true
-		return reply
+		return nil, true
 	}
 	for _, entry := range entries {
 		switch scope, key := wire.GetCommandScope(entry.GetData()); scope {
 		case wire.ScopeNoKey:
 		case wire.ScopeOneKey:
-			reply.Keys = append(reply.Keys, key)
+			keys = append(keys, key)
 		default:
-			reply.AffectsAllKeys = true
+			affectsAllKeys = true
 		}
 	}
-	return reply
+	return keys, affectsAllKeys
+}
+
+func listTerms(entries []*pb.Entry) (terms []uint64) {
+	for _, entry := range entries {
+		if len(terms) == 0 || terms[len(terms)-1] != entry.GetTerm() {
+			terms = append(terms, entry.GetTerm())
+		}
+	}
+	return terms
 }

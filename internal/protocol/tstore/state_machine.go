@@ -96,14 +96,17 @@ func (m *stateMachine) applyEntry(entry wire.Entry) {
 	m.listener.handleEntryApplied(entry, effect)
 }
 
-// applyThrough applies this member's own log up to a position that is known to be committed. If the log
-// holds an entry of that term, it matches that term's leader's log up to the entry.
+// applyThrough applies this member's own log up to a position that is known to be committed. If the log holds an entry
+// of that term, it matches that term's leader's log up to the entry. A majority has synced those entries, so this member need not have.
 func (m *stateMachine) applyThrough(committed wire.Position) {
-	lastIndex := min(committed.Index, m.log.last.Index)
-	if m.state == nil || lastIndex <= m.state.Applied.Index || m.log.getTerm(lastIndex) != committed.Term {
+	if m.state == nil || committed.Index <= m.state.Applied.Index {
 		return
 	}
-	for _, entry := range m.log.getEntries(m.state.Applied.Index, lastIndex) {
+	entries := m.log.getWrittenEntries(m.state.Applied.Index, committed.Index)
+	if len(entries) == 0 || entries[len(entries)-1].GetTerm() != committed.Term {
+		return
+	}
+	for _, entry := range entries {
 		m.applyEntry(decodeEntry(entry))
 	}
 	m.listener.finishApplying()

@@ -90,6 +90,8 @@ type WakeNotice struct {
 type BarrierRequest struct {
 	Group   GroupAddress
 	Applied Checkpoint
+	// Inferred, unless zero, is an entry that a majority has acknowledged in its own term. A member that has it records that.
+	Inferred Position
 }
 
 // BarrierReply describes the responder's synced log.
@@ -98,7 +100,13 @@ type BarrierReply struct {
 	Last Position
 	// Acknowledged is the last entry that this process synced while it was in that entry's own term.
 	Acknowledged Position
-	Applied      Checkpoint
+	// Inferred is the newest BarrierRequest.Inferred that this process has recorded.
+	Inferred Position
+	Applied  Checkpoint
+	// LedTerms holds terms that this process has led. Applied covers all that it has committed in them.
+	LedTerms []uint64
+	// Terms lists the terms of the entries after the asker's applied index. It is empty if those are compacted, or precede the floor.
+	Terms []uint64
 	// Keys lists the keys of the entries after the asker's applied index, unless AffectsAllKeys is set.
 	Keys           []KeyHash
 	AffectsAllKeys bool
