@@ -106,7 +106,9 @@ func TestReadsOfAWrittenKeyWaitForNoSyncDuringRotations(t *testing.T) {
 			f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: minSyncTime, Max: 3 * minSyncTime}
 		}
 		epoch := f.getEpoch()
-		dropMessages(f, func(sent message, reply *wire.BarrierReply) bool { return sent.from < silentNodeCount && len(reply.LedTerms) == 0 })
+		dropMessages(f, func(sent message, reply *wire.BarrierReply) bool {
+			return sent.from < silentNodeCount && len(reply.LedTerms) == 0
+		})
 		for delay := time.Duration(0); delay < duration; delay += 500 * time.Millisecond {
 			f.Schedule(delay, func() { f.startAttempt(0, f.NewPut(0, inlineSize)) })
 		}

@@ -149,7 +149,7 @@ func takeSample(ctx context.Context, server *node.Node) (recording.Sample, error
 	traffic := server.GetTransportCounters()
 	sample := recording.Sample{
 		Sample: report.Sample{
-			Node: status.ID, Time: history.NewTime(time.Now()), Counters: status.Counters,
+			Node: status.ID, Time: history.NewTime(time.Now()), Counters: status.Counters, SlowReads: status.Counters.SlowReads,
 			ClientRequests: server.GetClientRequestCount(),
 			Packets:        traffic.PacketsIn + traffic.PacketsOut,
 			Bytes:          traffic.BytesIn + traffic.BytesOut,

@@ -55,18 +55,20 @@ func MergeDirectories(directories []Directory) (report.Input, error) {
 	if input.Operations, err = history.ReadFiles(historyPaths...); err != nil {
 		return report.Input{}, err
 	}
-	if input.IsControl && records[0].ShardCount > 0 {
-		input.KeyShards = getKeyShards(input, records[0].ShardCount)
+	if keys, shardCount := (keyspace.Keyspace{Seed: input.Seed}), records[0].ShardCount; shardCount > 0 {
+		input.GetShard = func(key history.KeyIndex) wire.ShardID { return wire.GetShard(keys.GetName(key), shardCount) }
+		if input.IsControl {
+			input.KeyShards = getKeyShards(input)
+		}
 	}
 	return input, nil
 }
 
 // getKeyShards returns the shard of every key index up to the greatest one in the history.
-func getKeyShards(input report.Input, shardCount int) (shards []wire.ShardID) {
-	keys := keyspace.Keyspace{Seed: input.Seed}
+func getKeyShards(input report.Input) (shards []wire.ShardID) {
 	for _, operation := range input.Operations {
 		for len(shards) <= int(operation.Key) {
-			shards = append(shards, wire.GetShard(keys.GetName(history.KeyIndex(len(shards))), shardCount))
+			shards = append(shards, input.GetShard(history.KeyIndex(len(shards))))
 		}
 	}
 	return shards

@@ -28,7 +28,7 @@ func newSampleColumn[Field ~int64 | ~uint64 | ~uint16](unit Field, getField func
 }
 
 // sampleColumns has the fields that a report uses. The counters are cumulative, so rounding errors do not add up.
-var sampleColumns = [...]sampleColumn{
+var sampleColumns = append([]sampleColumn{
 	newSampleColumn(1, func(s *report.Sample) *wire.NodeID { return &s.Node }),
 	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.Incarnation }),
 	newSampleColumn(history.Time(time.Millisecond), func(s *report.Sample) *history.Time { return &s.Time }),
@@ -41,10 +41,19 @@ var sampleColumns = [...]sampleColumn{
 	newSampleColumn(8192, func(s *report.Sample) *uint64 { return &s.Bytes }),
 	newSampleColumn(time.Millisecond, func(s *report.Sample) *time.Duration { return &s.CPUTime }),
 	newSampleColumn(4096, func(s *report.Sample) *uint64 { return &s.ResidentBytes }),
+	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.Counters.BudgetRefusals }),
+	newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.Counters.CongestionRefusals }),
+}, listSlowReadColumns()...)
+
+func listSlowReadColumns() (columns []sampleColumn) {
+	for cause := range wire.WaitCauseCount {
+		columns = append(columns, newSampleColumn(1, func(s *report.Sample) *uint64 { return &s.SlowReads[cause] }))
+	}
+	return columns
 }
 
 // packedSamples holds, for each column, the differences between consecutive samples.
-type packedSamples [len(sampleColumns)][]int64
+type packedSamples [][]int64
 
 // Summarize writes what a report needs besides the history to destination, which must not exist.
 func (d Directory) Summarize(destination Directory) error {
@@ -52,7 +61,7 @@ func (d Directory) Summarize(destination Directory) error {
 	if err != nil {
 		return err
 	}
-	var packed packedSamples
+	packed := make(packedSamples, len(sampleColumns))
 	var previous report.Sample
 	tornCount, err := d.visitSamples(func(sample report.Sample) {
 		for index, column := range sampleColumns {
@@ -105,6 +114,8 @@ func decodePackedSamples(compressed []byte) (packed packedSamples, err error) {
 	if _, err := encoded.ReadFrom(decompressor); err != nil {
 		return packed, err
 	}
-	err = gob.NewDecoder(&encoded).Decode(&packed)
+	if err = gob.NewDecoder(&encoded).Decode(&packed); err == nil && len(packed) != len(sampleColumns) {
+		err = fmt.Errorf("it has %d columns, expected %d", len(packed), len(sampleColumns))
+	}
 	return packed, err
 }

@@ -36,6 +36,7 @@ func Evaluate(input Input) Report {
 	report.Start = schedule.span.Start
 	report.Traffic = e.traffic.summarize()
 	report.Load = e.load.summarize(&input, &schedule, e.traffic)
+	report.SlowReads = countSlowReads(&input, &schedule, e.load.nodes)
 	report.Timeline = e.buildTimeline()
 	report.Gates = slices.Concat(e.evaluateSafetyGates(), report.Validity.applyToGates(e.evaluateAttackGates(), report.Traffic.AllReads))
 	for _, gate := range report.Gates {

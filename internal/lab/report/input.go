@@ -69,6 +69,8 @@ type Input struct {
 
 	// KeyShards gives the shard of each key, by key index. Only a control needs it.
 	KeyShards []wire.ShardID `json:"key_shards,omitempty"`
+	// GetShard, unless nil, attributes missed reads to shards.
+	GetShard func(history.KeyIndex) wire.ShardID `json:"-"`
 	// TargetedShards are the shards whose groups the attacker tried to break, and TargetedKeys the keys
 	// whose copies it tried to block. A read of either is a targeted read.
 	TargetedShards []wire.ShardID     `json:"targeted_shards,omitempty"`
@@ -127,6 +129,8 @@ type Sample struct {
 	Incarnation    uint64       `json:"incarnation,omitempty"`
 	Counters       api.Counters `json:"counters"`
 	ClientRequests uint64       `json:"client_requests"`
+	// SlowReads is Counters.SlowReads, which has no JSON form.
+	SlowReads [wire.WaitCauseCount]uint64 `json:"slow_reads,omitzero"`
 	// Packets and Bytes count the node's network traffic.
 	Packets       uint64        `json:"packets"`
 	Bytes         uint64        `json:"bytes"`

@@ -48,6 +48,9 @@ func (c *trafficCounts) mergeCounts(other *trafficCounts) {
 	for outcome, count := range other.Outcomes {
 		c.Outcomes[outcome] += count
 	}
+	for _, missed := range other.ShardMisses {
+		c.ShardMisses.addMisses(missed)
+	}
 	c.OperationCount += other.OperationCount
 	c.SuccessCount += other.SuccessCount
 	c.SavedCount += other.SavedCount

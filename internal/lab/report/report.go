@@ -45,9 +45,10 @@ type Report struct {
 	Gates        []Gate   `json:"gates"`
 	NotExercised []string `json:"not_exercised"`
 
-	History history.Result `json:"history"`
-	Traffic Traffic        `json:"traffic"`
-	Load    Load           `json:"load"`
+	History   history.Result `json:"history"`
+	Traffic   Traffic        `json:"traffic"`
+	Load      Load           `json:"load"`
+	SlowReads []SlowReads    `json:"slow_reads"`
 
 	Measurements []Measurement `json:"measurements,omitempty"`
 
@@ -72,7 +73,8 @@ type Traffic struct {
 	// Writes leaves out the conflicts that were reported in time.
 	Writes ClassSummary `json:"writes"`
 	// Outcomes counts the operations of every phase, by the name of their outcome.
-	Outcomes map[string]int `json:"outcomes"`
+	Outcomes    map[string]int `json:"outcomes"`
+	ShardMisses []ShardMisses  `json:"shard_misses,omitempty"`
 }
 
 // ClassSummary describes one class of operations. Latencies are in milliseconds.

@@ -64,6 +64,16 @@ func (k FaultKind) isBlocking() bool {
 	return k == FaultBlock || k == FaultBlockInbound || k == FaultBlockPeers || k == FaultFlood
 }
 
+// sortSamples orders the samples by node, and then by time.
+func sortSamples(input *Input) []*Sample {
+	samples := make([]*Sample, len(input.Samples))
+	for index := range samples {
+		samples[index] = &input.Samples[index]
+	}
+	slices.SortFunc(samples, func(a, b *Sample) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Time, b.Time)) })
+	return samples
+}
+
 // buildNodeSeries returns a series for each node that has a sample or a fault, sorted by ID.
 func buildNodeSeries(input *Input, schedule *schedule) []*nodeSeries {
 	seriesByNode := map[wire.NodeID]*nodeSeries{}
@@ -73,11 +83,7 @@ func buildNodeSeries(input *Input, schedule *schedule) []*nodeSeries {
 		}
 		return seriesByNode[id]
 	}
-	samples := make([]*Sample, len(input.Samples))
-	for index := range samples {
-		samples[index] = &input.Samples[index]
-	}
-	slices.SortFunc(samples, func(a, b *Sample) int { return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Time, b.Time)) })
+	samples := sortSamples(input)
 	for index, sample := range samples {
 		series := getSeries(sample.Node)
 		if index > 0 && samples[index-1].Node == sample.Node {

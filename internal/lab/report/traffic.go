@@ -50,6 +50,8 @@ type trafficCounts struct {
 	// FrequentKeyMissCount is its sum over the keys that were read once a second or more on average.
 	oldKeyMisses         map[history.KeyIndex]int
 	FrequentKeyMissCount int
+	ShardMisses          missesByShard
+	hasMissedKey         map[history.KeyIndex]bool
 }
 
 func (c *trafficCounts) listSeries() []**latencySeries {
@@ -61,6 +63,7 @@ func countTraffic(input *Input, schedule *schedule) *trafficCounts {
 		FloodReads: make([]float64, schedule.secondCount), Goodput: make([]float64, schedule.secondCount),
 		FineGoodput: make([]float64, schedule.secondCount*goodputBinsPerSecond),
 		Outcomes:    map[string]int{}, oldKeyMisses: map[history.KeyIndex]int{},
+		ShardMisses: missesByShard{}, hasMissedKey: map[history.KeyIndex]bool{},
 	}
 	for _, series := range counts.listSeries() {
 		*series = newLatencySeries(schedule.secondCount)
@@ -107,7 +110,9 @@ func (c *trafficCounts) addOperation(input *Input, operation *history.Operation,
 		}
 		return
 	}
-	c.AllReads.add(measured)
+	if c.AllReads.add(measured); measured.isMiss {
+		c.addMissedRead(input, operation.Key, measured.second)
+	}
 	scheduled := getScheduledTime(operation)
 	if operation.Phase == history.PhaseColdLoad {
 		c.ColdReads.add(measured)
@@ -151,6 +156,6 @@ func (c *trafficCounts) summarize() Traffic {
 	return Traffic{
 		AllReads: c.AllReads.summarize(), PostCutoff: c.PostCutoff.summarize(), PreCutoff: c.PreCutoff.summarize(),
 		Absent: c.Absent.summarize(), AfterExposure: c.AfterExposure.summarize(), Writes: c.Writes.summarize(),
-		WarmReads: c.WarmReads.summarize(), ColdReads: c.ColdReads.summarize(), Outcomes: c.Outcomes,
+		WarmReads: c.WarmReads.summarize(), ColdReads: c.ColdReads.summarize(), Outcomes: c.Outcomes, ShardMisses: c.ShardMisses.listShards(),
 	}
 }

@@ -206,4 +206,6 @@ type Counters struct {
 	// because peers answer slowly or not at all.
 	BudgetRefusals     uint64
 	CongestionRefusals uint64
+	// SlowReads counts the clients' reads that took 500 ms or found their shard unavailable, by their longest wait.
+	SlowReads [wire.WaitCauseCount]uint64 `json:"-"`
 }

@@ -50,6 +50,7 @@ type Coordinator struct {
 	relay                           writeRelay
 	storedKeys                      storedKeyCache
 	values                          valueTracker
+	slowReads                       slowReadLog
 }
 
 // New returns the coordinator of a node.
@@ -59,6 +60,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 		reads:       newAdmission(endpoint, shards.GetShardCount(), readClass),
 		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
 		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),
+		slowReads:   slowReadLog{endpoint: endpoint},
 		peers:       peerMonitor{Endpoint: endpoint, readServer: readServer},
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}

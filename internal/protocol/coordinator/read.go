@@ -19,25 +19,33 @@ type read struct {
 	request      api.ReadRequest
 	operation    pstore.Operation
 	restartCount int
+	arrivedAt    time.Duration
 	done         func(api.ReadResult, error)
 }
 
 // Read implements api.Operations.
 func (c *Coordinator) Read(request api.ReadRequest, done func(api.ReadResult, error)) {
+	arrivedAt := c.endpoint.Clock.Now() - request.Origin.Age
 	r := &read{
-		coordinator: c, request: request, done: done,
-		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: c.getDeadline(ReadTimeout - request.Origin.Age)},
+		coordinator: c, request: request, arrivedAt: arrivedAt, done: done,
+		operation: pstore.Operation{Shard: c.getShard(request.Key), Class: wire.ClassRead, Deadline: arrivedAt + ReadTimeout, Trace: c.endpoint.NewTrace(arrivedAt)},
 	}
 	// Clients repeat such a read many times, which must neither spend the budget nor raise the demand.
 	if c.groups.IsShardDown(r.operation.Shard) {
-		done(api.ReadResult{}, api.ErrUnavailable)
+		r.finish(api.ReadResult{}, api.ErrUnavailable)
 		return
 	}
 	c.budgets.reads.chargeClient(request.Origin, 1, r.operation.Deadline, r.lookUpKey)
 }
 
+func (r *read) finish(result api.ReadResult, err error) {
+	r.coordinator.slowReads.recordRead(r.operation, r.coordinator.endpoint.Clock.Now()-r.arrivedAt, err)
+	r.done(result, err)
+}
+
 func (r *read) lookUpKey(isAdmitted bool) {
 	c := r.coordinator
+	r.operation.Trace.ChargeRemainder(wire.WaitQueue)
 	var acquired slot
 	if isAdmitted {
 		if acquired, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard); !isAdmitted {
@@ -45,7 +53,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		}
 	}
 	if !isAdmitted {
-		r.done(api.ReadResult{}, api.ErrOverloaded)
+		r.finish(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
 	c.peers.lastReadShard = r.operation.Shard
@@ -55,7 +63,7 @@ func (r *read) lookUpKey(isAdmitted bool) {
 		acquired.releaseSlot(reply != nil)
 		recordEnd(reply != nil)
 		if reply == nil {
-			r.done(api.ReadResult{}, api.ErrUnavailable)
+			r.finish(api.ReadResult{}, api.ErrUnavailable)
 			return
 		}
 		c.overload.recordAnswer(c.endpoint.Clock.Now() - acquired.admittedAt)
@@ -70,30 +78,34 @@ func (r *read) lookUpKey(isAdmitted bool) {
 				later.operation.Deadline, later.done = c.getDeadline(ReadTimeout-age), done
 				later.fetchValue(reply)
 			}
+			r.done(result, nil)
+			return
 		default:
 			r.fetchValue(reply)
 			return
 		}
-		r.done(result, nil)
+		r.finish(result, nil)
 	})
 }
 
 func (r *read) fetchValue(reply *wire.ReadReply) {
 	c := r.coordinator
 	startFetch := func(isAdmitted bool) {
+		r.operation.Trace.ChargeRemainder(wire.WaitQueue)
 		if !isAdmitted {
-			r.done(api.ReadResult{}, api.ErrOverloaded)
+			r.finish(api.ReadResult{}, api.ErrOverloaded)
 			return
 		}
 		c.objects.Get(r.operation, reply.Reference, func(value []byte, err error) {
+			r.operation.Trace.ChargeRemainder(wire.WaitValue)
 			switch {
 			case err == nil:
-				r.done(api.ReadResult{Version: reply.Version, Size: len(value), Value: value}, nil)
+				r.finish(api.ReadResult{Version: reply.Version, Size: len(value), Value: value}, nil)
 			case r.restartCount < maxReadRestarts && c.endpoint.Clock.Now() < r.operation.Deadline && c.endpoint.TryRepeat():
 				r.restartCount++
 				r.lookUpKey(true)
 			default:
-				r.done(api.ReadResult{}, err)
+				r.finish(api.ReadResult{}, err)
 			}
 		})
 	}

@@ -22,6 +22,8 @@ type MemberCall struct {
 	SelectRelay func(group wire.GroupAddress) wire.NodeID
 	// SlotWidth, if above 1, is the number of members that share each time slot.
 	SlotWidth uint8
+	// Trace, unless nil, is charged for the call.
+	Trace *rpc.Trace
 	// BuildRequest returns the request for one attempt, or nil to give up.
 	BuildRequest func(group wire.GroupAddress) wire.Value
 	// Done receives the first reply that is not a refusal, a wire.RefusalHotShard, or nil.
@@ -42,7 +44,7 @@ func (c *Client) CallMember(request MemberCall) {
 	call := &memberCall{MemberCall: request, client: c}
 	call.race = rpc.Race{
 		Class: request.Class, Delay: SlowCallDelay, Deadline: request.Deadline,
-		RunRound: call.runRound, OnTimeout: func() { request.Done(nil) },
+		RunRound: call.runRound, OnTimeout: call.fail, Trace: request.Trace,
 	}
 	if request.Class == wire.ClassRead {
 		if c.IsShardDown(request.Shard) {
@@ -55,13 +57,20 @@ func (c *Client) CallMember(request MemberCall) {
 	c.endpoint.StartRace(&call.race)
 }
 
+func (call *memberCall) fail() {
+	call.Trace.ChargeRemainder(call.Trace.ExplainWait())
+	call.Done(nil)
+}
+
 func (call *memberCall) runRound(round int) {
 	c := call.client
 	group := c.directory.GetDescriptor(call.Shard).Group
 	if call.SelectRelay != nil {
+		call.Trace.BeginWait(wire.WaitSilentRelay)
 		call.sendAttempt(call.SelectRelay(group), group)
 		return
 	}
+	call.Trace.BeginWait(wire.WaitSilentMember)
 	if round >= 3 {
 		c.directory.Refresh()
 	}
@@ -97,7 +106,7 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress) {
 	if request == nil {
 		if call.race.IsRunning() {
 			call.race.Cancel()
-			call.Done(nil)
+			call.fail()
 		}
 		return
 	}
@@ -105,6 +114,7 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress) {
 		refusal, isRefusal := reply.(*wire.Refusal)
 		if !isRefusal || refusal.Reason == wire.RefusalHotShard {
 			call.race.Finish()
+			call.Trace.ChargeReply(call.Trace.ExplainWait(), wire.WaitTransit)
 			call.Done(reply)
 			return
 		}

@@ -34,7 +34,7 @@ func (s *Store) escalate(operation Operation, reference *wire.Reference, request
 	}
 	holders = s.endpoint.OrderCandidates(holders, 0)
 	var lacking []wire.NodeID
-	race := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip, Deadline: operation.Deadline, OnTimeout: fail}
+	race := &rpc.Race{Class: operation.Class, Latency: &s.endpoint.RoundTrip, Deadline: operation.Deadline, OnTimeout: fail, Trace: operation.Trace}
 	askHolder := func(holder wire.NodeID) {
 		race.Call(holder, request, func(reply wire.Value) {
 			if accept(holder, reply, lacking) {
@@ -144,6 +144,7 @@ func (s *Store) Get(operation Operation, reference *wire.Reference, done func([]
 		if operation.Class == wire.ClassRead {
 			s.cache.addEntry(seed, &cacheEntry{data: copied.Data})
 		}
+		operation.Trace.ChargeReply(wire.WaitValue, wire.WaitValue)
 		completeFetch(copied.Data, nil)
 		return true
 	}, func() { completeFetch(nil, api.ErrUnavailable) })
@@ -196,12 +197,15 @@ func (s *Store) FindRecord(operation Operation, row *wire.Page, key string, done
 	}
 	// The row arrives in many fragments, so the lookup does not wait for it.
 	if s.cache.countLookup(reference.Seed)%pageFetchThreshold == 0 && s.fetches[reference.Seed] == nil {
-		s.Get(operation, reference, func([]byte, error) {})
+		untraced := operation
+		untraced.Trace = nil
+		s.Get(untraced, reference, func([]byte, error) {})
 	}
 	request := &wire.LookupRequest{Page: wire.GetRequest{Object: getObjectID(operation.Shard, reference), Digest: reference.Digest}, Key: key}
 	s.escalate(operation, reference, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
 		found, isFound := reply.(*wire.LookupReply)
 		if isFound {
+			operation.Trace.ChargeReply(wire.WaitPage, wire.WaitPage)
 			s.cache.addEntry(recordSeed, &cacheEntry{data: wire.AppendValue(nil, &found.Record)})
 			done(applySubstitutes(found.Record, row.Substitutes), nil)
 		}

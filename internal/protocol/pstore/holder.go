@@ -22,17 +22,19 @@ func (s *Store) handlePut(caller rpc.Caller, request *wire.PutRequest) {
 	}
 }
 
-// readCopy passes this node's verified copy to serve, or refuses the request.
-func (s *Store) readCopy(caller rpc.Caller, request *wire.GetRequest, serve func(data []byte)) {
+// readCopy passes this node's verified copy to serve, or refuses the request. The caller that serve receives reports the wait for the disk.
+func (s *Store) readCopy(caller rpc.Caller, request *wire.GetRequest, serve func(caller rpc.Caller, data []byte)) {
 	if data := s.cache.getObject(request.Object.Seed); data != nil {
-		serve(data)
+		serve(caller, data)
 		return
 	}
 	if unsynced := s.unsyncedCopies[request.Object]; unsynced != nil && hasDigest(unsynced.data, request.Digest) {
-		serve(unsynced.data)
+		serve(caller, unsynced.data)
 		return
 	}
+	caller.Trace = s.endpoint.NewTrace(s.endpoint.Clock.Now())
 	s.endpoint.Disk.Read(getDiskKey(request.Object), func(data []byte, err error) {
+		caller.Trace.ChargeRemainder(wire.WaitDisk)
 		switch {
 		case caller.IsExpired():
 		case errors.Is(err, env.ErrNotFound):
@@ -43,17 +45,17 @@ func (s *Store) readCopy(caller rpc.Caller, request *wire.GetRequest, serve func
 			s.endpoint.Counters.DamagedCopies++
 			caller.Refuse(wire.RefusalMissingCopy)
 		default:
-			serve(data)
+			serve(caller, data)
 		}
 	})
 }
 
 func (s *Store) handleGet(caller rpc.Caller, request *wire.GetRequest) {
-	s.readCopy(caller, request, func(data []byte) { caller.Reply(&wire.GetReply{Data: data}) })
+	s.readCopy(caller, request, func(caller rpc.Caller, data []byte) { caller.Reply(&wire.GetReply{Data: data}) })
 }
 
 func (s *Store) handleLookup(caller rpc.Caller, request *wire.LookupRequest) {
-	s.readCopy(caller, &request.Page, func(data []byte) {
+	s.readCopy(caller, &request.Page, func(caller rpc.Caller, data []byte) {
 		if record, err := page.Data(data).FindRecord(request.Key); err != nil {
 			caller.Refuse(wire.RefusalUnavailable)
 		} else {

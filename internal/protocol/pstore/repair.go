@@ -76,7 +76,7 @@ func (s *Store) InspectPage(operation Operation, page *wire.Page, listsValues bo
 }
 
 func (s *Store) handleInspectPage(caller rpc.Caller, request *wire.InspectPageRequest) {
-	s.readCopy(caller, &request.Page, func(data []byte) {
+	s.readCopy(caller, &request.Page, func(caller rpc.Caller, data []byte) {
 		records, err := decodePage(data, request.Substitutes)
 		if err != nil {
 			caller.Refuse(wire.RefusalUnavailable)

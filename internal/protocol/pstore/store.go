@@ -47,6 +47,8 @@ type Operation struct {
 	Shard    wire.ShardID
 	Class    wire.Class
 	Deadline time.Duration
+	// Trace is nil unless the operation serves a client's read.
+	Trace *rpc.Trace
 	// FreesSpace sets wire.PutRequest.FreesSpace.
 	FreesSpace bool
 	// SyncDelay, unless zero, marks a put as one of a batch, whose copies share datagrams and syncs. It is at least

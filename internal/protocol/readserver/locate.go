@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/groupclient"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ type locateCall struct {
 	relay    *relay
 	request  wire.LocateRequest
 	deadline time.Duration
+	trace    *rpc.Trace
 	// namedReads has the indexes of request.Keys, and ranges those of request.Ranges.
 	namedReads []*mergedRead
 	ranges     []rangeReads
@@ -39,6 +41,7 @@ type rangeReads struct {
 // locateBatch asks a member where the keys' records are, and then fetches the pages and the values on this node.
 func (r *relay) locateBatch(reads []relayedRead) {
 	s, call, merged := r.server, &locateCall{relay: r, request: wire.LocateRequest{SlotWidth: 1}}, r.mergeReads(reads)
+	call.trace = s.endpoint.NewTrace(s.endpoint.Clock.Now())
 	slices.SortFunc(merged, func(first, second *mergedRead) int { return strings.Compare(first.request.Key, second.request.Key) })
 	if r.kind == wire.RelayForShard {
 		merged = call.addRanges(merged)
@@ -58,7 +61,7 @@ func (r *relay) locateBatch(reads []relayedRead) {
 	}
 	s.groups.CallMember(groupclient.MemberCall{
 		Shard: r.shard, Class: wire.ClassRead, Deadline: call.deadline, SlotWidth: call.request.SlotWidth, Latency: &s.locateLatency,
-		BuildRequest: call.buildRequest, Done: call.handleReply,
+		BuildRequest: call.buildRequest, Done: call.handleReply, Trace: call.trace,
 	})
 }
 
@@ -91,6 +94,7 @@ func (call *locateCall) addRanges(reads []*mergedRead) (remaining []*mergedRead)
 }
 
 func (call *locateCall) countRead(read *mergedRead) {
+	read.waitingTrace = call.trace
 	call.request.Weight, call.deadline = call.request.Weight+read.request.Weight, max(call.deadline, read.operation.Deadline)
 }
 
@@ -104,6 +108,11 @@ func (call *locateCall) buildRequest(group wire.GroupAddress) wire.Value {
 func (call *locateCall) handleReply(body wire.Value) {
 	r, s := call.relay, call.relay.server
 	defer r.batcher.FinishBatch()
+	waits := call.trace.GetWaits()
+	for _, read := range call.listReads() {
+		read.waitingTrace = read.operation.Trace
+		read.operation.Trace.ChargeWaits(waits)
+	}
 	reply, isReply := body.(*wire.LocateReply)
 	if !isReply || len(reply.Ranges) != len(call.ranges) {
 		call.refuseReads()
@@ -126,13 +135,19 @@ func (call *locateCall) handleReply(body wire.Value) {
 	}
 }
 
-func (call *locateCall) refuseReads() {
-	reads := call.namedReads
+func (call *locateCall) listReads() []*mergedRead {
+	reads := slices.Clip(call.namedReads)
 	for _, waiting := range call.ranges {
-		call.relay.server.rangeCache.finishQuery(waiting.query, nil)
 		reads = append(reads, waiting.reads...)
 	}
-	for _, read := range reads {
+	return reads
+}
+
+func (call *locateCall) refuseReads() {
+	for _, waiting := range call.ranges {
+		call.relay.server.rangeCache.finishQuery(waiting.query, nil)
+	}
+	for _, read := range call.listReads() {
 		call.relay.answerReads(read, nil, wire.RefusalUnavailable)
 	}
 }

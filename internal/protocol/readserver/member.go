@@ -14,6 +14,8 @@ import (
 const (
 	// resolveTimeout bounds the search for a page and a value.
 	resolveTimeout = 900 * time.Millisecond
+	// These delay a wire.WaitNotice. That of a relay comes later, so that it can pass on a member's.
+	memberNoticeDelay, relayNoticeDelay = 250 * time.Millisecond, 350 * time.Millisecond
 	// maxRangeUpdateSize lets an update fit the datagrams of one message. Above maxRangeByteRate, an update has
 	// at most minRangeUpdateSize, so a range that is written heavily ceases to be cached.
 	maxRangeUpdateSize, minRangeUpdateSize = 56 << 10, 2 << 10
@@ -43,15 +45,17 @@ func (s *Server) handleRead(caller rpc.Caller, request *wire.ReadRequest) {
 		caller.Refuse(wire.RefusalHotShard)
 		return
 	}
+	caller.Trace = s.endpoint.NewTrace(s.endpoint.Clock.Now())
 	fetch := &prefetch{key: request.Key, resolveKey: func(state *index.State, done func(*wire.ReadReply)) {
 		location := state.LocateKey(request.Key)
 		if location.Page != nil {
 			s.OnPagedRead(shard, location.Page)
 		}
-		s.resolveLocation(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout)}, location, request, done)
+		s.resolveLocation(pstore.Operation{Shard: shard, Class: caller.Class, Deadline: caller.GetDeadline(resolveTimeout), Trace: caller.Trace}, location, request, done)
 	}}
-	s.passBarrier(caller, request.Group, tstore.Reader{Key: hash, Prefetch: fetch.start}, func(state *index.State) {
+	s.passBarrier(caller, request.Group, tstore.Reader{Key: hash, Prefetch: fetch.start}, func(state *index.State, stopNotice func()) {
 		fetch.finish(state, func(reply *wire.ReadReply) {
+			stopNotice()
 			if reply == nil {
 				caller.Refuse(wire.RefusalMissingCopy)
 				return
@@ -68,8 +72,10 @@ func (s *Server) handleLocate(caller rpc.Caller, request *wire.LocateRequest) {
 	if !s.directory.HasShard(shard) {
 		return
 	}
+	caller.Trace = s.endpoint.NewTrace(s.endpoint.Clock.Now())
 	reply := &wire.LocateReply{IsHot: s.countDemand(shard, request.Weight*uint32(request.SlotWidth))}
-	s.passBarrier(caller, request.Group, tstore.Reader{NeedsAllKeys: true, SlotWidth: request.SlotWidth}, func(state *index.State) {
+	s.passBarrier(caller, request.Group, tstore.Reader{NeedsAllKeys: true, SlotWidth: request.SlotWidth}, func(state *index.State, stopNotice func()) {
+		stopNotice()
 		reply.Keys = state.LocateKeys(request.Keys)
 		for _, requested := range request.Ranges {
 			reply.Ranges = append(reply.Ranges, s.locateRange(state, requested))
@@ -99,17 +105,30 @@ func (s *Server) locateRange(state *index.State, request wire.RangeRequest) *wir
 	return update
 }
 
-// passBarrier passes answer the state after a barrier for reader, or refuses the request of caller.
-func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, reader tstore.Reader, answer func(*index.State)) {
+// passBarrier passes answer the state after a barrier for reader, or refuses the request of caller. Unless answer calls
+// stopNotice within memberNoticeDelay of the request, caller learns what it waits for.
+func (s *Server) passBarrier(caller rpc.Caller, group wire.GroupAddress, reader tstore.Reader, answer func(state *index.State, stopNotice func())) {
+	hasPassed := false
+	notice := s.endpoint.Clock.RunAfter(memberNoticeDelay, func() {
+		if hasPassed {
+			caller.ReportWait(caller.Trace.ExplainWait())
+		} else {
+			caller.ReportWait(wire.WaitBarrier)
+		}
+	})
 	reader.From, reader.Done = caller.Node, func(state *index.State, refusal *wire.Refusal) {
+		caller.Trace.ChargeRemainder(wire.WaitBarrier)
 		switch {
 		case refusal != nil:
+			notice.Stop()
 			caller.Reply(refusal)
 		// A member must not report a key as absent that a restore has yet to import.
 		case state.IsRestoring() || s.store.IsClosedByDivergence(state):
+			notice.Stop()
 			caller.Refuse(wire.RefusalUnavailable)
 		default:
-			answer(state)
+			hasPassed = true
+			answer(state, notice.Stop)
 		}
 	}
 	s.store.PassBarrier(group, reader)
@@ -123,8 +142,10 @@ func (s *Server) resolveLocation(operation pstore.Operation, location index.Loca
 		return
 	}
 	page := location.Page
+	operation.Trace.BeginWait(wire.WaitPage)
 	s.objects.FindRecord(operation, page, request.Key, func(record wire.Record, err error) {
 		if err != nil {
+			operation.Trace.ChargeRemainder(wire.WaitPage)
 			done(nil)
 			return
 		}
@@ -141,7 +162,9 @@ func (s *Server) attachValue(operation pstore.Operation, request *wire.ReadReque
 	case record.Value.Size > api.MaxAttachedValueSize:
 		reply.Reference = record.Value
 	default:
+		operation.Trace.BeginWait(wire.WaitValue)
 		s.objects.Get(operation, record.Value, func(value []byte, err error) {
+			operation.Trace.ChargeRemainder(wire.WaitValue)
 			if reply.Value = value; err != nil {
 				reply = nil
 			}

@@ -3,6 +3,7 @@ package readserver
 import (
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -31,8 +32,9 @@ type relay struct {
 }
 
 type relayedRead struct {
-	caller  rpc.Caller
-	request *wire.ReadRequest
+	caller    rpc.Caller
+	request   *wire.ReadRequest
+	arrivedAt time.Duration
 	// hasMissedRange is set once a reply's range has not covered the key, so the next batch names the key.
 	hasMissedRange bool
 }
@@ -43,6 +45,15 @@ type mergedRead struct {
 	reads          []relayedRead
 	operation      pstore.Operation
 	hasMissedRange bool
+	// waitingTrace is that of operation, or of the locateCall that it waits for. notice runs reportWait.
+	waitingTrace *rpc.Trace
+	notice       env.Timer
+}
+
+func (m *mergedRead) reportWait() {
+	for _, read := range m.reads {
+		read.caller.ReportWait(m.waitingTrace.ExplainWait())
+	}
 }
 
 func (s *Server) relayRead(caller rpc.Caller, request *wire.ReadRequest) {
@@ -55,7 +66,7 @@ func (s *Server) relayRead(caller rpc.Caller, request *wire.ReadRequest) {
 	}
 	s.relayedReadCount++
 	s.endpoint.Counters.RelayedReads++
-	s.getRelay(relayID{request.Group.Shard, request.Relay}).batcher.Add(relayedRead{caller: caller, request: request})
+	s.getRelay(relayID{request.Group.Shard, request.Relay}).batcher.Add(relayedRead{caller: caller, request: request, arrivedAt: s.endpoint.Clock.Now()})
 }
 
 func (s *Server) getRelay(id relayID) *relay {
@@ -81,6 +92,7 @@ func (r *relay) mergeReads(reads []relayedRead) (merged []*mergedRead) {
 		entry := byKey[read.request.Key]
 		if entry == nil {
 			entry = &mergedRead{request: *read.request, operation: pstore.Operation{Shard: r.shard, Class: wire.ClassRead}}
+			r.startTrace(entry, read.arrivedAt)
 			entry.request.Weight, byKey[read.request.Key], merged = 0, entry, append(merged, entry)
 		}
 		entry.reads, entry.hasMissedRange = append(entry.reads, read), entry.hasMissedRange || read.hasMissedRange
@@ -92,6 +104,14 @@ func (r *relay) mergeReads(reads []relayedRead) (merged []*mergedRead) {
 		}
 	}
 	return merged
+}
+
+// startTrace takes the arrival of the first read of merged.
+func (r *relay) startTrace(merged *mergedRead, arrivedAt time.Duration) {
+	trace := r.server.endpoint.NewTrace(arrivedAt)
+	trace.ChargeRemainder(wire.WaitRelayBatch)
+	merged.operation.Trace, merged.waitingTrace = trace, trace
+	merged.notice = r.server.endpoint.Clock.RunAfter(relayNoticeDelay, merged.reportWait)
 }
 
 // forwardBatch sends each key to a member, whose cache outlasts this relay's turn.
@@ -108,8 +128,10 @@ func (r *relay) forwardBatch(reads []relayedRead) {
 func (r *relay) answerReads(merged *mergedRead, reply *wire.ReadReply, reason wire.RefusalReason) {
 	s := r.server
 	s.relayedReadCount -= len(merged.reads)
+	merged.notice.Stop()
 	splitKeys := s.shards[r.shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now())
 	for _, read := range merged.reads {
+		read.caller.Trace = merged.operation.Trace
 		switch {
 		case reply == nil:
 			read.caller.Refuse(reason)
@@ -125,6 +147,7 @@ func (r *relay) answerReads(merged *mergedRead, reply *wire.ReadReply, reason wi
 
 // deferReads moves merged to the next batch.
 func (r *relay) deferReads(merged *mergedRead) {
+	merged.notice.Stop()
 	for _, read := range merged.reads {
 		read.hasMissedRange = merged.hasMissedRange
 		r.batcher.Add(read)

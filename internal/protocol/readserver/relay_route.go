@@ -61,11 +61,12 @@ func (s *Server) sendRelayedRead(operation pstore.Operation, lookup wire.ReadReq
 		lookup.NeedsSplitKeys = s.isShardHot(operation.Shard) && s.shards[operation.Shard].ranges.getFreshSplitKeys(s.endpoint.Clock.Now()) == nil
 	}
 	s.groups.CallMember(groupclient.MemberCall{
-		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, Latency: latency,
+		Shard: operation.Shard, Class: operation.Class, Deadline: operation.Deadline, Latency: latency, Trace: operation.Trace,
 		SelectRelay: func(group wire.GroupAddress) wire.NodeID { return s.selectRelay(route, group.ID) },
 		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			request := lookup
 			request.Group, request.Relay = group, route.kind
+			operation.Trace.RecordRoute(route.kind)
 			return &request
 		},
 		Done: func(body wire.Value) { done(s.acceptReply(operation.Shard, lookup.Key, body)) },

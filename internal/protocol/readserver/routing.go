@@ -106,7 +106,7 @@ func (s *Server) sendDirectRead(operation pstore.Operation, lookup wire.ReadRequ
 	shard, startedAt, needsRelay := operation.Shard, s.endpoint.Clock.Now(), false
 	lookup.SlotWidth, lookup.Relay = s.getSlotWidth(shard), wire.RelayNone
 	s.groups.CallMember(groupclient.MemberCall{
-		Shard: shard, Class: operation.Class, Deadline: operation.Deadline, SlotWidth: lookup.SlotWidth,
+		Shard: shard, Class: operation.Class, Deadline: operation.Deadline, Trace: operation.Trace, SlotWidth: lookup.SlotWidth,
 		BuildRequest: func(group wire.GroupAddress) wire.Value {
 			request := lookup
 			request.Group, request.MayRedirect = group, mayUseRelay && s.hasConcentratedReads(shard)

@@ -43,6 +43,7 @@ type call struct {
 	to      wire.NodeID
 	sentAt  time.Duration
 	latency *hedging.Latency
+	trace   *Trace
 	// onReply is nil once the caller has lost interest.
 	onReply    func(wire.Value)
 	isAnswered bool
@@ -67,6 +68,7 @@ func NewEndpoint(environment env.Env, self wire.NodeID) *Endpoint {
 		health:        selfHealth{isSampled: map[wire.NodeID]bool{}},
 	}
 	e.deferredSync.Disk, e.Disk = environment.Disk, &e.deferredSync
+	Handle(e, e.handleWaitNotice)
 	Handle(e, func(caller Caller, request *wire.PingRequest) {
 		if len(request.Padding) == 1 {
 			e.Network.ProbeStream(caller.Node, func() { caller.Reply(request) })
@@ -86,8 +88,10 @@ func (e *Endpoint) DrawDuration(limit time.Duration) time.Duration {
 
 // Caller is the sender of a message that is being handled.
 type Caller struct {
-	Node      wire.NodeID
-	Class     wire.Class
+	Node  wire.NodeID
+	Class wire.Class
+	// Trace, unless nil, gives the waits that Reply reports.
+	Trace     *Trace
 	requestID uint64
 	endpoint  *Endpoint
 	// deadline is zero if the request has none. It is late by the time in transit, so it needs no synchronized clocks.
@@ -106,7 +110,7 @@ func (c Caller) IsExpired() bool { return c.deadline != 0 && c.endpoint.Clock.No
 // Reply answers the request. It does nothing if the caller expects no reply.
 func (c Caller) Reply(body wire.Value) {
 	if c.requestID != 0 {
-		c.endpoint.SendEnvelope(c.Node, wire.Envelope{Class: c.Class, IsReply: true, RequestID: c.requestID, Body: body})
+		c.endpoint.SendEnvelope(c.Node, wire.Envelope{Class: c.Class, IsReply: true, RequestID: c.requestID, Waits: c.Trace.GetWaits(), Body: body})
 	}
 }
 
@@ -228,6 +232,7 @@ func (e *Endpoint) completeCall(from wire.NodeID, envelope wire.Envelope) {
 	}
 	if onReply := request.onReply; onReply != nil {
 		request.onReply = nil
+		request.trace.recordReply(request.sentAt, envelope)
 		onReply(envelope.Body)
 	}
 }

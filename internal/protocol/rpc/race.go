@@ -36,6 +36,8 @@ type Race struct {
 	GetTransferTime func() time.Duration
 	// Breaker, unless nil, is shared by the races to one target. Finish then means that the target has answered.
 	Breaker *Breaker
+	// Trace, unless nil, receives the attempts, the replies, and the time by which this node was late for a timer.
+	Trace *Trace
 	// RunRound sends the requests of a round. The first round is 0.
 	RunRound func(round int)
 	// OnTimeout, unless nil, runs at the deadline, after the race has finished.
@@ -43,6 +45,7 @@ type Race struct {
 
 	endpoint       *Endpoint
 	timer          env.Timer
+	timerAt        time.Duration
 	calls          []*call
 	startedAt      time.Duration
 	roundStartedAt time.Duration
@@ -76,13 +79,27 @@ func (r *Race) startRound() {
 		}
 		return
 	}
-	r.timer = clock.RunAfter(min(schedule.GetDelay(r.roundCount-r.retryCount, r.Delay)+r.endpoint.GetBackoff(), remaining), r.startHedge)
+	r.scheduleHedge(min(schedule.GetDelay(r.roundCount-r.retryCount, r.Delay)+r.endpoint.GetBackoff(), remaining))
 	r.roundCount++
 	r.roundStartedAt = clock.Now()
 	r.RunRound(r.roundCount - 1)
 }
 
+func (r *Race) scheduleHedge(delay time.Duration) {
+	clock := r.endpoint.Clock
+	r.timer, r.timerAt = clock.RunAfter(delay, r.startHedge), clock.Now()+delay
+}
+
+// chargeLateTimer finds the time for which this node was paused or busy, which would otherwise be blamed on its peers.
+func (r *Race) chargeLateTimer() {
+	if r.Trace != nil && r.timerAt != 0 {
+		r.Trace.addWait(wire.WaitQueue, r.endpoint.Clock.Now()-r.timerAt)
+		r.timerAt = 0
+	}
+}
+
 func (r *Race) startHedge() {
+	r.chargeLateTimer()
 	var minDuration time.Duration
 	if r.GetTransferTime != nil {
 		minDuration = r.Delay + r.GetTransferTime()
@@ -93,7 +110,7 @@ func (r *Race) startHedge() {
 	}
 	clock := r.endpoint.Clock
 	if wait := min(r.roundStartedAt+minDuration, r.Deadline) - clock.Now(); wait > 0 {
-		r.timer = clock.RunAfter(min(wait, 2*r.Delay), r.startHedge)
+		r.scheduleHedge(min(wait, 2*r.Delay))
 		return
 	}
 	if r.Latency != nil {
@@ -141,7 +158,8 @@ func (r *Race) startCall(request *call, body wire.Value) {
 	default:
 		r.endpoint.repeats.RecordRepeat()
 	}
-	r.calls = append(r.calls, request)
+	r.calls, request.trace = append(r.calls, request), r.Trace
+	r.Trace.recordAttempt()
 	r.endpoint.startCall(request, r.Class, r.Deadline, body)
 }
 
@@ -178,6 +196,7 @@ func (r *Race) Cancel() {
 		return
 	}
 	r.isFinished = true
+	r.chargeLateTimer()
 	if r.timer != nil {
 		r.timer.Stop()
 	}

@@ -92,7 +92,9 @@ type Envelope struct {
 	RequestID uint64
 	// Timeout is the time that the sender still waits for the reply, or zero if that is unknown or above MaxTimeout.
 	Timeout time.Duration
-	Body    Value
+	// Waits is zero except in the reply to a read that has waited for long.
+	Waits Waits
+	Body  Value
 }
 
 // messageTypes assigns each body its kind on the wire: its index. Only append to this list.
@@ -121,6 +123,7 @@ var messageTypes = []Value{
 	new(CheckpointSyncReply), new(RelayProbeRequest),
 	new(OverloadRequest), new(OverloadReply),
 	new(LocateRequest), new(LocateReply),
+	new(WaitNotice),
 }
 
 var messageKinds = func() map[reflect.Type]byte {
@@ -134,9 +137,11 @@ var messageKinds = func() map[reflect.Type]byte {
 const (
 	envelopeHeaderSize = 13
 	replyFlag          = 0x80
+	waitsFlag          = 0x40
 )
 
-// EncodeMessage returns the format version, the kind, the class and reply flag, the request ID, the timeout and the body.
+// EncodeMessage returns the format version, the kind, the class and the flags, the request ID, the timeout, the waits
+// unless they are zero, and the body.
 func EncodeMessage(envelope Envelope) []byte {
 	kind, isMessage := messageKinds[reflect.TypeOf(envelope.Body)]
 	if !isMessage {
@@ -146,9 +151,19 @@ func EncodeMessage(envelope Envelope) []byte {
 	if envelope.IsReply {
 		flags |= replyFlag
 	}
+	hasWaits := envelope.Waits != Waits{}
+	if hasWaits {
+		flags |= waitsFlag
+	}
 	buffer := append(make([]byte, 0, envelopeHeaderSize+envelope.Body.Msgsize()), FormatVersion, kind, flags)
 	buffer = binary.BigEndian.AppendUint64(buffer, envelope.RequestID)
-	return AppendValue(binary.BigEndian.AppendUint16(buffer, uint16(envelope.Timeout.Milliseconds())), envelope.Body)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(envelope.Timeout.Milliseconds()))
+	if hasWaits {
+		for _, millis := range envelope.Waits {
+			buffer = binary.BigEndian.AppendUint16(buffer, millis)
+		}
+	}
+	return AppendValue(buffer, envelope.Body)
 }
 
 // DecodeMessage reverses EncodeMessage. The body may refer to payload.
@@ -157,13 +172,22 @@ func DecodeMessage(payload []byte) (Envelope, error) {
 		return Envelope{}, fmt.Errorf("message of %d bytes has no header of format version %d", len(payload), FormatVersion)
 	}
 	envelope := Envelope{
-		Class:     Class(payload[2] &^ replyFlag),
+		Class:     Class(payload[2] &^ (replyFlag | waitsFlag)),
 		IsReply:   payload[2]&replyFlag != 0,
 		RequestID: binary.BigEndian.Uint64(payload[3:]),
 		Timeout:   time.Duration(binary.BigEndian.Uint16(payload[11:])) * time.Millisecond,
 		Body:      reflect.New(reflect.TypeOf(messageTypes[payload[1]]).Elem()).Interface().(Value),
 	}
-	return envelope, DecodeValue(payload[envelopeHeaderSize:], envelope.Body)
+	body := payload[envelopeHeaderSize:]
+	if payload[2]&waitsFlag != 0 {
+		if len(body) < 2*len(envelope.Waits) {
+			return Envelope{}, fmt.Errorf("message of %d bytes ends within its waits", len(payload))
+		}
+		for cause := range envelope.Waits {
+			envelope.Waits[cause], body = binary.BigEndian.Uint16(body), body[2:]
+		}
+	}
+	return envelope, DecodeValue(body, envelope.Body)
 }
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)

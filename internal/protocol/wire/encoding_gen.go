@@ -195,8 +195,8 @@ func (z *AdmissionRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BarrierReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Last.Term)
@@ -205,14 +205,26 @@ func (z *BarrierReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Acknowledged.Term)
 	o = msgp.AppendUint64(o, z.Acknowledged.Index)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Inferred.Term)
+	o = msgp.AppendUint64(o, z.Inferred.Index)
 	o, err = z.Applied.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LedTerms)))
+	for za0001 := range z.LedTerms {
+		o = msgp.AppendUint64(o, z.LedTerms[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
+	for za0002 := range z.Terms {
+		o = msgp.AppendUint64(o, z.Terms[za0002])
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendUint64(o, uint64(z.Keys[za0001]))
+	for za0003 := range z.Keys {
+		o = msgp.AppendUint64(o, uint64(z.Keys[za0003]))
 	}
 	o = msgp.AppendBool(o, z.AffectsAllKeys)
 	o = msgp.AppendUint32(o, z.RequestRate)
@@ -227,8 +239,8 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -293,31 +305,98 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Inferred")
+		return
+	}
+	for zb0004 > 0 {
+		z.Inferred.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inferred", "Term")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		z.Inferred.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inferred", "Index")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		for ; zb0004 > 0; zb0004-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
 	bts, err = z.Applied.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LedTerms")
+		return
+	}
+	if cap(z.LedTerms) >= int(zb0005) {
+		z.LedTerms = (z.LedTerms)[:zb0005]
+	} else {
+		z.LedTerms = make([]uint64, zb0005)
+	}
+	for za0001 := range z.LedTerms {
+		z.LedTerms[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LedTerms", za0001)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Terms")
+		return
+	}
+	if cap(z.Terms) >= int(zb0006) {
+		z.Terms = (z.Terms)[:zb0006]
+	} else {
+		z.Terms = make([]uint64, zb0006)
+	}
+	for za0002 := range z.Terms {
+		z.Terms[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Terms", za0002)
+			return
+		}
+	}
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Keys")
 		return
 	}
-	if cap(z.Keys) >= int(zb0004) {
-		z.Keys = (z.Keys)[:zb0004]
+	if cap(z.Keys) >= int(zb0007) {
+		z.Keys = (z.Keys)[:zb0007]
 	} else {
-		z.Keys = make([]KeyHash, zb0004)
+		z.Keys = make([]KeyHash, zb0007)
 	}
-	for za0001 := range z.Keys {
+	for za0003 := range z.Keys {
 		{
-			var zb0005 uint64
-			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0001)
+				err = msgp.WrapError(err, "Keys", za0003)
 				return
 			}
-			z.Keys[za0001] = KeyHash(zb0005)
+			z.Keys[za0003] = KeyHash(zb0008)
 		}
 	}
 	z.AffectsAllKeys, bts, err = msgp.ReadBoolBytes(bts)
@@ -336,27 +415,29 @@ func (z *BarrierReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BarrierReply) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint32Size
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + msgp.ArrayHeaderSize + (len(z.LedTerms) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Keys) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *BarrierRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint16(o, uint16(z.Group.Shard))
 	o = msgp.AppendUint64(o, uint64(z.Group.Epoch))
 	o = msgp.AppendUint64(o, uint64(z.Group.ID))
+	o, err = z.Applied.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Applied.Position.Term)
-	o = msgp.AppendUint64(o, z.Applied.Position.Index)
-	o = msgp.AppendUint64(o, uint64(z.Applied.Digest))
+	o = msgp.AppendUint64(o, z.Inferred.Term)
+	o = msgp.AppendUint64(o, z.Inferred.Index)
 	return
 }
 
@@ -368,8 +449,8 @@ func (z *BarrierRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -423,55 +504,30 @@ func (z *BarrierRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Applied.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Applied")
 		return
 	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Inferred")
+		return
+	}
 	for zb0006 > 0 {
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.Inferred.Term, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Applied", "Position")
+			err = msgp.WrapError(err, "Inferred", "Term")
 			return
-		}
-		for zb0007 > 0 {
-			z.Applied.Position.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Applied", "Position", "Term")
-				return
-			}
-			if zb0007--; zb0007 == 0 {
-				break
-			}
-			z.Applied.Position.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Applied", "Position", "Index")
-				return
-			}
-			if zb0007--; zb0007 == 0 {
-				break
-			}
-			for ; zb0007 > 0; zb0007-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0006--; zb0006 == 0 {
 			break
 		}
-		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Applied", "Digest")
-				return
-			}
-			z.Applied.Digest = StateDigest(zb0008)
+		z.Inferred.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inferred", "Index")
+			return
 		}
 		if zb0006--; zb0006 == 0 {
 			break
@@ -490,7 +546,7 @@ func (z *BarrierRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BarrierRequest) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size + z.Applied.Msgsize() + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -13694,6 +13750,80 @@ func (z *ViewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ViewRequest) Msgsize() (s int) {
 	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.LastImportKey) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WaitCause) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WaitCause) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = WaitCause(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WaitCause) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WaitNotice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.RequestID)
+	o = msgp.AppendUint8(o, uint8(z.Cause))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WaitNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.RequestID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RequestID")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		z.Cause = WaitCause(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WaitNotice) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

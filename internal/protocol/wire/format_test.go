@@ -36,6 +36,7 @@ func describeFormat() (lines []string) {
 	for _, example := range messageTypes {
 		addLine("message %T %x", example, EncodeMessage(Envelope{Class: ClassWrite, IsReply: true, RequestID: 7, Body: newSample(example)}))
 	}
+	addLine("waits %x", EncodeMessage(Envelope{IsReply: true, Waits: Waits{WaitBarrier: 0x102, WaitDisk: 3}, Body: new(Acknowledgement)}))
 	for _, example := range diskRecordTypes {
 		addLine("record %T %x", example, EncodeDiskRecord(newSample(example)))
 	}
@@ -97,7 +98,7 @@ func TestEncodingMatchesGoldenFileOfFormatVersion(t *testing.T) {
 // This fails when a field was added without "go generate".
 func TestEveryFieldSurvivesRoundTrip(t *testing.T) {
 	for _, example := range messageTypes {
-		sent := Envelope{Class: ClassBackground, IsReply: true, RequestID: 7, Body: newSample(example)}
+		sent := Envelope{Class: ClassBackground, IsReply: true, RequestID: 7, Waits: Waits{WaitPage: 300}, Body: newSample(example)}
 		if received, err := DecodeMessage(EncodeMessage(sent)); err != nil || !reflect.DeepEqual(received, sent) {
 			t.Errorf("%T decoded to %+v with error %v, expected %+v", example, received.Body, err, sent.Body)
 		}
@@ -135,5 +136,14 @@ func TestOtherFormatVersionIsRefused(t *testing.T) {
 	record := appendChecksum(AppendValue([]byte{FormatVersion + 1}, new(HardState)))
 	if err := DecodeDiskRecord(record, new(HardState)); err == nil || !strings.Contains(err.Error(), "format version") {
 		t.Errorf("DecodeDiskRecord returned %v, expected an error that names the format version", err)
+	}
+}
+
+func TestMessageThatEndsWithinItsWaitsIsRefused(t *testing.T) {
+	payload := EncodeMessage(Envelope{Waits: Waits{WaitQueue: 1}, Body: new(Acknowledgement)})
+	for length := range payload {
+		if _, err := DecodeMessage(payload[:length]); err == nil {
+			t.Errorf("%d of %d bytes were decoded", length, len(payload))
+		}
 	}
 }

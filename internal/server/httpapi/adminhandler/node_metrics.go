@@ -8,11 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/nodeaccess"
 )
 
 // nodeCollector exports one api.NodeStatus for each scrape. Every field of api.Counters becomes a counter:
-// PeerRequests is shiftkv_peer_requests_total.
+// PeerRequests is shiftkv_peer_requests_total. The array SlowReads gets the label "cause".
 type nodeCollector struct {
 	node          *nodeaccess.Node
 	counters      []*prometheus.Desc
@@ -30,7 +31,11 @@ func NewNodeCollector(node *nodeaccess.Node) prometheus.Collector {
 	for field := range reflect.TypeFor[api.Counters]().Fields() {
 		name := strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}_${2}"))
 		help := "Number of " + strings.ReplaceAll(name, "_", " ") + " since the process started."
-		collector.counters = append(collector.counters, prometheus.NewDesc("shiftkv_"+name+"_total", help, nil, nil))
+		var labels []string
+		if field.Type.Kind() == reflect.Array {
+			labels = []string{"cause"}
+		}
+		collector.counters = append(collector.counters, prometheus.NewDesc("shiftkv_"+name+"_total", help, labels, nil))
 	}
 	return collector
 }
@@ -59,6 +64,13 @@ func (collector *nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(collector.groups, prometheus.GaugeValue, float64(status.GroupCount))
 	counters := reflect.ValueOf(status.Counters)
 	for index, description := range collector.counters {
-		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counters.Field(index).Uint()))
+		switch counter := counters.Field(index).Interface().(type) {
+		case uint64:
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counter))
+		case [wire.WaitCauseCount]uint64:
+			for cause, count := range counter {
+				metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(count), wire.WaitCause(cause).String())
+			}
+		}
 	}
 }
