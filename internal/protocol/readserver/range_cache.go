@@ -13,6 +13,9 @@ const (
 	// A cached range stops growing at maxRangeSize.
 	maxRangeSize        = 256 << 10
 	maxCachedRangeCount = 16
+	// maxExtensionCount bounds the running queries for keys that are not cached, which mostly fetch the same bytes.
+	// A first reply often takes longer than the interval between two batches.
+	maxExtensionCount = 2
 	// rangeLifetime exceeds a turn. It bounds the age of the holder lists, which an update does not renew. No answer depends on it.
 	rangeLifetime = 8 * time.Second
 )
@@ -20,9 +23,8 @@ const (
 // rangeCache holds the locations of the ranges that this node relays, so that a batch costs a member one operation
 // for each range and not one for each key.
 type rangeCache struct {
-	entries *simplelru.LRU[rangeID, cachedRange]
-	// isExtending is set while a query asks for keys that are not cached. A second one would mostly fetch the same bytes.
-	isExtending bool
+	entries        *simplelru.LRU[rangeID, cachedRange]
+	extensionCount int
 }
 
 type rangeID struct {
@@ -53,17 +55,19 @@ func newRangeCache() *rangeCache {
 func (c *rangeCache) startQuery(now time.Duration, shard wire.ShardID, keys wire.KeyRange) *rangeQuery {
 	query := &rangeQuery{id: rangeID{shard, keys.Start}}
 	query.base, _ = c.entries.Get(query.id)
-	switch isCached := now < query.base.expiresAt; {
-	case !isCached && c.isExtending:
+	switch isCached, mayExtend := now < query.base.expiresAt, c.extensionCount < maxExtensionCount; {
+	case !isCached && !mayExtend:
 		return nil
 	case !isCached:
 		query.base, query.isExtension = cachedRange{&index.LocatedRange{Keys: keys}, now + rangeLifetime}, true
-	case !c.isExtending && query.base.located.Size < maxRangeSize && query.base.located.Keys.End != keys.End:
+	case mayExtend && query.base.located.Size < maxRangeSize && query.base.located.Keys.End != keys.End:
 		query.isExtension = true
 	default:
 		keys.End = query.base.located.Keys.End
 	}
-	query.request, c.isExtending = query.base.located.BuildRequest(keys.End), c.isExtending || query.isExtension
+	if query.request = query.base.located.BuildRequest(keys.End); query.isExtension {
+		c.extensionCount++
+	}
 	return query
 }
 
@@ -71,7 +75,7 @@ func (c *rangeCache) startQuery(now time.Duration, shard wire.ShardID, keys wire
 // may answer the batch: the barrier of any other query may have started before one of its reads arrived.
 func (c *rangeCache) finishQuery(query *rangeQuery, update *wire.RangeUpdate) (confirmed *index.LocatedRange) {
 	if query.isExtension {
-		c.isExtending = false
+		c.extensionCount--
 	}
 	if update == nil {
 		return nil
