@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -66,4 +67,23 @@ func TestBreakerOpensForASilentShardAndClosesWithoutRequests(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	failureCount := f.countConcurrentFailures(via)
 	f.require(failureCount == 0, "%d requests failed 3 s after the fault", failureCount)
+}
+
+// Until the node finds that it is impaired, a read must wait. A client hedges a silent attempt, but takes an error for a lost shard.
+func TestIsolatedNodeDoesNotReportItsShardAsDown(t *testing.T) {
+	config := newConfig()
+	config.NodeCount = 40
+	f := startFixture(t, config)
+	via := f.getNonMembers()[0]
+	f.Isolate(via)
+	for range 50 {
+		startedAt := f.Now()
+		f.StartGet(via, 0, api.ReadRequest{}, func(_ api.ReadResult, err error) {
+			if errors.Is(err, api.ErrUnavailable) && f.Now()-startedAt < api.ReadTimeout {
+				t.Errorf("a read failed after %v: %v", f.Now()-startedAt, err)
+			}
+		})
+		f.RunFor(25 * time.Millisecond)
+	}
+	f.RunFor(api.ReadTimeout)
 }

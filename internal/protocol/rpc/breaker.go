@@ -32,6 +32,8 @@ type Breaker struct {
 	// check is the race of the last StartCheck since the last answer. isStartingCheck is set during that call.
 	check           *Race
 	isStartingCheck bool
+	// inboundBytesAtCheck is the node's counter at the start of check.
+	inboundBytesAtCheck uint64
 	// probe is a race that started after the last answer. The next race replaces it once it has ended.
 	probe *Race
 	// backlogSize counts the races that started after probe.
@@ -48,7 +50,7 @@ func (b *Breaker) IsProbing() bool { return b.isOpen && !b.isStartingCheck && b.
 
 func (b *Breaker) recordStart(race *Race) {
 	if b.isStartingCheck {
-		b.check, b.isStartingCheck = race, false
+		b.check, b.isStartingCheck, b.inboundBytesAtCheck = race, false, race.endpoint.Counters.InboundBytes
 		return
 	}
 	b.backlogSize++
@@ -81,11 +83,20 @@ func (b *Breaker) recordTimeout(race *Race) {
 	}
 }
 
+// isCheckInconclusive reports that no peer at all has reached this node since the check started. The node is then probably
+// cut off, which IsImpaired reports only later. Its errors would tell clients that the target is down, so they would slow their
+// retries at healthy nodes. In a small roster, the target's members may be all of the peers.
+func (b *Breaker) isCheckInconclusive(e *Endpoint) bool {
+	return b.check != nil && e.Counters.InboundBytes == b.inboundBytesAtCheck && len(e.activePeers) >= minPeerSample
+}
+
 // recordSilence opens the breaker. The next race becomes the probe, because the old one may be waiting for its key alone.
 func (b *Breaker) recordSilence(race *Race) {
 	b.silentAt = race.endpoint.Clock.Now()
 	switch {
 	case b.isOpen || race.endpoint.IsImpaired():
+	case b.isCheckInconclusive(race.endpoint):
+		b.ensureCheck()
 	case b.StartCheck == nil || race == b.check || b.check.IsRunning() && b.silentAt-b.check.startedAt >= minBacklogAge:
 		b.isOpen, b.probe = true, nil
 	default:
