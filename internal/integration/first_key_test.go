@@ -151,6 +151,30 @@ func TestReplacingNodeReplacesItsKeyDespiteCrashes(t *testing.T) {
 	stopLoad()
 }
 
+// A machine image from before the first start has that directory. With the first cluster file, it resembles a first start.
+func TestJoinedNodeRefillsADataDirectoryFromBeforeItsFirstStart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	addition := "node add " + c.writeFile("new.yaml", c.initializeNode(3)) + " --output " + c.getPath("cluster.yaml")
+	dataPath, oldCopy, value := c.getNodePath(3, "data"), c.getPath("old-data"), strings.Repeat("v", 8000)
+	requireNoError(t, os.CopyFS(oldCopy, os.DirFS(dataPath)))
+	c.runCommand(addition)
+	c.copyClusterFile(3)
+	c.startNode(3)
+	c.runCommand(addition + " --wait --output " + c.getPath("later-cluster.yaml"))
+	requirePut(t, c.getURL(3), c.token, "key", value)
+
+	c.nodes[3].stop(t)
+	requireNoError(t, os.RemoveAll(dataPath))
+	requireNoError(t, os.Rename(oldCopy, dataPath))
+	c.copyClusterFile(3)
+	c.startNode(3)
+	c.waitUntilReady(3)
+	requireValue(t, c.getURL(3), "key", value)
+	_, health := sendRequest(http.MethodGet, c.getAdminURL(3)+adminapi.HealthPath, c.token, "")
+	requireContains(t, health, `"has_new_disk":true`)
+}
+
 func TestNodeJoinsWithAClusterFileThatItCannotReplace(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

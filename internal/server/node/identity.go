@@ -52,9 +52,7 @@ func loadIdentity(configuration config.Node) (identity, error) {
 // FindRosterEntry returns the node of the newest roster of a cluster file that has privateKey, which is stored at keyPath,
 // or else one of its retired keys. The file may be older than the node's last key, such as the one from "node add".
 func FindRosterEntry(genesis wire.Genesis, privateKey ed25519.PrivateKey, keyPath string) (_ wire.Node, exists bool) {
-	retiredKeys, _ := loadRetiredKeys(keyPath) // The roster agent reports the error.
-	for _, key := range append([]ed25519.PrivateKey{privateKey}, retiredKeys...) {
-		publicKey := config.GetPublicKey(key)
+	for _, publicKey := range append([]wire.PublicKey{config.GetPublicKey(privateKey)}, listRetiredPublicKeys(keyPath)...) {
 		for _, entry := range config.GetLatestRoster(genesis) {
 			if slices.Contains(entry.PublicKeys, publicKey) {
 				return entry, true
@@ -62,4 +60,12 @@ func FindRosterEntry(genesis wire.Genesis, privateKey ed25519.PrivateKey, keyPat
 		}
 	}
 	return wire.Node{}, false
+}
+
+func listRetiredPublicKeys(keyPath string) (publicKeys []wire.PublicKey) {
+	retiredKeys, _ := loadRetiredKeys(keyPath) // The roster agent reports the error.
+	for _, key := range retiredKeys {
+		publicKeys = append(publicKeys, config.GetPublicKey(key))
+	}
+	return publicKeys
 }

@@ -97,6 +97,7 @@ func (n *Node) startComponents(configuration config.Node, loaded identity, fileS
 		Directory: configuration.DataDirectory,
 		Owner: storage.Owner{
 			ClusterID: loaded.genesis.ClusterID, NodeID: loaded.self.ID, PublicKey: config.GetPublicKey(loaded.privateKey),
+			RetiredKeys: listRetiredPublicKeys(configuration.KeyFile),
 		},
 		FileSystem:          fileSystem,
 		Loop:                n.loop,

@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,6 +36,8 @@ type Owner struct {
 	NodeID    wire.NodeID
 	// PublicKey identifies the owner only until the first Open, so a node may replace its key later.
 	PublicKey wire.PublicKey
+	// RetiredKeys identify a copy of the directory from before its first Open.
+	RetiredKeys []wire.PublicKey
 }
 
 type identity struct {
@@ -47,6 +50,12 @@ type identity struct {
 
 func (i *identity) setOwner(owner Owner) {
 	i.ClusterID, i.NodeID = hex.EncodeToString(owner.ClusterID[:]), owner.NodeID
+}
+
+// predatesKeyReplacement reports that the directory was never opened, although its owner has run and replaced its key.
+// It is then as good as empty, and must not pass for the owner's first disk, which needs no refill.
+func (i *identity) predatesKeyReplacement(owner Owner) bool {
+	return i.ClusterID == "" && slices.ContainsFunc(owner.RetiredKeys, func(key wire.PublicKey) bool { return key.GetInitialDiskID() == i.DiskID })
 }
 
 func (i *identity) checkOwner(owner Owner) error {

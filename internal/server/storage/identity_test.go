@@ -55,6 +55,21 @@ func TestDirectoryOfAnotherOwnerIsRefusedAndUnchanged(t *testing.T) {
 	}
 }
 
+func TestUnopenedDirectoryOfARetiredKeyCountsAsANewDisk(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, Initialize(directory, testOwner.PublicKey))
+	rekeyed := testOwner
+	rekeyed.PublicKey, rekeyed.RetiredKeys = wire.PublicKey{4}, []wire.PublicKey{{3}}
+	_, err := openAt(nil, directory, rekeyed)
+	requireStorageError(t, err, ExitCodePermanent, "another node's key")
+
+	rekeyed.RetiredKeys = append(rekeyed.RetiredKeys, testOwner.PublicKey)
+	id := openAndGetID(t, directory, rekeyed)
+	if reopenedID := openAndGetID(t, directory, rekeyed); id == testOwner.PublicKey.GetInitialDiskID() || reopenedID != id {
+		t.Fatalf("got the disk IDs %d and %d, expected the same one, and not the initial one", id, reopenedID)
+	}
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	content := appendChecksum([]byte(`{"node_id":"of another type","format_version":99}`))

@@ -178,7 +178,8 @@ func (s *Store) openAs(owner Owner) error {
 	}
 	claimed := identity{FormatVersion: FormatVersion, DiskID: stored.DiskID}
 	claimed.setOwner(owner)
-	if !exists {
+	isEmpty := !exists || stored.predatesKeyReplacement(owner)
+	if isEmpty {
 		claimed.DiskID = drawDiskID()
 	} else if err := stored.checkOwner(owner); err != nil {
 		return err
@@ -201,7 +202,7 @@ func (s *Store) openAs(owner Owner) error {
 		return err
 	}
 	s.diskID = claimed.DiskID
-	if !exists {
+	if isEmpty {
 		s.logger.Warn("the data directory was missing or empty: the node refills it from its peers", "directory", s.directory)
 	}
 	if claimed == stored {
