@@ -59,7 +59,9 @@ func newRelocationStartCommand() *cobra.Command {
 		Long: `Rotate every group, and relocate all data, or a prefix, now and without the rate limit of the periodic scan.
 
 Without --prefix, the cluster records a cutoff that "shiftkv exposure" can certify. A later prefix replaces
-an earlier one. While all data is being relocated, the prefix moves first, and the rest follows.`,
+an earlier one. While all data is being relocated, the prefix moves first, and the rest follows.
+
+With --wait, the exit code is 2 if the data has moved but a group has not rotated, because only that proves it.`,
 	}
 	request := adminapi.MaintenanceRequest{Relocate: true}
 	command.Flags().StringVar(&request.Prefix, "prefix", "", "relocate only the keys that start with this")
@@ -105,12 +107,12 @@ func (s *session) waitForRelocation(ctx context.Context, settings adminapi.Setti
 		if err != nil {
 			return false, "", err
 		}
-		return layout.checkRelocation(settings, layout.DescribeRotationError() == "" && time.Now().Before(rotationDeadline))
+		return layout.checkRelocation(settings, time.Now().Before(rotationDeadline))
 	})
 }
 
 // checkRelocation reports whether the request in requested is complete. Only the rotation of a shard makes its count of
-// pending pages independent of the clocks, but without expectsRotation the placement times must suffice.
+// pending pages independent of the clocks. So without expectsRotation, a count of zero ends the wait, but is no success.
 func (layout layoutStatus) checkRelocation(requested adminapi.Settings, expectsRotation bool) (isComplete bool, progress string, _ error) {
 	current, pendingCount := layout.settings, layout.countPendingPages()
 	unrotatedCount := len(layout.Shards) - layout.UnavailableShardCount - layout.countRotatedShards(requested.RelocationVersion)
@@ -133,8 +135,8 @@ func (layout layoutStatus) checkRelocation(requested adminapi.Settings, expectsR
 	case pendingCount+layout.UnavailableShardCount > 0:
 		return false, progress, nil
 	case usesTimes:
-		return true, fmt.Sprintf(`%s %d groups have not rotated, so their data has moved by its placement times. `+
-			`It moves again after their rotation, and "shiftkv exposure" certifies nothing until then.`, progress, unrotatedCount), nil
+		return false, "", notMetError{fmt.Errorf("%d groups have not rotated, so their newest data has moved only by its placement times, which a "+
+			"correction of the clocks can falsify. The relocation completes by itself after their rotation. %s", unrotatedCount, layout.DescribeRotationError())}
 	case unrotatedCount > 0:
 		return false, fmt.Sprintf("%s Groups to rotate: %d.", progress, unrotatedCount), nil
 	default:

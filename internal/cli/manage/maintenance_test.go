@@ -9,7 +9,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-func TestRelocationUsesPlacementTimesOnlyIfNoRotationIsExpected(t *testing.T) {
+func TestRelocationIsCompleteOnlyAfterTheRotation(t *testing.T) {
 	requested := adminapi.Settings{RelocationVersion: 7, RelocateBefore: time.Unix(1_800_000_000, 0)}
 	for name, test := range map[string]struct {
 		rotationVersion wire.Version
@@ -21,7 +21,7 @@ func TestRelocationUsesPlacementTimesOnlyIfNoRotationIsExpected(t *testing.T) {
 	}{
 		"rotated":                     {rotationVersion: 7, isComplete: true, expectedText: "pages to relocate: 0"},
 		"about to rotate":             {expectsRotation: true, expectedText: "Groups to rotate: 1"},
-		"stalled rotation":            {isComplete: true, expectedText: "moved by its placement times"},
+		"stalled rotation":            {expectedText: "moved only by its placement times"},
 		"stalled with pending pages":  {pendingCount: 2, expectedText: "pages to relocate: 2"},
 		"stalled after a clock step":  {pendingCount: 2, clockStep: -time.Hour, expectedText: "repeat the command"},
 		"rotated before a clock step": {rotationVersion: 7, pendingCount: 2, clockStep: -time.Hour, expectedText: "pages to relocate: 2"},
