@@ -72,7 +72,7 @@ func (r *rotation) startIfDue() {
 	case hasPlan && r.plan.IsComplete:
 		r.proposeSeal()
 	case hasPlan:
-		r.precopyState(r.plan, true, 0)
+		r.precopyState(r.plan, true)
 	case r.schedule.isDue():
 		r.nextAttemptAt = now + rotationRetryDelay
 		r.drawSuccessor()
@@ -92,12 +92,11 @@ func (r *rotation) drawSuccessor() {
 		probe = wire.ProbeRequest{IsRequiredMember: true, Shard: r.address.Shard, StateSize: r.machine.estimateStateSize()}
 	}
 	r.race = newMemberDraw(r.endpoint, r.directory, minReplyCount, probe, func(members []wire.Member) {
-		retainedCount := 0
 		if plan.Members = members; len(members) < minSize {
-			plan.Members, retainedCount = r.completeSuccessor(members)
+			plan.Members, plan.RetainedCount = r.completeSuccessor(members)
 		}
 		if plan.Members != nil {
-			r.precopyState(plan, false, retainedCount)
+			r.precopyState(plan, false)
 		}
 	})
 	r.endpoint.StartRace(r.race)
@@ -126,7 +125,7 @@ func (r *rotation) canRetainMember() bool {
 // completeSuccessor takes all active nodes but one, and returns the members of the successor, or nil. A running member
 // that declined the probe may have no space for a second state. A node outside this group has no known incarnation,
 // so the successor omits it, unless it would then be smaller than this group.
-func (r *rotation) completeSuccessor(probed []wire.Member) (members []wire.Member, retainedCount int) {
+func (r *rotation) completeSuccessor(probed []wire.Member) (members []wire.Member, retainedCount uint8) {
 	missingNodes := excludeNodes(r.directory.Catalog.Roster.Order, (&wire.Descriptor{Members: probed}).GetNodes()...)
 	if len(missingNodes) != 1 || !r.raft.isLeader() {
 		return nil, 0
@@ -147,19 +146,20 @@ func (r *rotation) completeSuccessor(probed []wire.Member) (members []wire.Membe
 	return nil, 0
 }
 
-// precopyState has plan.Members copy the state, and then proposes the seal. retainedCount of them need no copy.
-func (r *rotation) precopyState(plan wire.PrecopyNotice, isResumed bool, retainedCount int) {
+// precopyState has plan.Members copy the state, and then proposes the seal.
+func (r *rotation) precopyState(plan wire.PrecopyNotice, isResumed bool) {
 	precopy := &statetransfer.Precopy{
 		Group: r.address, Members: plan.Members, IsResumed: isResumed, DrawSources: r.drawPrecopySources, OnRepeat: r.announcePrecopy,
 		GetQuorum: func() int {
-			return placement.GetQuorums(len(plan.Members), getRollbackLimit(r.directory.Catalog.Roster)).Handover - retainedCount
+			return placement.GetQuorums(len(plan.Members), getRollbackLimit(r.directory.Catalog.Roster)).Handover - int(plan.RetainedCount)
 		},
 		GetAppliedIndex: func() uint64 { return r.machine.getApplied().Index },
 		OnProgress:      func(deadline time.Duration) { r.planDeadline = deadline },
 		Done:            func(ordered []wire.Member) { r.finishPrecopy(ordered, isResumed) },
 	}
 	r.race = precopy.NewRace(r.endpoint)
-	r.plan = wire.PrecopyNotice{Group: r.address, Term: r.raft.term, Members: plan.Members, DrawnAt: plan.DrawnAt, Order: plan.Order}
+	plan.Group, plan.Term = r.address, r.raft.term
+	r.plan = plan
 	// Elections must not prolong a pre-copy that does not advance.
 	if !isResumed {
 		r.planDeadline = r.race.Deadline

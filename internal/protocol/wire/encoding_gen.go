@@ -7013,8 +7013,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrecopyNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
@@ -7037,6 +7037,7 @@ func (z *PrecopyNotice) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Timeout)
 	o = msgp.AppendBool(o, z.IsComplete)
+	o = msgp.AppendUint8(o, z.RetainedCount)
 	return
 }
 
@@ -7048,8 +7049,8 @@ func (z *PrecopyNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -7104,6 +7105,11 @@ func (z *PrecopyNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "IsComplete")
 		return
 	}
+	z.RetainedCount, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RetainedCount")
+		return
+	}
 	o = bts
 	return
 }
@@ -7114,7 +7120,7 @@ func (z *PrecopyNotice) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + z.Order.Msgsize() + msgp.DurationSize + msgp.BoolSize
+	s += msgp.Int64Size + z.Order.Msgsize() + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 

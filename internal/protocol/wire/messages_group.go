@@ -79,6 +79,8 @@ type PrecopyNotice struct {
 	Timeout time.Duration
 	// IsComplete reports that majority + 2k of Members have a copy.
 	IsComplete bool
+	// RetainedCount of Members did not answer the probe, and need no copy.
+	RetainedCount uint8
 }
 
 // WakeNotice tells the members of Group that a request is waiting, so they must expect a commit soon.
