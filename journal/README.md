@@ -382,6 +382,9 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A resumed token file activated secrets that a former operator knew | fixed | [resumed-token-file-activates-known-secrets](bug-resumed-token-file-activates-known-secrets.md) |
 | `token revoke ID` missed descendants that no stored token linked to it | fixed | [revocation-misses-untraced-descendants](bug-revocation-misses-untraced-descendants.md) |
 | A rolling reboot hid a backward clock step | fixed | [rolling-reboot-hides-clock-step](bug-rolling-reboot-hides-clock-step.md) |
+| `relocation start --wait` succeeded although a clock step had hidden the data | fixed | [relocation-wait-trusts-times](bug-relocation-wait-trusts-times.md) |
+| A joined node refused its data directory from before its first start | fixed | [unopened-directory-refused](bug-unopened-directory-refused.md) |
+| An election after a backward clock step delays the periodic scan | open, in whole or in part | [election-delays-scan](bug-election-delays-scan.md) |
 | The periodic scan of an idle shard was slower than its period | fixed | [scan-credit-lost](bug-scan-credit-lost.md) |
 | A salvage with a large fallback could not succeed | fixed | [salvage-proof-expires-during-fallback](bug-salvage-proof-expires-during-fallback.md) |
 | A few seeds fail the coverage check because they store no object | fixed (a false alarm of the simulator) | [seed-has-nothing-to-relocate](bug-seed-has-nothing-to-relocate.md) |

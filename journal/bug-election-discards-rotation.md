@@ -20,6 +20,9 @@ seals a complete pre-copy at once. While a rotation is overdue, each term under 
 | Also longer timeouts, but only under common congestion. Only the leader was slow, so they rarely applied. | 1 to 3 (6 seeds) |
 | Also the seal at once, and longer timeouts without that condition | 4 to 5 (12 seeds) |
 
+**A retained member.** With 5 or 6 nodes, a successor keeps a member that is down, and needs no copy from it. The announcement omitted that, so the next leader waited
+for all copies until the timeout. The rotation took 11.06 s after the election in `TestResumedPrecopyNeedsNoCopyFromARetainedMember`, and takes under 2 s now that the announcement has the count.
+
 **Cost.** One small message to each member every 0.5 s of a long pre-copy. A group that is overdue and keeps losing its leaders replaces a
 failed one up to 8 s later. An overload still slows rotation.
 

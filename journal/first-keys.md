@@ -27,6 +27,8 @@ Reading the callers found three things that had relied on a node keeping its fir
 - A cluster file that is a mount point cannot be replaced, which stopped `node rekey`, and would have stopped joins. With the retired keys, a failed update is only a warning.
 - A repeated `node replace` took the new node for one more to replace, and checked the cluster again. The roster now shows `initial_key`.
 
+An independent test found a fourth: [a data directory from before the first start](bug-unopened-directory-refused.md) is tied to the first key.
+
 ## Cost
 
 A join takes three commits instead of one. These runs started 48 nodes at once beside 16, as processes on 32 cores that other work overloaded. The versions ran alternately.

@@ -46,7 +46,7 @@ That was [another bug](bug-scan-credit-lost.md).
 
 ## What remains
 
-- While no group can rotate, `relocation start --wait` trusts the times within the current epoch. It says so, and `exposure` certifies nothing until the rotation.
-  If the clocks also step back after the request, those objects wait for the rotation, for the cutoff's time, or for a new request. `--wait` then exits with 2, and asks for one.
-- The leader's memory of future times ends with its leadership. A change of leader after a backward step, while no group can rotate, can therefore delay the scan.
+- While no group can rotate, a relocation selects by the times within the current epoch. `relocation start --wait` [therefore exits with 2](bug-relocation-wait-trusts-times.md), and `exposure` certifies nothing until the rotation.
+  If the clocks also step back after the request, those objects wait for the rotation, for the cutoff's time, or for a new request. `--wait` then asks for one.
+- A change of leader after a backward step, while no group can rotate, [can delay the scan](bug-election-delays-scan.md).
 - Data that moves between a request and its rotation moves twice. That is about 3 s of work, or all of it while rotation is stalled.
