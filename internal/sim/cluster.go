@@ -47,7 +47,9 @@ type Cluster struct {
 	Config  Config
 	Genesis wire.Genesis
 
-	nodes      []*node
+	nodes []*node
+	// origin is shared by the first processes. It is nil afterwards, because a script may change Genesis and Config.
+	origin     *core.Origin
 	invariants *invariantChecker
 	log        operationLog
 	// copySequences is nil if the disks start with copies, which no command has listed.
@@ -73,8 +75,9 @@ type node struct {
 	hasLatentDamage bool
 	// isDisabled keeps the fault injector from starting a node that is lost, removed or not added yet.
 	isDisabled bool
-	publicKey  wire.PublicKey
-	zone       string
+	// publicKey and nextKey stand for the key files.
+	publicKey, nextKey wire.PublicKey
+	zone               string
 	// clusterFile, unless zero, replaces the later roster of Cluster.Genesis.
 	clusterFile clusterFile
 	diskHistory diskHistory
@@ -93,6 +96,7 @@ func NewCluster(config Config) *Cluster {
 	if config.TraceMessages {
 		world.Network.Describe = describeMessage
 	}
+	cluster.origin = core.NewOrigin(&cluster.Genesis, config.Tuning)
 	var records map[wire.NodeID][]env.Mutation
 	if config.GetInitialRecords != nil {
 		records = config.GetInitialRecords(&cluster.Genesis)
@@ -105,6 +109,7 @@ func NewCluster(config Config) *Cluster {
 	for _, id := range cluster.ListNodes() {
 		cluster.Restart(id)
 	}
+	cluster.origin = nil
 	return cluster
 }
 
@@ -229,6 +234,7 @@ func (c *Cluster) Start(id wire.NodeID) error {
 			MemoryLimit: c.Config.MemoryLimit,
 			Tuning:      c.Config.Tuning,
 			Observer:    observer,
+			Origin:      c.origin,
 		})
 		if err != nil {
 			return nil, err
@@ -239,6 +245,7 @@ func (c *Cluster) Start(id wire.NodeID) error {
 			done()
 		})
 		started.protocol = protocol
+		protocol.StartNodeSteps(stepHost{started, environment})
 		return protocol.HandleMessage, nil
 	})
 }

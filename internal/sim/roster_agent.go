@@ -1,14 +1,20 @@
 package sim
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/nodesteps"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
-	"github.com/jorvik-press/shiftkv/internal/server/admin"
 )
 
-const rosterPollInterval = 500 * time.Millisecond
+const (
+	rosterPollInterval = 500 * time.Millisecond
+	// keyFileDelay is the time from a change of the key files until the protocol code learns of it. A crash may come in between.
+	keyFileDelay = 20 * time.Millisecond
+)
 
 // clusterFile is the part of a node's cluster file that follows the roster.
 type clusterFile struct {
@@ -16,7 +22,7 @@ type clusterFile struct {
 	version wire.Version
 }
 
-// pollRostersPeriodically models the roster agent of each server: it updates the cluster file, and joins once the node is ready.
+// pollRostersPeriodically updates the cluster file of each node, as the roster agent of a server does.
 func (c *Cluster) pollRostersPeriodically() {
 	for _, target := range c.nodes {
 		target.machine.Submit(func() {
@@ -24,32 +30,43 @@ func (c *Cluster) pollRostersPeriodically() {
 			if status.CatalogVersion > max(1, target.clusterFile.version) {
 				target.clusterFile = clusterFile{status.Nodes, status.CatalogVersion}
 			}
-			if _, isDue := target.findJoiningEntry(status.Nodes); isDue && status.IsReady {
-				target.commitJoin(c.Config.ShardCount)
-			}
 		})
 	}
 	c.Schedule(rosterPollInterval, c.pollRostersPeriodically)
 }
 
-func (n *node) findJoiningEntry(roster []wire.Node) (_ wire.Node, exists bool) {
-	entry, _ := admin.FindNode(roster, n.machine.ID)
-	return entry, entry.PendingSteps&wire.StepJoin != 0 && entry.PublicKeys[0] == n.publicKey
+// stepHost implements nodesteps.Host and nodesteps.KeyStore for one process.
+type stepHost struct {
+	node        *node
+	environment env.Env
 }
 
-// commitJoin ignores errors, because the next poll repeats it.
-func (n *node) commitJoin(shardCount int) {
-	n.protocol.GetCatalog(true, func(catalog api.Catalog, err error) {
-		entry, isDue := n.findJoiningEntry(catalog.Nodes)
-		if err != nil || !isDue {
-			return
-		}
-		entry.PendingSteps &^= wire.KeyReplacementSteps // Simulated nodes have no private keys to replace.
-		n.protocol.MeasureClusterTime(func(now wire.Timestamp, timeErr error) {
-			update, err := admin.PlanJoin(catalog, entry, shardCount, func() (wire.Timestamp, error) { return now, timeErr })
-			if update.ExpectedVersion = catalog.Version; err == nil {
-				n.protocol.UpdateCatalog(update, func(wire.Version, error) {})
-			}
-		})
-	})
+func (h stepHost) IsReady() bool { return h.node.protocol.GetNodeStatus().IsReady }
+
+func (h stepHost) AccessKeys(task func(nodesteps.KeyStore), done func()) {
+	task(h)
+	h.environment.Clock.RunAfter(keyFileDelay, done)
 }
+
+func (h stepHost) GetKey() wire.PublicKey { return h.node.publicKey }
+
+func (h stepHost) CreateNextKey() (wire.PublicKey, error) {
+	binary.BigEndian.PutUint64(h.node.nextKey[:], h.environment.Random.Uint64())
+	return h.node.nextKey, nil
+}
+
+func (h stepHost) HasNextKey(key wire.PublicKey) bool { return h.node.nextKey == key }
+
+func (h stepHost) SwitchKey(key wire.PublicKey) error {
+	h.node.publicKey = key
+	return nil
+}
+
+func (h stepHost) SaveKeys(catalog api.Catalog) {
+	if catalog.Version > h.node.clusterFile.version {
+		h.node.clusterFile = clusterFile{catalog.Nodes, catalog.Version}
+	}
+}
+
+// GetPublicKey returns the key in the key file of a node.
+func (c *Cluster) GetPublicKey(id wire.NodeID) wire.PublicKey { return c.nodes[id].publicKey }

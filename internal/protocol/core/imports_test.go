@@ -33,12 +33,12 @@ var layers = [][]string{
 	{"pstore", "tstore", "lease"},
 	{"readserver", "httpapi/nodeaccess"},
 	{"coordinator", "maintenance"},
-	{"restore"},
+	{"restore", "nodesteps"},
 	{"core"},
 }
 
 // protocolPackages must be deterministic, so that one seed replays a cluster.
-var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "catalogtable", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "restore", "core"}
+var protocolPackages = []string{"wire", "env", "hedging", "index", "page", "catalogtable", "legacy", "placement", "clustertime", "rpc", "directory", "groupclient", "statetransfer", "pstore", "tstore", "lease", "readserver", "coordinator", "maintenance", "restore", "nodesteps", "core"}
 
 // allowedImporters restricts who may import a package or its subpackages.
 var allowedImporters = map[string][]string{

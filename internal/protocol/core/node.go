@@ -14,6 +14,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/lease"
 	"github.com/jorvik-press/shiftkv/internal/protocol/maintenance"
+	"github.com/jorvik-press/shiftkv/internal/protocol/nodesteps"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/readserver"
 	"github.com/jorvik-press/shiftkv/internal/protocol/restore"
@@ -32,6 +33,16 @@ type Config struct {
 	MemoryLimit int64
 	Tuning      Tuning
 	Observer    Observer
+	// Origin, unless nil, is the result of NewOrigin for Genesis and Tuning. The nodes of one simulation share it.
+	Origin *Origin
+}
+
+// Origin is what every node derives from the genesis.
+type Origin = directory.Origin
+
+// NewOrigin returns the value of Config.Origin.
+func NewOrigin(genesis *wire.Genesis, tuning Tuning) *Origin {
+	return directory.NewOrigin(genesis, directory.Sizes{GroupSize: tuning.GroupSize, CopyCount: tuning.CopyCount})
 }
 
 // Observer lets a test check Raft's invariants across nodes.
@@ -67,6 +78,7 @@ type Node struct {
 	*maintenance.Importer
 	*restore.Resetter
 	*restore.Salvager
+	*nodesteps.Agent
 	endpoint     *rpc.Endpoint
 	directory    *directory.Directory
 	store        *tstore.Store
@@ -88,7 +100,10 @@ var _ api.Operations = (*Node)(nil)
 func New(environment env.Env, config Config) (*Node, error) {
 	tuning := config.Tuning
 	endpoint := rpc.NewEndpoint(environment, config.NodeID)
-	shards, err := directory.Load(endpoint, &config.Genesis, directory.Sizes{GroupSize: tuning.GroupSize, CopyCount: tuning.CopyCount})
+	if config.Origin == nil {
+		config.Origin = NewOrigin(&config.Genesis, tuning)
+	}
+	shards, err := config.Origin.Load(endpoint, &config.Genesis)
 	if err != nil {
 		return nil, err
 	}
@@ -142,6 +157,7 @@ func New(environment env.Env, config Config) (*Node, error) {
 		MeasureClusterTime: n.MeasureClusterTime, GetGenerationStart: config.Genesis.GetGenerationStart,
 	})
 	n.Salvager = restore.NewSalvager(endpoint, shards, n.Coordinator, store, n.maintainer)
+	n.Agent = nodesteps.New(endpoint, shards, n.Coordinator, n.CheckOwnStreams)
 	shards.StartGossip()
 	n.lease.StartRenewals()
 	startClusterTime(endpoint, shards)

@@ -12,8 +12,6 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/catalogtable"
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -31,6 +29,9 @@ const (
 	stopsKey          = "stops"
 	catalogDiskPrefix = "c"
 )
+
+// genesisVersion is the version of the catalog of a new cluster.
+const genesisVersion wire.Version = 1
 
 // maxEpochDuration keeps multiples of the epoch duration within the range of time.Duration.
 const maxEpochDuration = 365 * 24 * time.Hour
@@ -50,6 +51,8 @@ type Catalog struct {
 	// RosterVersion is the least version from FenceVersion on whose roster has the same nodes and voters.
 	RosterVersion wire.Version
 	Restore       wire.Restore
+	// OnRosterChange, unless nil, runs after a merge that may have changed an entry of the roster.
+	OnRosterChange func()
 
 	endpoint *rpc.Endpoint
 	records  btree.Map[string, wire.Record]
@@ -64,67 +67,9 @@ type Catalog struct {
 	unjoinedNodes []wire.NodeID
 	stops         wire.StopReservations
 	stopVersion   wire.Version
+	changes       changeLog
 	// onChange runs after a merge that changed more than tokens and the audit log.
 	onChange func()
-}
-
-// Sizes overrides the sizes that follow from the node count. A zero field keeps the default.
-type Sizes struct {
-	GroupSize int
-	CopyCount int
-}
-
-// Roster is an immutable list of nodes, with the sizes that follow from it.
-type Roster struct {
-	Sizes
-	// Nodes is sorted by ID. Order leaves out the draining ones.
-	Nodes      []wire.Node
-	Order      placement.Order
-	NextNodeID wire.NodeID
-	HostCount  int
-	ZoneCount  int
-	Zones      placement.ZoneSizes
-	// AbsentNodes have not answered for many epochs. Holders leaves them out, and the draining ones.
-	AbsentNodes []wire.NodeID
-	Holders     *placement.HolderSet
-	// HasLeavingNode reports a draining node that is not about to join.
-	HasLeavingNode bool
-}
-
-// computePlacement sets the order, the counts and the default sizes from Nodes.
-func (r *Roster) computePlacement(shardCount int) {
-	hosts, zones := map[string]bool{}, map[string]bool{}
-	for _, node := range r.Nodes {
-		hosts[node.Host], zones[node.Zone] = true, true
-	}
-	r.Order, r.Zones = placement.NewOrder(r.Nodes), placement.NewZoneSizes(r.Nodes)
-	r.HostCount, r.ZoneCount = max(1, len(hosts)), max(1, len(zones))
-	nodeCount := max(1, len(r.Order))
-	if r.GroupSize == 0 {
-		r.GroupSize = placement.GetGroupSize(nodeCount, shardCount)
-	}
-	if r.CopyCount == 0 {
-		r.CopyCount = placement.MaxCopyCount
-	}
-	r.GroupSize, r.CopyCount = min(r.GroupSize, nodeCount), min(r.CopyCount, nodeCount)
-}
-
-// FindNode returns the node with the given ID, or nil.
-func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
-	if nodeIndex, exists := slices.BinarySearchFunc(r.Nodes, id, func(node wire.Node, id wire.NodeID) int {
-		return int(node.ID) - int(id)
-	}); exists {
-		return &r.Nodes[nodeIndex]
-	}
-	return nil
-}
-
-// GetZone returns the zone of the node with the given ID, or "" if the roster lacks it.
-func (r *Roster) GetZone(id wire.NodeID) string {
-	if node := r.FindNode(id); node != nil {
-		return node.Zone
-	}
-	return ""
 }
 
 func getNodeKey(prefix string, id wire.NodeID) string {
@@ -197,10 +142,7 @@ func GetGenesisRecords(genesis *wire.Genesis) []wire.Record {
 
 // load overlays the records on disk, and the later roster of the cluster file.
 func (c *Catalog) load(genesis *wire.Genesis) error {
-	c.genesisNodes, c.laterNodes, c.laterVersion = genesis.Nodes, genesis.LaterNodes, genesis.LaterVersion
-	for _, token := range genesis.Tokens {
-		c.genesisTokens = append(c.genesisTokens, token.Hash)
-	}
+	c.laterNodes, c.laterVersion = genesis.LaterNodes, genesis.LaterVersion
 	err := c.endpoint.Disk.Scan([]byte(catalogDiskPrefix), func(key, value []byte) error {
 		var record wire.Record
 		if err := wire.DecodeDiskRecord(value, &record); err != nil {
@@ -210,49 +152,18 @@ func (c *Catalog) load(genesis *wire.Genesis) error {
 		c.Version = max(c.Version, record.Version)
 		return nil
 	})
-	c.rebuildRoster()
+	if c.changes.startVersion = c.Version; max(c.Version, c.laterVersion) > genesisVersion {
+		c.decodeSettings()
+		c.rebuildRoster()
+	}
+	c.endpoint.SetRoster(c.Roster.Nodes)
 	return err
 }
 
-// Merge applies view, which must hold every record after a version that is not above c.Version.
-func (c *Catalog) Merge(view *wire.View) {
-	if view.Version <= c.Version {
-		return
-	}
-	compaction := findTombstoneCompaction(view)
-	mutations := c.dropTombstones(compaction)
-	isRosterUnchanged := c.Version >= c.laterVersion
-	if view.Version.ReplacesCatalog(c.Version) || c.Version < compaction.Version {
-		c.records.Clear()
-		isRosterUnchanged = false
-		mutations = []env.Mutation{{Kind: env.MutationDeleteRange, Key: []byte(catalogDiskPrefix), End: []byte{catalogDiskPrefix[0] + 1}}}
-	}
-	for _, record := range view.Records {
-		c.records.Set(record.Key, record)
-		isRosterUnchanged = isRosterUnchanged && (strings.HasPrefix(record.Key, tokenKeyPrefix) || strings.HasPrefix(record.Key, catalogtable.AuditKeyPrefix) ||
-			strings.HasPrefix(record.Key, subjectKeyPrefix))
-		mutations = append(mutations, env.Mutation{Key: []byte(catalogDiskPrefix + record.Key), Value: wire.EncodeDiskRecord(&record)})
-	}
-	c.Version = view.Version
-	c.endpoint.Disk.Write(mutations, func() {})
-	if !isRosterUnchanged {
-		c.rebuildRoster()
-		c.onChange()
-	}
-}
-
-func (c *Catalog) getChanges(afterVersion wire.Version) *wire.View {
-	view := &wire.View{Version: c.Version}
-	if afterVersion < (catalogHistory{&c.records}).GetCompactionVersion() {
-		afterVersion = 0
-	}
-	c.records.Scan(func(_ string, record wire.Record) bool {
-		if record.Version > afterVersion || c.Version.ReplacesCatalog(afterVersion) {
-			view.Records = append(view.Records, record)
-		}
-		return true
-	})
-	return view
+// HasEntryChanged reports whether the roster entry of id may differ from that at version.
+func (c *Catalog) HasEntryChanged(id wire.NodeID, version wire.Version) bool {
+	record, exists := c.records.Get(getNodeKey(nodeKeyPrefix, id))
+	return !exists || record.Version > version || version > c.Version || c.Version.ReplacesCatalog(version)
 }
 
 func (c *Catalog) visitRecords(prefix string, visit func(wire.Record)) {
@@ -268,38 +179,6 @@ func (c *Catalog) visitRecords(prefix string, visit func(wire.Record)) {
 // decodeRecord reports whether record is live and holds a value of that type.
 func decodeRecord(record wire.Record, value wire.Value) bool {
 	return !record.IsTombstone && wire.DecodeValue(record.Inline, value) == nil
-}
-
-func (c *Catalog) rebuildRoster() {
-	var settings wire.Settings
-	if record, _ := c.records.Get(settingsKey); decodeRecord(record, &settings) && settings.EpochDuration > 0 && settings.RelocationPeriod > 0 {
-		settings.EpochDuration = min(settings.EpochDuration, maxEpochDuration)
-		c.Settings = settings
-	}
-	if record, _ := c.records.Get(restoreKey); !decodeRecord(record, &c.Restore) {
-		c.Restore = wire.Restore{}
-	}
-	stopsRecord, _ := c.records.Get(stopsKey)
-	// Snapshots share the previous slice, which decoding would reuse.
-	c.stops, c.stopVersion = wire.StopReservations{}, stopsRecord.Version
-	decodeRecord(stopsRecord, &c.stops)
-	roster := &Roster{Sizes: c.tuning}
-	c.visitRecords(nodeKeyPrefix, func(record wire.Record) {
-		if id := record.Key[len(nodeKeyPrefix):]; len(id) == 2 {
-			roster.NextNodeID = wire.NodeID(binary.BigEndian.Uint16([]byte(id))) + 1
-		}
-		if node := (wire.Node{}); decodeRecord(record, &node) && record.Key == getNodeKey(nodeKeyPrefix, node.ID) {
-			roster.Nodes = append(roster.Nodes, node)
-		}
-	})
-	if c.Version < c.laterVersion {
-		roster.Nodes = c.laterNodes
-	}
-	roster.computePlacement(c.shards)
-	c.setHolders(roster)
-	c.Roster, c.FenceVersion = roster, c.computeFenceVersion()
-	c.RosterVersion, c.unjoinedNodes = c.computeRosterVersion(), c.listUnjoinedNodes()
-	c.endpoint.SetRoster(roster.Nodes)
 }
 
 // Authorize returns the token with the given hash, if it has not expired and has one of roles.

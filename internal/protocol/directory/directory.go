@@ -38,13 +38,9 @@ type Directory struct {
 	requests     rotationRequests
 }
 
-// Load reads the directory from the disk, over the one that genesis implies.
-func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Directory, error) {
-	catalog := &Catalog{Version: 1, endpoint: endpoint, tuning: sizes, shards: genesis.ShardCount}
-	for _, record := range GetGenesisRecords(genesis) {
-		catalog.records.Set(record.Key, record)
-	}
-	catalog.rebuildRoster()
+// Load reads the directory from the disk, over the origin. genesis differs from that of the origin at most in its later roster.
+func (o *Origin) Load(endpoint *rpc.Endpoint, genesis *wire.Genesis) (*Directory, error) {
+	catalog := o.copyCatalog(endpoint)
 	d := &Directory{
 		Catalog: catalog, endpoint: endpoint, createdAt: genesis.CreatedAt, histories: make([]groupHistory, genesis.ShardCount+1),
 		descriptors: make([]*wire.Descriptor, genesis.ShardCount+1), members: make([][]wire.NodeID, genesis.ShardCount+1),
@@ -54,8 +50,8 @@ func Load(endpoint *rpc.Endpoint, genesis *wire.Genesis, sizes Sizes) (*Director
 		d.requests.observeSettings(catalog.Settings)
 		d.learnResetGroups()
 	}
-	for shard := range d.descriptors {
-		d.storeDescriptor(DrawGenesisGroup(genesis, catalog.Roster, wire.ShardID(shard)))
+	for _, descriptor := range o.descriptors {
+		d.storeDescriptor(descriptor)
 	}
 	if err := catalog.load(genesis); err != nil {
 		return nil, err

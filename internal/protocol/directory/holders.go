@@ -16,18 +16,23 @@ func (c *Catalog) setHolders(roster *Roster) {
 		}
 	})
 	for _, node := range roster.Nodes {
-		if node.IsDraining && node.PendingSteps&wire.StepJoin == 0 {
+		if node.IsLeaving() {
 			record, _ := c.records.Get(getNodeKey(nodeKeyPrefix, node.ID))
 			roster.HasLeavingNode, version = true, max(version, record.Version)
 		}
 	}
 	c.visitRecords(absenceKeyPrefix, func(record wire.Record) {
 		version = max(version, record.Version)
-		if id := wire.NodeID(0); decodeRecord(record, &id) && roster.FindNode(id) != nil {
-			roster.AbsentNodes = append(roster.AbsentNodes, id)
-		}
+		roster.addAbsence(record)
 	})
 	roster.Holders = placement.NewHolderSet(roster.Nodes, roster.AbsentNodes, roster.CopyCount, version)
+}
+
+// addAbsence appends the node of an absence record to AbsentNodes, unless the absence has ended or the node was removed.
+func (r *Roster) addAbsence(record wire.Record) {
+	if id := wire.NodeID(0); decodeRecord(record, &id) && r.FindNode(id) != nil {
+		r.AbsentNodes = append(r.AbsentNodes, id)
+	}
 }
 
 // IsRemoved reports whether id was in the roster, and has left it.

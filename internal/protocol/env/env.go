@@ -58,6 +58,9 @@ type Network interface {
 	ProbeStream(to wire.NodeID, onOpen func())
 	// SetRoster replaces the set of peers. Traffic from other nodes, addresses or keys is dropped.
 	SetRoster(nodes []wire.Node)
+	// UpdateKeys is SetRoster for a roster with the same IDs and addresses as the last one, in which only the nodes at
+	// changedIndexes may have other keys.
+	UpdateKeys(nodes []wire.Node, changedIndexes []int)
 }
 
 // ErrNotFound is the result of reading a key that the disk does not have.

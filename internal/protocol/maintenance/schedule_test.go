@@ -30,7 +30,7 @@ func newPlanner(t *testing.T) *Maintainer {
 	genesis := &wire.Genesis{ShardCount: 2, Nodes: newNodes(10), Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: testPeriod}}
 	err := simenv.NewWorld(1, nil).AddMachine(1).Start(func(environment env.Env) (_ simenv.Handler, err error) {
 		m.endpoint = rpc.NewEndpoint(environment, 0)
-		m.directory, err = directory.Load(m.endpoint, genesis, directory.Sizes{})
+		m.directory, err = directory.NewOrigin(genesis, directory.Sizes{}).Load(m.endpoint, genesis)
 		return m.endpoint.HandleMessage, err
 	})
 	if err != nil {

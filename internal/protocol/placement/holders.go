@@ -28,43 +28,68 @@ type HolderSet struct {
 	zones []uint16
 	// minOutsideCounts is indexed by zone.
 	minOutsideCounts []int
-	// leavingZones has the zone of each node that is being removed, or 0 if the set has no node in that zone.
+	// leavingZones has the zone of each node that is being removed, or 0 if that zone has no active node.
 	leavingZones []uint16
 	// requiredCount is GetRequiredCopyCount for the set.
 	requiredCount int
 	// withAbsent is the set that also has the absent nodes.
 	withAbsent *HolderSet
+	// zoneSizes is indexed by zone, and includes the absent nodes. copyCount is that of the roster.
+	zoneSizes []int
+	copyCount int
 }
 
-// NewHolderSet returns the set for a roster. nodes and absent are sorted by ID.
+// NewHolderSet returns the set for a roster. nodes is sorted by ID, and absent has no duplicates.
 func NewHolderSet(nodes []wire.Node, absent []wire.NodeID, copyCount int, version wire.Version) *HolderSet {
-	set, zoneNumbers, zoneSizes, nodeCount := &HolderSet{Version: version}, map[string]uint16{}, []int{0}, 0
+	set, zoneNumbers := &HolderSet{zoneSizes: []int{0}, copyCount: copyCount}, map[string]uint16{}
 	for _, node := range nodes {
-		if _, isAbsent := slices.BinarySearch(absent, node.ID); isAbsent || node.IsDraining {
+		if node.IsDraining {
 			continue
 		}
 		if zoneNumbers[node.Zone] == 0 {
-			zoneNumbers[node.Zone], zoneSizes = uint16(len(zoneSizes)), append(zoneSizes, 0)
+			zoneNumbers[node.Zone], set.zoneSizes = uint16(len(set.zoneSizes)), append(set.zoneSizes, 0)
 		}
 		set.zones = append(set.zones, make([]uint16, max(0, int(node.ID)+1-len(set.zones)))...)
 		set.zones[node.ID] = zoneNumbers[node.Zone]
-		zoneSizes[zoneNumbers[node.Zone]]++
-		nodeCount++
+		set.zoneSizes[zoneNumbers[node.Zone]]++
 	}
-	set.TargetCount, set.minOutsideCounts = min(copyCount, nodeCount), []int{0}
-	for _, zoneSize := range zoneSizes[1:] {
-		set.minOutsideCounts = append(set.minOutsideCounts, GetMinCopiesOutsideZone(nodeCount, zoneSize, set.TargetCount))
-	}
-	set.requiredCount = GetRequiredCopyCount(nodeCount, copyCount)
 	for _, node := range nodes {
-		if zone := zoneNumbers[node.Zone]; node.IsDraining && node.PendingSteps&wire.StepJoin == 0 && !slices.Contains(set.leavingZones, zone) {
+		if zone := zoneNumbers[node.Zone]; node.IsLeaving() && !slices.Contains(set.leavingZones, zone) {
 			set.leavingZones = append(set.leavingZones, zone)
 		}
 	}
-	if set.withAbsent = set; len(absent) > 0 {
-		set.withAbsent = NewHolderSet(nodes, nil, copyCount, version)
+	set.withAbsent = set
+	set.computeCopyCounts(set.zoneSizes)
+	return set.ReplaceAbsentNodes(absent, version)
+}
+
+// ReplaceAbsentNodes returns the set of the same roster at version, in which exactly the nodes of absent are absent.
+func (s *HolderSet) ReplaceAbsentNodes(absent []wire.NodeID, version wire.Version) *HolderSet {
+	set, zoneSizes := *s.withAbsent, slices.Clone(s.zoneSizes)
+	if set.Version = version; len(absent) > 0 {
+		set.zones = slices.Clone(set.zones)
 	}
-	return set
+	for _, node := range absent {
+		if zone := set.getZone(node); zone != 0 {
+			set.zones[node] = 0
+			zoneSizes[zone]--
+		}
+	}
+	set.computeCopyCounts(zoneSizes)
+	return &set
+}
+
+// computeCopyCounts sets the counts that follow from the number of holders in each zone.
+func (s *HolderSet) computeCopyCounts(zoneSizes []int) {
+	nodeCount := 0
+	for _, zoneSize := range zoneSizes {
+		nodeCount += zoneSize
+	}
+	s.TargetCount, s.minOutsideCounts = min(s.copyCount, nodeCount), []int{0}
+	for _, zoneSize := range zoneSizes[1:] {
+		s.minOutsideCounts = append(s.minOutsideCounts, GetMinCopiesOutsideZone(nodeCount, zoneSize, s.TargetCount))
+	}
+	s.requiredCount = GetRequiredCopyCount(nodeCount, s.copyCount)
 }
 
 // NeedsOtherZone reports that holders are all in one zone, although the roster calls for a copy outside it. The

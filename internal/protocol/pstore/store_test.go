@@ -49,7 +49,7 @@ func (c *testCluster) restartNode(id wire.NodeID) *Store {
 	c.GetMachine(id).Crash()
 	err := c.GetMachine(id).Start(func(environment env.Env) (simenv.Handler, error) {
 		endpoint := rpc.NewEndpoint(environment, id)
-		shards, err := directory.Load(endpoint, &c.genesis, directory.Sizes{CopyCount: 3})
+		shards, err := directory.NewOrigin(&c.genesis, directory.Sizes{CopyCount: 3}).Load(endpoint, &c.genesis)
 		if err != nil {
 			return nil, err
 		}

@@ -113,7 +113,7 @@ func (s *scriptedGroup) startProcess(id wire.NodeID, environment env.Env) (simen
 	if member.store == nil {
 		endpoint.Incarnation = s.descriptor.Members[id-1].Incarnation
 	}
-	shards, err := directory.Load(endpoint, &s.genesis, directory.Sizes{GroupSize: len(s.members)})
+	shards, err := directory.NewOrigin(&s.genesis, directory.Sizes{GroupSize: len(s.members)}).Load(endpoint, &s.genesis)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,10 @@ type Node struct {
 	EditorToken string
 }
 
-// NodeSteps is a set of steps that a node performs by itself. The protocol packages ignore it.
+// IsLeaving reports that the node is draining, and not about to join.
+func (node *Node) IsLeaving() bool { return node.IsDraining && !node.PendingSteps.HasJoin() }
+
+// NodeSteps is a set of steps that a node performs by itself.
 type NodeSteps uint8
 
 // The steps. A node performs the three steps of a key replacement in this order, and before StepJoin.
@@ -55,7 +58,19 @@ const (
 	// StepSwitchKey starts to use the new key, and removes the old one.
 	StepSwitchKey
 	KeyReplacementSteps = StepPublishKey | StepSaveKeys | StepSwitchKey
+	AllSteps            = KeyReplacementSteps | StepJoin
 )
+
+// HasJoin reports whether steps has StepJoin.
+func (steps NodeSteps) HasJoin() bool { return steps&StepJoin != 0 }
+
+// GetNext returns the first step of a key replacement, or else StepJoin or zero.
+func (steps NodeSteps) GetNext() NodeSteps {
+	if keySteps := steps & KeyReplacementSteps; keySteps != 0 {
+		return keySteps & -keySteps
+	}
+	return steps & StepJoin
+}
 
 // Roles is a set of permissions.
 type Roles uint8

@@ -124,6 +124,7 @@ var messageTypes = []Value{
 	new(OverloadRequest), new(OverloadReply),
 	new(LocateRequest), new(LocateReply),
 	new(WaitNotice),
+	new(NodeStepRequest),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

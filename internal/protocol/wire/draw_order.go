@@ -59,3 +59,25 @@ func (d *Descriptor) GetRelocationGoal(settings Settings) RelocationGoal {
 	}
 	return goal
 }
+
+// RequestRotation returns settings under which every group that was drawn until now moves. version is that of their commit.
+func (s *Settings) RequestRotation(now Timestamp, version Version) Settings {
+	changed := *s
+	changed.RotateBefore, changed.RotationVersion = now.Add(CutoffMargin), version
+	return changed
+}
+
+// RequestRelocation is RequestRotation for the groups and for the objects of prefix. The rotation separates the earlier
+// objects from the later ones by their epochs. The empty prefix requests a relayout, whose cutoff "exposure" can certify.
+func (s *Settings) RequestRelocation(prefix string, now Timestamp, version Version) Settings {
+	changed := s.RequestRotation(now, version)
+	changed.RelocateBefore, changed.RelocatePrefix, changed.RelocationVersion = changed.RotateBefore, prefix, version
+	if prefix != "" {
+		changed.PrefixVersion = version
+		return changed
+	}
+	copy(changed.EarlierCutoffs[1:], s.EarlierCutoffs[:])
+	changed.EarlierCutoffs[0] = s.RelayoutCutoff
+	changed.RelayoutCutoff, changed.RelayoutVersion = changed.RelocateBefore, version
+	return changed
+}

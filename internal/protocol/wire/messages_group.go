@@ -27,6 +27,8 @@ const (
 	RefusalHotShard
 	// RefusalInlineBudget means that a write relay accepts the write only with its value in the p-store.
 	RefusalInlineBudget
+	// RefusalOutdatedStep means that a NodeStepRequest does not apply to the current roster entry of its sender.
+	RefusalOutdatedStep
 )
 
 // Refusal is a possible reply to any request.

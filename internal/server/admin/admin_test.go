@@ -6,12 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/auth"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -130,32 +128,6 @@ func TestRemovalNeedsEveryShardToHaveLeft(t *testing.T) {
 	withFewCopies.Copies.MinCopyCount, uncounted.Copies.UncountedPageCount, withOldRoster.Copies.HolderVersion = 2, 1, 6
 	for _, shard := range []adminapi.ShardStatus{unavailable, withMember, withFewCopies, uncounted, withOldRoster} {
 		requireRefusal(t, plan(1, shard), "has not confirmed")
-	}
-}
-
-func TestJoinsRelocateDataOnlyIfTheRosterDoublesWithinOnePeriod(t *testing.T) {
-	const shardCount = 8
-	for interval, expected := range map[time.Duration][]int{time.Second: {17, 35, 71, 143, 287, 575}, 5 * time.Hour: nil} {
-		catalog := api.Catalog{Settings: wire.Settings{RelocationPeriod: 24 * time.Hour}}
-		var relocatedCounts []int
-		for nodeCount := 1; nodeCount <= 600; nodeCount++ {
-			node, now := wire.Node{ID: wire.NodeID(nodeCount - 1), IsDraining: true, PendingSteps: wire.StepJoin}, testTime.Add(time.Duration(nodeCount)*interval)
-			update, err := PlanJoin(catalog, node, shardCount, func() (wire.Timestamp, error) { return now, nil })
-			if err != nil {
-				t.Fatal(err)
-			}
-			catalog.Nodes, catalog.Settings = append(catalog.Nodes, update.PutNodes...), *update.Settings
-			if catalog.Settings.RelocateBefore == now.Add(wire.CutoffMargin) {
-				relocatedCounts = append(relocatedCounts, nodeCount)
-			}
-			hasLargerGroups := placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount)
-			if catalog.Settings.RepairBefore != now.Add(wire.CutoffMargin) || hasLargerGroups && catalog.Settings.RotateBefore != now.Add(wire.CutoffMargin) {
-				t.Fatalf("at %d nodes, got %+v, expected repairs, and a rotation if the group size rises", nodeCount, catalog.Settings)
-			}
-		}
-		if !slices.Equal(relocatedCounts, expected) {
-			t.Errorf("with a join every %v, data was relocated at %v nodes, expected %v", interval, relocatedCounts, expected)
-		}
 	}
 }
 

@@ -18,7 +18,7 @@ func planCorrection(update *api.CatalogUpdate, roster []wire.Node, index int, en
 		return adminapi.ErrRefused.WithDetail("the node at %s has the public URL of node %d", node.Address, roster[owner].ID)
 	}
 	if node.Zone != entry.Zone {
-		// As in PlanJoin, this makes the shards count their copies in the new zones.
+		// As in nodesteps.PlanJoins, this makes the shards count their copies in the new zones.
 		update.EndAbsences = append(update.EndAbsences, node.ID)
 	}
 	// Clients send their tokens to the public URL, and the host and the zone decide which failures the copies survive.

@@ -24,32 +24,6 @@ func (s *Service) estimateClusterTime(ctx context.Context) (wire.Timestamp, erro
 	return status.Time, err
 }
 
-// requestRotation returns settings under which every group that was drawn until now moves. version is that of their commit.
-func requestRotation(settings wire.Settings, now wire.Timestamp, version wire.Version) *wire.Settings {
-	settings.RotateBefore, settings.RotationVersion = now.Add(wire.CutoffMargin), version
-	return &settings
-}
-
-// requestRelocation is requestRotation for the groups and for the objects of prefix. The rotation separates the
-// earlier objects from the later ones by their epochs.
-func requestRelocation(settings wire.Settings, prefix string, now wire.Timestamp, version wire.Version) *wire.Settings {
-	changed := requestRotation(settings, now, version)
-	changed.RelocateBefore, changed.RelocatePrefix, changed.RelocationVersion = changed.RotateBefore, prefix, version
-	if prefix != "" {
-		changed.PrefixVersion = version
-		return changed
-	}
-	copy(changed.EarlierCutoffs[1:], settings.EarlierCutoffs[:])
-	changed.EarlierCutoffs[0] = settings.RelayoutCutoff
-	changed.RelayoutCutoff, changed.RelayoutVersion = changed.RelocateBefore, version
-	return changed
-}
-
-// requestRelayout is requestRelocation for all keys. It records a cutoff that "exposure" can certify.
-func requestRelayout(settings wire.Settings, now wire.Timestamp, version wire.Version) *wire.Settings {
-	return requestRelocation(settings, "", now, version)
-}
-
 func describeSettings(settings wire.Settings) adminapi.Settings {
 	var earlierCutoffs []time.Time
 	for _, cutoff := range settings.EarlierCutoffs {
@@ -126,7 +100,7 @@ func planMaintenance(settings wire.Settings, request adminapi.MaintenanceRequest
 			request.Cutoff.Format(time.RFC3339), now.ToTime().Format(time.RFC3339))
 	}
 	if !request.Relocate {
-		return *requestRotation(settings, now, version), nil
+		return settings.RequestRotation(now, version), nil
 	}
 	firstPrefixes := request.FirstPrefixes
 	if request.Prefix != "" {
@@ -135,5 +109,5 @@ func planMaintenance(settings wire.Settings, request adminapi.MaintenanceRequest
 			slices.DeleteFunc(settings.FirstPrefixes.GetPrefixes(), func(prefix string) bool { return prefix == request.Prefix }))
 	}
 	settings.FirstPrefixes = wire.NewPrefixList(firstPrefixes[:min(len(firstPrefixes), adminapi.MaxFirstPrefixes)])
-	return *requestRelocation(settings, request.Prefix, now, version), nil
+	return settings.RequestRelocation(request.Prefix, now, version), nil
 }

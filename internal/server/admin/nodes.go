@@ -12,7 +12,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
@@ -211,35 +210,6 @@ func countActiveNodes(nodes []wire.Node, excluded []wire.NodeID) (count int) {
 	return count
 }
 
-// PlanJoin completes wire.StepJoin for node. Groups rotate if their size rises, and repairs add the copies that the
-// larger roster calls for. All data moves only if the roster more than doubles within one relocation period: it
-// would otherwise stay on the oldest nodes, a small and publicly known set, until the periodic scan.
-func PlanJoin(catalog api.Catalog, node wire.Node, shardCount int, measureTime func() (wire.Timestamp, error)) (update api.CatalogUpdate, _ error) {
-	now, err := measureTime()
-	if err != nil {
-		return update, err
-	}
-	settings, nodeCount := new(catalog.Settings), countActiveNodes(catalog.Nodes, []wire.NodeID{node.ID})+1
-	if settings.GrowthStartedAt.Add(settings.RelocationPeriod) < now {
-		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount-1, now
-	}
-	if nodeCount > max(2*settings.GrowthBaseCount, placement.MaxCopyCount) {
-		settings = requestRelayout(*settings, now, catalog.Version+1)
-		settings.GrowthBaseCount, settings.GrowthStartedAt = nodeCount, now
-	} else if placement.GetGroupSize(nodeCount, shardCount) > placement.GetGroupSize(nodeCount-1, shardCount) {
-		settings = requestRotation(*settings, now, catalog.Version+1)
-	}
-	settings.RepairBefore = now.Add(wire.CutoffMargin)
-	// The end of an absence also makes the shards count their copies again, which a new zone needs.
-	update.Settings, update.EndAbsences = settings, []wire.NodeID{node.ID}
-	node.IsDraining, node.PendingSteps = false, node.PendingSteps&^wire.StepJoin
-	update.PutNodes = []wire.Node{node}
-	if slices.Contains(catalog.UnjoinedNodes, node.ID) {
-		update.CompleteFirstJoins = []wire.NodeID{node.ID}
-	}
-	return update, nil
-}
-
 // planNodeChange applies change to a copy of each selected node.
 func planNodeChange(catalog api.Catalog, selection adminapi.NodeSelection, change func(*wire.Node)) (update api.CatalogUpdate, err error) {
 	if len(selection.IDs) == 0 {
@@ -323,7 +293,7 @@ func planDrain(catalog api.Catalog, selection adminapi.NodeSelection, now wire.T
 	case catalog.Settings.IsRelocationPaused:
 		return update, adminapi.ErrRefused.WithDetail("relocation is paused, so no node can drain: resume it first")
 	default:
-		update.Settings = requestRotation(catalog.Settings, now, catalog.Version+1)
+		update.Settings = new(catalog.Settings.RequestRotation(now, catalog.Version+1))
 	}
 	return update, nil
 }

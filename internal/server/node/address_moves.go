@@ -71,6 +71,9 @@ func (m addressMoves) getPendingAddresses(roster []wire.Node) (addresses config.
 
 // saveMoves stores the entries of addresses that differ from roster, and deletes the file if there are none.
 func (m *addressMoves) saveMoves(roster []wire.Node, addresses config.PeerAddresses) error {
+	if len(addresses) == 0 && len(m.saved) == 0 {
+		return nil
+	}
 	var moves []addressMove
 	for _, node := range roster {
 		if address := addresses.GetAddress(node); address != node.Address {

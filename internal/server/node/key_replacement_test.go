@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/nodesteps"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/admin"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
@@ -68,9 +68,11 @@ func runKeyReplacement(t *testing.T, events string, laterSteps wire.NodeSteps) {
 		}
 		agent := &rosterAgent{
 			service: &admin.Service{Genesis: loaded.genesis}, configuration: configuration, logger: slog.New(slog.DiscardHandler),
-			privateKey: loaded.privateKey, setPrivateKey: func(ed25519.PrivateKey) {},
+			keyFiles: &keyFiles{
+				path: configuration.KeyFile, privateKey: loaded.privateKey, setPrivateKey: func(ed25519.PrivateKey) {}, setRetiredKeys: func([]ed25519.PrivateKey) {},
+			},
 		}
-		proposal, err := agent.performKeyStep(api.Catalog{Version: version, Nodes: []wire.Node{self}}, self)
+		proposal, err := nodesteps.PerformStep(agent, api.Catalog{Version: version, Nodes: []wire.Node{self}}, self)
 		require(err)
 		proposals, generatedKeys = append(proposals, proposal), append(generatedKeys, proposal.PublicKeys...)
 	}
@@ -90,35 +92,5 @@ func runKeyReplacement(t *testing.T, events string, laterSteps wire.NodeSteps) {
 	restartAndPropose()
 	if self.PendingSteps != laterSteps || len(self.PublicKeys) != 1 || slices.Contains(compromisedKeys, self.PublicKeys[0]) {
 		t.Fatalf("the replacement ended with %+v", self)
-	}
-}
-
-func TestStepBarrierWaitsForStragglersUntilTheTimeout(t *testing.T) {
-	nodes := []wire.Node{{PendingSteps: wire.StepSaveKeys | wire.StepSwitchKey}, {PendingSteps: wire.KeyReplacementSteps}, {PendingSteps: wire.KeyReplacementSteps}}
-	var barrier stepBarrier
-	start := time.Now()
-	requireOpen := func(elapsed time.Duration, expected bool) {
-		t.Helper()
-		if barrier.isOpen(nodes[0], nodes, start.Add(elapsed)) != expected {
-			t.Fatalf("after %v, expected isOpen to be %t", elapsed, expected)
-		}
-	}
-	requireOpen(0, false)
-	nodes[1] = nodes[0]
-	requireOpen(stragglerTimeout, false)
-	requireOpen(2*stragglerTimeout-1, false)
-	requireOpen(2*stragglerTimeout, true)
-	nodes[2] = nodes[0]
-	requireOpen(2*stragglerTimeout, true)
-}
-
-func TestJoiningNodeIsOutsideTheStepBarrier(t *testing.T) {
-	for _, nodes := range [][]wire.Node{
-		{{PendingSteps: wire.StepSwitchKey}, {PendingSteps: wire.KeyReplacementSteps | wire.StepJoin}},
-		{{PendingSteps: wire.StepSwitchKey | wire.StepJoin}, {PendingSteps: wire.KeyReplacementSteps}},
-	} {
-		if !new(stepBarrier).isOpen(nodes[0], nodes, time.Now()) {
-			t.Errorf("a node with the steps %b waits for one with %b", nodes[0].PendingSteps, nodes[1].PendingSteps)
-		}
 	}
 }

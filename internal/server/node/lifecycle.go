@@ -25,7 +25,8 @@ type servedOperations struct {
 func (s *servedOperations) GetNodeStatus() api.NodeStatus {
 	status := s.Node.GetNodeStatus()
 	self, isInRoster := admin.FindNode(status.Nodes, status.ID)
-	status.IsReady = status.IsReady && isInRoster && !needsKeyToJoin(self) && !s.isStopping.Load() && !s.store.IsStalled() && !s.store.IsQueueFull()
+	needsKeyToJoin := self.PendingSteps.HasJoin() && self.PendingSteps&wire.KeyReplacementSteps != 0
+	status.IsReady = status.IsReady && isInRoster && !needsKeyToJoin && !s.isStopping.Load() && !s.store.IsStalled() && !s.store.IsQueueFull()
 	return status
 }
 

@@ -55,6 +55,12 @@ func (n *readdressedNetwork) SetRoster(nodes []wire.Node) {
 	n.Network.SetRoster(n.addresses.ApplyToRoster(nodes))
 }
 
+// UpdateKeys implements env.Network. It keeps nodes, because a change of the addresses must not restore an old key.
+func (n *readdressedNetwork) UpdateKeys(nodes []wire.Node, changedIndexes []int) {
+	n.roster = nodes
+	n.Network.UpdateKeys(nodes, changedIndexes)
+}
+
 func (n *readdressedNetwork) resetAddresses() {
 	n.addresses = nil
 	n.SetRoster(n.roster)

@@ -156,8 +156,11 @@ func (n *Node) startComponents(configuration config.Node, loaded identity, fileS
 	if err == nil {
 		n.isListening.Store(true)
 		n.startAgent(loaded.self.ID, &rosterAgent{
-			service: service, configuration: configuration, logger: n.logger, privateKey: loaded.privateKey, setPrivateKey: n.transport.SetPrivateKey,
-			setRetiredKeys: n.transport.SetRetiredKeys, moves: loaded.moves,
+			service: service, configuration: configuration, logger: n.logger, moves: loaded.moves, keyTasks: make(chan func(), 1),
+			keyFiles: &keyFiles{
+				path: configuration.KeyFile, logger: n.logger, privateKey: loaded.privateKey,
+				setPrivateKey: n.transport.SetPrivateKey, setRetiredKeys: n.transport.SetRetiredKeys,
+			},
 		})
 	}
 	return err
@@ -168,6 +171,7 @@ func (n *Node) startAgent(self wire.NodeID, agent *rosterAgent) {
 	var running sync.WaitGroup
 	running.Go(func() { agent.run(ctx) })
 	running.Go(func() { n.sendBeacons(ctx, agent.service.Genesis, self) })
+	n.loop.Run(func() { n.core.StartNodeSteps(stepHost{n, agent}) })
 	n.stopAgent = func() {
 		cancel()
 		if n.store.GetFailure() == nil { // After a failure, the agent may be blocked on the event loop.

@@ -42,7 +42,7 @@ func (a *rosterAgent) correctOwnEntry(ctx context.Context, status api.NodeStatus
 	findCorrection := func(nodes []wire.Node) (wire.Node, bool) {
 		self, _ := admin.FindNode(nodes, status.ID)
 		self, isChanged := applyConfiguration(self, a.configuration)
-		return self, isChanged && slices.Contains(self.PublicKeys, config.GetPublicKey(a.privateKey))
+		return self, isChanged && slices.Contains(self.PublicKeys, a.GetKey())
 	}
 	if _, isDue := findCorrection(status.Nodes); !isDue || !status.IsReady {
 		return nil

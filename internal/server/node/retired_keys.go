@@ -51,10 +51,10 @@ func retireKey(keyPath string, key ed25519.PrivateKey) error {
 }
 
 // applyRetiredKeys passes the retired keys to the transport.
-func (a *rosterAgent) applyRetiredKeys() {
-	if keys, err := loadRetiredKeys(a.configuration.KeyFile); err != nil {
-		a.logger.Warn("cannot read the retired keys, so a peer that missed a key replacement cannot authenticate this node", "error", err)
-	} else if len(keys) > 0 && a.setRetiredKeys != nil {
-		a.setRetiredKeys(keys)
+func (k *keyFiles) applyRetiredKeys() {
+	if keys, err := loadRetiredKeys(k.path); err != nil {
+		k.logger.Warn("cannot read the retired keys, so a peer that missed a key replacement cannot authenticate this node", "error", err)
+	} else if len(keys) > 0 {
+		k.setRetiredKeys(keys)
 	}
 }

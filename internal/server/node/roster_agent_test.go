@@ -14,12 +14,12 @@ func TestChangingRosterIsSavedRarelyAndOnceItIsStable(t *testing.T) {
 	for range 40 * time.Second / rosterPollInterval {
 		now, version = now.Add(rosterPollInterval), version+1
 		if agent.isSaveDue(version, nodeCount, now) {
-			agent.savedAt = now
+			agent.savedVersion = version
 			saveCount++
 		}
 	}
-	if saveCount != 2 {
-		t.Errorf("got %d rewrites in 40 s of changes, expected one at the start and one after 30 s", saveCount)
+	if saveCount != 1 {
+		t.Errorf("got %d rewrites in 40 s of changes, expected one after 30 s", saveCount)
 	}
 	if !agent.isSaveDue(version, nodeCount, now.Add(6*time.Second)) {
 		t.Error("no rewrite is due 6 s after the last change")
@@ -28,7 +28,7 @@ func TestChangingRosterIsSavedRarelyAndOnceItIsStable(t *testing.T) {
 
 func TestSmallRosterIsSavedAtOnce(t *testing.T) {
 	now := time.Now()
-	agent := rosterAgent{savedAt: now}
+	agent := rosterAgent{}
 	if !agent.isSaveDue(2, 16, now.Add(rosterPollInterval)) {
 		t.Error("no rewrite is due at the first poll after a change of 16 nodes")
 	}

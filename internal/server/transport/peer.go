@@ -77,6 +77,17 @@ func (t *Transport) SetRoster(nodes []wire.Node) {
 	}
 }
 
+// UpdateKeys implements env.Network.
+func (t *Transport) UpdateKeys(nodes []wire.Node, changedIndexes []int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, index := range changedIndexes {
+		if p := t.peers[nodes[index].ID]; p != nil {
+			p.setKeys(nodes[index].PublicKeys)
+		}
+	}
+}
+
 // replacePeers requires mutex.
 func (t *Transport) replacePeers(nodes []wire.Node) {
 	peers := make(map[wire.NodeID]*peer, len(nodes))

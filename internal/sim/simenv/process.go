@@ -101,6 +101,9 @@ func (p *Process) SetRoster(nodes []wire.Node) {
 	}
 }
 
+// UpdateKeys implements env.Network. Simulated messages are not signed.
+func (p *Process) UpdateKeys([]wire.Node, []int) {}
+
 func (p *Process) hasPeer(id wire.NodeID) bool { return int(id) < len(p.peers) && p.peers[id] }
 
 // enqueue adds a ready event to the next batch, which starts at once if the process is idle.

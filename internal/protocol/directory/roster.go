@@ -1,0 +1,73 @@
+package directory
+
+import (
+	"cmp"
+	"sort"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
+
+// Sizes overrides the sizes that follow from the node count. A zero field keeps the default.
+type Sizes struct {
+	GroupSize int
+	CopyCount int
+}
+
+// Roster is an immutable list of nodes, with the sizes that follow from it.
+type Roster struct {
+	Sizes
+	// Nodes is sorted by ID. Order leaves out the draining ones.
+	Nodes      []wire.Node
+	Order      placement.Order
+	NextNodeID wire.NodeID
+	HostCount  int
+	ZoneCount  int
+	Zones      placement.ZoneSizes
+	// AbsentNodes have not answered for many epochs. Holders leaves them out, and the draining ones.
+	AbsentNodes []wire.NodeID
+	Holders     *placement.HolderSet
+	// HasLeavingNode reports a draining node that is not about to join.
+	HasLeavingNode bool
+	// StepCounts is indexed by wire.Node.PendingSteps, and counts the nodes with exactly those steps.
+	StepCounts [wire.AllSteps + 1]int
+}
+
+// computePlacement sets the order, the counts and the default sizes from Nodes.
+func (r *Roster) computePlacement(shardCount int) {
+	hosts, zones := map[string]bool{}, map[string]bool{}
+	for _, node := range r.Nodes {
+		hosts[node.Host], zones[node.Zone] = true, true
+		r.StepCounts[node.PendingSteps&wire.AllSteps]++
+	}
+	r.Order, r.Zones = placement.NewOrder(r.Nodes), placement.NewZoneSizes(r.Nodes)
+	r.HostCount, r.ZoneCount = max(1, len(hosts)), max(1, len(zones))
+	nodeCount := max(1, len(r.Order))
+	if r.GroupSize == 0 {
+		r.GroupSize = placement.GetGroupSize(nodeCount, shardCount)
+	}
+	if r.CopyCount == 0 {
+		r.CopyCount = placement.MaxCopyCount
+	}
+	r.GroupSize, r.CopyCount = min(r.GroupSize, nodeCount), min(r.CopyCount, nodeCount)
+}
+
+// FindNode returns the node with the given ID, or nil.
+func (r *Roster) FindNode(id wire.NodeID) *wire.Node {
+	if nodeIndex, exists := r.findIndex(id); exists {
+		return &r.Nodes[nodeIndex]
+	}
+	return nil
+}
+
+func (r *Roster) findIndex(id wire.NodeID) (index int, exists bool) {
+	return sort.Find(len(r.Nodes), func(index int) int { return cmp.Compare(id, r.Nodes[index].ID) })
+}
+
+// GetZone returns the zone of the node with the given ID, or "" if the roster lacks it.
+func (r *Roster) GetZone(id wire.NodeID) string {
+	if node := r.FindNode(id); node != nil {
+		return node.Zone
+	}
+	return ""
+}
