@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -28,8 +27,8 @@ type Directory struct {
 	OnFork func(shard wire.ShardID)
 
 	endpoint     *rpc.Endpoint
-	descriptors  []*wire.Descriptor
-	members      [][]wire.NodeID
+	origin       *Origin
+	entries      []*entry
 	histories    []groupHistory
 	catalogFetch *rpc.Race
 	nextRefresh  time.Duration
@@ -43,15 +42,16 @@ func (o *Origin) Load(endpoint *rpc.Endpoint, genesis *wire.Genesis) (*Directory
 	catalog := o.copyCatalog(endpoint)
 	d := &Directory{
 		Catalog: catalog, endpoint: endpoint, createdAt: genesis.CreatedAt, histories: make([]groupHistory, genesis.ShardCount+1),
-		descriptors: make([]*wire.Descriptor, genesis.ShardCount+1), members: make([][]wire.NodeID, genesis.ShardCount+1),
+		origin: o, entries: make([]*entry, genesis.ShardCount+1),
 	}
 	d.requests.clock = endpoint.Clock
 	catalog.onChange = func() {
 		d.requests.observeSettings(catalog.Settings)
 		d.learnResetGroups()
 	}
-	for _, descriptor := range o.descriptors {
-		d.storeDescriptor(descriptor)
+	o.loadCount++
+	for _, first := range o.firstEntries {
+		d.storeEntry(first)
 	}
 	if err := catalog.load(genesis); err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func (o *Origin) Load(endpoint *rpc.Endpoint, genesis *wire.Genesis) (*Directory
 		if !d.isValid(descriptor) {
 			return fmt.Errorf("directory record %x does not fit a cluster of %d shards", key, genesis.ShardCount)
 		}
-		d.storeDescriptor(descriptor)
+		d.storeEntry(o.getEntry(descriptor))
 		return nil
 	})
 }
@@ -96,25 +96,26 @@ func DrawGenesisGroup(genesis *wire.Genesis, roster *Roster, shard wire.ShardID)
 }
 
 // GetShardCount returns the number of data shards.
-func (d *Directory) GetShardCount() int { return len(d.descriptors) - 1 }
+func (d *Directory) GetShardCount() int { return len(d.entries) - 1 }
 
 // HasShard reports whether shard is the system shard or a data shard.
-func (d *Directory) HasShard(shard wire.ShardID) bool { return int(shard) < len(d.descriptors) }
+func (d *Directory) HasShard(shard wire.ShardID) bool { return int(shard) < len(d.entries) }
 
 // GetDescriptor returns the newest known descriptor of shard, which must exist.
-func (d *Directory) GetDescriptor(shard wire.ShardID) *wire.Descriptor { return d.descriptors[shard] }
+func (d *Directory) GetDescriptor(shard wire.ShardID) *wire.Descriptor {
+	return d.entries[shard].descriptor
+}
 
 // GetMembers returns the node IDs of that descriptor. The caller must not modify them.
-func (d *Directory) GetMembers(shard wire.ShardID) []wire.NodeID { return d.members[shard] }
+func (d *Directory) GetMembers(shard wire.ShardID) []wire.NodeID { return d.entries[shard].members }
 
 func (d *Directory) isValid(descriptor *wire.Descriptor) bool {
 	return descriptor != nil && d.HasShard(descriptor.Group.Shard) && descriptor.HasDistinctMembers()
 }
 
-func (d *Directory) storeDescriptor(descriptor *wire.Descriptor) {
-	shard := descriptor.Group.Shard
-	d.descriptors[shard], d.members[shard] = descriptor, descriptor.GetNodes()
-	d.recordGroups(descriptor)
+func (d *Directory) storeEntry(stored *entry) {
+	d.entries[stored.descriptor.Group.Shard] = stored
+	d.recordGroups(stored.descriptor)
 }
 
 // Learn records a committed descriptor from source. If the known one is newer, it sends that to source.
@@ -123,7 +124,7 @@ func (d *Directory) Learn(descriptor *wire.Descriptor, source wire.NodeID) {
 		return
 	}
 	shard := descriptor.Group.Shard
-	known := d.descriptors[shard]
+	known := d.entries[shard].descriptor
 	if d.IsFork(descriptor.Group) || d.IsFork(descriptor.Predecessor) || descriptor.ContradictsRecoveries(known) {
 		defer d.OnFork(shard)
 	}
@@ -133,10 +134,10 @@ func (d *Directory) Learn(descriptor *wire.Descriptor, source wire.NodeID) {
 	}
 	switch {
 	case descriptor.GetRevision() > known.GetRevision():
-		d.storeDescriptor(descriptor)
-		key := binary.BigEndian.AppendUint16([]byte{descriptorDiskPrefix}, uint16(shard))
-		d.endpoint.Disk.Write([]env.Mutation{{Key: key, Value: wire.EncodeDiskRecord(descriptor)}}, nil)
-		d.OnChange(descriptor, source)
+		learned := d.origin.getEntry(descriptor)
+		d.storeEntry(learned)
+		d.endpoint.Disk.Write(learned.diskWrite, nil)
+		d.OnChange(learned.descriptor, source)
 	case descriptor.GetRevision() < known.GetRevision():
 		d.Announce(shard, source)
 	}
@@ -153,7 +154,7 @@ func (d *Directory) learnResetGroups() {
 
 // Announce sends the descriptor of shard to nodes.
 func (d *Directory) Announce(shard wire.ShardID, nodes ...wire.NodeID) {
-	update := &wire.DirectoryUpdate{Descriptors: []*wire.Descriptor{d.descriptors[shard]}, CatalogVersion: d.Catalog.Version}
+	update := &wire.DirectoryUpdate{Descriptors: []*wire.Descriptor{d.entries[shard].descriptor}, CatalogVersion: d.Catalog.Version}
 	for _, node := range nodes {
 		if node != d.endpoint.Self {
 			d.endpoint.Notify(node, wire.ClassBackground, update)

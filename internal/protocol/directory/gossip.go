@@ -62,10 +62,9 @@ func (d *Directory) sendGossip() {
 	if peer == d.endpoint.Self {
 		peer = nodes[len(nodes)-1].ID
 	}
-	request := &wire.GossipRequest{Revisions: make([]uint64, len(d.descriptors)), CatalogVersion: d.Catalog.Version}
-	for shard, descriptor := range d.descriptors {
-		request.Revisions[shard] = descriptor.GetRevision()
-		request.GroupTags = append(request.GroupTags, byte(descriptor.Group.ID))
+	request := &wire.GossipRequest{Revisions: make([]uint64, len(d.entries)), GroupTags: make([]byte, len(d.entries)), CatalogVersion: d.Catalog.Version}
+	for shard, known := range d.entries {
+		request.Revisions[shard], request.GroupTags[shard] = known.descriptor.GetRevision(), byte(known.descriptor.Group.ID)
 	}
 	d.endpoint.Notify(peer, wire.ClassBackground, request)
 }
@@ -73,13 +72,13 @@ func (d *Directory) sendGossip() {
 // handleGossip sends back what is newer here, and nothing if the peer is up to date. Each descriptor is a message
 // of one datagram, so the peer keeps what arrives, and only what was lost is sent again.
 func (d *Directory) handleGossip(caller rpc.Caller, request *wire.GossipRequest) {
-	if len(request.Revisions) != len(d.descriptors) || len(request.GroupTags) != len(d.descriptors) {
+	if len(request.Revisions) != len(d.entries) || len(request.GroupTags) != len(d.entries) {
 		return
 	}
-	sentCount, firstShard := 0, d.endpoint.Random.IntN(len(d.descriptors))
-	for offset := 0; offset < len(d.descriptors) && sentCount < maxGossipDescriptorCount; offset++ {
-		shard := (firstShard + offset) % len(d.descriptors)
-		descriptor := d.descriptors[shard]
+	sentCount, firstShard := 0, d.endpoint.Random.IntN(len(d.entries))
+	for offset := 0; offset < len(d.entries) && sentCount < maxGossipDescriptorCount; offset++ {
+		shard := (firstShard + offset) % len(d.entries)
+		descriptor := d.entries[shard].descriptor
 		isFork := descriptor.GetRevision() == request.Revisions[shard] && byte(descriptor.Group.ID) != request.GroupTags[shard]
 		if isFork || descriptor.GetRevision() > request.Revisions[shard] {
 			d.Announce(wire.ShardID(shard), caller.Node)

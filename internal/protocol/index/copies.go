@@ -24,8 +24,7 @@ func (s *State) storeCopySequences(copySequences ...wire.CopySequence) {
 			copySequence.Sequence = max(previous, copySequence.Sequence)/wire.CopySequenceStep*wire.CopySequenceStep + conflictSequenceGap + copySequence.GetProcessTag()
 		}
 		if copySequence.Sequence > previous {
-			s.copySequences = append(s.copySequences, make([]uint64, max(0, int(copySequence.Node)+1-len(s.copySequences)))...)
-			s.copySequences[copySequence.Node] = copySequence.Sequence
+			s.copySequences.Set(copySequence.Node, copySequence.Sequence)
 			s.itemHashSum += (copySequence.Sequence - previous) * s.hashItem(&copySequences[index].Node)
 		}
 	}
@@ -33,10 +32,8 @@ func (s *State) storeCopySequences(copySequences ...wire.CopySequence) {
 
 // GetCommittedCopySequence returns the sequence of the newest committed copy sequence of node, or zero.
 func (s *State) GetCommittedCopySequence(node wire.NodeID) uint64 {
-	if int(node) >= len(s.copySequences) {
-		return 0
-	}
-	return s.copySequences[node]
+	sequence, _ := s.copySequences.Get(node)
+	return sequence
 }
 
 // applyPageCopies ignores the updates of rows that have changed.

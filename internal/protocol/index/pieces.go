@@ -34,7 +34,7 @@ type PieceCursor struct {
 	kind     itemKind
 	key      string
 	resultID wire.WriteID
-	node     int
+	node     wire.NodeID
 }
 
 // HasMore reports that the cursor is before the end of its state.
@@ -102,11 +102,11 @@ func (s *State) encodeRun(e *pieceEncoder, cursor *PieceCursor) (hasRoom bool) {
 			return hasRoom
 		})
 	default:
-		for encodeItem := newRunEncoder(e, e.codeCopySequence); cursor.node < len(s.copySequences); cursor.node++ {
-			if sequence := s.copySequences[cursor.node]; sequence > 0 && !encodeItem(wire.CopySequence{Node: wire.NodeID(cursor.node), Sequence: sequence}) {
-				return false
-			}
-		}
+		encodeItem := newRunEncoder(e, e.codeCopySequence)
+		s.copySequences.Ascend(cursor.node, func(node wire.NodeID, sequence uint64) bool {
+			cursor.node, hasRoom = node, encodeItem(wire.CopySequence{Node: node, Sequence: sequence})
+			return hasRoom
+		})
 	}
 	return hasRoom
 }

@@ -3,7 +3,6 @@ package index
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -32,7 +31,7 @@ type State struct {
 	recent        recordTable
 	results       ResultTable
 	recentQuota   quota
-	copySequences []uint64
+	copySequences *btree.Map[wire.NodeID, uint64]
 	imports       ImportTable
 	salvage       *wire.Salvage
 	legacyImports legacy.Imports
@@ -80,12 +79,13 @@ func newState(snapshot *wire.State) *State {
 	state := &State{
 		Shard: snapshot.Shard, Epoch: snapshot.Epoch, Applied: snapshot.Applied, Metadata: snapshot.Metadata,
 		Watermark: snapshot.Watermark, Successor: snapshot.Successor, recentQuota: snapshot.RecentCharges,
-		TermEnds: snapshot.TermEnds,
-		salvage:  snapshot.Salvage,
-		pages:    new(btree.Map[string, *wire.Page]),
-		imports:  newImportTable(snapshot.Imports),
-		recent:   newRecordTable(),
-		results:  newResultTable(snapshot.ResultCharges),
+		TermEnds:      snapshot.TermEnds,
+		salvage:       snapshot.Salvage,
+		pages:         new(btree.Map[string, *wire.Page]),
+		copySequences: new(btree.Map[wire.NodeID, uint64]),
+		imports:       newImportTable(snapshot.Imports),
+		recent:        newRecordTable(),
+		results:       newResultTable(snapshot.ResultCharges),
 	}
 	for index := range snapshot.Pages {
 		state.storePage(&snapshot.Pages[index])
@@ -133,16 +133,19 @@ func (s *State) GetSnapshot() *wire.State {
 		snapshot.LegacyTombstones = append(snapshot.LegacyTombstones, *record)
 		return true
 	})
-	snapshot.CopySequences = slices.Clone(s.copySequences)
+	s.copySequences.Scan(func(node wire.NodeID, sequence uint64) bool {
+		snapshot.CopySequences = append(append(snapshot.CopySequences, make([]uint64, int(node)-len(snapshot.CopySequences))...), sequence)
+		return true
+	})
 	return snapshot
 }
 
-// Clone returns an independent copy, in a time that depends only on the node count.
+// Clone returns an independent copy, in constant time.
 func (s *State) Clone() *State {
 	clone := *s
 	clone.encodingBuffer, clone.legacyImports = nil, s.legacyImports.Clone()
 	clone.pages, clone.recent, clone.results = s.pages.Copy(), s.recent.Clone(), s.results.Clone()
-	clone.copySequences, clone.imports = slices.Clone(s.copySequences), s.imports.Clone()
+	clone.copySequences, clone.imports = s.copySequences.Copy(), s.imports.Clone()
 	return &clone
 }
 

@@ -128,12 +128,12 @@ func (d *Disk) finishSync(process *Process, writeCount int) {
 		return
 	}
 	for _, write := range d.pending[:writeCount] {
-		d.durable.apply(write.mutations)
+		d.durable.apply(process.world.diskValues.shareValues(write.mutations))
 		if write.onDurable != nil {
 			process.RunAfter(0, write.onDurable)
 		}
 	}
-	d.pending = slices.Delete(d.pending, 0, writeCount)
+	d.pending = slices.Clone(d.pending[writeCount:])
 	d.isSyncing = false
 	if slices.ContainsFunc(d.pending, func(write pendingWrite) bool { return write.onDurable != nil }) {
 		d.startSync(process)

@@ -7,8 +7,6 @@ const maxDelay = 100 * 365 * 24 * time.Hour
 
 // event is a scheduled callback. It implements env.Timer.
 type event struct {
-	time     time.Duration
-	sequence uint64
 	// process is nil for an event of the world itself.
 	process *Process
 	// callback is nil once the event is stopped.
@@ -18,29 +16,45 @@ type event struct {
 // Stop implements env.Timer.
 func (e *event) Stop() { e.callback = nil }
 
-// eventQueue implements heap.Interface, ordered by time and then by sequence.
-type eventQueue []*event
-
-func (q eventQueue) Len() int { return len(q) }
-
-func (q eventQueue) Less(i, j int) bool {
-	if q[i].time != q[j].time {
-		return q[i].time < q[j].time
-	}
-	return q[i].sequence < q[j].sequence
+// queuedEvent has the sort key of an event, so that a comparison follows no pointer.
+type queuedEvent struct {
+	time     time.Duration
+	sequence uint64
+	*event
 }
 
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (e *queuedEvent) isBefore(other *queuedEvent) bool {
+	return e.time < other.time || e.time == other.time && e.sequence < other.sequence
+}
 
-func (q *eventQueue) Push(value any) {
-	pushed, _ := value.(*event)
+// heapArity is the number of children of an event in the queue.
+const heapArity = 4
+
+// eventQueue is a min-heap. container/heap would allocate for each element, or cost a cache miss for each comparison.
+type eventQueue []queuedEvent
+
+func (q *eventQueue) pushEvent(pushed queuedEvent) {
 	*q = append(*q, pushed)
+	events, index := *q, len(*q)-1
+	for ; index > 0 && pushed.isBefore(&events[(index-1)/heapArity]); index = (index - 1) / heapArity {
+		events[index] = events[(index-1)/heapArity]
+	}
+	events[index] = pushed
 }
 
-func (q *eventQueue) Pop() any {
-	lastIndex := len(*q) - 1
-	last := (*q)[lastIndex]
-	(*q)[lastIndex] = nil
-	*q = (*q)[:lastIndex]
-	return last
+func (q *eventQueue) popEvent() queuedEvent {
+	events, lastIndex := *q, len(*q)-1
+	first, index := events[0], 0
+	for {
+		least := lastIndex
+		for child := heapArity*index + 1; child <= heapArity*(index+1) && child < lastIndex; child++ {
+			if events[child].isBefore(&events[least]) {
+				least = child
+			}
+		}
+		if events[index], index = events[least], least; least == lastIndex {
+			events[lastIndex], *q = queuedEvent{}, events[:lastIndex]
+			return first
+		}
+	}
 }

@@ -4,7 +4,6 @@
 package simenv
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"log/slog"
@@ -38,12 +37,13 @@ type World struct {
 	eventCount   int
 	traceHash    uint64
 	failure      error
+	diskValues   valueTable
 }
 
 // NewWorld returns a world without machines. If trace is nil, logs are discarded.
 func NewWorld(seed uint64, trace io.Writer) *World {
 	world := &World{Random: NewRandom(seed, 0), Logger: slog.New(slog.DiscardHandler), isTracing: trace != nil, MaxEventCount: defaultMaxEventCount}
-	world.Network = newNetwork(world)
+	world.Network, world.diskValues = newNetwork(world), valueTable{}
 	if trace != nil {
 		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: world.replaceLogTime}
 		world.Logger = slog.New(slog.NewTextHandler(trace, options))
@@ -98,10 +98,8 @@ func (w *World) Schedule(delay time.Duration, callback func()) {
 }
 
 func (w *World) push(delay time.Duration, scheduled *event) {
-	scheduled.time = w.now + min(max(delay, 0), maxDelay)
-	scheduled.sequence = w.nextSequence
+	w.queue.pushEvent(queuedEvent{w.now + min(max(delay, 0), maxDelay), w.nextSequence, scheduled})
 	w.nextSequence++
-	heap.Push(&w.queue, scheduled)
 }
 
 // RunFor advances the virtual time by duration, unless the world fails first.
@@ -128,7 +126,7 @@ func (w *World) RunUntil(predicate func() bool, timeout time.Duration) bool {
 }
 
 func (w *World) runNextEvent() {
-	next, _ := heap.Pop(&w.queue).(*event)
+	next := w.queue.popEvent()
 	if next.callback == nil {
 		return
 	}
@@ -141,7 +139,7 @@ func (w *World) runNextEvent() {
 	case next.process == nil:
 		next.callback()
 	default:
-		next.process.enqueue(next)
+		next.process.enqueue(next.event)
 	}
 }
 
