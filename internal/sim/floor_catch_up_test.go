@@ -61,7 +61,7 @@ func TestWritesDuringAClockJumpKeepTheFloorInThePast(t *testing.T) {
 }
 
 func TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard(t *testing.T) {
-	f := startShiftedFixture(t, 16<<20, 24*time.Hour, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(-time.Hour) })
+	f := startShiftedFixture(t, 8<<20, 24*time.Hour, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(-time.Hour) })
 	f.startAttempt(0, f.NewPut(0, inlineSize))
 	f.RunFor(time.Minute)
 	count := f.getStatus().ResultCount

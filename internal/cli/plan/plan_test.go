@@ -29,7 +29,7 @@ func TestFullScale(t *testing.T) {
 
 func TestGrownClusterIsComparedWithNewCluster(t *testing.T) {
 	input := fullScale
-	input.ShardCount = 4
+	input.ShardCount = 2
 	result, err := Calculate(input)
 	if err != nil {
 		t.Fatal(err)
@@ -38,7 +38,7 @@ func TestGrownClusterIsComparedWithNewCluster(t *testing.T) {
 	if err := result.WriteText(&text); err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{"has 128 shards", "32 times the keys", "would get 1250 writes/s", "exceeds 16 MiB"} {
+	for _, expected := range []string{"has 128 shards", "64 times the keys", "would get 2500 writes/s", "exceeds 16 MiB"} {
 		if !strings.Contains(text.String(), expected) {
 			t.Errorf("expected %q in:\n%s", expected, &text)
 		}

@@ -12,7 +12,7 @@ import (
 // refuses a token earlier.
 const (
 	MaxRecentSize  = 16 << 20
-	MaxResultCount = 1 << 20
+	MaxResultCount = 1 << 21
 )
 
 // Effect is what applying one entry did.

@@ -72,7 +72,7 @@ func (s *State) findIdenticalWrite(write *wire.Write) (identical wire.WriteRecor
 // findIdenticalResult returns a result with the request hash of the scoped id, from the newest interval that has one.
 func (s *State) findIdenticalResult(id wire.WriteID) (identical wire.WriteRecord, isFound bool) {
 	const window = DefaultResultRetention + wire.DerivedIDInterval
-	pivot, oldest, newest := id, max(id.GetTimestamp().Add(-window), s.Metadata.WriteIDTime), s.results.GetNewestID(1).GetTimestamp()
+	pivot, oldest, newest := id, max(id.GetTimestamp().Add(-window), s.Metadata.WriteIDTime), s.results.GetNewestID().GetTimestamp()
 	clear(pivot[wire.DerivedIDPrefixSize:])
 	for timestamp := id.GetTimestamp().Add(window); timestamp >= oldest && !isFound; timestamp = timestamp.Add(-wire.DerivedIDInterval) {
 		if pivot = pivot.WithTimestamp(timestamp); timestamp <= newest {

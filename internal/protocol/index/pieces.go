@@ -141,7 +141,9 @@ func (b *Builder) AddPiece(piece wire.StatePiece) error {
 		case kindLegacyTombstone:
 			decodeRun(c, count, c.codeRecord, func(record wire.Record) { s.legacyImports.StoreTombstone(&record) })
 		case kindResult:
-			decodeRun(c, count, c.codeResult, s.results.LoadRecord)
+			results := make([]wire.WriteRecord, 0, count)
+			decodeRun(c, count, c.codeResult, func(result wire.WriteRecord) { results = append(results, result) })
+			s.results.LoadRecords(results)
 		case kindCopySequence:
 			decodeRun(c, count, c.codeCopySequence, func(copySequence wire.CopySequence) { s.storeCopySequences(copySequence) })
 		default:

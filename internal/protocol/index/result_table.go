@@ -1,10 +1,7 @@
 package index
 
 import (
-	"bytes"
 	"cmp"
-
-	"github.com/tidwall/btree"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -14,7 +11,7 @@ import (
 //
 // Its size is bounded because a command asks HasRoom before it adds a result.
 type ResultTable struct {
-	records *btree.BTreeG[wire.WriteRecord]
+	records resultList
 	quota   quota
 	// limit is the ResultLimit of the last command. It is not part of a snapshot.
 	limit int
@@ -27,13 +24,12 @@ type ResultTable struct {
 }
 
 func newResultTable(charges []wire.Charge) ResultTable {
-	isLess := func(first, second wire.WriteRecord) bool { return bytes.Compare(first.ID[:], second.ID[:]) < 0 }
-	return ResultTable{records: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true}), quota: charges}
+	return ResultTable{records: newResultList(), quota: charges}
 }
 
 // Clone returns an independent copy in constant time.
 func (t *ResultTable) Clone() ResultTable {
-	return ResultTable{records: t.records.Copy(), quota: t.quota, limit: t.limit, hashSum: t.hashSum, lateCount: t.lateCount}
+	return ResultTable{records: t.records.clone(), quota: t.quota, limit: t.limit, hashSum: t.hashSum, lateCount: t.lateCount}
 }
 
 // updateTotals takes a sign of 1 for an added record, and -1 for a removed one.
@@ -49,59 +45,71 @@ func (t *ResultTable) updateTotals(record wire.WriteRecord, sign int) {
 func (t *ResultTable) GetHashSum() uint64 { return t.hashSum }
 
 // GetCount returns the number of results.
-func (t *ResultTable) GetCount() int { return t.records.Len() }
+func (t *ResultTable) GetCount() int { return t.records.count }
 
 // GetRecord returns the result with id.
 func (t *ResultTable) GetRecord(id wire.WriteID) (_ wire.WriteRecord, isFound bool) {
-	return t.records.Get(wire.WriteRecord{ID: id})
+	return t.records.getRecord(id)
 }
 
-// GetNewestID returns the ID that has rank-1 later ones, or the zero ID if the table has fewer than rank results.
-func (t *ResultTable) GetNewestID(rank int) wire.WriteID {
-	record, _ := t.records.GetAt(t.records.Len() - rank)
-	return record.ID
+// GetNewestID returns the last ID, or the zero ID if the table is empty.
+func (t *ResultTable) GetNewestID() wire.WriteID { return t.FindNewestID(1, 0) }
+
+// FindNewestID returns the ID that has rank-1 later ones, or the zero ID if fewer than rank results are from minTime on.
+func (t *ResultTable) FindNewestID(rank int, minTime wire.Timestamp) wire.WriteID {
+	return t.records.findNewestID(rank, minTime)
 }
 
 // ListRecords returns every result, in ascending order.
-func (t *ResultTable) ListRecords() []wire.WriteRecord { return t.records.Items() }
+func (t *ResultTable) ListRecords() []wire.WriteRecord {
+	records := make([]wire.WriteRecord, 0, t.GetCount())
+	t.AscendRecords(wire.WriteID{}, func(record wire.WriteRecord) bool {
+		records = append(records, record)
+		return true
+	})
+	return records
+}
 
 // AscendRecords visits the results from start on, until visit returns false. visit must not change t.
 func (t *ResultTable) AscendRecords(start wire.WriteID, visit func(wire.WriteRecord) bool) {
-	t.records.Ascend(wire.WriteRecord{ID: start}, visit)
+	t.records.visitRecords(start, 1, visit)
 }
 
 // DescendRecords is AscendRecords in the opposite direction.
 func (t *ResultTable) DescendRecords(start wire.WriteID, visit func(wire.WriteRecord) bool) {
-	t.records.Descend(wire.WriteRecord{ID: start}, visit)
+	t.records.visitRecords(start, -1, visit)
 }
 
 // StoreRecord adds record, or replaces the result with its ID.
 func (t *ResultTable) StoreRecord(record wire.WriteRecord) {
-	if previous, isReplaced := t.records.Set(record); isReplaced {
+	if previous, isReplaced := t.records.storeRecord(record); isReplaced {
 		t.updateTotals(previous, -1)
 	}
 	t.updateTotals(record, 1)
 }
 
-// LoadRecord adds a result of a snapshot. It is fastest in ascending order.
-func (t *ResultTable) LoadRecord(record wire.WriteRecord) {
-	t.records.Load(record)
-	t.updateTotals(record, 1)
+// LoadRecords is StoreRecord for each of records. It is fastest for a run of a snapshot.
+func (t *ResultTable) LoadRecords(records []wire.WriteRecord) {
+	isAdded := t.records.addRun(records)
+	for _, record := range records {
+		if isAdded {
+			t.updateTotals(record, 1)
+		} else {
+			t.StoreRecord(record)
+		}
+	}
 }
 
 // DeleteRecord does nothing if id has no result.
 func (t *ResultTable) DeleteRecord(id wire.WriteID) {
-	if deleted, isFound := t.records.Delete(wire.WriteRecord{ID: id}); isFound {
+	if deleted, isFound := t.records.deleteRecord(id); isFound {
 		t.updateTotals(deleted, -1)
 	}
 }
 
 // EvictRecords deletes the results whose time precedes floor.
 func (t *ResultTable) EvictRecords(floor wire.Timestamp) {
-	for oldest, exists := t.records.Min(); exists && oldest.ID.GetTimestamp() < floor; oldest, exists = t.records.Min() {
-		t.records.PopMin()
-		t.updateTotals(oldest, -1)
-	}
+	t.records.deleteOlderRecords(floor, func(record wire.WriteRecord) { t.updateTotals(record, -1) })
 }
 
 // SetLimit takes the ResultLimit of the command that is being applied.

@@ -56,7 +56,7 @@ func TestHashSumDependsOnlyOnTheCurrentResults(t *testing.T) {
 	table.StoreRecord(newRecord(2, 9))
 	table.DeleteRecord(newRecord(3, 0).ID)
 	table.EvictRecords(2)
-	if expected.LoadRecord(newRecord(2, 9)); table.GetHashSum() != expected.GetHashSum() || table.GetCount() != 1 {
+	if expected.StoreRecord(newRecord(2, 9)); table.GetHashSum() != expected.GetHashSum() || table.GetCount() != 1 {
 		t.Errorf("the table has %+v with hash sum %d, expected one result and %d", table.ListRecords(), table.GetHashSum(), expected.GetHashSum())
 	}
 	if clone.GetCount() != 4 || clone.GetHashSum() == table.GetHashSum() {

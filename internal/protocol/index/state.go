@@ -96,9 +96,7 @@ func newState(snapshot *wire.State) *State {
 	for index := range snapshot.Tombstones {
 		state.imports.storeTombstone(&snapshot.Tombstones[index])
 	}
-	for _, result := range snapshot.Results {
-		state.results.LoadRecord(result)
-	}
+	state.results.LoadRecords(snapshot.Results)
 	for node, sequence := range snapshot.CopySequences {
 		state.storeCopySequences(wire.CopySequence{Node: wire.NodeID(node), Sequence: sequence})
 	}

@@ -16,6 +16,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// maxResultCount is the limit of formats 1 to 6 on the results of a shard.
+const maxResultCount = 1 << 20
+
 const (
 	lastFormatVersion = 6
 	// An old command starts with its barrier scope, from 0 to maxScope, and an 8-byte key hash. A later one starts with its format version.
@@ -75,7 +78,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 // it, and then passes c to Shard.Apply.
 func (c *Command) GetUnchangedPart() *wire.Command {
 	old := &c.stored
-	command := &wire.Command{CopySequences: old.CopySequences, ResultLimit: old.ResultLimit, Body: &wire.NoOp{}}
+	command := &wire.Command{CopySequences: old.CopySequences, ResultLimit: min(cmp.Or(old.ResultLimit, maxResultCount), maxResultCount), Body: &wire.NoOp{}}
 	switch {
 	case old.Catalog != nil:
 		command.Body = old.Catalog

@@ -6376,6 +6376,92 @@ func (z NodeReportRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *NodeStepRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.PlannedVersion))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PublicKeys)))
+	for za0001 := range z.PublicKeys {
+		o = msgp.AppendBytes(o, (z.PublicKeys[za0001])[:])
+	}
+	o = msgp.AppendUint8(o, uint8(z.PendingSteps))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *NodeStepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PlannedVersion")
+				return
+			}
+			z.PlannedVersion = Version(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PublicKeys")
+			return
+		}
+		if cap(z.PublicKeys) >= int(zb0003) {
+			z.PublicKeys = (z.PublicKeys)[:zb0003]
+		} else {
+			z.PublicKeys = make([]PublicKey, zb0003)
+		}
+		for za0001 := range z.PublicKeys {
+			bts, err = msgp.ReadExactBytes(bts, (z.PublicKeys[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "PublicKeys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PendingSteps")
+				return
+			}
+			z.PendingSteps = NodeSteps(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *NodeStepRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.PublicKeys) * (32 * (msgp.ByteSize))) + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z NodeSteps) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))

@@ -27,10 +27,9 @@ func TestLargestCacheLeavesMemoryForTheWriteQueue(t *testing.T) {
 
 // With the least cache, the other half is for the program, the listener, the transport, the logs and garbage.
 func TestMemoryBudgetsFitInTheMemoryLimit(t *testing.T) {
-	const resultSize = 96
 	divided := divideWithLargestCache(t)
 	minCacheSize := divided.computeCacheCapacity(divided.cacheSize, -divided.memoryLimit)
-	sum := minCacheSize + divided.storageCacheSize + divided.maxQueuedWriteBytes + resultSize*int64(tstore.ComputeResultLimit(divided.memoryLimit, 1))
+	sum := minCacheSize + divided.storageCacheSize + divided.maxQueuedWriteBytes + index.ResultMemorySize*int64(tstore.ComputeResultLimit(divided.memoryLimit, 1))
 	if sum > divided.memoryLimit/2 {
 		t.Errorf("the budgets allow %d MiB, and memory_limit is %d MiB", sum>>20, divided.memoryLimit>>20)
 	}
