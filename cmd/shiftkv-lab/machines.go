@@ -6,7 +6,13 @@ import (
 	"fmt"
 	"net/netip"
 	"strconv"
+	"time"
 
+	"github.com/spf13/cobra"
+
+	"github.com/jorvik-press/shiftkv/internal/lab/exchange"
+	"github.com/jorvik-press/shiftkv/internal/lab/machinespeed"
+	"github.com/jorvik-press/shiftkv/internal/lab/partitioncheck"
 	"github.com/jorvik-press/shiftkv/internal/lab/runner"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
 	"github.com/jorvik-press/shiftkv/internal/lab/scheduling"
@@ -45,6 +51,53 @@ func assignMachines(ctx context.Context, hosts machineHosts, machineIndex int, o
 	}
 	options.Topology, err = topology.NewMultiMachine(options.Scenario.NodeCount, roles, machineIndex)
 	return err
+}
+
+// runOnSeveralMachines records this machine's part of the run, and takes part in its check.
+func runOnSeveralMachines(command *cobra.Command, options runner.Options) (err error) {
+	runID, err := options.ComputeRunID()
+	if err != nil {
+		return err
+	}
+	if options.Exchange, err = exchange.Listen(runID, options.Topology.ListMachineAddresses(), options.Topology.MachineIndex); err != nil {
+		return err
+	}
+	defer func() { _ = options.Exchange.Close() }() // It has only served files.
+	if err := recordRun(command.Context(), options); err != nil {
+		return err
+	}
+	manualCheck := fmt.Sprintf("recorded in %s; pass the directories of all machines to \"shiftkv-lab check\"", options.Output)
+	// The gates of a control need every operation.
+	if options.Scenario.Cluster.IsLayoutFrozen {
+		fmt.Fprintln(command.OutOrStdout(), manualCheck)
+		return nil
+	}
+	verdict, err := partitioncheck.CheckRun(command.Context(), options.Exchange, options.Topology.MachineIndex, options.Output)
+	if err != nil {
+		return fmt.Errorf("check the run: %w\n%s", err, manualCheck)
+	}
+	if fmt.Fprintf(command.OutOrStdout(), "report.html is in the output directory of machine 0\n%s", verdict.Summary); !verdict.IsPassed {
+		return exitCodeError(exitNotPassed)
+	}
+	return nil
+}
+
+func newMeasureCommand() *cobra.Command {
+	var duration time.Duration
+	command := &cobra.Command{
+		Use:   "measure",
+		Short: "Print this machine's host steal and wake-up lag under a load like that of nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			speed, err := machinespeed.MeasureSpeed(command.Context(), duration)
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), speed)
+			}
+			return err
+		},
+	}
+	command.Flags().DurationVar(&duration, "duration", 10*time.Second, "length of the measurement")
+	return command
 }
 
 // assignCores separates the generator from the nodes, by --load-cores or else by cluster.cores. On a saturated machine

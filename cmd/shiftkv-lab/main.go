@@ -32,7 +32,7 @@ func main() {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newSplitCommand(), newSummarizeCommand(),
-		newCheckPartitionCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand())
+		newCheckPartitionCommand(), newMeasureCommand(), newCompareCommand(), newBenchCommand(), newNodeCommand())
 	err := root.Execute()
 	if code, hasCode := errors.AsType[exitCodeError](err); hasCode {
 		os.Exit(int(code))

@@ -32,6 +32,7 @@ type runFlags struct {
 	hosts                          machineHosts
 	machineIndex, loadCoreCount    int
 	startTime                      string
+	allowsInvalidRun               bool
 }
 
 func newRunCommand() *cobra.Command {
@@ -43,7 +44,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Run a scenario, and exit with 0 only if every gate held",
 		Long: "Run a scenario in a private network namespace, and exit with 0 only if every gate held.\n\n" +
 			"With --machines, run this machine's part of the scenario on its own network instead.\n" +
-			"The verdict then comes from \"shiftkv-lab check\".",
+			"The machines then check the history together, and machine 0 writes the report.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("seed") {
@@ -71,6 +72,7 @@ func newRunCommand() *cobra.Command {
 	set.StringSliceVar(&flags.hosts.flood, "flood-machines", nil, "further machines that send all floods and nothing else")
 	set.IntVar(&flags.machineIndex, "machine-index", 0, "index of this machine in --machines, --target-machines, --load-machines and --flood-machines, in this order")
 	set.StringVar(&flags.startTime, "start-time", "", "start of the schedule on all machines, in Unix seconds or RFC 3339")
+	set.BoolVar(&flags.allowsInvalidRun, "allow-invalid", false, "with --machines, continue a run that its machines are too slow for")
 	command.MarkFlagsRequiredTogether("machines", "machine-index", "start-time")
 	return command
 }
@@ -94,10 +96,8 @@ func runScenario(command *cobra.Command, scenarioPath string, flags runFlags) er
 	options.Progress = command.ErrOrStderr()
 	switch {
 	case options.Topology.IsMultiMachine():
-		if err = recordRun(command.Context(), options); err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "recorded in %s; pass the directories of all machines to \"shiftkv-lab check\"\n", options.Output)
-		}
-		return err
+		options.AllowsInvalidRun = flags.allowsInvalidRun
+		return runOnSeveralMachines(command, options)
 	case options.Scenario.HasControl:
 		return runWithControl(command, options)
 	default:

@@ -3,7 +3,6 @@ package sim_test
 import (
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
@@ -22,14 +22,7 @@ import (
 
 // drawResults returns count results that are spread over the retention period before the cluster's creation.
 func drawResults(genesis *wire.Genesis, count int) []wire.WriteRecord {
-	random, results := rand.NewPCG(1, 2), make([]wire.WriteRecord, count)
-	for position := range results {
-		result, age := &results[position], index.DefaultResultRetention/time.Duration(count)*time.Duration(count-position)
-		binary.BigEndian.PutUint64(result.ID[:], uint64(genesis.CreatedAt.Add(-age))<<16)
-		binary.BigEndian.PutUint64(result.ID[8:], random.Uint64())
-		result.Fingerprint, result.Version = random.Uint64(), 1
-	}
-	return results
+	return core.DrawInitialResults(dataShard, genesis.CreatedAt, count)
 }
 
 // newLargeStateConfig returns 24 nodes whose data shard has resultCount results, and pageCount rows with long keys.

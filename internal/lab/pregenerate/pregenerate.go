@@ -18,6 +18,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/protocol/core"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
 )
@@ -27,6 +28,8 @@ type Options struct {
 	Genesis       wire.Genesis
 	Keys          keyspace.Keyspace
 	MeanValueSize int
+	// The shards get the results of WriteRate writes a second, whose keys follow ZipfExponent.
+	WriteRate, ZipfExponent float64
 	// StartsAt is when the nodes will start. The data counts as placed at Genesis.CreatedAt.
 	StartsAt wire.Timestamp
 	// DataDirectories holds the initialized and unused directory of each local node.
@@ -46,6 +49,10 @@ func WriteDataDirectories(ctx context.Context, options Options) (err error) {
 		loaders[id], localNodes = loader, append(localNodes, id)
 	}
 	layout := core.NewInitialLayout(&options.Genesis, options.StartsAt, localNodes)
+	resultCounts := countResults(&options)
+	layout.EditState = func(state *wire.State) {
+		state.Results = core.DrawInitialResults(state.Shard, options.StartsAt, resultCounts[state.Shard])
+	}
 	keysByShard := distributeKeys(options.Keys, options.Genesis.ShardCount)
 	shards, shardContext := errgroup.WithContext(ctx)
 	shards.SetLimit(runtime.GOMAXPROCS(0))
@@ -58,6 +65,25 @@ func WriteDataDirectories(ctx context.Context, options Options) (err error) {
 		})
 	}
 	return cmp.Or(shards.Wait(), ctx.Err())
+}
+
+// countResults returns the write results that each shard holds once the load has run for longer than their retention.
+// They are most of the state of a hot shard, and a run is shorter than that.
+func countResults(options *Options) []int {
+	// The keys after this many are spread evenly enough.
+	const maxPopularKeyCount = 100_000
+	shardCount, ranking := options.Genesis.ShardCount, keyspace.NewZipf(options.Keys.PreloadedCount, options.ZipfExponent)
+	shares, remainingShare := make([]float64, shardCount+1), 1.0
+	for rank := range min(options.Keys.PreloadedCount, maxPopularKeyCount) {
+		share := ranking.GetShare(rank)
+		shares[wire.GetShard(options.Keys.GetName(history.KeyIndex(rank)), shardCount)] += share
+		remainingShare -= share
+	}
+	counts := make([]int, shardCount+1)
+	for shard := 1; shard <= shardCount; shard++ {
+		counts[shard] = int((shares[shard] + max(0, remainingShare)/float64(shardCount)) * options.WriteRate * index.DefaultResultRetention.Seconds())
+	}
+	return counts
 }
 
 // distributeKeys returns each shard's keys in ascending order, in one part for each worker.

@@ -18,9 +18,20 @@ func (d Directory) join(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
 }
 
-func (d Directory) getRecordPath() string { return d.join("run.json") }
+const recordName, packedSampleName, logExcerptName = "run.json", "samples.bin.gz", "log-excerpt.txt"
 
-func (d Directory) getPackedSamplePath() string { return d.join("samples.bin.gz") }
+// These list the files of a directory from Split, and of one from Summarize.
+var (
+	PartitionFileNames = []string{recordName, Directory("").GetHistoryPath(0)}
+	SummaryFileNames   = []string{recordName, packedSampleName, logExcerptName}
+)
+
+func (d Directory) getRecordPath() string { return d.join(recordName) }
+
+func (d Directory) getPackedSamplePath() string { return d.join(packedSampleName) }
+
+// GetCheckPath returns the path of the directory for the files that a check on several machines exchanges.
+func (d Directory) GetCheckPath() string { return d.join("check") }
 
 // GetSnapshotPath returns the path of the attacker's snapshot.
 func (d Directory) GetSnapshotPath() string { return d.join("snapshot.json.gz") }

@@ -114,12 +114,13 @@ func getClockError(records []Record) time.Duration {
 
 func buildHarnessGate(records []Record) report.Gate {
 	var problems []string
+	var abortReason string
 	for _, record := range records {
 		prefix := fmt.Sprintf("machine %d: ", record.MachineIndex)
 		for _, problem := range record.Problems {
 			problems = append(problems, prefix+problem)
 		}
-		if !record.IsComplete {
+		if abortReason = cmp.Or(abortReason, record.AbortReason); !record.HasEnded() {
 			problems = append(problems, prefix+"the run did not reach its end")
 		}
 		if record.MachineIndex != 0 && record.ClockSampleCount == 0 {
@@ -129,6 +130,9 @@ func buildHarnessGate(records []Record) report.Gate {
 	gate := report.Gate{
 		ID: "harness", Description: "Every phase completed, and no node exited by itself",
 		Limit: "no problem", Measured: "no problem", Value: float64(len(problems)), Status: report.StatusPassed,
+	}
+	if abortReason != "" {
+		gate.Status, gate.Measured = report.StatusInvalid, abortReason
 	}
 	if len(problems) > 0 {
 		gate.Status = report.StatusFailed

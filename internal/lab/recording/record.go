@@ -28,6 +28,8 @@ type Record struct {
 	SavedAt         history.Time `json:"saved_at"`
 	CompletedPhases []string     `json:"completed_phases"`
 	IsComplete      bool         `json:"is_complete"`
+	// AbortReason is set instead of IsComplete if the run was stopped because it was invalid.
+	AbortReason string `json:"abort_reason,omitempty"`
 	// ClockError bounds the difference from the clock of machine 0, over ClockSampleCount measurements.
 	ClockError       time.Duration `json:"clock_error_ns"`
 	ClockSampleCount int           `json:"clock_sample_count"`
@@ -38,6 +40,9 @@ type Record struct {
 	// Input has the faults of this machine's nodes only.
 	Input report.Input `json:"input"`
 }
+
+// HasEnded reports that the machine cannot rejoin the run.
+func (r Record) HasEnded() bool { return r.IsComplete || r.AbortReason != "" }
 
 // ReadRecord returns the record in the directory. If there is none, the error wraps os.ErrNotExist.
 func (d Directory) ReadRecord() (Record, error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
@@ -79,7 +80,24 @@ func (d Directory) Summarize(destination Directory) error {
 	}
 	writer := NewWriter(destination, record)
 	writer.AddCount(tornSampleCountName, tornCount)
-	return errors.Join(WriteFileAtomically(destination.getPackedSamplePath(), compressed.Bytes()), writer.Save(record.SavedAt))
+	return errors.Join(WriteFileAtomically(destination.getPackedSamplePath(), compressed.Bytes()), d.writeLogExcerpt(destination), writer.Save(record.SavedAt))
+}
+
+// writeLogExcerpt keeps the first lines of each node's log that report a problem, and those that report a slow read.
+func (d Directory) writeLogExcerpt(destination Directory) error {
+	const maxLineCount = 50
+	var excerpt bytes.Buffer
+	patterns := []*regexp.Regexp{regexp.MustCompile(`(?m)^(.* level=(WARN|ERROR) |panic|fatal).*\n`), regexp.MustCompile(`(?m)^.*a read was slow.*\n`)}
+	for _, path := range d.listNodeFiles("log") {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for _, pattern := range patterns {
+			excerpt.Write(bytes.Join(pattern.FindAll(content, maxLineCount), nil))
+		}
+	}
+	return WriteFileAtomically(destination.join(logExcerptName), excerpt.Bytes())
 }
 
 // visitPackedSamples has no effect unless Summarize wrote the directory.

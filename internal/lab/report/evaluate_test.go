@@ -230,8 +230,8 @@ func TestValidityOverridesOnlyTheTimingGates(t *testing.T) {
 		edit     func(*Input)
 		expected Status
 	}{
-		"lag at the limit":     {setLag(maxGeneratorLag), StatusPassed},
-		"lag over the limit":   {setLag(maxGeneratorLag + 1), StatusInvalid},
+		"lag at the limit":     {setLag(MaxGeneratorLag), StatusPassed},
+		"lag over the limit":   {setLag(MaxGeneratorLag + 1), StatusInvalid},
 		"steal at the limit":   {setSteal(0.1), StatusPassed},
 		"steal over the limit": {setSteal(0.11), StatusInvalid},
 		"lag and a miss":       {combineEdits(setLag(time.Second), editSomeReads(0, 1, 15, 15.1, setError)), StatusInvalid},

@@ -8,7 +8,7 @@ import (
 
 // A run beyond either limit measures its machines, not the cluster.
 const (
-	maxGeneratorLag = 50 * time.Millisecond
+	MaxGeneratorLag = 50 * time.Millisecond
 	maxStolenShare  = 0.1
 )
 
@@ -45,14 +45,14 @@ func decideValidity(input *Input) Validity {
 		slices.Sort(stolenShares)
 		validity.MedianStolenShare = (stolenShares[(count-1)/2] + stolenShares[count/2]) / 2
 	}
-	validity.IsValid = input.GeneratorLag <= maxGeneratorLag && validity.MedianStolenShare <= maxStolenShare
+	validity.IsValid = input.GeneratorLag <= MaxGeneratorLag && validity.MedianStolenShare <= maxStolenShare
 	return validity
 }
 
 // String gives the figures with their limits.
 func (v Validity) String() string {
 	return fmt.Sprintf("generator lag %.0f ms at p99.9 (limit %d), host steal %.1f%% (limit %.0f%%); busiest machine %.0f%% busy, busiest generator %.0f%% of its machine",
-		v.GeneratorLag, maxGeneratorLag.Milliseconds(), 100*v.MedianStolenShare, 100*maxStolenShare, 100*v.MaxBusyShare, 100*v.MaxGeneratorShare)
+		v.GeneratorLag, MaxGeneratorLag.Milliseconds(), 100*v.MedianStolenShare, 100*maxStolenShare, 100*v.MaxBusyShare, 100*v.MaxGeneratorShare)
 }
 
 // applyToGates withdraws the verdicts of an invalid run, the passes too. The measured values remain.

@@ -132,6 +132,7 @@ func (r *runner) runLoadPhases(ctx context.Context, snapshot attacker.Snapshot) 
 		defer r.recordFloodCounts()
 	}
 	if r.generator != nil {
+		r.loadGenerator.Store(r.generator)
 		load.Go(func() { r.generator.RunLoad(ctx) })
 		load.Go(func() { r.generator.RunShardFlood(ctx, snapshot.GetShardCount()) })
 	}

@@ -17,6 +17,7 @@ func (r *runner) pregenerateKeys(ctx context.Context) error {
 	}
 	options := pregenerate.Options{
 		Genesis: r.cluster.BuildGenesis(), Keys: keyspace.Keyspace{Seed: r.Scenario.Seed, PreloadedCount: keys.Count},
+		WriteRate: r.Scenario.Workload.WritesPerNode * float64(r.Scenario.NodeCount), ZipfExponent: r.Scenario.Workload.ZipfExponent,
 		MeanValueSize: keys.MeanValueSize, StartsAt: wire.NewTimestamp(r.StartTime), DataDirectories: map[wire.NodeID]string{},
 	}
 	for _, node := range r.localNodes {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,7 +20,6 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/report"
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
-	"github.com/jorvik-press/shiftkv/internal/lab/topology"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -29,7 +27,7 @@ const clockMeasurementInterval = 5 * time.Second
 
 // openRecord continues the record in the output directory if it is from this run, and otherwise starts one.
 func (r *runner) openRecord(context.Context) error {
-	runID, err := r.computeRunID()
+	runID, err := r.ComputeRunID()
 	if err != nil {
 		return err
 	}
@@ -48,7 +46,7 @@ func (r *runner) openRecord(context.Context) error {
 		return err
 	case record.RunID == runID && record.MachineIndex != r.Topology.MachineIndex:
 		return fmt.Errorf("%s is the output directory of machine %d", r.Output, record.MachineIndex)
-	case record.RunID == runID && record.IsComplete:
+	case record.RunID == runID && record.HasEnded():
 		return fmt.Errorf("the run in %s is already complete", r.Output)
 	case r.Topology.IsMultiMachine() && time.Now().After(r.getScheduleEnd()):
 		return fmt.Errorf("the schedule ended at %s", r.getScheduleEnd().Format(time.RFC3339))
@@ -64,9 +62,9 @@ func (r *runner) openRecord(context.Context) error {
 	return nil
 }
 
-// computeRunID hashes everything that the machines of a run must agree on.
-func (r *runner) computeRunID() (string, error) {
-	encoded, err := json.Marshal([]any{r.Scenario, r.Topology.Machines, r.Topology.Nodes, r.StartTime.UnixNano()})
+// ComputeRunID hashes everything that the machines of a run must agree on.
+func (o Options) ComputeRunID() (string, error) {
+	encoded, err := json.Marshal([]any{o.Scenario, o.Topology.Machines, o.Topology.Nodes, o.StartTime.UnixNano()})
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:16]), err
 }
@@ -156,7 +154,7 @@ func (r *runner) startClockMeasurement(ctx context.Context) error {
 	if !r.Topology.IsMultiMachine() {
 		return nil
 	}
-	server := netip.AddrPortFrom(r.Topology.Machines[0], topology.ClockPort)
+	server := r.Topology.ListMachineAddresses()[0]
 	if r.Topology.MachineIndex == 0 {
 		connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(server))
 		if err != nil {

@@ -2,6 +2,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,11 +12,14 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/lab/exchange"
 	"github.com/jorvik-press/shiftkv/internal/lab/firewall"
 	"github.com/jorvik-press/shiftkv/internal/lab/flood"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
+	"github.com/jorvik-press/shiftkv/internal/lab/machinespeed"
 	"github.com/jorvik-press/shiftkv/internal/lab/provision"
 	"github.com/jorvik-press/shiftkv/internal/lab/recording"
 	"github.com/jorvik-press/shiftkv/internal/lab/scenario"
@@ -38,6 +42,9 @@ type Options struct {
 	// NodeCommand runs labnode.Run, given the paths of labnode.Options as further arguments.
 	NodeCommand []string
 	Progress    io.Writer
+	// Exchange is nil on one machine. Otherwise the run stops once its figures make it invalid, unless AllowsInvalidRun is set.
+	Exchange         *exchange.Exchange
+	AllowsInvalidRun bool
 }
 
 type runner struct {
@@ -58,6 +65,12 @@ type runner struct {
 	// floodSender is nil on a machine that sends no flood, and recorder on one that sends nothing.
 	floodSender *flood.Sender
 	recorder    *history.Recorder
+	// loadGenerator is generator once the load has started, and attackCounters is from the start of the attack phase.
+	loadGenerator  atomic.Pointer[workload.Generator]
+	attackCounters atomic.Pointer[machinespeed.Counters]
+	// abortRun sets abortedAt, and cancels the phases.
+	abortRun  func(cause error)
+	abortedAt atomic.Pointer[time.Time]
 	// phaseEnd is the end of the latest phase.
 	phaseEnd time.Time
 	// background has the goroutines that end with the context of the phases.
@@ -67,9 +80,9 @@ type runner struct {
 }
 
 // Run executes the scenario, and writes what it observed to options.Output. It changes the firewall of the
-// current network namespace. It returns an error if the run could not reach its end; a run that reached it
-// may still fail its gates.
-func Run(ctx context.Context, options Options) (err error) {
+// current network namespace. It returns an error if the run could not reach its end, unless it was stopped as
+// invalid after its start. A run without an error may still fail its gates.
+func Run(parent context.Context, options Options) (err error) {
 	if options.Scenario.Probing != nil && options.Topology.IsMultiMachine() {
 		return errors.New("a scenario with probing needs a single machine, because its blocked sets are not known in advance")
 	}
@@ -80,28 +93,36 @@ func Run(ctx context.Context, options Options) (err error) {
 		Options: options, logger: log.New(options.Progress, "", log.Ltime), phaseEnd: options.StartTime,
 		localNodes: options.Topology.GetLocalNodes(), processes: map[wire.NodeID]*supervisor.Process{},
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(parent)
+	r.abortRun = func(cause error) {
+		r.abortedAt.Store(new(time.Now()))
+		cancel(cause)
+	}
 	defer func() {
-		cancel()
+		cancel(nil)
 		r.background.Wait()
 		for index := len(r.cleanups) - 1; index >= 0; index-- {
 			err = errors.Join(err, r.cleanups[index]())
 		}
 	}()
 	for _, setUp := range []func(context.Context) error{
-		r.openRecord, r.createCluster, r.configureClientTLS, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes, r.startScrapes,
+		r.openRecord, r.startValidityMonitor, r.createCluster, r.configureClientTLS, r.openFirewall, r.createGenerator, r.startClockMeasurement, r.startNodes, r.startScrapes,
 	} {
 		if err := setUp(ctx); err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
 	r.addCleanup(r.saveRecord)
 	r.repeatInBackground(ctx, time.Second, func() { r.reportProblem(r.saveRecord()) })
-	if err := r.runPhases(ctx); err != nil {
+	switch err := r.runPhases(ctx); {
+	case errors.Is(context.Cause(ctx), errInvalidRun):
+		r.recordAbort(parent, context.Cause(ctx))
+	case err != nil:
 		r.record.AddProblem(err)
 		return err
+	default:
+		r.record.AccessRecord(func(record *recording.Record) { record.IsComplete = true })
 	}
-	r.record.AccessRecord(func(record *recording.Record) { record.IsComplete = true })
 	return nil
 }
 
@@ -134,9 +155,9 @@ func (r *runner) saveRecord() error {
 func (r *runner) createCluster(ctx context.Context) error {
 	r.addCleanup(func() error {
 		// A machine that was interrupted may rejoin the others, and then needs its data.
-		isComplete := false
-		r.record.AccessRecord(func(record *recording.Record) { isComplete = record.IsComplete })
-		if r.Topology.IsMultiMachine() && !isComplete {
+		hasEnded := r.abortedAt.Load() != nil
+		r.record.AccessRecord(func(record *recording.Record) { hasEnded = hasEnded || record.IsComplete })
+		if r.Topology.IsMultiMachine() && !hasEnded {
 			return nil
 		}
 		return os.RemoveAll(r.cluster.Directory)

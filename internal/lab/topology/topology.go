@@ -14,7 +14,8 @@ import (
 // Every port is below 16384, so none is an ephemeral port. The nodes of one machine use consecutive ports
 // from each base.
 const (
-	ClockPort          = 6999
+	// MachinePort is for clock probes over UDP, and for the exchange of files over TCP.
+	MachinePort        = 6999
 	publicBasePort     = 7000
 	FirstPeerPort      = 9000
 	LastPeerPort       = FirstPeerPort + maxNodesPerMachine - 1
@@ -168,6 +169,14 @@ func (t Topology) EnableTLS() Topology {
 
 // IsMultiMachine reports whether the run has a machine list and a fixed schedule.
 func (t Topology) IsMultiMachine() bool { return len(t.Machines) > 0 }
+
+// ListMachineAddresses returns the MachinePort of each machine.
+func (t Topology) ListMachineAddresses() (addresses []netip.AddrPort) {
+	for _, machine := range t.Machines {
+		addresses = append(addresses, netip.AddrPortFrom(machine, MachinePort))
+	}
+	return addresses
+}
 
 // IsLocal reports whether the node runs on this machine.
 func (t Topology) IsLocal(id wire.NodeID) bool { return t.Nodes[id].MachineIndex == t.MachineIndex }

@@ -12,7 +12,7 @@ func TestMultiMachineAssignsDistinctPortsAndSplitsTheLoad(t *testing.T) {
 		if actual := [2]int{len(topology.GetLocalNodes()), topology.LoadIndex}; err != nil || actual != expected {
 			t.Fatalf("machine %d has node count and load index %v, expected %v: %v", index, actual, expected, err)
 		}
-		isUsed := map[uint16]bool{ClockPort: true}
+		isUsed := map[uint16]bool{MachinePort: true}
 		for _, node := range topology.GetLocalNodes() {
 			for _, port := range []uint16{node.Public.Port(), node.Peer.Port(), node.Admin.Port()} {
 				if isUsed[port] || port >= 16384 {

@@ -33,3 +33,21 @@ func (g *Generator) GetLag() time.Duration {
 	}
 	return 0
 }
+
+// CountLateOperations returns the legitimate operations that started over maxLag late, and how many it expects in all if
+// the load lasts for remaining more. That estimate errs on the high side.
+func (g *Generator) CountLateOperations(maxLag, remaining time.Duration) (lateCount, expectedCount int) {
+	for index := range g.lag {
+		count := int(g.lag[index].Load())
+		if expectedCount += count; time.Duration(index)*lagResolution > maxLag {
+			lateCount += count
+		}
+	}
+	readFactor := 1.0
+	for _, burst := range g.workload.Bursts {
+		readFactor = max(readFactor, burst.ReadFactor)
+	}
+	rate := g.scaleRate(g.workload.ReadsPerNode*readFactor + g.workload.WritesPerNode)
+	keys := g.config.Scenario.Keys
+	return lateCount, expectedCount + int(rate*max(0, remaining.Seconds())) + min(keys.Count, keys.SweepCount)/g.config.Count
+}

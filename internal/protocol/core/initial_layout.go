@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
 	"github.com/jorvik-press/shiftkv/internal/protocol/env"
@@ -51,6 +52,18 @@ func NewInitialLayout(genesis *wire.Genesis, startsAt wire.Timestamp, localNodes
 		l.isLocal[id] = true
 	}
 	return l
+}
+
+// DrawInitialResults returns count write results of shard that are spread over the retention period before startsAt.
+func DrawInitialResults(shard wire.ShardID, startsAt wire.Timestamp, count int) []wire.WriteRecord {
+	random, results := rand.NewPCG(uint64(shard), 2), make([]wire.WriteRecord, count)
+	for position := range results {
+		result, age := &results[position], index.DefaultResultRetention/time.Duration(count)*time.Duration(count-position)
+		binary.BigEndian.PutUint64(result.ID[:], uint64(startsAt.Add(-age))<<16)
+		binary.BigEndian.PutUint64(result.ID[8:], random.Uint64())
+		result.Fingerprint, result.Version = random.Uint64(), 1
+	}
+	return results
 }
 
 // SetGroupSize replaces the default size of the first groups, for a cluster with Tuning.GroupSize.
