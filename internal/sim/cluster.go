@@ -32,6 +32,8 @@ type Config struct {
 	MemoryLimit int64
 	// ZoneCount, unless zero, distributes the nodes evenly over that many zones.
 	ZoneCount int
+	// PerformsNodeSteps makes nodes replace their keys and join when their entries say so. Otherwise a script commits that.
+	PerformsNodeSteps bool
 	// GetInitialRecords, unless nil, returns what the disks hold before the first start.
 	GetInitialRecords func(*wire.Genesis) map[wire.NodeID][]env.Mutation
 	// Trace, unless nil, receives the logs of the nodes, the faults and the client operations.
@@ -245,7 +247,9 @@ func (c *Cluster) Start(id wire.NodeID) error {
 			done()
 		})
 		started.protocol = protocol
-		protocol.StartNodeSteps(stepHost{started, environment})
+		if c.Config.PerformsNodeSteps {
+			protocol.StartNodeSteps(stepHost{started, environment})
+		}
 		return protocol.HandleMessage, nil
 	})
 }

@@ -16,6 +16,12 @@ import (
 
 var offboardNodeCount = flag.Int("offboard-nodes", 128, "the number of nodes of TestKeysAreReplacedUnderAttack")
 
+func newNodeStepConfig() sim.Config {
+	config := newConfig()
+	config.PerformsNodeSteps = true
+	return config
+}
+
 // requestSteps adds steps to the entries of nodes, and returns the catalog version.
 func (f *fixture) requestSteps(steps wire.NodeSteps, isDraining bool, nodes ...wire.NodeID) wire.Version {
 	var update api.CatalogUpdate
@@ -55,7 +61,7 @@ func TestKeysAreReplacedUnderAttack(t *testing.T) {
 	const keyCount, timeout = 200, 5 * time.Minute
 	nodeCount := *offboardNodeCount
 	f := newFixture(t, sim.Config{
-		Seed: 1, NodeCount: nodeCount, ShardCount: placement.GetShardCount(nodeCount), CacheSize: 1 << 20,
+		Seed: 1, NodeCount: nodeCount, ShardCount: placement.GetShardCount(nodeCount), CacheSize: 1 << 20, PerformsNodeSteps: true,
 		Settings: wire.Settings{EpochDuration: time.Minute, RelocationPeriod: 24 * time.Hour},
 	})
 	f.MaxEventCount = math.MaxInt
@@ -103,7 +109,7 @@ func TestKeysAreReplacedUnderAttack(t *testing.T) {
 }
 
 func TestKeyInUseStaysInTheCatalogDespiteCrashesAndLateRequests(t *testing.T) {
-	runOnSeeds(t, newConfig(), 8, func(f *fixture) {
+	runOnSeeds(t, newNodeStepConfig(), 8, func(f *fixture) {
 		nodes := f.ListNodes()
 		f.Network.Conditions.DuplicationRate = 0.2
 		delayed := dropMessages(f, func(message, *wire.NodeStepRequest) bool { return f.Random.IntN(3) == 0 })
@@ -126,7 +132,7 @@ func TestKeyInUseStaysInTheCatalogDespiteCrashesAndLateRequests(t *testing.T) {
 }
 
 func TestLateStepDoesNotUndoALaterRequest(t *testing.T) {
-	f := startFixture(t, newConfig())
+	f := startFixture(t, newNodeStepConfig())
 	requests := dropMessages(f, func(message, *wire.NodeStepRequest) bool { return true })
 	sender := excludeNodes(f.ListNodes()[1:], f.GetNode(0).GetNodeStatus().Directory[wire.SystemShard].Members...)[0]
 	f.requestSteps(wire.KeyReplacementSteps, false, sender)
@@ -140,7 +146,7 @@ func TestLateStepDoesNotUndoALaterRequest(t *testing.T) {
 
 func TestNodesJoinInBatchesAndOnlyWithPeerTCP(t *testing.T) {
 	const activeCount, blocked = 16, 63
-	config := newConfig()
+	config := newNodeStepConfig()
 	config.NodeCount = blocked + 1
 	f := startFixture(t, config)
 	f.Network.IsStreamBlocked = func(from, to wire.NodeID) bool { return from == blocked || to == blocked }

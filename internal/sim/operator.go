@@ -58,7 +58,7 @@ func (s *scenario) addOperator(random *rand.Rand) {
 	}
 	// admin.Service assumes the default copy count.
 	tuning.CopyCount, tuning.RecentBudget = placement.MaxCopyCount, drawElement(random, 64, 256, 2<<10)
-	config.ZoneCount = drawElement(random, 1, 1, 2, 3, 4)
+	config.ZoneCount, config.PerformsNodeSteps = drawElement(random, 1, 1, 2, 3, 4), true
 	config.Settings.EpochDuration *= time.Duration(drawElement(random, 1, 1, 3))
 	config.Settings.RelocationPeriod = drawElement(random, 10*time.Second, time.Minute, 1000*time.Hour)
 	s.Workload.KeyCount /= drawElement(random, 1, 4)

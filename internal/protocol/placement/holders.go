@@ -12,7 +12,7 @@ import (
 func GetMinCopiesOutsideZone(nodeCount, zoneSize, copyCount int) int {
 	const maxLoadFactor = 4
 	outsideCount := nodeCount - zoneSize
-	if outsideCount*MaxCopyCount*maxLoadFactor < nodeCount {
+	if outsideCount == 0 || outsideCount*MaxCopyCount*maxLoadFactor < nodeCount {
 		return 0
 	}
 	return min(max(copyCount*outsideCount/nodeCount/2, 1), 4)
