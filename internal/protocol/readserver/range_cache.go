@@ -17,7 +17,7 @@ const (
 	// A first reply often takes longer than the interval between two batches.
 	maxExtensionCount = 2
 	// rangeLifetime exceeds a turn. It bounds the age of the holder lists, which an update does not renew. No answer depends on it.
-	rangeLifetime = 8 * time.Second
+	rangeLifetime = 8 * shardTurnDuration
 )
 
 // rangeCache holds the locations of the ranges that this node relays, so that a batch costs a member one operation

@@ -14,9 +14,9 @@ const (
 	// A hot shard has a relay and a range for each nodesPerRelay nodes, up to maxRelayCount. Whatever keys are read,
 	// that bounds the batches that its members receive.
 	nodesPerRelay, maxRelayCount = 8, 128
-	// Each node has about one turn as a shard's relay in relayCycleDuration, so a turn has the same number of reads
-	// in a cluster of any size. Each turn costs the members the bytes of a range.
-	relayCycleDuration = 32 * time.Second
+	// shardTurnDuration is how long a node is one of a shard's relays. Each turn costs the members the bytes of a range,
+	// and a longer one would load single nodes too much when the ranges are read unevenly.
+	shardTurnDuration = time.Second
 	// laneDistance separates the lanes of one key by more nodes than a lane advances in 10 s.
 	laneDistance = 101
 	// The first sharedAttemptCount attempts of a read go to the relay of its range and to that relay's standby. Later ones
@@ -93,7 +93,7 @@ func (s *Server) listRelays(route *relayRoute, group wire.GroupID) []wire.NodeID
 	order, offsets := s.directory.Catalog.Roster.Order, rand.NewPCG(route.seed, uint64(group))
 	turnMillis := uint64(groupclient.SlotDuration.Milliseconds())
 	if route.kind == wire.RelayForShard {
-		turnMillis = uint64(int(relayCycleDuration.Milliseconds()) * s.getRelayCount() / max(len(order), nodesPerRelay))
+		turnMillis = uint64(shardTurnDuration.Milliseconds())
 	}
 	// Each relay has a phase of its own, so that the ranges are not all fetched at once.
 	turn := (uint64(s.endpoint.GetTimestamp()) + offsets.Uint64()%turnMillis) / turnMillis
