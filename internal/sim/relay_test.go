@@ -165,3 +165,12 @@ func TestTwoSilentRelaysTakeAThirdOfTheReadTimeout(t *testing.T) {
 	f.requireValue(via, 0, write)
 	f.require(silentCount == 3 && f.Now()-startedAt < api.ReadTimeout/3, "the read asked %d relays and took %v", silentCount, f.Now()-startedAt)
 }
+
+func TestShardRelayLeavesLargerValuesToTheCoordinator(t *testing.T) {
+	for size, expectsValue := range map[int]bool{2 << 10: true, 8 << 10: false} {
+		s := startRelayScript(t, wire.RelayForShard, 1)
+		s.save(s.NewPut(0, size))
+		reply, _ := s.waitForReply(s.startRead(0)).(*wire.ReadReply)
+		s.require(reply != nil && (len(reply.Value) == size) == expectsValue && (reply.Reference == nil) == expectsValue, "for %d bytes the reply is %+v", size, reply)
+	}
+}

@@ -39,7 +39,7 @@ func TestSeeds(t *testing.T) {
 		}
 		options.Trace = os.Stdout
 	}
-	if report := runSeeds(t, first, count, options); count >= quickSeedCount && report.Counters.RangeReads == 0 {
+	if report := runSeeds(t, first, count, options); count >= quickSeedCount && report.RangeReads == 0 {
 		t.Errorf("no relay answered from a cached range in %d seeds", count)
 	}
 }

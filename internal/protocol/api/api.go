@@ -113,7 +113,7 @@ type ReadRequest struct {
 	OmitValue bool
 	// KnownVersion omits the value if it is still the current version.
 	KnownVersion wire.Version
-	// DeferLargeValue sets ReadResult.FetchValue instead of fetching a value of over MaxAttachedValueSize.
+	// DeferLargeValue sets ReadResult.FetchValue instead of fetching a value that has not arrived with its version.
 	DeferLargeValue bool
 	Origin          Origin
 }

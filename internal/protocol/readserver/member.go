@@ -16,6 +16,7 @@ const (
 	resolveTimeout = 900 * time.Millisecond
 	// These delay a wire.WaitNotice. That of a relay comes later, so that it can pass on a member's.
 	memberNoticeDelay, relayNoticeDelay = 250 * time.Millisecond, 350 * time.Millisecond
+	maxShardRelayValueSize              = 2 << 10
 	// maxRangeUpdateSize lets an update fit the datagrams of one message. Above maxRangeByteRate, an update has
 	// at most minRangeUpdateSize, so a range that is written heavily ceases to be cached.
 	maxRangeUpdateSize, minRangeUpdateSize = 56 << 10, 2 << 10
@@ -159,7 +160,7 @@ func (s *Server) attachValue(operation pstore.Operation, request *wire.ReadReque
 	case !NeedsValue(request, reply.Version):
 	case record.Value == nil:
 		reply.Value = record.Inline
-	case record.Value.Size > api.MaxAttachedValueSize:
+	case record.Value.Size > getMaxAttachedSize(request.Relay):
 		reply.Reference = record.Value
 	default:
 		operation.Trace.BeginWait(wire.WaitValue)
@@ -173,6 +174,15 @@ func (s *Server) attachValue(operation pstore.Operation, request *wire.ReadReque
 		return
 	}
 	done(reply)
+}
+
+// getMaxAttachedSize returns the largest value that a member or a relay fetches itself. The few relays of a shard merge
+// hardly any reads, so larger values would fill their links for no gain.
+func getMaxAttachedSize(kind wire.RelayKind) uint32 {
+	if kind == wire.RelayForShard {
+		return maxShardRelayValueSize
+	}
+	return api.MaxAttachedValueSize
 }
 
 // NeedsValue reports whether the answer to request includes the value of version.
