@@ -438,6 +438,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | New nodes without TCP to the old ones joined | open, in whole or in part | [nodes-join-without-tcp](bug-nodes-join-without-tcp.md) |
 | Unstarted nodes left gaps in the survey gauges | fixed | [joining-nodes-silence-survey](bug-joining-nodes-silence-survey.md) |
 | A member that was down during two rotations never got the state | fixed | [install-and-precopy-cancel-each-other](bug-install-and-precopy-cancel-each-other.md) |
+| Intact disks refilled after a proposal had timed out | fixed | [intact-disks-refill](bug-intact-disks-refill.md) |
 | A rejected proposal dropped the receipts of other writes | fixed | [rejected-proposal-drops-receipts](bug-rejected-proposal-drops-receipts.md) |
 | A slow or distant link counted as blocked TCP | open, in whole or in part | [slow-link-counts-as-blocked-tcp](bug-slow-link-counts-as-blocked-tcp.md) |
 | Scrapes sustained an outage after a partition | fixed | [scrapes-sustain-outage](bug-scrapes-sustain-outage.md) |

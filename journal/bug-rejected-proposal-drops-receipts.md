@@ -9,6 +9,8 @@ proposed then committed its reference without receipts. Until a later receipt of
 
 **Fix.** The receipts stay after a status that does not imply a commit, in direct and in relayed proposals.
 
+Later, each operation came to own its receipts, which removed that list ([copies.md](copies.md#who-owns-a-copy-sequence)).
+
 **Cost.** The next proposal repeats those receipts, as it does after a timeout.
 
-**Test.** `TestReceiptsOfARejectedProposalAreCommittedWithTheirReference` in `internal/sim`.
+**Test.** `TestCopySequencesOfARejectedProposalAreCommittedWithTheirReference` in `internal/sim`.

@@ -37,7 +37,72 @@ requests, 89 KB with the replies, and inspected no page. At full scale, calculat
 | Receipts in the state, and 4 bytes in each row | 0.8 and 1.7 |
 | 16 starts a second, at 512 requests each | 0.1, or 2.7 if no read shares their barriers |
 
-A refill still visits every row of the shard, but a page's holder filters it: about 400 bytes instead of 12 KB.
+## Who owns a copy sequence
+
+Receipts are now called copy sequences. At first each node collected them for each shard, and sent all with any proposal until one
+committed. That list caused two bugs: [it lost sequences](bug-rejected-proposal-drops-receipts.md), and
+[it sent stale ones](bug-intact-disks-refill.md).
+
+| Option | Verdict |
+|---|---|
+| Count the running operations, and clear the list at zero | A prototype passed the test, but a busy coordinator never reaches zero. |
+| An unencoded field in the reference | Not built. The references to a page's values are not in the command, and every row in memory would grow. |
+| **A put returns its sequences, and its operation proposes them** | The list, its callback and the statuses that imply a commit are gone. |
+
+An operation could now forget its sequences, so the simulator reads them from the writes to the disks, and fails if the first command
+that lists a copy lacks its own. Removing them from writes, merged writes, offloads, pages, relocated values, imports, repairs or
+salvage failed an existing test each time. Clusters that start with generated content are not checked.
+
+`TestRefillsAfterRollingCrashes` restarts 30 of 128 nodes with intact disks, while 12 others lose 70% or all of their packets. Before the change,
+2 of 12 such runs had 3 needless refills each, and afterwards none had any. Four runs without an attack had none either way. That is weak
+evidence by itself: one stale proposal decides a run, and at c3d337a two runs had 18 and 24. Four further attacked runs, with restarts after 1 s and
+over 600 relocations each, had no refill after the change.
+
+## Sharing the scan of a refill
+
+A refill had each page inspected for itself: 1.5 million pages for one empty disk at full scale. The 363 nodes above sent five times the read load.
+
+| Option | Verdict |
+|---|---|
+| A filter of holders in each row | Not built. A node holds a value in about 40% of all pages, and every rotation would copy the filters. |
+| A page's holder sends its results to each node | Not built. It also saves only 60% of the messages. |
+| The clock selects the batch | Not built. A node that misses one waits for a whole cycle, or scans alone. |
+| **A member collects the requests, and inspects the batch that most need** | Below. [The protocol](../docs/protocol.md#refill) has the rules. |
+
+`TestRefillCost` empties disks within 3 s, in the simulator, with one seed. The time until ready includes a fixed 5 s. The last column has all maintenance
+bytes of the busiest other node, until the last refill ends. Each cell has the figure before and after the change.
+
+| Nodes, shards, pages | Empty | Attacked | Inspections | Median time, s | Busiest node, KB |
+|---|---|---|---|---|---|
+| 1,024, 32, 4,450 | 1 | none | 4,450, 4,392 | 8.2, 7.7 | 33, 62 |
+| | 1 | 10% blocked | 4,523, 4,877 | 9.6, 7.8 | 41, 69 |
+| | 92 | none | 428,413, 11,523 | 8.5, 7.6 | 415, 1,581 |
+| | 92 | 10% blocked | 436,807, 13,932 | 9.1, 7.6 | 430, 2,216 |
+| 512, 4, 2,668 | 1 | none | 2,668, 2,591 | 7.2, 6.6 | 14, 290 |
+| | 1 | 10% lose 70% | 2,707, 2,781 | 8.3, 6.9 | 81, 286 |
+| | 4 | none | 10,706, 6,398 | 7.2, 6.6 | 23, 635 |
+| | 46 | none | 128,081, 4,890 | 7.3, 15.4 | 393, 1,902 |
+| | 46 | 10% blocked | 130,592, 5,909 | 7.5, 15.5 | 321, 2,013 |
+| | 46 | 10% lose 70% | 130,387, 6,179 | 7.5, 15.8 | 312, 2,448 |
+
+Four refills of 1.6 s hardly overlap, so they share little. A single refill is faster, as it waits for the next batch while it restores one.
+
+The cost is that the replies meet at one member, and with many waiters a reply is most of its page. So the member changes every few seconds, and
+pauses to receive at most 512 KB/s for a shard beyond the bytes of one waiter. Without the pause, the 46 nodes took 6.5 s instead of 15.4 s, but
+there were 8,563 inspections, and the busiest node received 5,381 KB. The pause stays, because that member serves reads too.
+
+The worst case is a long scan of one shard. With 1,024 nodes, 10% blocked, and 92 empty disks within 40 s, its 4,445 pages had 22,586 inspections.
+The median refill took 82 s, and the busiest other node received 3.7 MB in two minutes, about 30 KB/s.
+
+At full scale, calculated, 363 empty disks need 1.5 million inspections for each of two to five passes, instead of 545 million. A member then receives
+about 190 KB/s during its slot of 4 s, which is one in 37. If they all refill one shard, the pause makes that take about 5 minutes instead of 12 s.
+The fetches remain, one for each lost copy, and are now most of the requests.
+
+A held request cannot tell a slow member from a blocked one, so a ping goes with the first request to each member and with each repeat.
+Refill and scrub had a loop each, and are now one kind of scan.
+
+On 20 real processes with 12,000 values of 5 KB, 8 nodes got empty disks and 8 old ones, two at a time and under writes. Each pair was complete after 6 to 8 s.
+All 2,555 sampled copies existed, and the 4 nodes that restarted with intact disks refilled nothing.
 
 ## Restoring and moving
 

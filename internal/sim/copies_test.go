@@ -95,14 +95,16 @@ func TestRestartWithCurrentDiskReadsNoPage(t *testing.T) {
 	f.putKeys(40, objectSize)
 	f.RunFor(time.Second)
 	node := f.getNonMembers()[0]
-	inventories := recordMessages(f, func(sent message, _ *wire.InventoryRequest) bool { return sent.from == node })
+	comparisons := recordMessages(f, func(sent message, _ *wire.CopySequenceRequest) bool { return sent.from == node })
+	inventories := recordMessages[*wire.InventoryRequest](f, nil)
 	gets, inspections := recordMessages[*wire.GetRequest](f, nil), recordMessages[*wire.InspectPageRequest](f, nil)
 	f.Restart(node)
 	f.RunFor(100 * time.Millisecond)
 	f.require(!f.getReport(node).IsRefilling, "node %d has not verified its copies", node)
 	f.RunFor(time.Minute)
-	f.require(len(inventories.messages) == 2 && len(gets.messages)+len(inspections.messages) == 0,
-		"got %d inventories, %d gets and %d inspections, expected only 2 inventories", len(inventories.messages), len(gets.messages), len(inspections.messages))
+	f.require(len(comparisons.messages) == 2 && len(inventories.messages)+len(gets.messages)+len(inspections.messages) == 0,
+		"got %d comparisons, %d inventories, %d gets and %d inspections, expected only 2 comparisons",
+		len(comparisons.messages), len(inventories.messages), len(gets.messages), len(inspections.messages))
 }
 
 func TestEmptyDiskIsReadyOnceItHasEveryReachableCopy(t *testing.T) {
@@ -170,6 +172,8 @@ func TestEveryValueHasACopyOutsideALargeZone(t *testing.T) {
 	smallZone[0].Zone, smallZone[1].Zone = "small", "small"
 	f.updateCatalog(api.CatalogUpdate{PutNodes: smallZone, EndAbsences: []wire.NodeID{0}})
 	f.RunFor(10 * time.Second)
+	// A commit needs a member in the small zone, which the frozen group may lack.
+	f.rotate(1)
 	requireSpread := func(write *sim.Write) {
 		nodes := f.listNodesWithValue(write)
 		f.require(len(nodes) >= 3 && nodes[0] < 2, "%s is on nodes %v, expected one of the small zone", write.Request.Key, nodes)

@@ -48,7 +48,7 @@ func TestIntactDiskIsNotRefilledAfterAProposalTimesOut(t *testing.T) {
 			f.Restart(holder)
 			restartedAt, refillDelay, shards := f.Now(), time.Duration(0), map[wire.ShardID]bool{}
 			inventories := recordMessages(f, func(sent message, request *wire.InventoryRequest) bool {
-				if sent.from != holder || request.PageCount == 0 {
+				if sent.from != holder {
 					return false
 				}
 				if len(shards) == 0 {
@@ -118,12 +118,10 @@ func TestRefillsAfterRollingCrashes(t *testing.T) {
 				}
 				refilledShards := map[wire.NodeID]map[wire.ShardID]bool{}
 				recordMessages(f, func(sent message, request *wire.InventoryRequest) bool {
-					if request.PageCount > 0 {
-						if refilledShards[sent.from] == nil {
-							refilledShards[sent.from] = map[wire.ShardID]bool{}
-						}
-						refilledShards[sent.from][request.Group.Shard] = true
+					if refilledShards[sent.from] == nil {
+						refilledShards[sent.from] = map[wire.ShardID]bool{}
 					}
+					refilledShards[sent.from][request.Group.Shard] = true
 					return false
 				})
 				type holderShard struct {

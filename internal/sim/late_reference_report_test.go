@@ -31,10 +31,10 @@ func TestReportUsesTheLastComparisonIfAShardDoesNotAnswer(t *testing.T) {
 	holder := f.getNonMembers()[0]
 	f.Restart(holder)
 	f.RunFor(2 * time.Second)
-	requests := dropMessages(f, func(sent message, _ *wire.InventoryRequest) bool { return sent.from == holder })
+	requests := dropMessages(f, func(sent message, _ *wire.CopySequenceRequest) bool { return sent.from == holder })
 	startTime := f.Now()
 	report := f.collectReport(holder)
-	f.require(len(requests.messages) > 0, "node %d sent no InventoryRequest", holder)
+	f.require(len(requests.messages) > 0, "node %d sent no CopySequenceRequest", holder)
 	f.require(!report.IsRefilling && f.Now()-startTime < time.Second, "the report is %+v after %v", report, f.Now()-startTime)
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +72,23 @@ func TestCopyOfALateReferenceIsRefilled(t *testing.T) {
 			f.requireListedCopies([]*sim.Write{write, later}, 10)
 		})
 	}
+}
+
+// The refill has passed the key when its reference commits. A later copy sequence of the same process has committed
+// before, so no comparison reveals that reference.
+func TestRefillBeforeTheSecondComparisonIsRepeated(t *testing.T) {
+	f := startFixture(t, newCopiesConfig(10))
+	f.RunFor(verificationTimeout)
+	node := f.getNonMembers()[0]
+	rollBackDisk := f.saveDisks(node)
+	write, command := f.holdWrite(f.getNonMembers()[1])
+	later := f.save(f.NewPut(1, objectSize))
+	rollBackDisk()
+	f.RunFor(10 * time.Second)
+	f.require(!f.getReport(node).IsRefilling && slices.Contains(f.listNodesWithValue(later), node), "node %d has not refilled", node)
+	f.require(f.propose(command) == wire.StatusApplied, "the write was not applied")
+	f.RunFor(verificationTimeout)
+	f.requireListedCopies([]*sim.Write{write, later}, 10)
 }
 
 // The first disk has an uncommitted copy sequence, and returns after an empty disk has taken a copy in its place.

@@ -17,6 +17,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/nodesteps"
 	"github.com/jorvik-press/shiftkv/internal/protocol/pstore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/readserver"
+	"github.com/jorvik-press/shiftkv/internal/protocol/refill"
 	"github.com/jorvik-press/shiftkv/internal/protocol/restore"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/tstore"
@@ -83,6 +84,8 @@ type Node struct {
 	directory    *directory.Directory
 	store        *tstore.Store
 	maintainer   *maintenance.Maintainer
+	refiller     *refill.Refiller
+	verifier     *refill.Verifier
 	clusterID    wire.ClusterID
 	hasNewDisk   bool
 	isReady      bool
@@ -137,6 +140,9 @@ func New(environment env.Env, config Config) (*Node, error) {
 		PageSize: cmp.Or(tuning.PageSize, index.DefaultPageSize), InlineValueSize: inlineValueSize, RecentBudget: tuning.RecentBudget,
 		FreshBudget: cmp.Or(tuning.FreshBudget, index.DefaultFreshBudget),
 	})
+	n.refiller = refill.NewRefiller(endpoint, shards, objects, groups)
+	n.verifier = refill.NewVerifier(n.refiller, groups, maintenance.MaxRewriteDuration)
+	refill.ServeInventories(endpoint, shards, objects, store)
 	n.writeGuard = restore.NewWriteGuard(endpoint, shards, n.Coordinator)
 	n.Importer = &maintenance.Importer{Maintainer: n.maintainer, Authorizer: n.Coordinator, CheckRestore: n.writeGuard.CheckRestore, RecordWriteIDLead: n.writeGuard.RecordWriteIDLead}
 	readServer.OnPagedRead = n.maintainer.CountPagedRead

@@ -34,7 +34,7 @@ func (n *Node) startReadinessCheck() {
 		shard := wire.ShardID((first + offset) % shardCount)
 		n.CheckShard(shard, func(isServing bool) {
 			hasAnswer = hasAnswer || isServing
-			hasRotated, isVerified := n.directory.GetDescriptor(shard).Group.Epoch > 1, n.maintainer.IsVerified(shard)
+			hasRotated, isVerified := n.directory.GetDescriptor(shard).Group.Epoch > 1, n.verifier.IsVerified(shard)
 			if isServing && hasRotated && isVerified {
 				done(nil)
 				return

@@ -33,7 +33,7 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 		n.markRefilled()
 	default:
 		for offset := range n.directory.GetShardCount() {
-			n.maintainer.RefillShard(wire.ShardID(offset + 1))
+			n.refiller.RefillShard(wire.ShardID(offset + 1))
 		}
 		// Each shard now has its own flag on the disk, so a restart repeats only the unfinished shards.
 		if !n.hasNewDisk {
@@ -41,10 +41,10 @@ func (n *Node) startRefill(genesis *wire.Genesis) error {
 		}
 	}
 	startedWithNewDisk := n.hasNewDisk
-	n.maintainer.OnRefilled = n.markRefilled
-	n.maintainer.StartVerification()
+	n.refiller.OnRefilled = n.markRefilled
+	n.verifier.StartVerification()
 	n.AddReporter(func(report *wire.NodeReport) {
-		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, n.maintainer.ListRefillingShards()
+		report.HasNewDisk, report.RefillingShards = startedWithNewDisk, n.refiller.ListRefillingShards()
 		report.IsRefilling = len(report.RefillingShards) > 0 || n.hasMembershipOfOtherDisk()
 	})
 	return nil
@@ -56,7 +56,7 @@ func (n *Node) markRefilled() {
 }
 
 // isAwaitingRefill reports that a new disk still lacks copies that it can reach.
-func (n *Node) isAwaitingRefill() bool { return n.hasNewDisk && !n.maintainer.IsRefillStalled() }
+func (n *Node) isAwaitingRefill() bool { return n.hasNewDisk && !n.refiller.IsStalled() }
 
 // hasFirstDisk reports whether the disk is the first of this node ID. A node that was added later enters the roster
 // as draining, unless it takes over the ID of another.

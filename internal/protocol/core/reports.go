@@ -46,7 +46,7 @@ type collectionWaiter struct {
 func (n *Node) startReports() {
 	s := &reportService{
 		endpoint: n.endpoint, getRoster: func() []wire.Node { return n.directory.Catalog.Roster.Nodes },
-		probes: []Probe{n.reportStreams}, refreshReporters: n.maintainer.RefreshVerification,
+		probes: []Probe{n.reportStreams}, refreshReporters: n.verifier.RefreshVerification,
 	}
 	s.collections = rpc.Batcher[collectionWaiter]{Clock: n.endpoint.Clock, MaxRunning: maxRunningCollections, RunBatch: s.runCollection}
 	n.reports = s

@@ -84,7 +84,7 @@ func (m *Maintainer) scheduleRepairs(s *schedule, state *index.State) {
 func (m *Maintainer) countCopies(shard wire.ShardID, pages []*wire.Page, done func()) {
 	var updates []wire.PageCopies
 	rpc.RunParallel(len(pages), copyParallelism, func(index int, done func(error)) {
-		m.objects.InspectPage(m.newOperation(shard), pages[index], false, func(inspection *wire.InspectPageReply, err error) {
+		m.objects.InspectPage(m.newOperation(shard), pages[index], "", func(inspection *wire.InspectPageReply, err error) {
 			if err == nil {
 				update := m.getPageCopies(pages[index], pages[index].Object.Holders, nil)
 				update.MinCopyCount, update.CountedVersion = min(update.MinCopyCount, inspection.MinCopyCount), min(update.CountedVersion, inspection.CountedVersion)

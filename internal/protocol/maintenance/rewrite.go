@@ -29,6 +29,9 @@ const (
 	importParallelism = 64
 )
 
+// MaxRewriteDuration is how long a leader waits for the commit of a rewrite.
+const MaxRewriteDuration = relocateTimeout
+
 // errSwapRejected means that the pages or the imported keys changed after the view was taken.
 var errSwapRejected = errors.New("the swap was rejected")
 
@@ -44,9 +47,6 @@ type Config struct {
 
 // Maintainer schedules the rewrites of the shards that this node leads, and runs rewrites for any leader.
 type Maintainer struct {
-	// OnRefilled runs when no shard needs a refill any more. It must be set before StartVerification.
-	OnRefilled func()
-
 	endpoint  *rpc.Endpoint
 	directory *directory.Directory
 	objects   *pstore.Store
@@ -56,15 +56,12 @@ type Maintainer struct {
 
 	schedules    map[wire.ShardID]*schedule
 	runningCount int
-	refill       refill
 	// unconfirmedSwapCount counts the instances of unconfirmedSwap that are being watched.
 	unconfirmedSwapCount int
 	fullPeers            fullPeerSearch
 	deletionQueues       map[wire.ShardID]*deletionQueue
 	// unconfirmedDeletionCount counts the objects of every deletionQueue.
 	unconfirmedDeletionCount int
-	// scrubCounts has the number of key ranges of each shard whose copies remain to be checked.
-	scrubCounts map[wire.ShardID]int
 }
 
 // New registers the handlers.
@@ -75,10 +72,8 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.St
 	}
 	rpc.Handle(endpoint, m.handleRewrite)
 	rpc.Handle(endpoint, m.handleRepair)
-	rpc.Handle(endpoint, m.handleInventory)
 	rpc.Handle(endpoint, m.handleAdmission)
 	rpc.Handle(endpoint, m.handleReleaseValue)
-	objects.OnUnverifiedPut = func(shard wire.ShardID) { m.verifyShard(shard, func(bool) {}) }
 	return m
 }
 

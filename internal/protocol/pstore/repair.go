@@ -63,9 +63,10 @@ func (s *Store) handleAddCopy(caller rpc.Caller, request *wire.AddCopyRequest) {
 	})
 }
 
-// InspectPage has a holder of page examine its records, which costs a small fraction of fetching it.
-func (s *Store) InspectPage(operation Operation, page *wire.Page, listsValues bool, done func(*wire.InspectPageReply, error)) {
-	request := &wire.InspectPageRequest{Page: wire.GetRequest{Object: getObjectID(operation.Shard, &page.Object), Digest: page.Object.Digest}, Substitutes: page.Substitutes, ListsValues: listsValues}
+// InspectPage has a holder of page examine its records, which costs a small fraction of fetching it. holders
+// sets wire.InspectPageRequest.Holders.
+func (s *Store) InspectPage(operation Operation, page *wire.Page, holders wire.Holders, done func(*wire.InspectPageReply, error)) {
+	request := &wire.InspectPageRequest{Page: wire.GetRequest{Object: getObjectID(operation.Shard, &page.Object), Digest: page.Object.Digest}, Substitutes: page.Substitutes, Holders: holders}
 	s.escalate(operation, &page.Object, request, 0, func(_ wire.NodeID, reply wire.Value, _ []wire.NodeID) bool {
 		inspection, isInspection := reply.(*wire.InspectPageReply)
 		if isInspection {
@@ -84,17 +85,19 @@ func (s *Store) handleInspectPage(caller rpc.Caller, request *wire.InspectPageRe
 		}
 		holders := s.directory.Catalog.Roster.Holders
 		reply := &wire.InspectPageReply{MinCopyCount: uint8(holders.GetMinCopyCount(records)), CountedVersion: holders.Version}
-		if request.ListsValues {
-			reply.Held = ListHeldRecords(records, caller.Node)
-		}
+		reply.Held = listHeldRecords(records, request.Holders.GetNodes())
 		caller.Reply(reply)
 	})
 }
 
-// ListHeldRecords returns the records whose value lists holder.
-func ListHeldRecords(records []wire.Record, holder wire.NodeID) (held []wire.Record) {
+// listHeldRecords returns the records whose value lists one of sortedNodes.
+func listHeldRecords(records []wire.Record, sortedNodes []wire.NodeID) (held []wire.Record) {
+	isSelected := func(holder wire.NodeID) bool {
+		_, exists := slices.BinarySearch(sortedNodes, holder)
+		return exists
+	}
 	for _, record := range records {
-		if record.Value != nil && slices.Contains(record.Value.Holders.GetNodes(), holder) {
+		if record.Value != nil && slices.ContainsFunc(record.Value.Holders.GetNodes(), isSelected) {
 			held = append(held, record)
 		}
 	}

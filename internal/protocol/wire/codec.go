@@ -125,6 +125,7 @@ var messageTypes = []Value{
 	new(LocateRequest), new(LocateReply),
 	new(WaitNotice),
 	new(NodeStepRequest),
+	new(CopySequenceRequest), new(CopySequenceReply),
 }
 
 var messageKinds = func() map[reflect.Type]byte {

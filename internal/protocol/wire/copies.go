@@ -4,7 +4,7 @@ import "slices"
 
 //msgp:vartuple CopySequence HolderState PageCopies PageRepair
 //msgp:tuple PutReply AddCopyRequest InventoryRequest InventoryReply InspectPageRequest InspectPageReply
-//msgp:tuple CopySummary RepairRequest RepairReply
+//msgp:tuple CopySequenceRequest CopySequenceReply CopySummary RepairRequest RepairReply
 
 // CopySequence states that Node has synced its copy number Sequence of a shard. The shard commits it with the
 // reference to that copy, so a disk with a lower sequence is an old image.
@@ -86,35 +86,47 @@ type AddCopyRequest struct {
 	Object Reference
 }
 
-// InventoryRequest asks a member, behind a barrier, about the sender's copies in up to PageCount pages, from
-// the one that covers Start.
-type InventoryRequest struct {
-	Group     GroupAddress
-	Start     string
-	PageCount uint8
+// CopySequenceRequest asks a member, behind a barrier, for the sender's newest committed copy sequence.
+type CopySequenceRequest struct {
+	Group GroupAddress
 }
 
-// InventoryReply describes the key range up to End, which is empty after the last page.
+// CopySequenceReply has the sequence of that copy sequence, or zero.
+type CopySequenceReply struct {
+	Sequence uint64
+}
+
+// InventoryRequest asks a member, behind a barrier, for the sender's copies in a run of pages that overlaps Ranges.
+type InventoryRequest struct {
+	Group GroupAddress
+	// Nonce is the same in each repeat of a request.
+	Nonce uint64
+	// Ranges are sorted and disjoint.
+	Ranges []KeyRange
+	// WaitMillis is how long the member may wait for other nodes that need the same pages.
+	WaitMillis uint32
+}
+
+// InventoryReply has the references to the pages and values of Keys that list the asker.
 type InventoryReply struct {
 	// Sequence is that of the asker's newest committed copy sequence.
 	Sequence uint64
-	// Pages has every page of the range that has records.
-	Pages []Page
-	// RecentKeys has the range's keys in recent, in order, and Held their records whose value lists the asker.
-	RecentKeys []string
-	Held       []Record
-	End        string
+	Keys     KeyRange
+	Held     []Reference
+	// IsComplete is false if Held lacks the values of an unreachable page.
+	IsComplete bool
 }
 
 // InspectPageRequest asks the holder of a page about the values that the page refers to.
 type InspectPageRequest struct {
 	Page        GetRequest
 	Substitutes Substitutes
-	ListsValues bool
+	// Holders is sorted.
+	Holders Holders
 }
 
-// InspectPageReply has the counts that Page describes, over the values only. With ListsValues, it also has the
-// records whose value lists the asker.
+// InspectPageReply has the counts that Page describes, over the values only, and the records whose value lists one of
+// InspectPageRequest.Holders.
 type InspectPageReply struct {
 	MinCopyCount   uint8
 	CountedVersion Version

@@ -1707,6 +1707,128 @@ func (z CopySequence) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z CopySequenceReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Sequence)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopySequenceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sequence")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopySequenceReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopySequenceRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint16(o, uint16(z.Group.Shard))
+	o = msgp.AppendUint64(o, uint64(z.Group.Epoch))
+	o = msgp.AppendUint64(o, uint64(z.Group.ID))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopySequenceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	for zb0002 > 0 {
+		{
+			var zb0003 uint16
+			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Shard")
+				return
+			}
+			z.Group.Shard = ShardID(zb0003)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "Epoch")
+				return
+			}
+			z.Group.Epoch = Epoch(zb0004)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		{
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group", "ID")
+				return
+			}
+			z.Group.ID = GroupID(zb0005)
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopySequenceRequest) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CopySummary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -4930,7 +5052,7 @@ func (z *InspectPageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, string(z.Substitutes))
-	o = msgp.AppendBool(o, z.ListsValues)
+	o = msgp.AppendString(o, string(z.Holders))
 	return
 }
 
@@ -4960,10 +5082,14 @@ func (z *InspectPageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Substitutes = Substitutes(zb0002)
 	}
-	z.ListsValues, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ListsValues")
-		return
+	{
+		var zb0003 string
+		zb0003, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders")
+			return
+		}
+		z.Holders = Holders(zb0003)
 	}
 	o = bts
 	return
@@ -4971,37 +5097,29 @@ func (z *InspectPageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InspectPageRequest) Msgsize() (s int) {
-	s = 1 + z.Page.Msgsize() + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.BoolSize
+	s = 1 + z.Page.Msgsize() + msgp.StringPrefixSize + len(string(z.Substitutes)) + msgp.StringPrefixSize + len(string(z.Holders))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *InventoryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Sequence)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pages)))
-	for za0001 := range z.Pages {
-		o, err = z.Pages[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Pages", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RecentKeys)))
-	for za0002 := range z.RecentKeys {
-		o = msgp.AppendString(o, z.RecentKeys[za0002])
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Keys.Start)
+	o = msgp.AppendString(o, z.Keys.End)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-	for za0003 := range z.Held {
-		o, err = z.Held[za0003].MarshalMsg(o)
+	for za0001 := range z.Held {
+		o, err = z.Held[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Held", za0003)
+			err = msgp.WrapError(err, "Held", za0001)
 			return
 		}
 	}
-	o = msgp.AppendString(o, z.End)
+	o = msgp.AppendBool(o, z.IsComplete)
 	return
 }
 
@@ -5013,8 +5131,8 @@ func (z *InventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
@@ -5025,60 +5143,55 @@ func (z *InventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Pages")
+		err = msgp.WrapError(err, "Keys")
 		return
 	}
-	if cap(z.Pages) >= int(zb0002) {
-		z.Pages = (z.Pages)[:zb0002]
-	} else {
-		z.Pages = make([]Page, zb0002)
-	}
-	for za0001 := range z.Pages {
-		bts, err = z.Pages[za0001].UnmarshalMsg(bts)
+	for zb0002 > 0 {
+		z.Keys.Start, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pages", za0001)
+			err = msgp.WrapError(err, "Keys", "Start")
 			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.Keys.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", "End")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	var zb0003 uint32
 	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "RecentKeys")
-		return
-	}
-	if cap(z.RecentKeys) >= int(zb0003) {
-		z.RecentKeys = (z.RecentKeys)[:zb0003]
-	} else {
-		z.RecentKeys = make([]string, zb0003)
-	}
-	for za0002 := range z.RecentKeys {
-		z.RecentKeys[za0002], bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RecentKeys", za0002)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
 		err = msgp.WrapError(err, "Held")
 		return
 	}
-	if cap(z.Held) >= int(zb0004) {
-		z.Held = (z.Held)[:zb0004]
+	if cap(z.Held) >= int(zb0003) {
+		z.Held = (z.Held)[:zb0003]
 	} else {
-		z.Held = make([]Record, zb0004)
+		z.Held = make([]Reference, zb0003)
 	}
-	for za0003 := range z.Held {
-		bts, err = z.Held[za0003].UnmarshalMsg(bts)
+	for za0001 := range z.Held {
+		bts, err = z.Held[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Held", za0003)
+			err = msgp.WrapError(err, "Held", za0001)
 			return
 		}
 	}
-	z.End, bts, err = msgp.ReadStringBytes(bts)
+	z.IsComplete, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "End")
+		err = msgp.WrapError(err, "IsComplete")
 		return
 	}
 	o = bts
@@ -5087,34 +5200,33 @@ func (z *InventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InventoryReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Pages {
-		s += z.Pages[za0001].Msgsize()
+	s = 1 + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Keys.Start) + msgp.StringPrefixSize + len(z.Keys.End) + msgp.ArrayHeaderSize
+	for za0001 := range z.Held {
+		s += z.Held[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.RecentKeys {
-		s += msgp.StringPrefixSize + len(z.RecentKeys[za0002])
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Held {
-		s += z.Held[za0003].Msgsize()
-	}
-	s += msgp.StringPrefixSize + len(z.End)
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *InventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Group.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	o = msgp.AppendString(o, z.Start)
-	o = msgp.AppendUint8(o, z.PageCount)
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+	for za0001 := range z.Ranges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Ranges[za0001].Start)
+		o = msgp.AppendString(o, z.Ranges[za0001].End)
+	}
+	o = msgp.AppendUint32(o, z.WaitMillis)
 	return
 }
 
@@ -5126,8 +5238,8 @@ func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Group.UnmarshalMsg(bts)
@@ -5135,14 +5247,58 @@ func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Group")
 		return
 	}
-	z.Start, bts, err = msgp.ReadStringBytes(bts)
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Start")
+		err = msgp.WrapError(err, "Nonce")
 		return
 	}
-	z.PageCount, bts, err = msgp.ReadUint8Bytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "PageCount")
+		err = msgp.WrapError(err, "Ranges")
+		return
+	}
+	if cap(z.Ranges) >= int(zb0002) {
+		z.Ranges = (z.Ranges)[:zb0002]
+	} else {
+		z.Ranges = make([]KeyRange, zb0002)
+	}
+	for za0001 := range z.Ranges {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranges", za0001)
+			return
+		}
+		for zb0003 > 0 {
+			z.Ranges[za0001].Start, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001, "Start")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Ranges[za0001].End, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001, "End")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+	}
+	z.WaitMillis, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WaitMillis")
 		return
 	}
 	o = bts
@@ -5151,7 +5307,11 @@ func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InventoryRequest) Msgsize() (s int) {
-	s = 1 + z.Group.Msgsize() + msgp.StringPrefixSize + len(z.Start) + msgp.Uint8Size
+	s = 1 + z.Group.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Ranges {
+		s += 1 + msgp.StringPrefixSize + len(z.Ranges[za0001].Start) + msgp.StringPrefixSize + len(z.Ranges[za0001].End)
+	}
+	s += msgp.Uint32Size
 	return
 }
 

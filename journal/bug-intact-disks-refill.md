@@ -1,0 +1,12 @@
+# Intact disks refilled after a proposal had timed out
+
+**Found by** a run of c3d337a on 4,096 nodes, in which 363 of about 760 restarted nodes refilled, and reproduced in the simulator. No data was at risk.
+
+**Cause.** A node kept every uncommitted copy sequence of a shard, and sent them all with its next proposal. After a timeout that could be
+minutes later. If a holder had restarted meanwhile, the shard saw a conflict between its two processes, and told it to refill.
+
+**Fix.** A copy sequence travels only in the commands that propose its reference ([copies.md](copies.md#who-owns-a-copy-sequence)).
+
+**What remains.** A proposal that commits after its holder has restarted and taken another copy still causes a refill of that shard. The shard cannot tell it from a rollback.
+
+**Test.** `TestIntactDiskIsNotRefilledAfterAProposalTimesOut` in `internal/sim`.
