@@ -173,3 +173,35 @@ The reviewer wrote none of those changes. A verdict that names no run comes from
 | Script `resolve_refused_in_full_shard` | Stricter | It fills the shard, and requires `failed` from every node. |
 | Script `saved_write_fails_after_restore` | As strict | Only its overall timeout differs, because the restore waits for the ID's lead. |
 | Script `upgrade_after_kill` | New; one check cannot fail | Its old part is refused for the missing `--id`, before any node sees it. With real nodes, checkpoints of three releases were refused too. |
+
+# Review of the tests of fan-outs, first keys and recorded cutoffs
+
+The reviewer wrote none of these changes, compared each diff, and ran the replacements and the adapted scripts, except the lease test. All passed. No fix was disabled for this review.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `checkRelocationWithStalledRotation` (ac34007) | As strict | It only waits for a running leader before it asks one. |
+| `lease_test.go` (ac34007) | As strict (read, not run) | The factor of the event limit is 1 below 8,192 nodes. |
+| `revocation_test.go`, `access_proof_test.go` (ac34007) | As strict | One source became two, and the loops cover both. |
+| `TestServeRefusesPlainHTTPOutsideLoopback` | **Weaker**, by design | The old expected failure still holds behind a proxy or with `allow_plaintext_tokens`. No test shows that now, and README.md lists it as a limit. |
+| The three deleted tests of refused keys (ed46fae) | The rule no longer applies | Such a key is accepted, and replaced before the join. `TestAdditionNeverRestoresRetiredKey` asserts those steps, and `TestRemovedNodeReturnsWithoutItsKeyFromBeforeTheOffboarding` the new key. Until the node has run, the old key is [accepted from its address](first-keys.md#what-remains). |
+| End of `TestAdditionNeverRestoresRetiredKey` | As strict, for the new rule | It has three states of the keys instead of two of the steps. |
+| `TestOffboardingFailsWhileANodeThatWasAddedDuringItHasItsOldKey` | Changed contract | The node now starts after the exit code 2, since an earlier start ends the old key. The check of the key also covers the roster. |
+| `TestNodeThatIsReplaced{After,During}TheKeyReplacementKeepsNoOldKey` | Stricter on the key; **weaker** on the cutoff, by design | Same schedules. The old exit code 2 forced another cutoff after such a replacement. Now a key may be replaced after the cutoff, which matters only against someone who receives at that address. |
+| `TestSpareNodeUsesNoKeyFromBeforeTheOffboarding` | Stricter | Same schedule, and the expected failure became an assertion. |
+| `TestGroupOfOneRecoversOnlyWithTheWholeRoster`, and the deleted `TestGrownClusterServesAfterARestartWhileAddedNodesAreUnstarted` | The wait remains, but only after an upgrade that the changelog rules out | The first asserts the wait and its end. The second's case of three active nodes has no test. |
+| `first_node_test.go` | As strict | Only the way to grow changed. |
+| Operator seeds | As strict | A cluster of one cannot do what they do. Two nodes are drawn as often as before. |
+| The tests that moved to `internal/server/safety` | As strict | All eight names are kept. The two of the down limit have the same numbers, with the new type. |
+| The clock tests that use `requireExposedUntilMoved` | Stricter for the verdict; the advisory age is no longer checked | Same clock schedules. They now damage the old copies, and read every value. Their first assertion holds in any frozen layout, so the strength lies in the second. |
+| `TestRelocationAfterAClockStepMovesValuesWhoseTimeHasPassed`, `TestRelocationContinuesAfterAClockCorrection`, `requireRelayout`, `startFastClockFixture` | As strict | They use the real request. The dropped assertions were about deleted fields. |
+| `outage_relocation_test.go` | As strict, except for one rule that no longer applies | Checks of the values replace those of epochs. A repeated request now moves the data again, as the changelog says. |
+| `TestExposureNeverCertifiesATypedTime`, `TestRecordedCutoffSurvivesAnOutageAndLaterCutoffs`, and the steps that use the printed cutoff | As strict | They keep the exit codes 2 and 0 around the move. |
+| The deleted tests of the cluster time's lead and of uncertain shards | The rule no longer applies | No verdict compares a typed time. |
+| Integration `TestPrefixDoesNotCancelTheRelocationOfAllData` | Stricter | It checks the outcome instead of a setting, and its twin in the simulator checks the copies. |
+| `TestEveryRequestCorrectsFutureCutoffs`, and the test of the survey | The rule no longer applies to drains and joins | Nothing waits for `RotateBefore`. A relocation without a rotation still waits for its cutoff's time, and `relocation start --wait` then exits with 2. |
+| `TestNothingIsLoggedAboveDebugLevel` | Stricter | It allows no such call instead of one, and fails if it finds no file. |
+| Adapted `offboard_skips_last_step.py` | As strict | It makes the original's comparison of times itself, and also certifies the printed cutoff. |
+| Adapted `all_addresses_changed.py` | As strict | Only the setting changed, to the documented one. |
+| Adapted `kb4_first_node_serves_alone.py` | Lacks the original's trigger | Three first nodes never had the bug. The variant `_after_upgrade` has the original's schedule and check, so the pair is as strict. |
+| `offboarding_across_upgrade.py` | New, and can fail | It requires exit code 2 while paused, and compares all 200 placements. Run with c3d337a. |
