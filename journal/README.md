@@ -183,7 +183,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | KB88 | open (argued; no option built) | [blocked-placement-never-moves](bug-blocked-placement-never-moves.md) |
 | KB89 | fixed for the rate: the documents say 36.6, which the harness already gated. The 10 s window and the uncounted heartbeats and gossip remain. | [hot-shard](hot-shard.md) |
 | KB90 | open; the cold start was not repeated | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
-| KB91 | shown not to occur at 256 simulated nodes; open above 1,024 | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
+| KB91 | fixed | [hot-shard-outgrows-its-group](bug-hot-shard-outgrows-its-group.md) |
 | KB92 | fixed | [breaker-opened-by-blocked-key](bug-breaker-opened-by-blocked-key.md) |
 | KB93 | open: design limits, stated in docs/guarantees.md | [forwarding-budget](forwarding-budget.md), [listener-overload](listener-overload.md) |
 | KB94 | fixed (slow clocks, `fetchSendsOnce`); outcomes without a time limit are impossible in bounded memory | [old-write-id-outcome](bug-old-write-id-outcome.md) |
@@ -446,3 +446,5 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A path that dropped full-size TCP segments counted as healthy | fixed | [large-packets-dropped](bug-large-packets-dropped.md) |
 | A distant member counts as inactive | open, in whole or in part | [distant-member-counts-as-inactive](bug-distant-member-counts-as-inactive.md) |
 | A part of another file made the next import of a file need `--reimport` | fixed | [unrelated-import-blocks-next-import](bug-unrelated-import-blocks-next-import.md) |
+| A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |
+| A flood that moves between key ranges exceeds the load ratio | open, in whole or in part | [moving-hot-range](bug-moving-hot-range.md) |

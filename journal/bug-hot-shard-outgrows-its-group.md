@@ -1,9 +1,9 @@
 # In a large cluster, a hot shard outgrows its group
 
-**Open. Found by** a review of [hot shards](hot-shard.md) (KB91), and then measured in the simulator.
+**Fixed** by [relays that locate keys](hot-shard-relays.md). **Found by** a review of [hot shards](hot-shard.md) (KB91), and then measured in the simulator.
 
 Each node has a quarter of a core and 100 Mbit/s. 10% are blocked, and the reads double with distinct keys of one shard. A large state has 140,000 results and 5,833 page rows of 1 KB.
-`go test ./internal/sim -v -run BecomesHot -skew-nodes N` runs the first 10 s with that state. The figures are single runs, before and after [the fix of the replicas' syncs](bug-replica-syncs-fill-member-link.md).
+At `c3d337a`, `go test ./internal/sim -v -run BecomesHot -skew-nodes N` runs the first 10 s with that state. The figures are single runs, before and after [the fix of the replicas' syncs](bug-replica-syncs-fill-member-link.md).
 
 | Nodes | State | Window | Before: A3, missed reads | After |
 |---|---|---|---|---|
@@ -31,4 +31,4 @@ Each rotation selects new relays, which need the state again. Reads that concent
 
 **Options.** The transfers to 512 relays take the members' links about 8 s, so no limit on forwarding alone meets 2 s. Relays would have to fetch from each other, or follow a state without results.
 
-**Test.** `TestHotShardWithAFullState` is an expected failure, with an A3 of about 4.4.
+**Test.** `TestHotShardWithAFullState`, which read replicas failed with 85% of the attack's reads missed.

@@ -2,8 +2,8 @@
 
 **Open. Found by** an attack on [the relays of a hot shard](hot-shard-relays.md), in the simulator.
 
-**Symptom.** The attacker reads absent keys of one page, and moves to another page every 100 ms. With 192 nodes and groups of 5, A3 is 5.8.
-It is 2.9 if a batch counts as one request. No read misses its deadline.
+**Symptom.** The attacker reads absent keys of one page, and moves to another page every 100 ms. With 192 nodes and groups of 5, A3 is 6.1.
+It is 2.0 if a batch counts as one request. No read misses its deadline.
 
 **Cause.** Coordinators spread the attacked range over all relays. Each would have to fetch that range ten times a second, which
 exceeds the members' byte budget for ranges. So the relays name their keys, and A3 counts each of them at a member.

@@ -15,4 +15,4 @@ One key still counts for at most the rate of a hot key. The barrier is unchanged
 
 **Cost.** Each of those members runs its own barriers. A member of a hot shard receives about 120 barrier requests a second instead of 70 at 256 nodes, and about 550 at 4,096.
 
-**Tests.** `TestReplicaSyncsAboveOneMemberLinkMissNoRead` and `TestMemberOfWideSlotEstimatesShardDemand`.
+**Tests.** `TestHeavilyWrittenHotShardMissesNoRead` and `TestMemberOfWideSlotEstimatesShardDemand`. [Read replicas no longer exist](hot-shard-relays.md).

@@ -8,6 +8,8 @@ and its preload reached 750 writes/s. All figures below are simulated, with a qu
 
 ## Reads
 
+[Relays that locate keys](hot-shard-relays.md) have since replaced the read replicas of this section.
+
 Every node was a relay for one slot in 32, by when its replica was 250 KB of log behind. A sync returns 60 KB, and up to 32 concurrent syncs fetched the same
 entries. That saturated the member of the slot, no replica caught up, and the relays forwarded every read as well.
 
