@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
@@ -26,6 +27,8 @@ type call struct {
 	// pendingCount counts the attempts whose replies awaitReply has not returned yet.
 	pendingCount        int
 	answer, lastFailure *reply
+	// isWithheld is set while the policy allows no first attempt.
+	isWithheld bool
 
 	// The remaining fields describe the current request, which is nil once no attempt may start.
 	request  *request
@@ -64,7 +67,7 @@ func (call *call) replaceRequest(request *request) {
 	call.client.mutex.Lock()
 	defer call.client.mutex.Unlock()
 	if call.request != nil {
-		call.policy.Finish()
+		call.policy.Finish(call.client.getTime())
 	}
 	if call.request, call.attempts = nil, nil; request != nil {
 		call.startPolicy(request, call.client.getTime())
@@ -96,6 +99,8 @@ func (call *call) awaitReply(until time.Time) *reply {
 		case reply := <-call.replies:
 			return call.acceptReply(reply)
 		case <-call.timer.C:
+			// A busy scheduler runs timers before the goroutines whose responses have arrived. This waits behind those.
+			runtime.Gosched()
 		case <-call.ctx.Done():
 		}
 	}
@@ -123,6 +128,7 @@ func (call *call) startDueAttempts() time.Duration {
 		attempt.kind = call.policy.GetKind(attempt.index)
 		attempt.enableAbort()
 	}
+	call.isWithheld = len(call.attempts) == 0
 	call.reviewUploads(now)
 	delay := call.policy.GetWakeTime(now) - now
 	client.mutex.Unlock()
@@ -209,6 +215,8 @@ func (call *call) recordFailure(failure *reply) {
 			call.policy.RestartRound(now + failure.retryAfter)
 		case failure.isClusterOverloaded:
 			call.policy.RecordClusterOverload(failure.index, now, failure.retryAfter)
+		case isOverloadAlert(failure.networkError) && !failure.request.needsToken:
+			call.policy.RecordOverloadAlert(failure.index, now)
 		case failure.status == 0:
 			call.policy.RecordConnectionFailure(failure.index, now)
 		default:
@@ -227,6 +235,9 @@ func (call *call) getTimeoutError() error {
 		cause = context.DeadlineExceeded
 	}
 	err := fmt.Errorf("%w in %d attempts: %w", ErrUnavailable, len(call.attempts), cause)
+	if call.isWithheld {
+		return fmt.Errorf("%w; the client withholds reads after timeouts or an overload of the cluster", err)
+	}
 	if call.lastFailure == nil {
 		return err
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const (
@@ -165,6 +167,13 @@ func (endpoint *endpoint) dialNode(timeout time.Duration) (net.Conn, error) {
 		return nil, err
 	}
 	return tlsConnection, nil
+}
+
+// isOverloadAlert reports whether a node has ended a handshake with publicapi.OverloadAlert. crypto/tls returns a received
+// alert as a private type, whose text is that of tls.AlertError.
+func isOverloadAlert(err error) bool {
+	remote, isRemote := errors.AsType[*net.OpError](err)
+	return isRemote && remote.Op == "remote error" && remote.Err.Error() == tls.AlertError(publicapi.OverloadAlert).Error()
 }
 
 func exchangeMessages(source *downloadReader, connection net.Conn, request *fasthttp.Request, response *fasthttp.Response, maxSize int) error {

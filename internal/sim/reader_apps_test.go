@@ -55,7 +55,7 @@ func (f *fixture) sendAppRead(app *readerApp, read appRead, done func(time.Durat
 	call := hedging.NewCall(app.selector, &app.class, 0, startedAt)
 	finish := func() {
 		isDone = true
-		call.Finish()
+		call.Finish(f.Now())
 		done(f.Now() - startedAt)
 	}
 	var startAttempts, handleTimer func()

@@ -42,6 +42,8 @@ const (
 	// OverloadHeader has the value ClusterOverload in the refusal of a read whose Retry-After applies to every node.
 	OverloadHeader  = "Shiftkv-Overload"
 	ClusterOverload = "cluster"
+	// OverloadAlert is the TLS alert user_canceled, which replaces that header in the refusal of a handshake.
+	OverloadAlert = 90
 	// ClusterIDHeader names the cluster that a request is for, or that a response is from.
 	ClusterIDHeader = "Shiftkv-Cluster-Id"
 	// NodeIDHeader names the node that answers at ReadinessPath. A node and its replacement may share a public URL.

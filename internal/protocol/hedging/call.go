@@ -21,6 +21,10 @@ const (
 	// backoffDuration, divided by the number of nodes in use, follows a declined hedge, or a refusal after a failure.
 	backoffDuration    = 5 * time.Second
 	freeIntervalGrowth = 2.5
+	// minLateness exceeds the error of timers in an idle process.
+	minLateness = 20 * time.Millisecond
+	// A throttled call wakes for a probe later than a new one, by its age over probeAgeDivisor.
+	probeAgeDivisor = 32
 	// uploadDelayPerByte assumes a link of 16 Mbit/s.
 	uploadDelayPerByte = 500 * time.Nanosecond
 	// minUploadSampleSize is the least body whose latency says something about the link's rate.
@@ -52,12 +56,19 @@ type Class struct {
 	nextFreeRetryAt time.Duration
 	// unansweredCount is the number of calls that have ended since the last answer, except those with an error response.
 	unansweredCount int
+	throttle        throttle
+	// countsTimeouts lets timeouts activate throttle. That of a write must not delay the call that resolves it.
+	countsTimeouts bool
+	// overloadReporters has the nodes that have reported an overload of the cluster since the last answer.
+	overloadReporters []string
 }
 
 // NewReadClass returns a class that starts 16 attempts within 1.6 s. If 12% of the nodes fail, the 3 early attempts fail
 // for 1 cold read in 580, and all 16 for less than 1 in 10^14.
 func NewReadClass() Class {
-	return newClass(50*time.Millisecond, 280*time.Millisecond, 400*time.Millisecond, []int{1, 2, 3, 4, 8, 16})
+	class := newClass(50*time.Millisecond, 280*time.Millisecond, 400*time.Millisecond, []int{1, 2, 3, 4, 8, 16})
+	class.countsTimeouts = true
+	return class
 }
 
 // NewWriteClass returns a class that starts 7 attempts within 4 s.
@@ -89,7 +100,9 @@ type Call struct {
 	// reserve is the part of a limiter's balance that this call may not spend.
 	reserve float64
 
-	firstDelay, roundStartedAt time.Duration
+	createdAt, firstDelay, roundStartedAt time.Duration
+	// wakeAt is the last result of GetWakeTime. extendedUntil, unless zero, is the earliest end of the current round.
+	wakeAt, extendedUntil time.Duration
 	// hasFreeAttempt lets one attempt bypass the limiter, which thus slows a call down but never starves it.
 	hasFreeAttempt bool
 	isAnswered     bool
@@ -99,7 +112,7 @@ type attempt struct {
 	node      string
 	kind      AttemptKind
 	startedAt time.Duration
-	// repeatAt is the time from which the call may ask node again.
+	// repeatAt is the time from which the call may ask node again. For a failed attempt, it is the time of the failure.
 	repeatAt time.Duration
 	isFailed bool
 	// isScored is set once the attempt can no longer count against node.
@@ -114,7 +127,11 @@ type attempt struct {
 func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) Call {
 	selector.recordCall(now, bodySize)
 	class.retries.Capacity = float64(retryCapacity - 1 + selector.width)
-	return Call{selector: selector, class: class, bodySize: bodySize, firstDelay: class.latency.GetTimeout(), roundStartedAt: now, hasFreeAttempt: true}
+	class.throttle.setNodeCount(now, selector.width)
+	return Call{
+		selector: selector, class: class, bodySize: bodySize, hasFreeAttempt: true,
+		createdAt: now, firstDelay: class.latency.GetTimeout(), roundStartedAt: now, wakeAt: now,
+	}
 }
 
 // StartAttempt returns the node of an attempt that is due.
@@ -127,8 +144,11 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 	if c.isDuplicatePostponed(now) {
 		return "", false
 	}
-	if len(c.attempts) > 0 && now >= c.getRoundEnd() {
-		c.startRound(now)
+	if len(c.attempts) == 0 {
+		// The throttle may have withheld the first attempt.
+		c.RestartRound(now)
+	} else if now >= c.getRoundEnd() {
+		c.endRound(now)
 	}
 	limiter, kind := &c.class.retries, c.getNextKind()
 	if kind == EarlyHedge {
@@ -139,9 +159,13 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 	if now < c.roundStartedAt || !c.hasFreeAttempt && (len(c.attempts) >= c.getDueCount() || !limiter.AllowsRepeat(now, c.reserve)) {
 		return "", false
 	}
+	if c.isThrottled(now) {
+		return "", false
+	}
 	if node, isDue = c.selectNode(now); !isDue {
 		return "", false
 	}
+	c.class.throttle.recordAttempt(now, c.getPendingCount() > 0, c.selector.random)
 	if !c.hasFreeAttempt {
 		limiter.RecordRepeat()
 	}
@@ -157,11 +181,20 @@ func (c *Call) GetKind(index int) AttemptKind { return c.attempts[index].kind }
 
 // GetWakeTime returns the time of the next StartAttempt. It may precede the end of the round, which other calls move.
 func (c *Call) GetWakeTime(now time.Duration) time.Duration {
+	c.wakeAt = c.findWakeTime(now)
+	return c.wakeAt
+}
+
+func (c *Call) findWakeTime(now time.Duration) time.Duration {
 	if now < c.roundStartedAt {
 		return c.roundStartedAt
 	}
 	if c.isDuplicatePostponed(now) {
 		return now + duplicatePollInterval
+	}
+	if c.isThrottled(now) {
+		// The newest call wakes first and takes the probe, because it has the most time left for an answer.
+		return min(c.class.throttle.nextProbeAt+(now-c.createdAt)/probeAgeDivisor, now+c.class.schedule.MaxDelay)
 	}
 	if c.failureCount == 0 && len(c.attempts) < c.getDueCount() {
 		// The answers of other calls may refill the limiter.
@@ -175,6 +208,8 @@ func (c *Call) RecordAnswer(index int, now time.Duration) {
 	c.isAnswered, c.class.unansweredCount = true, 0
 	c.class.hedges.RecordCall()
 	c.class.retries.RecordCall()
+	c.class.overloadReporters = nil
+	c.class.throttle.recordAnswer(now, c.getPendingCount() == 1 && now-c.attempts[index].startedAt < slowAnswerLatency)
 	c.class.latency.Observe(now - c.attempts[index].startedAt)
 	sample := uploadSample{c.bodySize, now - c.attempts[index].startedAt, now}
 	if c.bodySize >= minUploadSampleSize {
@@ -212,15 +247,6 @@ func (c *Call) RecordFailure(index int, now, retryAfter time.Duration) {
 	}
 }
 
-// RecordClusterOverload is RecordFailure for a refusal whose retryAfter applies to every node.
-func (c *Call) RecordClusterOverload(index int, now, retryAfter time.Duration) {
-	c.RecordFailure(index, now, retryAfter)
-	// A brief overload leaves the call several retries, and a lasting one soon leaves none.
-	c.class.retries.Balance /= 2
-	c.startBackoff(now)
-	c.RestartRound(now + retryAfter)
-}
-
 // RecordConnectionFailure is RecordFailure for an attempt that has had no response. The client leaves its node at once: it
 // has no connection to keep, and with an empty retry budget it would never ask another node.
 func (c *Call) RecordConnectionFailure(index int, now time.Duration) {
@@ -237,11 +263,17 @@ func (c *Call) RecordConnectionFailure(index int, now time.Duration) {
 func (c *Call) RestartRound(at time.Duration) { c.roundStartedAt = max(c.roundStartedAt, at) }
 
 // Finish ends the call. No method may be called afterwards.
-func (c *Call) Finish() {
+func (c *Call) Finish(now time.Duration) {
 	c.class.uploadSize -= c.bodySize * c.getPendingCount()
 	c.updateDuplicateSize(0)
-	if !c.isAnswered && c.reserve == 0 {
-		c.class.unansweredCount++
+	switch {
+	case c.isAnswered:
+	case c.reserve > 0:
+		c.class.throttle.recordErrorResponse()
+	default:
+		if c.class.unansweredCount++; c.class.countsTimeouts && c.hasOverdueAttempt(now) {
+			c.class.throttle.recordTimeout(now)
+		}
 	}
 	// A timeout below the hedge delay ends no round, and would otherwise keep the client at an unresponsive node.
 	for _, pending := range c.attempts {
@@ -249,6 +281,20 @@ func (c *Call) Finish() {
 			c.selector.removePreferred(pending.node)
 		}
 	}
+}
+
+// hasOverdueAttempt includes a failed attempt, because a connection may time out just before its call.
+func (c *Call) hasOverdueAttempt(now time.Duration) bool {
+	return slices.ContainsFunc(c.attempts, func(sent attempt) bool {
+		if sent.isFailed {
+			return sent.repeatAt-sent.startedAt >= responseTimeout
+		}
+		return now-sent.startedAt >= responseTimeout
+	})
+}
+
+func (c *Call) isThrottled(now time.Duration) bool {
+	return !c.class.throttle.allowsAttempt(now, c.getPendingCount() > 0)
 }
 
 func (c *Call) markFailed(index int, now time.Duration) {
@@ -275,7 +321,8 @@ func (c *Call) getRoundEnd() time.Duration {
 	if c.round == lastEarlyRound {
 		delay = 2*schedule.MaxDelay - c.firstDelay - schedule.GetDelay(1, c.firstDelay)
 	}
-	return c.roundStartedAt + delay + c.limitUploadDelay(time.Duration(c.class.uploadSize)*uploadDelayPerByte, c.bodySize, c.class.lastUpload)
+	delay += c.limitUploadDelay(time.Duration(c.class.uploadSize)*uploadDelayPerByte, c.bodySize, c.class.lastUpload)
+	return max(c.roundStartedAt+delay, c.extendedUntil)
 }
 
 // limitUploadDelay bounds delay by the time of size bytes at the rate of a recent upload, because delay also counts the attempts
@@ -312,8 +359,14 @@ func (c *Call) startBackoff(now time.Duration) {
 	c.class.backoffUntil = now + backoffDuration/time.Duration(c.selector.width)
 }
 
-func (c *Call) startRound(now time.Duration) {
-	c.round, c.roundStartedAt = c.round+1, now
+// endRound extends a round once if the owner has woken late. Its process is then short of processor time, and a response
+// probably waits there too, so a hedge would add to that load and suspect a healthy node.
+func (c *Call) endRound(now time.Duration) {
+	if lateness := now - c.wakeAt; lateness >= minLateness && c.extendedUntil == 0 && c.getPendingCount() > 0 {
+		c.extendedUntil = now + min(lateness, c.class.schedule.MaxDelay)
+		return
+	}
+	c.round, c.roundStartedAt, c.extendedUntil = c.round+1, now, 0
 	c.hasFreeAttempt = now-c.attempts[len(c.attempts)-1].startedAt >= c.getFreeInterval(now)
 	for index := range c.attempts {
 		if !c.attempts[index].isFailed && now-c.attempts[index].startedAt >= c.firstDelay {

@@ -41,9 +41,9 @@ var matrix = []matrixCase{
 	{"lost-shard", model{clientCount: 256, lostShardShare: 0.125, unresponsiveShare: 0.12}, limits{p999: 500 * millisecond, attempts: 1.5, handshakes: 0.1}},
 	{"surge", model{nodeCount: 64, clientCount: 8192, capacity: 500, readRate: 3200, addedReadRate: 19200}, limits{attempts: 1.1}},
 	{"overload-onset", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 320, addedReadRate: 6080}, limits{attempts: 2, missShare: 0.8}},
-	{"overload-2x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 15 * time.Second, readRate: 320, addedReadRate: 6080}, limits{attempts: 1.5, handshakes: 0.35, missShare: 0.7}},
+	{"overload-2x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 15 * time.Second, readRate: 320, addedReadRate: 6080}, limits{attempts: 1.2, handshakes: 0.35, missShare: 0.65}},
 	{"wide-area", model{unresponsiveShare: 0.12, medianLatency: 270 * millisecond, roundTrip: 80 * millisecond, settlingDuration: 10 * time.Second}, limits{}},
-	{"overload-10x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 3 * time.Second, readRate: 320, addedReadRate: 31680}, limits{attempts: 1.7, missShare: 1}},
+	{"overload-10x", model{nodeCount: 64, capacity: 50, coldShare: 0.05, settlingDuration: 3 * time.Second, readRate: 320, addedReadRate: 31680}, limits{attempts: 0.5, missShare: 0.975}},
 	{"recovery", model{nodeCount: 64, capacity: 50, coldShare: 0.05, readRate: 960, addedReadRate: 5440, recoveryDuration: 2 * time.Second}, limits{}},
 	{"refusing-45", model{refusingShare: 0.45, coldShare: 0.05}, limits{}},
 	{"lost-refusing", model{clientCount: 256, lostShardShare: 0.125, refusingShare: 0.12}, limits{missShare: 0.001}},
@@ -52,6 +52,13 @@ var matrix = []matrixCase{
 	{"busy-40-nodes", model{clientCount: 1, nodeCount: 40, readRate: 1000, unresponsiveShare: 0.12, medianLatency: 23 * millisecond}, limits{loadRatio: 1.3}},
 	{"busy-overload", model{clientCount: 1, nodeCount: 64, capacity: 100, readRate: 3200, addedReadRate: 9600}, limits{attempts: 1.1, missShare: 0.6}},
 	{"busy-step", model{clientCount: 1, nodeCount: 64, addedLatency: 700 * millisecond, unresponsiveShare: 0.12}, limits{attempts: 2.5}},
+	{"busy-overload-10x", model{clientCount: 1, nodeCount: 32, capacity: 75, settlingDuration: 2 * time.Second, readRate: 1200, addedReadRate: 22800}, limits{attempts: 0.4, missShare: 0.96}},
+	{"recovery-10x", model{nodeCount: 32, capacity: 75, coldShare: 0.05, readRate: 1200, addedReadRate: 22800, recoveryDuration: 7 * time.Second}, limits{p999: 200 * millisecond}},
+	{"slow-processor", newSlowClientModel(model{clientCount: 3500, coldShare: 0.05, isProcessorBound: true}), limits{attempts: 1.3, missShare: 1}},
+	{"slow-processor-recovery", newSlowClientModel(model{clientCount: 3500, coldShare: 0.05, isProcessorBound: true, recoveryDuration: 15 * time.Second}), limits{attempts: 1.05}},
+	{"slow-link-recovery", newSlowClientModel(model{clientCount: 3500, coldShare: 0.05, recoveryDuration: 15 * time.Second}), limits{attempts: 1.05}},
+	{"busy-slow-processor-recovery", newSlowClientModel(model{clientCount: 1, isProcessorBound: true, recoveryDuration: 5 * time.Second}), limits{attempts: 1.05}},
+	{"busy-slow-link-recovery", newSlowClientModel(model{clientCount: 1, recoveryDuration: 5 * time.Second}), limits{attempts: 1.05}},
 	{"network-calm", newNetworkModel(model{utilization: 0.6, poolCount: 16}), limits{p999: 160 * millisecond, attempts: 1.06}},
 	{"network-block", newNetworkModel(model{utilization: 0.6, poolCount: 16, unresponsiveShare: 0.1}), limits{attempts: 1.35}},
 	{"network-flood", newNetworkModel(model{utilization: 0.5, poolCount: 16, refusingShare: 0.1, floodRate: 300}), limits{attempts: 1.4}},
@@ -63,6 +70,13 @@ var matrix = []matrixCase{
 func newNetworkModel(m model) model {
 	m.nodeCount, m.clientCount, m.readRate, m.coldShare = 100, 6400, 3700, 0.05
 	m.medianLatency, m.roundTrip = 23*millisecond, cmp.Or(m.roundTrip, 2*millisecond)
+	return m
+}
+
+// newSlowClientModel puts the clients of m on one machine, which is 45% busy until it loses 80% of its time.
+func newSlowClientModel(m model) model {
+	m.nodeCount, m.readRate, m.medianLatency, m.roundTrip = 64, 2000, 23*millisecond, 2*millisecond
+	m.poolCount, m.clientUtilization, m.stolenShare = 1, 0.45, 0.8
 	return m
 }
 
@@ -139,7 +153,7 @@ func countAttemptsOfFailingReads(retryAfter time.Duration) (attemptCounts []int)
 				call.RecordFailure(len(call.attempts)-1, now, retryAfter)
 			}
 		}
-		call.Finish()
+		call.Finish(startedAt + readDeadline)
 		attemptCounts = append(attemptCounts, len(call.attempts))
 	}
 	return attemptCounts

@@ -32,11 +32,17 @@ type model struct {
 	utilization float64
 	// poolCount, unless zero, is the number of connection pools that the warm clients share.
 	poolCount int
+	// clientUtilization, unless zero, puts all clients on one machine. It is the share of that machine which readRate needs without repeats.
+	clientUtilization float64
+	// isProcessorBound makes that machine's limit its processor, whose queue delays timers too, and not its link.
+	isProcessorBound bool
 
 	// The fault. A lossy node answers a fifth of its requests on time, and the others after retransmissions.
 	unresponsiveShare, refusingShare, lossyShare float64
 	addedLatency                                 time.Duration
 	addedReadRate                                float64
+	// stolenShare is the part of its time that the clients' machine loses.
+	stolenShare float64
 	// floodRate is the attacker's reads a second at each refusing node of the network model.
 	floodRate float64
 	// lostShardShare of the reads are refused by every node, and are not measured.
@@ -114,6 +120,7 @@ type modelRun struct {
 	latencies []time.Duration
 
 	machineBusyUntil []time.Duration
+	clientsBusyUntil time.Duration
 	demand           Rate
 
 	callCount, attemptCount, handshakeCount int
@@ -193,12 +200,14 @@ func (r *modelRun) wakeRead(read *modelRead) {
 		r.finishRead(read)
 	default:
 		r.startAttempts(read)
-		r.scheduleEvent(min(read.call.GetWakeTime(r.now), deadline), func() { r.wakeRead(read) })
+		r.scheduleEvent(min(read.call.GetWakeTime(r.now), deadline), func() {
+			r.runClientTimer(deadline, func() { r.wakeRead(read) })
+		})
 	}
 }
 
 func (r *modelRun) finishRead(read *modelRead) {
-	read.call.Finish()
+	read.call.Finish(r.now)
 	if read.isFinished = true; read.isMeasured && !read.isInLostShard {
 		r.latencies = append(r.latencies, r.now-read.startedAt)
 	}
@@ -220,6 +229,9 @@ func (r *modelRun) startAttempts(read *modelRead) {
 		sentAt, serve := r.now, r.serveAttempt
 		if r.utilization > 0 {
 			serve, read.client.idleCounts[name] = r.serveNetworkAttempt, max(read.client.idleCounts[name]-1, 0)
+		}
+		if r.clientUtilization > 0 {
+			serve, read.client.idleCounts[name] = r.serveSlowClientAttempt, max(read.client.idleCounts[name]-1, 0)
 		}
 		serve(node, read, read.call.GetKind(index), isConnected, func(result outcome) {
 			if r.now-sentAt < readDeadline {

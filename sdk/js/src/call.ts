@@ -61,7 +61,7 @@ export class Call {
 
   /** Restarts the schedule for `request`. Replies to earlier requests still arrive. */
   replaceRequest(request: Request | undefined): void {
-    this.policy?.finish();
+    this.policy?.finish(performance.now());
     this.request = request ?? this.request;
     this.policy =
       request &&
@@ -131,6 +131,8 @@ export class Call {
       this.policy.restartRound(now + reply.retryAfterMs);
     } else if (reply.isClusterOverloaded) {
       this.policy.recordClusterOverload(plan, now, reply.retryAfterMs);
+    } else if (reply.isOverloadAlert && this.request.kind === "read") {
+      this.policy.recordOverloadAlert(plan, now);
     } else if (reply.status === 0 && reply.retryAfterMs === 0) {
       this.policy.recordConnectionFailure(plan, now);
     } else {
@@ -147,6 +149,10 @@ export class Call {
       return new ShiftKVError("aborted", "the call was aborted by its signal", { cause: this.signal.reason });
     }
     const message = `no node gave a final answer in ${this.attempts.length} attempts before the timeout`;
+    if (this.policy?.attempts.length === 0 && this.trafficClass.throttle.isActive(performance.now())) {
+      const reason = "the client withholds reads after timeouts or an overload of the cluster";
+      return new ShiftKVError("timeout", `${message}; ${reason}`);
+    }
     if (!this.lastFailure) {
       return new ShiftKVError("timeout", message);
     }

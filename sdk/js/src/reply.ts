@@ -22,6 +22,8 @@ export interface Reply {
   isProblem: boolean;
   /** Whether the connection was refused. Only Node.js reveals that. */
   isConnectionRefused?: boolean;
+  /** Whether a node refused the TLS handshake for an overload of the cluster. Only Node.js reveals that. */
+  isOverloadAlert?: boolean;
   /** Set for a network error and for a status of 400 or more. */
   error?: ShiftKVError | undefined;
 }
@@ -95,6 +97,7 @@ export function decodeNetworkError(cause: unknown): Reply {
     retryAfterMs: 0,
     isProblem: false,
     isConnectionRefused: systemError?.code === "ECONNREFUSED",
+    isOverloadAlert: systemError?.code === "ERR_SSL_TLSV1_ALERT_USER_CANCELLED",
     error: new ShiftKVError("network-error", String(systemError ?? cause), { cause }),
   };
 }

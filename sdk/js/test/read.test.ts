@@ -157,31 +157,6 @@ test("no retry goes to a node within its Retry-After", async (t) => {
   );
 });
 
-test("a read waits for the Retry-After of an overloaded cluster", async (t) => {
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ time }) =>
-    time < 2000
-      ? createProblemResponse(503, "overloaded", undefined, { "Retry-After": "1", "Shiftkv-Overload": "cluster" })
-      : createValueResponse("v"),
-  );
-  assert.equal((await runUntilSettled(client.get("key")))?.version, 7n);
-  assert.deepEqual(
-    requests.map(({ time }) => Math.floor(time / 1000)),
-    [0, 1, 2],
-  );
-});
-
-test("refusals of an overloaded cluster without a request ID delay retries and halve their budget", async (t) => {
-  const headers = { "Retry-After": "1", "Shiftkv-Overload": "cluster", "Shiftkv-Request-Id": "" };
-  const { client, requests, runUntilSettled } = createFakeNetwork(t, () =>
-    createProblemResponse(503, "overloaded", undefined, headers),
-  );
-  const reads = Array.from({ length: 20 }, () => client.get("key", { timeoutMs: 1500 }));
-  await runUntilSettled(Promise.allSettled(reads));
-  // With a full budget, the first retry would start at the end of Retry-After.
-  const firstRetryTime = requests[reads.length]!.time;
-  assert.ok(firstRetryTime > 1000, `the first retry started at ${firstRetryTime} ms`);
-});
-
 test("a signal ends one call, and close ends all calls and attempts", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, () => undefined);
   const controller = new AbortController();

@@ -11,9 +11,14 @@ import (
 	"log/slog"
 	"net"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const acceptRetryDelay = 100 * time.Millisecond
+
+// overloadAlertRecord is a plaintext TLS record of 2 bytes with a fatal alert (RFC 8446, section 5.1).
+var overloadAlertRecord = []byte{21, 3, 3, 0, 2, 2, publicapi.OverloadAlert}
 
 // Config configures a Listener. ReadRefusal is required unless UseNetHTTP is set.
 type Config struct {
@@ -111,9 +116,11 @@ func (listener *Listener) acceptConnections() {
 			go listener.serveConnection(connection)
 			continue
 		}
+		// The send buffer of a new socket is empty, so a write does not block.
 		if listener.tlsConfig == nil {
-			// The send buffer of a new socket is empty, so this does not block.
 			_, _ = socket.Write(refusal)
+		} else if listener.connections.shedder.IsClusterOverloaded.Load() {
+			_, _ = socket.Write(overloadAlertRecord)
 		}
 		_ = socket.Close()
 	}

@@ -86,6 +86,20 @@ func TestHandshakeTakesTheSlotOfItsFirstRead(t *testing.T) {
 	f.Send("GET", "/v1/kv/a", "").ExpectStatus(404)
 }
 
+func TestRefusedHandshakeGetsAnAlertOnlyInAnOverloadedCluster(t *testing.T) {
+	f := startFixture(t, fixtureConfig{TLS: apitest.WriteCertificate(t, t.TempDir())})
+	f.setFreeSlotCount(0)
+	clientConfig := f.Transport.TLSClientConfig.Clone()
+	clientConfig.ServerName = "127.0.0.1"
+	for _, isOverloaded := range []bool{false, true} {
+		f.listener.GetConnections().GetShedder().IsClusterOverloaded.Store(isOverloaded)
+		err := tls.Client(f.DialRaw().Socket, clientConfig).HandshakeContext(t.Context())
+		if err == nil || (err.Error() == "remote error: tls: user canceled") != isOverloaded {
+			t.Errorf("the handshake returned %v while IsClusterOverloaded was %t", err, isOverloaded)
+		}
+	}
+}
+
 func TestRefusedReadsAreCountedAndStateAnOverloadOfTheCluster(t *testing.T) {
 	runOnEveryAdapter(t, func(f *fixture) {
 		f.Send("GET", publicapi.LivenessPath, "").ExpectStatus(200)

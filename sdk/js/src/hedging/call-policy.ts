@@ -1,4 +1,5 @@
 import type { Selector } from "./selector.js";
+import { RESPONSE_TIMEOUT_MS, SLOW_ANSWER_LATENCY_MS } from "./throttle.js";
 import { RETRY_CAPACITY, type TrafficClass, type UploadSample } from "./traffic-class.js";
 
 const MAX_IMMEDIATE_RETRIES = 3;
@@ -7,6 +8,11 @@ const LAST_EARLY_ROUND = 2;
 const FIRST_WIDE_ROUND = 4;
 const BACKOFF_DURATION_MS = 5000;
 const FREE_INTERVAL_GROWTH = 2.5;
+const MIN_LATENESS_MS = 20;
+const PROBE_AGE_DIVISOR = 32;
+const MIN_HEADER_REPORTER_COUNT = 2;
+const MIN_ALERT_REPORTER_COUNT = 4;
+const ALERT_RETRY_AFTER_MS = 1000;
 const UPLOAD_DELAY_MS_PER_BYTE = 0.0005;
 const MIN_UPLOAD_SAMPLE_SIZE = 64 << 10;
 const UPLOAD_TIME_FACTOR = 4;
@@ -67,6 +73,11 @@ function selectExclusiveUploads(pending: PlannedAttempt[], now: number): Planned
 export class CallPolicy {
   readonly attempts: PlannedAttempt[] = [];
   private readonly firstDelay: number;
+  private readonly createdAt: number;
+  /** The last result of `getWakeTime`. */
+  private wakeAt: number;
+  /** Unless zero, the earliest end of the current round. */
+  private extendedUntil = 0;
   private failureCount = 0;
   private round = 0;
   /** The counted size of the pending attempts, except one. */
@@ -85,6 +96,8 @@ export class CallPolicy {
   ) {
     selector.recordCall(roundStartedAt, bodySize);
     trafficClass.retries.capacity = RETRY_CAPACITY - 1 + selector.width;
+    trafficClass.throttle.setNodeCount(roundStartedAt, selector.width);
+    this.createdAt = this.wakeAt = roundStartedAt;
     this.firstDelay = trafficClass.getHedgeDelay();
   }
 
@@ -100,8 +113,11 @@ export class CallPolicy {
     if (this.isDuplicatePostponed(now)) {
       return undefined;
     }
-    if (this.attempts.length > 0 && now >= this.getRoundEnd()) {
-      this.startRound(now);
+    if (this.attempts.length === 0) {
+      // The throttle may have withheld the first attempt.
+      this.restartRound(now);
+    } else if (now >= this.getRoundEnd()) {
+      this.endRound(now);
     }
     const isEarly = this.failureCount === 0 && this.round <= LAST_EARLY_ROUND;
     const kind = this.attempts.length === 0 ? "first" : isEarly ? "hedge" : "retry";
@@ -111,11 +127,12 @@ export class CallPolicy {
     const limiter = kind === "hedge" ? this.trafficClass.hedges : this.trafficClass.retries;
     const isDue =
       this.hasFreeAttempt || (this.attempts.length < this.getDueCount() && limiter.allowsRepeat(now, this.reserve));
-    const node =
-      isDue && now >= this.roundStartedAt && this.selector.selectNode(now, (node) => this.isEligible(node, now));
+    const isAllowed = now >= this.roundStartedAt && !this.isThrottled(now);
+    const node = isDue && isAllowed && this.selector.selectNode(now, (node) => this.isEligible(node, now));
     if (!node) {
       return undefined;
     }
+    this.trafficClass.throttle.recordAttempt(now, this.getPendingCount() > 0);
     if (!this.hasFreeAttempt) {
       limiter.recordRepeat();
     }
@@ -153,11 +170,7 @@ export class CallPolicy {
   }
 
   getWakeTime(now: number): number {
-    if (this.isDuplicatePostponed(now)) {
-      return now + DUPLICATE_POLL_INTERVAL_MS;
-    }
-    const interval = this.attempts.length < this.getDueCount() ? this.firstDelay : this.trafficClass.schedule.maxDelay;
-    return now < this.roundStartedAt ? this.roundStartedAt : Math.min(this.getRoundEnd(), now + interval);
+    return (this.wakeAt = this.findWakeTime(now));
   }
 
   recordAnswer(answer: PlannedAttempt, now: number): void {
@@ -165,6 +178,9 @@ export class CallPolicy {
     this.trafficClass.unansweredCount = 0;
     this.trafficClass.hedges.recordAnswer();
     this.trafficClass.retries.recordAnswer();
+    this.trafficClass.overloadReporters.clear();
+    const isPrompt = this.getPendingCount() === 1 && now - answer.startedAt < SLOW_ANSWER_LATENCY_MS;
+    this.trafficClass.throttle.recordAnswer(now, isPrompt);
     this.trafficClass.recordLatency(now - answer.startedAt);
     const sample = { size: this.bodySize, duration: now - answer.startedAt, answeredAt: now };
     if (this.bodySize >= MIN_UPLOAD_SAMPLE_SIZE) {
@@ -204,29 +220,74 @@ export class CallPolicy {
     }
   }
 
-  /** Is `recordFailure` for a refusal whose `retryAfter` applies to every node. */
+  /** Is `recordFailure` for a refusal which states that `retryAfter` applies to every node. */
   recordClusterOverload(failure: PlannedAttempt, now: number, retryAfter: number): void {
     this.recordFailure(failure, now, retryAfter);
-    this.trafficClass.retries.halveBalance();
+    this.trafficClass.retries.limitBalanceToHalf();
     this.startBackoff(now);
-    this.restartRound(now + retryAfter);
+    this.restartRound(now + Math.min(retryAfter, this.trafficClass.schedule.maxDelay));
+    this.recordOverloadReport(failure.node, now, retryAfter, MIN_HEADER_REPORTER_COUNT);
+  }
+
+  /** Is `recordConnectionFailure` for a TLS handshake that a node has refused for an overload of the cluster. */
+  recordOverloadAlert(failure: PlannedAttempt, now: number): void {
+    this.recordConnectionFailure(failure, now);
+    this.recordOverloadReport(failure.node, now, ALERT_RETRY_AFTER_MS, MIN_ALERT_REPORTER_COUNT);
   }
 
   restartRound(at: number): void {
     this.roundStartedAt = Math.max(this.roundStartedAt, at);
   }
 
-  finish(): void {
+  finish(now: number): void {
     this.trafficClass.uploadSize -= this.bodySize * this.getPendingCount();
     this.updateDuplicateSize(0);
-    if (!this.isAnswered && this.reserve === 0) {
+    if (!this.isAnswered && this.reserve > 0) {
+      this.trafficClass.throttle.recordErrorResponse();
+    } else if (!this.isAnswered) {
       this.trafficClass.unansweredCount++;
+      if (this.trafficClass.schedule.countsTimeouts && this.hasOverdueAttempt(now)) {
+        this.trafficClass.throttle.recordTimeout(now);
+      }
     }
     for (const { node, isFailed, isScored } of this.attempts) {
       if (!this.isAnswered && !isFailed && !isScored) {
         this.selector.removePreferred(node);
       }
     }
+  }
+
+  private findWakeTime(now: number): number {
+    const { schedule, throttle } = this.trafficClass;
+    if (this.isDuplicatePostponed(now)) {
+      return now + DUPLICATE_POLL_INTERVAL_MS;
+    }
+    if (now < this.roundStartedAt) {
+      return this.roundStartedAt;
+    }
+    if (this.isThrottled(now)) {
+      // The newest call wakes first and takes the probe, because it has the most time left for an answer.
+      return Math.min(throttle.nextProbeAt + (now - this.createdAt) / PROBE_AGE_DIVISOR, now + schedule.maxDelay);
+    }
+    const interval = this.attempts.length < this.getDueCount() ? this.firstDelay : schedule.maxDelay;
+    return Math.min(this.getRoundEnd(), now + interval);
+  }
+
+  private recordOverloadReport(node: string, now: number, retryAfter: number, minReporterCount: number): void {
+    const { overloadReporters, throttle } = this.trafficClass;
+    if (throttle.isActive(now) || overloadReporters.add(node).size >= minReporterCount) {
+      overloadReporters.clear();
+      throttle.recordClusterOverload(now);
+      this.restartRound(now + retryAfter);
+    }
+  }
+
+  private hasOverdueAttempt(now: number): boolean {
+    return this.attempts.some(({ isFailed, startedAt }) => !isFailed && now >= startedAt + RESPONSE_TIMEOUT_MS);
+  }
+
+  private isThrottled(now: number): boolean {
+    return !this.trafficClass.throttle.allowsAttempt(now, this.getPendingCount() > 0);
   }
 
   private markFailed(failure: PlannedAttempt): void {
@@ -285,11 +346,8 @@ export class CallPolicy {
     const secondDelay = Math.min(3 * this.firstDelay, schedule.maxDelay);
     const earlyDelays = [this.firstDelay, secondDelay, 2 * schedule.maxDelay - this.firstDelay - secondDelay];
     const delay = earlyDelays[this.round] ?? schedule.maxDelay;
-    return (
-      this.roundStartedAt +
-      delay +
-      this.limitUploadDelay(uploadSize * UPLOAD_DELAY_MS_PER_BYTE, this.bodySize, lastUpload)
-    );
+    const uploadDelay = this.limitUploadDelay(uploadSize * UPLOAD_DELAY_MS_PER_BYTE, this.bodySize, lastUpload);
+    return Math.max(this.roundStartedAt + delay + uploadDelay, this.extendedUntil);
   }
 
   private limitUploadDelay(delay: number, size: number, lastUpload: UploadSample | undefined): number {
@@ -317,8 +375,15 @@ export class CallPolicy {
     this.trafficClass.backoffUntil = now + BACKOFF_DURATION_MS / this.selector.width;
   }
 
-  private startRound(now: number): void {
+  /** Extends a round once after a late timer, because the event loop runs timers before it reads responses. */
+  private endRound(now: number): void {
+    const lateness = now - this.wakeAt;
+    if (lateness >= MIN_LATENESS_MS && this.extendedUntil === 0 && this.getPendingCount() > 0) {
+      this.extendedUntil = now + Math.min(lateness, this.trafficClass.schedule.maxDelay);
+      return;
+    }
     this.round++;
+    this.extendedUntil = 0;
     this.roundStartedAt = now;
     this.hasFreeAttempt = now >= this.attempts.at(-1)!.startedAt + this.getFreeInterval(now);
     this.recordLosses((attempt) => !attempt.isFailed && now >= attempt.startedAt + this.firstDelay);

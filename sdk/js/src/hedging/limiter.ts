@@ -20,8 +20,8 @@ export class Limiter {
     return this.balance >= reserve + 1;
   }
 
-  halveBalance(): void {
-    this.balance /= 2;
+  limitBalanceToHalf(): void {
+    this.balance = Math.min(this.balance, this.capacity / 2);
   }
 
   recordRepeat(): void {

@@ -1,4 +1,5 @@
 import { Limiter } from "./limiter.js";
+import { Throttle } from "./throttle.js";
 
 const SMOOTHING_SAMPLE_COUNT = 8;
 const DEVIATION_COUNT = 3;
@@ -10,6 +11,8 @@ export interface Schedule {
   maxDelay: number;
   /** Element r is the number of attempts up to round r. Each later round adds one. */
   attemptTotals: readonly number[];
+  /** Lets timeouts activate the throttle. That of a write must not delay the call that resolves it. */
+  countsTimeouts: boolean;
 }
 
 export const READ_SCHEDULE: Schedule = {
@@ -17,12 +20,14 @@ export const READ_SCHEDULE: Schedule = {
   initialDelay: 280,
   maxDelay: 400,
   attemptTotals: [1, 2, 3, 4, 8, 16],
+  countsTimeouts: true,
 };
 export const WRITE_SCHEDULE: Schedule = {
   minDelay: 250,
   initialDelay: 500,
   maxDelay: 1000,
   attemptTotals: [1, 2, 3, 3, 5, 7],
+  countsTimeouts: false,
 };
 
 /** Describes an answered attempt. */
@@ -51,6 +56,9 @@ export class TrafficClass {
   unansweredCount = 0;
   readonly hedges = new Limiter(32, 200, 0.5);
   readonly retries = new Limiter(RETRY_CAPACITY, RETRY_CAPACITY, 0.25);
+  readonly throttle = new Throttle();
+  /** The nodes that have reported an overload of the cluster since the last answer. */
+  readonly overloadReporters = new Set<string>();
   private mean = 0;
   private deviation = 0;
   private sampleCount = 0;

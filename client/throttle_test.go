@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+)
+
+func reportClusterOverload(retryAfter string) behaviour {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Del(publicapi.RequestIDHeader)
+		writer.Header().Set(publicapi.OverloadHeader, publicapi.ClusterOverload)
+		writer.Header().Set("Retry-After", retryAfter)
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+func TestReadWaitsForTheRetryAfterOnceTwoNodesReportAnOverloadedCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		script := []behaviour{reportClusterOverload("2"), reportClusterOverload("2"), sendValue}
+		network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour { return script[request.index] })
+		startedAt := time.Now()
+		if _, err := network.client.Get(t.Context(), "key"); err != nil || time.Since(startedAt) != 2400*millisecond {
+			t.Errorf("got %v after %v, expected a value after 2.4s", err, time.Since(startedAt))
+		}
+	})
+}
+
+func TestOneNodeThatReportsAnOverloadedClusterThrottlesNoRead(t *testing.T) {
+	for _, interval := range []time.Duration{millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const readCount = 1000
+			var faultyNode atomic.Int64
+			network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour {
+				if request.index == 0 {
+					faultyNode.Store(int64(request.node))
+				}
+				if int64(request.node) == faultyNode.Load() {
+					return reportClusterOverload("10")
+				}
+				return respondAfter(10*millisecond, sendValue)
+			})
+			latencies := network.runReads(readCount, interval)
+			if len(latencies) != readCount || latencies[readCount-1] != 410*millisecond || latencies[readCount*90/100] != 10*millisecond {
+				t.Errorf("with a read every %v, %d of %d were answered, and the slowest took %v", interval, len(latencies), readCount, latencies[len(latencies)-25:])
+			}
+		})
+	}
+}
+
+func TestOverloadedClusterThrottlesFirstAttemptsUntilItAnswersAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, interval = 2000, 10 * millisecond
+		var hasRecovered atomic.Bool
+		network := startFakeNetwork(t, 20, func(receivedRequest) behaviour {
+			if hasRecovered.Load() {
+				return respondAfter(10*millisecond, sendValue)
+			}
+			return reportClusterOverload("1")
+		})
+		network.runReads(readCount, interval)
+		if attemptCount := network.client.GetCounters().Attempts; attemptCount > readCount/20 {
+			t.Errorf("%d reads made %d attempts, expected at most 5%%", readCount, attemptCount)
+		}
+		hasRecovered.Store(true)
+		network.runReads(600, interval)
+		if latencies := network.runReads(100, 0); len(latencies) != 100 || latencies[99] != 10*millisecond {
+			t.Errorf("100 concurrent reads after the recovery took %v, expected 10ms each", latencies)
+		}
+	})
+}
+
+func TestAlertsOfFourNodesThrottleTheClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{ClusterID: testClusterID, DialContext: func(context.Context, string, string) (net.Conn, error) {
+			clientSide, serverSide := net.Pipe()
+			go func() {
+				_, _ = serverSide.Read(make([]byte, 1<<16))
+				_, _ = serverSide.Write([]byte{21, 3, 3, 0, 2, 2, publicapi.OverloadAlert})
+			}()
+			return clientSide, nil
+		}}
+		for node := range 20 {
+			config.Endpoints = append(config.Endpoints, fmt.Sprintf("https://node%d", node))
+		}
+		client, err := New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		for _, expectedText := range []string{"in 4 attempts", "withholds reads"} {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*millisecond)
+			_, err := client.Get(ctx, "key")
+			if cancel(); err == nil || !strings.Contains(err.Error(), expectedText) {
+				t.Errorf("got %v, expected an error with %q", err, expectedText)
+			}
+		}
+	})
+}
+
+func TestThrottlingAfterAnOutageEndsAlthoughNodesStayBlocked(t *testing.T) {
+	for _, interval := range []time.Duration{2 * millisecond, 200 * millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			var hasRecovered atomic.Bool
+			network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
+				if !hasRecovered.Load() || request.node < 12 {
+					return dropRequest
+				}
+				return respondAfter(2*millisecond+rand.N(10*millisecond), sendValue)
+			})
+			readCount := int(10 * time.Second / interval)
+			network.runReads(readCount, interval)
+			earlierCount := network.client.GetCounters().Attempts
+			network.runReads(readCount, interval)
+			if attemptCount := network.client.GetCounters().Attempts - earlierCount; attemptCount > 10 {
+				t.Errorf("%d reads in a lasting outage made %d attempts, expected at most 10", readCount, attemptCount)
+			}
+			hasRecovered.Store(true)
+			network.runReads(readCount, interval)
+			if answeredCount := len(network.runReads(readCount, interval)); answeredCount != readCount {
+				t.Errorf("%d of %d reads were answered after the recovery", answeredCount, readCount)
+			}
+		})
+	}
+}
+
+// The client reads a blocked key twice for each other key, and one of those reads meets only unresponsive nodes.
+func TestReadsOfABlockedKeyThrottleNoOtherRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var respond atomic.Pointer[behaviour]
+		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour { return *respond.Load() })
+		for range 5 {
+			for _, next := range []behaviour{respondAfter(1500*millisecond, sendProblem(publicapi.ErrUnavailable, "")), sendValue, dropRequest} {
+				respond.Store(&next)
+				network.runReads(1, 0)
+			}
+		}
+		respond.Store(new(respondAfter(10*millisecond, sendValue)))
+		if latencies := network.runReads(10, 0); len(latencies) != 10 || latencies[9] != 10*millisecond {
+			t.Errorf("10 concurrent reads took %v, expected 10ms each", latencies)
+		}
+	})
+}

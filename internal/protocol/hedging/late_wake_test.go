@@ -1,0 +1,26 @@
+package hedging
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestLateWakePostponesAHedgeOnce(t *testing.T) {
+	for lateness, expectedDelay := range map[time.Duration]time.Duration{5 * millisecond: 0, 100 * millisecond: 100 * millisecond, 3 * time.Second: 400 * millisecond} {
+		selector, class := NewSelector(strings.Split("abcdefgh", ""), rand.New(rand.NewPCG(1, 1))), NewReadClass()
+		call := NewCall(selector, &class, 0, 0)
+		firstNode, _ := call.StartAttempt(0)
+		now := call.GetWakeTime(0) + lateness
+		if expectedDelay > 0 {
+			if _, isDue := call.StartAttempt(now); isDue || selector.suspicion.IsSuspected(firstNode, now) || call.GetWakeTime(now) != now+expectedDelay {
+				t.Errorf("%v late: the call hedged, suspected its node, or does not wait for %v", lateness, expectedDelay)
+			}
+			now += expectedDelay + lateness
+		}
+		if _, isDue := call.StartAttempt(now); !isDue {
+			t.Errorf("%v late: no hedge is due at %v", lateness, now)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer } from "node:net";
+import { test } from "node:test";
+import { Client } from "@jorvik-press/shiftkv";
+import {
+  CLUSTER_ID,
+  createFakeNetwork,
+  createProblemResponse,
+  createValueResponse,
+  sleepFor,
+} from "./support/fake-network.js";
+
+/** A node's listener refuses a read before it has parsed the request ID. */
+const reportClusterOverload = (retryAfter: string) =>
+  createProblemResponse(503, "overloaded", undefined, {
+    "Retry-After": retryAfter,
+    "Shiftkv-Overload": "cluster",
+    "Shiftkv-Request-Id": "",
+  });
+
+/** Starts reads at a fixed interval, and returns the sorted latencies of those that succeed within 2 s. */
+async function runReads(client: Client, count: number, intervalMs: number): Promise<number[]> {
+  const latencies: number[] = [];
+  const reads = [];
+  while (reads.length < count) {
+    const startedAt = Date.now();
+    reads.push(
+      client.get("key", { timeoutMs: 2000 }).then(
+        () => latencies.push(Date.now() - startedAt),
+        () => {},
+      ),
+    );
+    if (intervalMs > 0) {
+      await sleepFor(intervalMs);
+    }
+  }
+  await Promise.all(reads);
+  return latencies.sort((left, right) => left - right);
+}
+
+test("a read waits for the Retry-After once two nodes report an overloaded cluster", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, (_, index) =>
+    index < 2 ? reportClusterOverload("2") : createValueResponse("v"),
+  );
+  assert.equal((await runUntilSettled(client.get("key")))?.version, 7n);
+  assert.deepEqual(
+    requests.map(({ time }) => Math.floor(time / 100)),
+    [0, 4, 24],
+  );
+});
+
+test("one node that reports an overloaded cluster throttles no read", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url }): Response =>
+    url.host === requests[0]!.url.host ? reportClusterOverload("10") : createValueResponse("v"),
+  );
+  const latencies = await runUntilSettled(runReads(client, 500, 10));
+  assert.equal(latencies.length, 500);
+  assert.ok(latencies[450]! < 10, `the slowest reads took ${latencies.slice(450)} ms`);
+});
+
+for (const [cause, handleRequest] of Object.entries<() => Response | undefined>({
+  "an overloaded cluster": () => reportClusterOverload("1"),
+  "a lasting outage": () => undefined,
+})) {
+  test(`${cause} throttles first attempts until nodes answer again`, async (t) => {
+    let hasRecovered = false;
+    const { client, requests, runUntilSettled } = createFakeNetwork(t, () =>
+      hasRecovered ? createValueResponse("v") : handleRequest(),
+    );
+    await runUntilSettled(runReads(client, 250, 20));
+    requests.length = 0;
+    await runUntilSettled(runReads(client, 250, 20));
+    assert.ok(requests.length <= 10, `250 reads made ${requests.length} attempts`);
+    hasRecovered = true;
+    await runUntilSettled(runReads(client, 500, 20));
+    const latencies = await runUntilSettled(runReads(client, 100, 0));
+    assert.ok(latencies[99]! < 10, `100 concurrent reads after the recovery took ${latencies} ms`);
+  });
+}
+
+test("a late timer starts no hedge while the response waits in the event loop", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, async () => {
+    await sleepFor(510);
+    return createValueResponse("v");
+  });
+  const read = client.get("key");
+  await new Promise(setImmediate);
+  t.mock.timers.tick(500);
+  await runUntilSettled(read);
+  assert.equal(requests.length, 1);
+});
+
+test("TLS alerts of four nodes throttle the client", async (t) => {
+  const overloadAlertRecord = Uint8Array.of(21, 3, 3, 0, 2, 2, 90);
+  const servers = Array.from({ length: 8 }, () =>
+    createServer((socket) => socket.on("error", () => {}).end(overloadAlertRecord)).listen(0, "127.0.0.1"),
+  );
+  t.after(() => servers.forEach((server) => server.close()));
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const endpoints = servers.map((server) => `https://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  const client = new Client({ endpoints, clusterId: CLUSTER_ID });
+  // The first connection of a process is slow, because it loads the root certificates.
+  await assert.rejects(fetch(endpoints[0]!));
+  await assert.rejects(client.get("key", { timeoutMs: 300 }), /in 4 attempts/);
+  await assert.rejects(client.get("key", { timeoutMs: 10 }), /withholds reads/);
+});
