@@ -11,6 +11,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/logqueue"
 	"github.com/jorvik-press/shiftkv/internal/server/node"
 )
 
@@ -44,9 +45,9 @@ func runServe(command *cobra.Command, configPath string) error {
 	if err != nil {
 		return &node.ConfigurationError{Cause: err}
 	}
-	queue := &logQueue{output: command.ErrOrStderr()}
-	defer queue.flushLines()
-	command.SetErr(flushingWriter{queue})
+	queue := logqueue.New(command.ErrOrStderr())
+	defer queue.FlushLines()
+	command.SetErr(logqueue.FlushingWriter{Queue: queue})
 	logger := slog.New(slog.NewTextHandler(queue, &slog.HandlerOptions{Level: configuration.LogLevel}))
 	node.LimitProcessors(configuration)
 	return runWithStopTimeout(ctx, configuration.ShutdownDelay+node.DrainTimeout+closeTimeout, func() error {

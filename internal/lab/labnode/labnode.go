@@ -22,6 +22,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/lab/timing"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/server/config"
+	"github.com/jorvik-press/shiftkv/internal/server/logqueue"
 	"github.com/jorvik-press/shiftkv/internal/server/node"
 	"github.com/jorvik-press/shiftkv/internal/server/transport"
 )
@@ -60,7 +61,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: nodeConfig.LogLevel}))
+	queue := logqueue.New(os.Stderr)
+	defer queue.FlushLines()
+	logger := slog.New(slog.NewTextHandler(queue, &slog.HandlerOptions{Level: nodeConfig.LogLevel}))
 	failures := make(chan error, 4)
 	fileSystem, err := openSlowFileSystem(options.ConfigPath, failures)
 	if err != nil {

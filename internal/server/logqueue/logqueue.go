@@ -1,4 +1,5 @@
-package setup
+// Package logqueue keeps a slow log from blocking the event loop.
+package logqueue
 
 import (
 	"bytes"
@@ -15,8 +16,8 @@ const (
 	logFlushTimeout = 2 * time.Second
 )
 
-// logQueue is an io.Writer that never blocks. It replaces the lines that do not fit with a line that counts them.
-type logQueue struct {
+// Queue is an io.Writer that never blocks. It replaces the lines that do not fit with a line that counts them.
+type Queue struct {
 	output io.Writer
 
 	mutex        sync.Mutex
@@ -26,8 +27,11 @@ type logQueue struct {
 	drained chan struct{}
 }
 
+// New returns a queue that writes to output.
+func New(output io.Writer) *Queue { return &Queue{output: output} }
+
 // Write queues one line.
-func (q *logQueue) Write(line []byte) (int, error) {
+func (q *Queue) Write(line []byte) (int, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.lines) >= maxQueuedLogBytes {
@@ -49,7 +53,7 @@ func (q *logQueue) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (q *logQueue) takeLines() []byte {
+func (q *Queue) takeLines() []byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	lines := bytes.NewBuffer(q.lines)
@@ -63,8 +67,8 @@ func (q *logQueue) takeLines() []byte {
 	return lines.Bytes()
 }
 
-// flushLines waits up to logFlushTimeout until the output has taken all lines.
-func (q *logQueue) flushLines() {
+// FlushLines waits up to logFlushTimeout until the output has taken all lines.
+func (q *Queue) FlushLines() {
 	q.mutex.Lock()
 	drained := q.drained
 	q.mutex.Unlock()
@@ -76,10 +80,10 @@ func (q *logQueue) flushLines() {
 	}
 }
 
-// flushingWriter is for the last message of a process.
-type flushingWriter struct{ queue *logQueue }
+// FlushingWriter is for the last message of a process.
+type FlushingWriter struct{ Queue *Queue }
 
-func (w flushingWriter) Write(line []byte) (int, error) {
-	defer w.queue.flushLines()
-	return w.queue.Write(line)
+func (w FlushingWriter) Write(line []byte) (int, error) {
+	defer w.Queue.FlushLines()
+	return w.Queue.Write(line)
 }
