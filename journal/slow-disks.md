@@ -1,0 +1,59 @@
+# Reads on slow disks and slow machines
+
+## The problem
+
+A slow disk may delay writes, but must not stop reads. It did: with syncs of 5 s on a third of 128 simulated nodes, 5% of the reads of `insider` missed.
+
+The [barrier](read-barrier.md) let a read go on if an entry was synced on a minority, or inferred its commit from a majority. I had taken those two cases to be complete.
+With silent members they are not. If 12 of 27 members have synced a write, 12 are still syncing and 3 are blocked, it may or may not be committed, and its key waited for the slow
+syncs. A hot key always has such a write. A seal counts as every key, and so does a relay's batch. Blocked readers then also filled the read limits of other keys.
+
+## Every place where a read could wait for a disk
+
+| Place | Finding |
+|---|---|
+| An entry on about half of the answering members | The main cause. Fixed, as below. |
+| The seal of a rotation | The same cause, for every key of the shard |
+| An election | It takes three syncs, during which the old term's last entries were undecided. The previous leader now answers for them. |
+| The asker's own sync | It applied only synced entries, and fetched the others 32 at a time. It now applies committed entries from memory. |
+| The leader's own sync | It applied its commits only after that sync. It no longer waits. |
+| A new group | No wait: members serve the installed state from memory. |
+| Recovery | A restarted member answers no barrier for three syncs, and counts as silent. After a restart of a majority, reads must wait. |
+| A holder's read behind its writes, and the event loop | No wait. A test blocks each write and sync of Pebble in turn, and reads meanwhile. |
+| The log | Production has a queue. The harness's nodes wrote to their log files on the event loop, and now use that queue too. |
+| A full write queue | The node drops all messages, like a crashed one. Unchanged: replies to reads also cause writes, and nothing else bounds them on a hung disk. |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Draw groups from nodes with fast disks | Not built. It helps only after a rotation, not if all disks are slow, and shrinks the set that an attacker must search. |
+| Make a write visible only once a majority knows its commit | Not built. Reads would never wait for a sync, but each write would cost a second round. |
+| Ask the leader, and drop the inference | Not built. Reads of written keys would wait for every election, as [with ReadIndex](read-barrier-alternatives.md). |
+| Ask the leader, and keep the inference as it was | Wrong. One reader infers a commit that the leader has not seen, and a later one believes the leader. `TestLeaderReplyDoesNotHideAnInferredCommit` has the script. |
+| Ask the leader, and have a majority record an inference before it is applied (chosen) | The rule is in `tstore/barrier_tally.go`. The extra round is paid only while a leader is silent. |
+
+The leader needs no confirmation of its term, unlike in ReadIndex. A later leader's commit is in the log of some responder, which then lists a term without an answer.
+My first draft let any member record an inference. A reader could then cover that member's reply by its key list, and a holder's reply by the leader's, so only holders record it.
+
+## Results
+
+These are simulated: `insider` on 128 nodes for 70 s, seed 1, 331,522 reads with the client's policy. Each cell has the misses and the p99.9.
+
+| Syncs | Before | After |
+|---|---|---|
+| Normal | 0, 104 ms | 0, 112 ms |
+| 100 ms on a third, which is also paused for 30% of the time | 0, 559 ms | 0, 624 ms |
+| 1 s on a third | 0, 561 ms | 0, 122 ms |
+| 5 s on a third | 16,502, over 2 s | 0, 218 ms |
+| 100 ms on all | 0, 116 ms | 0, 137 ms |
+| 1 s on all | 0, 819 ms | 0, 195 ms |
+| 5 s on all | 4,016, over 2 s | 0, 204 ms |
+
+Eight planted bugs in the new rules each fail a script. The parts of the change were not measured alone, because the leader's reply is wrong unless the leader applies before its sync.
+
+## What remains
+
+- If the leader is silent, an entry on about half of the answering members blocks its key until further syncs end. That cannot be avoided without the second round for writes:
+  the silent members may have committed and acknowledged it, and may as well not have.
+- With syncs of 5 s on all nodes and a restart every 5 s, no group rotated, because each recovery ends an election.
