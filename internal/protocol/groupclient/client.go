@@ -34,6 +34,8 @@ type Client struct {
 	breakers        []shardBreakers
 	readLatency     hedging.Latency
 	proposalLatency hedging.Latency
+	// repeats is the budget of the repeatPacers.
+	repeats hedging.Limiter
 }
 
 // shardBreakers are separate, because a shard without a leader still serves reads.
@@ -44,7 +46,7 @@ type shardBreakers struct {
 // New returns a client. getMaxLinger returns how long a leader may hold a proposal back, which delays its hedge.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, getMaxLinger func(groupSize int) time.Duration) *Client {
 	return &Client{
-		endpoint: endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{},
+		endpoint: endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{}, repeats: newRepeatBudget(),
 		breakers:        make([]shardBreakers, shards.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: MinReadHedgeDelay, DeviationCount: 4},
 		proposalLatency: hedging.Latency{Maximum: 500 * time.Millisecond, DeviationCount: 4},

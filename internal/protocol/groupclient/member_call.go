@@ -10,6 +10,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// From firstLateRound on, the shard has probably moved or is down.
+const firstLateRound = 3
+
 // MemberCall is a request that any member can serve.
 type MemberCall struct {
 	Shard    wire.ShardID
@@ -37,6 +40,7 @@ type memberCall struct {
 	group  wire.GroupAddress
 	// tried holds the members of group that have received an attempt.
 	tried []wire.NodeID
+	pacer repeatPacer
 }
 
 // CallMember sends a request to the member of the current time slot, and hedges to the following ones.
@@ -71,7 +75,14 @@ func (call *memberCall) runRound(round int) {
 		return
 	}
 	call.Trace.BeginWait(wire.WaitSilentMember)
-	if round >= 3 {
+	isLate, isPaid := round >= firstLateRound, true
+	if call.Class != wire.ClassRead {
+		var isDue bool
+		if isDue, isPaid = call.pacer.takeAttempt(&c.repeats, c.endpoint.Clock.Now(), group != call.group, isLate); !isDue {
+			return
+		}
+	}
+	if isLate && isPaid {
 		c.directory.Refresh()
 	}
 	member := call.selectMember(group)
@@ -113,6 +124,7 @@ func (call *memberCall) sendAttempt(node wire.NodeID, group wire.GroupAddress) {
 	call.race.Call(node, request, func(reply wire.Value) {
 		refusal, isRefusal := reply.(*wire.Refusal)
 		if !isRefusal || refusal.Reason == wire.RefusalHotShard {
+			call.client.repeats.RecordCall()
 			call.race.Finish()
 			call.Trace.ChargeReply(call.Trace.ExplainWait(), wire.WaitTransit)
 			call.Done(reply)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -19,13 +20,17 @@ import (
 // LeaseDuration is about twice what a lease needs to reach the last of 4,096 nodes.
 const LeaseDuration = 30 * time.Second
 
-// A node copies a random peer's lease each renewalInterval, and each urgentRenewalInterval in the second half of its own.
+// A node copies a random peer's lease each renewalInterval, and each urgentRenewalInterval while isRenewalUrgent holds.
 const (
 	renewalInterval       = time.Second
 	urgentRenewalInterval = 200 * time.Millisecond
 	copyTimeout           = 5 * time.Second
 	// systemReaderCount is the expected number of nodes that read the system shard in one urgentRenewalInterval, if all need to.
 	systemReaderCount = 32
+	// demandDuration is how long a group's need for a missing lease keeps the renewals urgent.
+	demandDuration = 5 * time.Second
+	// While no group needs the expired leases, the cluster starts one poll of the roster in idlePollDivisor renewalIntervals.
+	idlePollDivisor = 4
 )
 
 // Hooks connects the system shard and the refill.
@@ -49,7 +54,11 @@ type Lease struct {
 	// proofVersion is the version of the catalog that created the lease, or zero until this process has held one.
 	proofVersion wire.Version
 
+	// neededUntil is demandDuration after the last failed CoversRoster.
+	neededUntil time.Duration
+
 	isRefreshing, isPolling bool
+	renewalTimer            env.Timer
 }
 
 // instant includes the wall clock, because the monotonic clock stops while a machine is suspended.
@@ -69,13 +78,31 @@ func NewLease(endpoint *rpc.Endpoint, catalog *directory.Catalog, hooks Hooks) *
 func (l *Lease) IsHeld() bool { return l.getRemaining() > 0 }
 
 // CoversRoster reports whether this node may now serve a group that was drawn from the roster of rosterVersion.
-// It starts a renewal if the lease is from an earlier roster.
+// It starts a renewal if the lease is from an earlier roster, or has expired while no group needed it.
 func (l *Lease) CoversRoster(rosterVersion wire.Version) bool {
 	if l.proofVersion < rosterVersion {
 		l.renewFromSystemShard()
 		return false
 	}
-	return l.IsHeld()
+	if l.IsHeld() {
+		return true
+	}
+	wasUrgent := l.isRenewalUrgent()
+	if l.neededUntil = l.endpoint.Clock.Now() + demandDuration; !wasUrgent {
+		l.renewalTimer.Stop()
+		l.StartRenewals()
+	}
+	return false
+}
+
+// isRenewalUrgent holds in the second half of a lease. After its expiry, this node is probably in a minority, where no
+// renewal succeeds. So it then holds only while a group has a majority, and lacks just the lease.
+func (l *Lease) isRenewalUrgent() bool {
+	if l.proofVersion == 0 || !l.hasCurrentRoster() {
+		return true
+	}
+	remaining := l.getRemaining()
+	return remaining < LeaseDuration/2 && (remaining > 0 || l.endpoint.Clock.Now() < l.neededUntil)
 }
 
 func (l *Lease) hasCurrentRoster() bool { return l.proofVersion >= l.catalog.RosterVersion }
@@ -117,21 +144,22 @@ func (l *Lease) StartRenewals() {
 	if !l.hasCurrentRoster() {
 		remaining = 0
 	}
+	isUrgent := l.isRenewalUrgent()
 	// All leases expire together, and a change of the roster ends them all. The nodes that read the system shard pass theirs on.
-	if l.hooks.IsSystemLeader() || remaining < LeaseDuration/4 && l.endpoint.Random.IntN(max(1, len(nodes))) < systemReaderCount {
+	if l.hooks.IsSystemLeader() || isUrgent && remaining < LeaseDuration/4 && l.endpoint.Random.IntN(max(1, len(nodes))) < systemReaderCount {
 		l.renewFromSystemShard()
 	}
-	if remaining < LeaseDuration/2 {
+	if isUrgent {
 		interval = urgentRenewalInterval
 	}
 	if len(nodes) > 0 {
 		if peer := nodes[l.endpoint.Random.IntN(len(nodes))].ID; peer != l.endpoint.Self {
 			l.renewFromPeer(peer)
-		} else if interval == urgentRenewalInterval {
+		} else if isUrgent || remaining == 0 && l.endpoint.Random.IntN(idlePollDivisor) == 0 {
 			l.renewFromRoster()
 		}
 	}
-	l.endpoint.Clock.RunAfter(interval, l.StartRenewals)
+	l.renewalTimer = l.endpoint.Clock.RunAfter(interval, l.StartRenewals)
 }
 
 func (l *Lease) isCatalogCurrent(reply *wire.LeaseReply) bool {

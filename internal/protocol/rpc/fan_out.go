@@ -20,7 +20,7 @@ const (
 // FanOut sends one request to a set of nodes whose size depends on the cluster's. The caller fills the exported fields
 // and calls Endpoint.StartFanOut. Every such request must use it, and docs/architecture.md lists them.
 //
-// Replies pay for further requests, so silent nodes do not raise the load: a node that is cut off sends creditsPerRound
+// Each reply starts a first request at once. Replies pay for further requests, so silent nodes do not raise the load: a node that is cut off sends creditsPerRound
 // requests a round, at any cluster size. A Race would repeat its request to every silent node in each round.
 type FanOut struct {
 	Nodes   []wire.NodeID
@@ -29,8 +29,7 @@ type FanOut struct {
 	Timeout time.Duration
 	// AcceptReply returns false if Nodes[index] must be asked again. After it has returned true, it is not called for that node.
 	AcceptReply func(index int, reply wire.Value) bool
-	// IsDecided ends the fan-out early. If it is nil, every node is asked, so the first request to each costs no credit,
-	// and each reply starts one at once.
+	// IsDecided ends the fan-out early. If it is nil, every node is asked, so the first request to each costs no credit.
 	IsDecided func() bool
 	// Done runs once: once IsDecided holds, when every node's reply has been accepted, or after Timeout.
 	Done func()
@@ -63,17 +62,22 @@ func (e *Endpoint) StartFanOut(f *FanOut) {
 	e.StartRace(&f.race)
 }
 
+// ListUnacceptedNodes returns the nodes that were asked, and have given no reply that was accepted.
+func (f *FanOut) ListUnacceptedNodes() (nodes []wire.NodeID) {
+	for _, index := range f.unaccepted {
+		if !f.isAccepted[index] {
+			nodes = append(nodes, f.Nodes[index])
+		}
+	}
+	return nodes
+}
+
 func (f *FanOut) runRound() {
 	if !f.race.IsRunning() || f.endpoint.Clock.Now() >= f.race.Deadline {
 		return
 	}
-	repeatableCount, firstCount := len(f.unaccepted), min(f.roundSize, len(f.unasked))
-	if f.IsDecided != nil {
-		firstCount = min(firstCount, f.credits)
-		f.credits -= firstCount
-	}
-	f.askNextNodes(firstCount)
-	for sentCount := firstCount; repeatableCount > 0 && sentCount < f.roundSize && f.credits > 0; repeatableCount-- {
+	repeatableCount := len(f.unaccepted)
+	for sentCount := f.askNextNodes(f.roundSize); repeatableCount > 0 && sentCount < f.roundSize && f.credits > 0; repeatableCount-- {
 		index := f.unaccepted[0]
 		if f.unaccepted = f.unaccepted[1:]; !f.isAccepted[index] {
 			sentCount, f.credits = sentCount+1, f.credits-1
@@ -84,11 +88,18 @@ func (f *FanOut) runRound() {
 	f.endpoint.Clock.RunAfter(fanOutInterval, f.runRound)
 }
 
-func (f *FanOut) askNextNodes(count int) {
+// askNextNodes sends up to maxCount first requests, and returns their count.
+func (f *FanOut) askNextNodes(maxCount int) int {
+	count := min(maxCount, len(f.unasked))
+	if f.IsDecided != nil {
+		count = min(count, f.credits)
+		f.credits -= count
+	}
 	for _, index := range f.unasked[:count] {
 		f.askNode(index)
 	}
 	f.unasked = f.unasked[count:]
+	return count
 }
 
 func (f *FanOut) askNode(index int) {
@@ -104,8 +115,8 @@ func (f *FanOut) askNode(index int) {
 		if f.acceptedCount == len(f.Nodes) || f.IsDecided != nil && f.IsDecided() {
 			f.race.Finish()
 			f.Done()
-		} else if f.IsDecided == nil {
-			f.askNextNodes(min(1, len(f.unasked)))
+		} else {
+			f.askNextNodes(1)
 		}
 	})
 }

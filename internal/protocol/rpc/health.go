@@ -57,7 +57,9 @@ func (e *Endpoint) checkHealth(hasFailedBefore bool) {
 		case float64(surveySize-replyCount) <= maxLossShare*float64(surveySize):
 			e.health.impairedUntil = 0
 		case hasFailedBefore:
+			// A further check could only confirm this one. The windows show when the losses end.
 			e.health.impairedUntil = e.Clock.Now() + impairedDuration
+			e.health.nextCheckAt = e.health.impairedUntil - minCheckInterval - e.getLossTimeout()
 		default:
 			e.checkHealth(true)
 		}

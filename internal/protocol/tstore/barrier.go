@@ -13,6 +13,8 @@ const (
 	maxListedKeys = 128
 	// wakeRound is the round from which a barrier suspects the leader, and not just a lost datagram.
 	wakeRound = 3
+	// majorityCheckRound follows two rounds that have asked every missing member.
+	majorityCheckRound = 4
 )
 
 // barrier collects the replies that a batch of readers needs (see barrierTally).
@@ -87,6 +89,9 @@ func (b *barrier) runRound(round int) {
 		b.askMembers(q.majority-1+q.selector.spareCount, false)
 		return
 	}
+	if round >= majorityCheckRound && !b.tally.hasMajority() {
+		q.prober.checkMajority(b.race.Deadline - barrierTimeout)
+	}
 	// One barrier of a stalled group asks again for acknowledgements and entries, which help all of them.
 	isOldestBlocked := q.isOldestBlocked(b)
 	if missingCount := q.majority - b.tally.replyCount; round == 1 && missingCount > 0 {
@@ -104,8 +109,11 @@ func (b *barrier) runRound(round int) {
 	}
 }
 
-// askMembers asks count members. Those that have left this barrier unanswered come last.
+// askMembers asks count members. Those that have left this barrier unanswered come last. A suspended member asks none.
 func (b *barrier) askMembers(count int, includesAnswered bool) {
+	if b.queue.prober.isSuspended() {
+		return
+	}
 	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool { return includesAnswered || b.tally.replies[member] == nil })
 	for _, member := range members[:min(count, len(members))] {
 		b.askMember(member)
@@ -119,6 +127,7 @@ func (b *barrier) askMember(member int) {
 	}
 	b.queue.selector.recordRequest(member, b.tally.replies[b.selfIndex].RequestRate)
 	b.race.Call(b.nodes[member], b.request, func(body wire.Value) {
+		b.queue.prober.recordReply(member)
 		if reply, isReply := body.(*wire.BarrierReply); isReply && !b.queue.divergence.detectDivergence(reply.Applied) {
 			b.queue.selector.recordReply(member, reply.RequestRate)
 			b.addReply(member, reply)

@@ -42,6 +42,7 @@ type election struct {
 	machine   *stateMachine
 	recovery  *recovery
 	installer *installer
+	prober    *majorityProber
 
 	leaderContactAt time.Duration
 	// leaderIndex is the last known leader. The members after it campaign in turn.
@@ -61,6 +62,8 @@ type election struct {
 	isAfterRecovery bool
 	holdUntil       time.Duration
 	nextWakeAt      time.Duration
+	// campaignedAt is the start of the last campaign since the last contact with a leader or a majority, or zero.
+	campaignedAt time.Duration
 	// isResuming is set on a leader whose term a recovery has ended, until it campaigns or another member leads.
 	isResuming bool
 }
@@ -123,9 +126,23 @@ func (e *election) recordRecovery() {
 	e.holdCampaign()
 }
 
-func (e *election) getCampaignTime() time.Duration {
+// getTurnDelay lets the members after the last known leader campaign in turn.
+func (e *election) getTurnDelay() time.Duration {
 	rank := (e.selfIndex - e.leaderIndex - 1 + len(e.nodes)) % len(e.nodes)
-	turn := e.getLeaderExpiry() + time.Duration(rank+1)*e.endpoint.RoundTrip.GetTimeout()
+	return time.Duration(rank+1) * e.endpoint.RoundTrip.GetTimeout()
+}
+
+// recordMajorityContact must be called when a suspension has ended. All members resume at about the same time.
+func (e *election) recordMajorityContact() {
+	e.campaignedAt, e.holdUntil = 0, max(e.holdUntil, e.endpoint.Clock.Now()+e.getTurnDelay())
+}
+
+// getCampaignTime is always in the future for a suspended member.
+func (e *election) getCampaignTime() time.Duration {
+	if e.prober.isSuspended() {
+		return e.endpoint.Clock.Now() + idleLeaderTimeout
+	}
+	turn := e.getLeaderExpiry() + e.getTurnDelay()
 	// A flooded member would be a poor leader, so all others come first.
 	if e.endpoint.IsImpaired() {
 		turn += impairedCampaignDelay
@@ -166,6 +183,11 @@ func (e *election) startCampaign() {
 		e.holdUntil = e.endpoint.Clock.Now() + syncPollInterval
 		return
 	}
+	if e.campaignedAt != 0 {
+		if e.prober.checkMajority(e.campaignedAt); e.prober.isSuspended() {
+			return
+		}
+	}
 	e.holdCampaign()
 	e.isResuming = false
 	if !e.machine.hasState() {
@@ -174,6 +196,7 @@ func (e *election) startCampaign() {
 			e.holdUntil = e.endpoint.Clock.Now() + syncPollInterval
 		}
 	} else if !e.log.last.IsBefore(e.recovery.getVotingFloor()) {
+		e.campaignedAt = e.endpoint.Clock.Now()
 		e.raft.callNode(func(node *raft.RawNode) { _ = node.Campaign() })
 	}
 }
@@ -197,7 +220,7 @@ func (e *election) forgetExpiredLeader() {
 }
 
 func (e *election) recordLeaderContact(leader int) {
-	e.leaderContactAt, e.leaderIndex = e.endpoint.Clock.Now(), leader
+	e.leaderContactAt, e.leaderIndex, e.campaignedAt = e.endpoint.Clock.Now(), leader, 0
 	if leader != e.selfIndex {
 		e.isResuming = false
 	}
@@ -232,9 +255,9 @@ func (e *election) hasCommittedWithin(duration time.Duration) bool {
 	return e.endpoint.Clock.Now() < e.committedAt+duration
 }
 
-// isWakeDue reports that neither a commit nor a wake notice has come recently.
+// isWakeDue reports that neither a commit nor a wake notice has come recently, and that a majority may receive one.
 func (e *election) isWakeDue() bool {
-	return e.endpoint.Clock.Now() >= e.nextWakeAt && !e.hasCommittedWithin(activeHeartbeatInterval+e.endpoint.GetBackoff())
+	return e.endpoint.Clock.Now() >= e.nextWakeAt && !e.prober.isSuspended() && !e.hasCommittedWithin(activeHeartbeatInterval+e.endpoint.GetBackoff())
 }
 
 func (e *election) recordWakeNotice() {

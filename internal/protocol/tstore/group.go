@@ -29,6 +29,7 @@ type group struct {
 	recovery   recovery
 	reordered  reorderBuffer
 	installer  installer
+	prober     majorityProber
 	election   election
 	leader     leader
 
@@ -66,7 +67,8 @@ func newGroup(s *Store, log *raftLog) *group {
 	g.recovery = recovery{membership: m, log: log, raft: &g.raft, divergence: &g.divergence, listener: g}
 	g.reordered = reorderBuffer{membership: m, log: log, raft: &g.raft, recovery: &g.recovery}
 	g.installer = installer{membership: m, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, replicas: s.replicas}
-	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: &g.installer}
+	g.prober = majorityProber{membership: m, machine: &g.machine, onResume: g.handleMajorityContact, repliedAt: make([]time.Duration, len(m.nodes))}
+	g.election = election{membership: m, log: log, raft: &g.raft, machine: &g.machine, recovery: &g.recovery, installer: &g.installer, prober: &g.prober}
 	g.leader = leader{membership: m, log: log, raft: &g.raft}
 	g.zones = zoneLayout{membership: m, leader: &g.leader}
 	g.zoneProber = zoneProber{membership: m, raft: &g.raft, zones: &g.zones, onBetterLeader: g.stepDownIfIsolated}
@@ -80,7 +82,7 @@ func newGroup(s *Store, log *raftLog) *group {
 	g.writeIDFloor = writeIDFloor{membership: m, machine: &g.machine, leader: &g.leader, proposals: &g.proposals, createdAt: s.createdAt, changedAt: m.openedAt}
 	g.reads = readQueue{
 		membership: m, log: log, raft: &g.raft, machine: &g.machine, divergence: &g.divergence, recovery: &g.recovery,
-		election: &g.election, leader: &g.leader, requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
+		election: &g.election, leader: &g.leader, prober: &g.prober, requestRate: &s.requestRate, wakeGroup: g.wakeGroup,
 	}
 	g.followers = followServer{membership: m, machine: &g.machine, divergence: &g.divergence, fetchLimiters: make([]repeatLimiter, len(m.nodes))}
 	g.schedule = rotationSchedule{
@@ -254,6 +256,13 @@ func (g *group) recordLeaderContact(leader int) {
 	if leader != g.selfIndex {
 		g.rotation.cancelAttempt()
 	}
+}
+
+// handleMajorityContact also starts the renewal of a lease that has expired during the suspension, before a request needs it.
+func (g *group) handleMajorityContact() {
+	g.hooks.HoldsLease(g.descriptor.CatalogVersion)
+	g.election.recordMajorityContact()
+	g.scheduleTimer()
 }
 
 // wakeGroup makes every member expect a commit, because a request is waiting and none has come recently.

@@ -88,7 +88,7 @@ func (g *group) findActiveMembers(done func([]wire.NodeID)) {
 	race := &rpc.Race{Class: wire.ClassMaintenance, Delay: delay, Deadline: g.endpoint.Clock.Now() + 2*delay}
 	race.OnTimeout = func() { done(slices.Sorted(slices.Values(active))) }
 	race.RunRound = func(int) {
-		for _, node := range g.nodes {
+		for _, node := range excludeNodes(g.nodes, active...) {
 			race.Call(node, &wire.BarrierRequest{Group: g.address, Applied: g.machine.getCheckpoint()}, func(body wire.Value) {
 				reply, isReply := body.(*wire.BarrierReply)
 				isActive := isReply && !g.divergence.detectDivergence(reply.Applied) && g.machine.isCaughtUp(reply)

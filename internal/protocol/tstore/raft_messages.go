@@ -68,6 +68,9 @@ func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftM
 		return
 	}
 	kind := pb.MessageType(received.Type)
+	if raft.IsResponseMsg(kind) {
+		g.prober.recordReply(sender)
+	}
 	isLeaderKind := kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap
 	if isLeaderKind && received.Term >= g.raft.term {
 		g.recordLeaderContact(sender)

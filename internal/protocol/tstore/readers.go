@@ -63,6 +63,7 @@ type readQueue struct {
 	recovery    *recovery
 	election    *election
 	leader      *leader
+	prober      *majorityProber
 	requestRate *requestRateEstimator
 	// wakeGroup asks for a commit, or else for another leader.
 	wakeGroup func()

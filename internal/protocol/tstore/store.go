@@ -179,6 +179,7 @@ func handleFromMember[Body wire.Value](s *Store, getAddress func(Body) wire.Grou
 		if g := s.findGroup(address); g != nil && !g.isRetired {
 			if sender := slices.Index(g.nodes, caller.Node); sender >= 0 {
 				handler(g, caller, sender, body)
+				g.prober.recordMessage(sender)
 			}
 		} else if s.directory.HasShard(address.Shard) {
 			s.directory.Announce(address.Shard, caller.Node)
