@@ -28,7 +28,8 @@ func TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes(t *testing.T) {
 func TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes(t *testing.T) {
 	f, via := startFixtureWithBlockedKey(t, 40*time.Millisecond)
 	var violation error
-	for range 6 {
+	// The window applies only while the node's mean round trip shows the congestion, which is a part of the time.
+	for range 40 {
 		for range 10 {
 			f.startGet(via, 0)
 			f.RunFor(50 * time.Millisecond)
