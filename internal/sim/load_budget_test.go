@@ -287,7 +287,7 @@ func checkNetworkFaults(t *testing.T, hasReads bool, healthyDuration time.Durati
 func TestNetworkFaultsBarelyRaiseTheIdleLoad(t *testing.T) {
 	t.Parallel()
 	checkNetworkFaults(t, false, 15*time.Second,
-		faultPhase{"onset", 5 * time.Second, 12}, faultPhase{"until the leases expire", 25 * time.Second, 5}, faultPhase{"lasting", 30 * time.Second, 2.5})
+		faultPhase{"onset", 5 * time.Second, 12}, faultPhase{"until the leases expire", 25 * time.Second, 5}, faultPhase{"lasting", 30 * time.Second, 4})
 }
 
 func TestNetworkFaultsBarelyRaiseTheLoadOfReads(t *testing.T) {

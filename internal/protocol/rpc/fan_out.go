@@ -13,14 +13,15 @@ const (
 	maxPassRoundCount  = 16
 	// Each request costs one credit. With creditsPerReply, the rate doubles in each round while half of the nodes answer.
 	initialCredits  = 32
-	creditsPerRound = 8
 	creditsPerReply = 4
+	// A round earns maxRoundCredits, halved for each round since the last reply, down to minRoundCredits.
+	minRoundCredits, maxRoundCredits = 2, 8
 )
 
 // FanOut sends one request to a set of nodes whose size depends on the cluster's. The caller fills the exported fields
 // and calls Endpoint.StartFanOut. Every such request must use it, and docs/architecture.md lists them.
 //
-// Each reply starts a first request at once. Replies pay for further requests, so silent nodes do not raise the load: a node that is cut off sends creditsPerRound
+// Each reply starts a first request at once. Replies pay for further requests, so silent nodes do not raise the load: a node that is cut off sends minRoundCredits
 // requests a round, at any cluster size. A Race would repeat its request to every silent node in each round.
 type FanOut struct {
 	Nodes   []wire.NodeID
@@ -41,6 +42,7 @@ type FanOut struct {
 	isAccepted          []bool
 	acceptedCount       int
 	roundSize, credits  int
+	roundCredits        int
 }
 
 // StartFanOut asks the nodes in random order.
@@ -51,6 +53,7 @@ func (e *Endpoint) StartFanOut(f *FanOut) {
 		return
 	}
 	f.endpoint, f.unasked, f.isAccepted, f.credits = e, e.Random.Perm(nodeCount), make([]bool, nodeCount), initialCredits
+	f.roundCredits = maxRoundCredits
 	f.roundSize = max(minFanOutRoundSize, (nodeCount+maxPassRoundCount-1)/maxPassRoundCount)
 	timeout := f.Timeout
 	if f.IsDecided == nil {
@@ -84,7 +87,7 @@ func (f *FanOut) runRound() {
 			f.askNode(index)
 		}
 	}
-	f.credits += creditsPerRound
+	f.credits, f.roundCredits = f.credits+f.roundCredits, max(f.roundCredits/2, minRoundCredits)
 	f.endpoint.Clock.RunAfter(fanOutInterval, f.runRound)
 }
 
@@ -108,7 +111,7 @@ func (f *FanOut) askNode(index int) {
 		if f.isAccepted[index] {
 			return
 		}
-		f.credits += creditsPerReply
+		f.credits, f.roundCredits = f.credits+creditsPerReply, maxRoundCredits
 		if f.isAccepted[index] = f.AcceptReply(index, reply); f.isAccepted[index] {
 			f.acceptedCount++
 		}

@@ -88,7 +88,7 @@ func TestFanOutToAllNodesAdvancesWithItsReplies(t *testing.T) {
 func isNeverAnswered(wire.NodeID, int) bool { return false }
 
 func TestFanOutWithoutRepliesCostsTheSameAtAnySize(t *testing.T) {
-	const maxRequestCount = 300
+	const maxRequestCount = 110
 	for _, nodeCount := range fanOutNodeCounts {
 		if network, _ := runFanOut(t, nodeCount, nodeCount/2, isNeverAnswered); network.requestCount > maxRequestCount {
 			t.Errorf("%d silent nodes received %d requests, expected at most %d", nodeCount, network.requestCount, maxRequestCount)
@@ -97,7 +97,7 @@ func TestFanOutWithoutRepliesCostsTheSameAtAnySize(t *testing.T) {
 }
 
 func TestFanOutWithoutADecisionAsksEverySilentNode(t *testing.T) {
-	const maxRepeatCount = 400
+	const maxRepeatCount = 140
 	for _, nodeCount := range fanOutNodeCounts {
 		network, _ := runFanOut(t, nodeCount, 0, isNeverAnswered)
 		if len(network.attemptCounts) != nodeCount || network.requestCount > nodeCount+maxRepeatCount {
