@@ -3,6 +3,7 @@
 package groupclient
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/directory"
@@ -34,8 +35,10 @@ type Client struct {
 	breakers        []shardBreakers
 	readLatency     hedging.Latency
 	proposalLatency hedging.Latency
-	// repeats is the budget of the repeatPacers.
+	// repeats is the budget of the repeatPacers of CallMember.
 	repeats hedging.Limiter
+	// proposalRepeats is that of proposals, and is indexed by shard.
+	proposalRepeats []hedging.Limiter
 }
 
 // shardBreakers are separate, because a shard without a leader still serves reads.
@@ -48,6 +51,7 @@ func New(endpoint *rpc.Endpoint, shards *directory.Directory, getMaxLinger func(
 	return &Client{
 		endpoint: endpoint, directory: shards, getMaxLinger: getMaxLinger, leaders: map[wire.ShardID]leaderHint{}, repeats: newRepeatBudget(),
 		breakers:        make([]shardBreakers, shards.GetShardCount()+1),
+		proposalRepeats: slices.Repeat([]hedging.Limiter{{Balance: minProposalRepeatCapacity}}, shards.GetShardCount()+1),
 		readLatency:     hedging.Latency{Minimum: MinReadHedgeDelay, DeviationCount: 4},
 		proposalLatency: hedging.Latency{Maximum: 500 * time.Millisecond, DeviationCount: 4},
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -13,6 +14,12 @@ const (
 	minProposalHedgeDelay = 120 * time.Millisecond
 	// A proposer asks a follower to forward its proposal once one leader has left forwardingAttemptCount attempts unanswered.
 	forwardingAttemptCount = 3
+	// A slow leader already has the proposals that are repeated, so the repeats only make it slower. All nodes share the budget
+	// of one shard, beyond proposalRepeatsPerAnswer. See journal/bug-repeated-proposals-saturate-leader.md.
+	proposalRepeatsPerAnswer                              = 0.25
+	clusterProposalRepeatRate, clusterProposalRepeatBurst = 64, 256
+	// minProposalRepeatCapacity lets one proposal reach forwardingAttemptCount.
+	minProposalRepeatCapacity = forwardingAttemptCount + 1
 )
 
 type leaderHint struct {
@@ -25,6 +32,14 @@ func (c *Client) guessLeader(descriptor *wire.Descriptor) wire.NodeID {
 		return hint.node
 	}
 	return descriptor.Members[0].Node
+}
+
+// getProposalBudget returns this node's share of the repeats that the leader of shard receives.
+func (c *Client) getProposalBudget(shard wire.ShardID) *hedging.Limiter {
+	budget, nodeCount := &c.proposalRepeats[shard], float64(max(1, c.endpoint.GetRosterSize()))
+	budget.PerCall, budget.PerSecond = proposalRepeatsPerAnswer, clusterProposalRepeatRate/nodeCount
+	budget.Capacity = max(minProposalRepeatCapacity, clusterProposalRepeatBurst/nodeCount)
+	return budget
 }
 
 // DrawNonce returns a new wire.Command.Nonce.
@@ -40,6 +55,7 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 	}
 	race := &rpc.Race{Class: class, Latency: &c.proposalLatency, Breaker: &c.breakers[shard].proposals, Deadline: deadline}
 	race.OnTimeout = func() { done(wire.Result{}, api.ErrUnavailable) }
+	pacer, budget := repeatPacer{}, c.getProposalBudget(shard)
 	sendAttempt := func(descriptor *wire.Descriptor, node wire.NodeID, unansweredCount int) {
 		request := &wire.ProposeRequest{
 			Group: descriptor.Group, Command: command, IsLeaderUnresponsive: unansweredCount > 0, NeedsForwarding: unansweredCount >= forwardingAttemptCount,
@@ -48,6 +64,7 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 			switch reply := body.(type) {
 			case *wire.Result:
 				race.Finish()
+				budget.RecordCall()
 				c.leaders[shard] = leaderHint{descriptor.Group.Epoch, node}
 				done(*reply, nil)
 			case *wire.Refusal:
@@ -69,6 +86,9 @@ func (c *Client) Propose(shard wire.ShardID, class wire.Class, command wire.Comm
 		leader := leaderHint{descriptor.Group.Epoch, c.guessLeader(descriptor)}
 		if unansweredCount++; leader != previous {
 			unansweredCount = 0
+		}
+		if isDue, _ := pacer.takeAttempt(budget, c.endpoint.Clock.Now(), leader != previous, false); !isDue {
+			return
 		}
 		sendAttempt(descriptor, leader.node, 0)
 		// Another member knows of a new leader, or starts the election of one.

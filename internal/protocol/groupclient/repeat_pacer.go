@@ -27,14 +27,14 @@ type repeatPacer struct {
 	attemptedAt, unpaidInterval time.Duration
 }
 
-// takeAttempt reports whether to send an attempt now, and whether it is within budget. The first one to a group always is.
-func (p *repeatPacer) takeAttempt(budget *hedging.Limiter, now time.Duration, isNewGroup, isLate bool) (isDue, isPaid bool) {
+// takeAttempt reports whether to send an attempt now, and whether it is within budget. The first one to a group or a leader always is.
+func (p *repeatPacer) takeAttempt(budget *hedging.Limiter, now time.Duration, isNewTarget, isLate bool) (isDue, isPaid bool) {
 	reserve := 0.0
 	if isLate {
 		reserve = lateRepeatReserve
 	}
 	switch {
-	case isNewGroup:
+	case isNewTarget:
 		p.unpaidInterval, isPaid = minUnpaidInterval, true
 	case budget.AllowsRepeat(now, reserve):
 		budget.RecordRepeat()
