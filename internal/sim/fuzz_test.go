@@ -133,6 +133,8 @@ func sampleMessages(t testing.TB) (samples []messageSample) {
 	cluster.RunFor(fuzzRunDuration)
 	// Only a run in which an election interrupts a rotation has this message.
 	delete(kinds, "*wire.PrecopyNotice")
+	// Only a run in which a read is slow has this one.
+	delete(kinds, "*wire.WaitNotice")
 	if err := cluster.Check(); err != nil || len(kinds) != messageKindCount {
 		t.Fatalf("the undisturbed run has error %v and %d kinds of message, expected %d: %v", err, len(kinds), messageKindCount, kinds)
 	}
