@@ -127,7 +127,7 @@ var partitions = []struct {
 	{"four parts", func(from, to wire.NodeID) bool { return from%4 != to%4 }},
 }
 
-// measurePartitions returns the load of each phase, with messages divided by the group size. Elections and barriers
+// measurePartitions returns the load of each phase, with messages divided by the group size. Barriers
 // grow with that, which is at most 37 at 4,096 nodes.
 func measurePartitions(t *testing.T, nodeCount int) map[string]phaseLoad {
 	// A partition outlasts the leases, and each phase has a scrape of every node.
@@ -156,11 +156,10 @@ func measurePartitions(t *testing.T, nodeCount int) map[string]phaseLoad {
 	return loads
 }
 
-// The budgets count messages for each member of a group. Above 1,023 nodes, each node is also in more groups, and the peak
-// exceeds them (journal/fan-outs.md).
+// The budgets count messages for each member of a group.
 var (
-	partitionBudget = phaseLoad{mean: nodeLoad{messages: 18, syncs: 0.3, handshakes: 0.15}, peak: nodeLoad{messages: 45, syncs: 1, handshakes: 0.5}}
-	recoveryBudget  = phaseLoad{mean: nodeLoad{messages: 5, syncs: 0.7, handshakes: 0.15}, peak: nodeLoad{messages: 20, syncs: 2, handshakes: 1}}
+	partitionBudget = phaseLoad{mean: nodeLoad{messages: 2.6, syncs: 0.3, handshakes: 0.15}, peak: nodeLoad{messages: 14, syncs: 1, handshakes: 0.5}}
+	recoveryBudget  = phaseLoad{mean: nodeLoad{messages: 2.4, syncs: 0.7, handshakes: 0.15}, peak: nodeLoad{messages: 14, syncs: 2, handshakes: 1}}
 )
 
 func TestMonitoredClusterKeepsToItsBudget(t *testing.T) {
