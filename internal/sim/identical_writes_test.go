@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/legacy"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
@@ -82,5 +83,33 @@ func TestRequestWhoseDerivedIDIsTakenIsDecidedUnderAnother(t *testing.T) {
 		}
 		f.RunFor(deletionTimeout)
 		f.requireValues([]*sim.Write{current})
+	}
+}
+
+// A proxy has sent two copies of a request without an ID before the upgrade, and the client got the ID of the one without a result.
+func TestRequestRepeatedUnderALegacyDerivedIDTakesEffectAtMostOnce(t *testing.T) {
+	for _, isCopyFirst := range []bool{true, false} {
+		f := startFixture(t, newConfig())
+		script, original := resetScript{fixture: f, via: f.getNonMembers()[0]}, f.NewPut(0, objectSize)
+		repeated := original.Request
+		repeated.ID, original.Request.ID = legacy.DowngradeDerivedID(wire.DeriveWriteID(repeated.ID, repeated.Key, repeated.ComputeFingerprint())), wire.WriteID{}
+		expected := api.OutcomeFailed
+		if isCopyFirst {
+			f.save(original)
+			expected = api.OutcomeExpired
+		}
+		later := f.save(f.NewPut(0, objectSize))
+		for range 2 {
+			result, err := script.write(repeated)
+			f.require(result.Outcome == expected, "isCopyFirst=%t: the repeated request returned %+v and %v, expected %v", isCopyFirst, result, err, expected)
+		}
+		_, err := script.write(original.Request)
+		f.require(errors.Is(err, api.ErrWriteIDRequired), "isCopyFirst=%t: a delayed copy returned %v", isCopyFirst, err)
+		f.requireValues([]*sim.Write{later})
+
+		// Any other request may use that ID.
+		other := f.NewPut(1, objectSize)
+		other.Request.ID = repeated.ID
+		f.save(other)
 	}
 }

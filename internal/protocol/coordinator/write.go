@@ -94,9 +94,12 @@ func (w *write) abort(err error) {
 
 func (w *write) authorize() {
 	w.coordinator.AuthorizeKeys(w.request.TokenHash, []string{w.request.Key}, func(catalogVersion wire.Version, err error) {
-		if w.command.CatalogVersion = catalogVersion; err != nil {
+		switch w.command.CatalogVersion = catalogVersion; {
+		case err != nil:
 			w.abort(err)
-		} else {
+		case w.hasLegacyDerivedID():
+			w.resolveLegacyDerivedID()
+		default:
 			w.storeValue()
 		}
 	})
@@ -265,12 +268,7 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 			done(unknown, err)
 			return
 		}
-		cancel := &wire.Cancel{
-			ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key),
-			IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID),
-		}
-		command := wire.Command{Token: wire.GetTokenTag(request.TokenHash), Body: cancel}
-		c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, command, deadline, func(result wire.Result, err error) {
+		c.proposeCancel(request, deadline, func(result wire.Result, err error) {
 			if err != nil {
 				done(unknown, err)
 			} else if settled, err := getWriteResult(result); settled.Outcome == api.OutcomeUnknown {
@@ -281,4 +279,12 @@ func (c *Coordinator) Resolve(request api.ResolveRequest, done func(api.WriteRes
 			}
 		})
 	})
+}
+
+func (c *Coordinator) proposeCancel(request api.ResolveRequest, deadline time.Duration, done func(wire.Result, error)) {
+	cancel := &wire.Cancel{
+		ID: request.ID, Key: request.Key, IDScope: wire.ComputeIDScope(request.Key),
+		IsIDOld: c.isIDOld(request.ID), RetainedUntil: c.computeRetentionEnd(request.ID),
+	}
+	c.groups.Propose(c.getShard(request.Key), wire.ClassWrite, wire.Command{Token: wire.GetTokenTag(request.TokenHash), Body: cancel}, deadline, done)
 }

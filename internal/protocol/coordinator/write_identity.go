@@ -35,6 +35,25 @@ func (w *write) replaceDerivedID() {
 	w.storeValue()
 }
 
+// hasLegacyDerivedID reports that the client repeats a request without an ID, under the ID that an earlier format returned for it.
+func (w *write) hasLegacyDerivedID() bool {
+	return w.request.ID.MayBeDerived() && w.request.ID.WasDerivedFrom(w.request.Key, w.computeFingerprint())
+}
+
+// resolveLegacyDerivedID answers with the final result of the ID, and stores nothing. As an ordinary write, the request
+// could take effect besides a proxy's copy of the original, which has another ID.
+func (w *write) resolveLegacyDerivedID() {
+	w.hasProposed = true
+	request := api.ResolveRequest{ID: w.request.ID, Key: w.request.Key, TokenHash: w.request.TokenHash}
+	w.coordinator.proposeCancel(request, w.operation.Deadline, func(result wire.Result, err error) {
+		if err != nil {
+			w.abort(api.ErrUnavailable)
+		} else {
+			w.done(getWriteResult(result))
+		}
+	})
+}
+
 // computeFingerprint avoids a second hash of a stored value.
 func (w *write) computeFingerprint() uint64 {
 	if value := w.command.Record.Value; value != nil {

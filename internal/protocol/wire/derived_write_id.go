@@ -15,6 +15,7 @@ const (
 	// DerivedIDPrefixSize is the number of bytes before the nonce.
 	DerivedIDPrefixSize = 13
 	derivedIDVersion    = 8
+	clientIDVersion     = 7
 )
 
 // ComputeFingerprint hashes what makes two requests for one key the same request. valueDigest is zero for a delete.
@@ -48,6 +49,13 @@ func (id WriteID) IsIdenticalRequest(other WriteID) bool {
 
 // MayBeDerived reports whether id has the timestamp of a derived ID. Unlike IsDerived, it covers those of formats 3 to 6.
 func (id WriteID) MayBeDerived() bool { return id.GetTimestamp() == id.GetIntervalEnd() }
+
+// WasDerivedFrom reports whether formats 3 to 6 derived id for this request. They gave it the UUID version of a client's ID.
+func (id WriteID) WasDerivedFrom(key string, fingerprint uint64) bool {
+	derived := DeriveWriteID(id, key, fingerprint)
+	derived[6] = clientIDVersion<<4 | derived[6]&0x0f
+	return id == derived
+}
 
 // GetIntervalEnd returns the last millisecond of the DerivedIDInterval of id.
 func (id WriteID) GetIntervalEnd() Timestamp {
