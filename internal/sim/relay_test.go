@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -102,6 +103,10 @@ func TestCachedRangeFollowsEveryChange(t *testing.T) {
 			s.flush()
 			return [2]wire.Version{}
 		},
+		"relocation": func(s relayScript, old wire.Version) [2]wire.Version {
+			s.requireRewriteResult(s.startRewrite(s.getLeader(), relocateAll), true)
+			return [2]wire.Version{old}
+		},
 		"import": func(s relayScript, old wire.Version) [2]wire.Version {
 			_, err := s.Import(s.getLeader(), []history.KeyIndex{1}, objectSize)
 			s.require(err == nil, "Import: %v", err)
@@ -126,16 +131,66 @@ func TestCachedRangeFollowsEveryChange(t *testing.T) {
 				s.warmUp(0, old)
 				s.requireVersion(s.startRead(1), 0)
 				expected := change(s, old)
-				queries := recordMessages(s.fixture, func(sent message, request *wire.LocateRequest) bool {
-					return sent.from == s.relay && len(request.Ranges) > 0 && request.Ranges[0].CachedVersion != 0
+				s.requireCachedQuery(func() {
+					for key, replies := range []*rule{s.startRead(0), s.startRead(1)} {
+						s.requireVersion(replies, expected[key])
+					}
 				})
-				for key, replies := range []*rule{s.startRead(0), s.startRead(1)} {
-					s.requireVersion(replies, expected[key])
-				}
-				s.require(len(queries.messages) > 0, "the cached range had expired")
 			})
 		}
 	}
+}
+
+func (s relayScript) requireCachedQuery(runReads func()) {
+	s.t.Helper()
+	queries := recordMessages(s.fixture, func(sent message, request *wire.LocateRequest) bool {
+		return sent.from == s.relay && len(request.Ranges) > 0 && request.Ranges[0].CachedVersion != 0
+	})
+	runReads()
+	s.require(len(queries.messages) > 0, "the cached range had expired")
+}
+
+func (s relayScript) requireRelayedValue(expected []byte) {
+	s.t.Helper()
+	reply, _ := s.waitForReply(s.startRead(0)).(*wire.ReadReply)
+	s.require(reply != nil && bytes.Equal(reply.Value, expected), "the relay returned %+v, expected the value %x", reply, expected)
+}
+
+func TestCachedRangeFollowsARestore(t *testing.T) {
+	for _, isPaged := range []bool{false, true} {
+		s := startRelayScript(t, wire.RelayForShard, relayWeight)
+		restore, old := resetScript{fixture: s.fixture, via: s.getLeader()}, s.save(s.NewPut(0, objectSize))
+		if isPaged {
+			s.flush()
+		}
+		s.warmUp(0, old.Result.Version)
+		restore.raiseFloors(&wire.RestoreStart{Version: 7 << wire.VersionGenerationShift, RestoringGeneration: 7})
+		s.requireCachedQuery(func() {
+			_, isRefusal := s.waitForReply(s.startRead(0)).(*wire.Refusal)
+			s.require(isRefusal, "the relay answered during the restore")
+		})
+		request := api.ImportRequest{
+			ID: restore.newWrite("").ID, Entries: []api.ImportEntry{{Key: sim.GetKeyName(0), Value: []byte("restored")}}, RestoreGeneration: 7, TokenHash: s.Genesis.Tokens[0].Hash,
+		}
+		_, err := callNode(s.fixture, restore.via, func(operations api.Operations, done func(api.ImportResult, error)) { operations.Import(request, done) })
+		s.require(err == nil, "Import: %v", err)
+		restore.finishRestore(7)
+		s.RunFor(2 * time.Second)
+		s.requireCachedQuery(func() { s.requireRelayedValue([]byte("restored")) })
+	}
+}
+
+// Every member loses a write, and gives its version to the next one.
+func TestCachedRangeHasNoValueOfALostWrite(t *testing.T) {
+	s := startRelayScript(t, wire.RelayForShard, relayWeight)
+	s.ExceedFaultBound()
+	rollBackDisks, lost := s.saveDisks(s.getMembers()...), s.save(s.NewPut(0, inlineSize))
+	s.warmUp(0, lost.Result.Version)
+	s.DiscardHistory()
+	rollBackDisks()
+	current := s.save(s.NewPut(0, inlineSize))
+	s.require(current.Result.Version == lost.Result.Version, "the write has version %d, expected %d again", current.Result.Version, lost.Result.Version)
+	s.requireCachedQuery(func() { s.requireRelayedValue(current.Request.Value) })
 }
 
 // Slow replies have raised the coordinator's estimate of the latency to its maximum.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -24,16 +25,20 @@ type LocatedRange struct {
 	digest  uint64
 }
 
-// computeDigest identifies the answers that l gives: a seed names one immutable page, and a version one value of a key.
-// It omits where a value is stored, so the offload of a fresh value invalidates no copy.
+// computeDigest identifies the answers that l gives. A seed names one immutable page, but a version does not name one value: a
+// group that has lost a write assigns its version again. The offload of a fresh value keeps the digest, so it invalidates no copy.
 func (l Location) computeDigest() uint64 {
 	if l.Record == nil {
 		return xxhash.Sum64(l.Page.Object.Seed[:])
 	}
-	var identity [16]byte
-	binary.BigEndian.PutUint64(identity[:], uint64(wire.HashKey(l.Record.Key)))
-	binary.BigEndian.PutUint64(identity[8:], uint64(l.Record.Version))
-	return xxhash.Sum64(identity[:])
+	var valueDigest wire.Digest
+	if l.Record.Value != nil {
+		valueDigest = l.Record.Value.Digest
+	} else if !l.Record.IsTombstone {
+		valueDigest = sha256.Sum256(l.Record.Inline)
+	}
+	identity := binary.BigEndian.AppendUint64(make([]byte, 0, 16+len(valueDigest)), uint64(wire.HashKey(l.Record.Key)))
+	return xxhash.Sum64(append(binary.BigEndian.AppendUint64(identity, uint64(l.Record.Version)), valueDigest[:]...))
 }
 
 // LocateRange answers request. It ends the range at the first key after maxSize bytes of added locations.

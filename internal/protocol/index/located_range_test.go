@@ -1,6 +1,7 @@
 package index
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -101,6 +102,31 @@ func TestUpdatedRangeMatchesTheState(t *testing.T) {
 	}
 	if completeCount < 1000 || droppedCount < 1000 {
 		t.Errorf("%d updates completed a range and %d dropped one, expected at least 1000 each", completeCount, droppedCount)
+	}
+}
+
+func TestCachedRecordSurvivesOnlyItsOffload(t *testing.T) {
+	newReference := func(value string) *wire.Reference { return &wire.Reference{Digest: sha256.Sum256([]byte(value))} }
+	for name, test := range map[string]struct {
+		cached, current wire.Record
+		isKept          bool
+	}{
+		"offload":         {wire.Record{Inline: []byte("a")}, wire.Record{Value: newReference("a")}, true},
+		"other value":     {cached: wire.Record{Inline: []byte("a")}, current: wire.Record{Inline: []byte("b")}},
+		"other reference": {cached: wire.Record{Value: newReference("a")}, current: wire.Record{Value: newReference("b")}},
+		"empty value":     {cached: wire.Record{IsTombstone: true}},
+	} {
+		cached := &LocatedRange{}
+		for _, record := range []wire.Record{test.cached, test.current} {
+			s := NewGenesisState(1, nil, 0, 0)
+			record.Key, record.Version, s.Metadata.Version = "key", 2, 2
+			s.recent.StoreRecord(&record)
+			update, _ := s.LocateRange(cached.BuildRequest(""), 1<<10)
+			cached = cached.ApplyUpdate(update)
+		}
+		if isKept := cached != nil; isKept != test.isKept {
+			t.Errorf("%s: isKept = %t, expected %t", name, isKept, test.isKept)
+		}
 	}
 }
 
