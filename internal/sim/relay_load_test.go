@@ -27,11 +27,24 @@ func TestHeavilyWrittenHotShardMissesNoRead(t *testing.T) {
 	for index := range writeCount {
 		f.Schedule(duration*time.Duration(index)/writeCount, func() { f.startAttempt(wire.NodeID(index%config.NodeCount), f.NewPut(drawKey(), valueSize)) })
 	}
-	// The first 2 s are the onset, in which relays still forward reads.
-	countedFrom := f.Now() + 2*time.Second
-	reads := f.runAppReads(f.createReaderApps(), normalReadRate, duration, func() (history.KeyIndex, bool) { return drawKey(), f.Now() >= countedFrom })
+	reads := f.runAppReads(f.createReaderApps(), normalReadRate, duration, func() (history.KeyIndex, bool) { return drawKey(), true })
 	t.Log(reads)
 	f.require(reads.countMisses() == 0, "%d reads missed 2 s, expected none", reads.countMisses())
+}
+
+// These reads have one attempt each, so no client policy hides an error at the onset.
+func TestHotShardWithWritesFailsNoRead(t *testing.T) {
+	t.Parallel()
+	const duration, writeCount, valueSize = 3 * time.Second, 180, 1 << 10
+	f := startProfileFixture(t, readProfile{nodeCount: 128, roundTrip: 2 * time.Millisecond}, 1)
+	f.limitCapacity()
+	drawKey := func() history.KeyIndex { return f.FindKey(dataShard, history.KeyIndex(f.Random.IntN(50_000))) }
+	for index := range writeCount {
+		f.Schedule(duration*time.Duration(index)/writeCount, func() { f.startAttempt(wire.NodeID(index%f.Config.NodeCount), f.NewPut(drawKey(), valueSize)) })
+	}
+	load := f.runReads(f.ListNodes(), 9000, duration, drawKey)
+	t.Logf("load = %+v, counters = %+v", load, f.GetCounters())
+	f.require(load.errorCount == 0 && int(f.GetCounters().RangeReads) > load.readCount*3/4, "a read failed, or cached ranges answered at most 3/4 of the reads")
 }
 
 func TestMemberOfWideSlotEstimatesShardDemand(t *testing.T) {
