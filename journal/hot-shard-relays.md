@@ -99,3 +99,8 @@ from at most 139 ms to at most 191. A shard's relay sends a batch every 30 ms in
 | The relay ignores the digest. | 27 |
 | The relay answers from its range before the update. | 48 |
 | The barrier of a batch does not count as every key. | 36 |
+
+**A version does not name one value.** The first digest covered the key and the version of each recent record. An independent test rolled back the disks of all
+members, which is past k, and the next write of a key got the lost write's version. The relay then returned the lost value, while the members returned the new one.
+Read replicas had compared checkpoints, and so had noticed that. A checkpoint proves nothing once the member has trimmed its history or rotated, so the digest
+now covers the SHA-256 of each value, which an offload keeps. `BenchmarkLocate/cached_range` rose from 11 to 14 µs to 25 to 28 µs, in three alternating runs on a busy machine.

@@ -205,3 +205,25 @@ The reviewer wrote none of these changes, compared each diff, and ran the replac
 | Adapted `all_addresses_changed.py` | As strict | Only the setting changed, to the documented one. |
 | Adapted `kb4_first_node_serves_alone.py` | Lacks the original's trigger | Three first nodes never had the bug. The variant `_after_upgrade` has the original's schedule and check, so the pair is as strict. |
 | `offboarding_across_upgrade.py` | New, and can fail | It requires exit code 2 while paused, and compares all 200 placements. Run with c3d337a. |
+
+# Review of the tests of relays, slow disks and the upgrade of write IDs
+
+The reviewer wrote none of these changes, and compared each diff. Rows without "read" were also run, and passed.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestShardWithALargeStateBecomesHot`, now `TestHotShardWithAFullState` | Stricter | It has the same cluster, block and gates, 330,000 results instead of 140,000, and checked answers. Only A3 of the new attack `moving-page` is an expected failure. |
+| `TestHotShardWithWritesUsesFewReplicas`, deleted | Was **weaker**; repaired | Its substitute `TestHeavilyWrittenHotShardMissesNoRead` ignored the first 2 s, and lets clients retry. That test now counts every read, and `TestHotShardWithWritesFailsNoRead` has the old schedule and bounds, except the count of replicas. |
+| `TestHotShardIsReadFromCachedRanges` | As strict | It has the same load, and the same bound on the counter of the new design. |
+| `TestBusyCoordinatorIsItsOwnRelay` | As strict | `RelayedReads` is easier to reach than `ReplicaReads`, but the bound on peer requests is unchanged. |
+| `TestRelayedReadNeverJoinsSentRequest` | Stricter | It has four routes instead of two. The counter of ranges replaces the check of the reply's type. |
+| `requireClientsRefused` | Was **weaker**; repaired | No relay that it asks has a cached range, while the old one had become a replica. `TestCachedRangeFollowsARestore` now covers that. |
+| `TestNonVotingReplicaWithALostWriteGetsASnapshot` | Was **weaker**, and hid a bug | Reads no longer use what it checks. A relay [returned the lost value](hot-shard-relays.md#safety), which `TestCachedRangeHasNoValueOfALostWrite` now covers. |
+| `TestRelayRegionsPartitionTheRing`, deleted | The rule no longer applies (read) | Its function is gone. |
+| `TestConditionalWriteRejectsLookupInReplacedPage` | As strict | It still fails if the state machine ignores the page's seed. |
+| `TestRelocationAfterAnOutageNeverNeedsARotation`, `TestCachedRangeFollowsEveryChange/rotation` | As strict | Only the set-up changed. The second still requires a query from a cached range. |
+| Integration `TestLostShardIsRestoredAlone` | As strict (read) | It has two more refusals. The expected text shrank from "reset a shard" to "reset". |
+| `TestRequestsOfThePreviousRelease` | Stricter (read) | It only gains three cases. |
+| `TestLaterWritesWinOverImportsUnderFaults` | As strict | It differs from c3d337a's only in names. `TestLaterWritesWinOverNamedImports` covers the finish. |
+| `TestClientIDNamesNoResultOfARequestWithoutID`, deleted | Changed contract | It required `failed` for an ID whose copy was saved. As in c3d337a, a client that may write a key can again make an identical request without an ID get 428, by resolving its computed ID. |
+| `TestFullShardResolvesOldIDsWithoutGrowing` | As strict | A node sets `IsIDOld` from the same 3 minutes. The refused case has the flag too, so it still tests the floor's limit. |

@@ -52,6 +52,31 @@ These are simulated: `insider` on 128 nodes for 70 s, seed 1, 331,522 reads with
 
 Eight planted bugs in the new rules each fail a script. The parts of the change were not measured alone, because the leader's reply is wrong unless the leader applies before its sync.
 
+## An independent attempt to get a stale read
+
+None was found. Three checks were written for it:
+
+- `TestBarrierModel` enumerates an abstract group, and passes each state to the production `answerBarrier` and `barrierTally`. Elections and recoveries are atomic in it.
+  With `-large-models` it has 14.1 million states: 3 members with up to 3 terms, 5 members with up to 2, one or two restarts, and one old disk.
+- `TestReadsSeeEveryAppliedWriteInRandomSchedules` runs production groups of 3 to 5 under random steps. A read must see whatever any member had applied.
+- `TestReadsNeverGoBackOnSlowDisks` adds syncs of up to 5 s, and readers that poll without a pause, to the simulator's faults.
+
+No check finds every planted bug, so all three stay. A dash means that the model does not run that code.
+
+| Planted bug | Models, of 3 | Schedules, of 400 | Seeds, of 120 |
+|---|---|---|---|
+| An inference is applied without a record. | - | 6 | 2 |
+| One record is enough. | 3 | 1 | 0 |
+| A reader ignores the record. | 3 | 3 | 2 |
+| A member without the entry records it. | 3 | 0 | 0 |
+| A leader's reply replaces entries below a floor. | 3 | 1 | 0 |
+| A reply omits the floor. | 3 | 14 | 0 |
+| The leader applies only after its own sync. | - | 4 | 23 |
+| A term needs no leader's reply. | 3 | 83 | 98 |
+| Only a reply's first term needs one. | 1 | 15 | 3 |
+| The leader of any term will do. | 1 | 41 | 18 |
+| A member applies its log without comparing the term. | - | 24 | 5 |
+
 ## What remains
 
 - If the leader is silent, an entry on about half of the answering members blocks its key until further syncs end. That cannot be avoided without the second round for writes:

@@ -39,6 +39,8 @@ An independent test on 3 nodes broke the first design twice:
 | Copy each old result to its version 8 ID. Moving it would resolve a returned, saved ID as `failed`. | After 70,000 plain writes with a limit of 131,072, the upgraded shard refused 20 of 20 writes. It would have until the results expired. | No result is copied. |
 | A returned ID without a result is an ordinary ID. | It resolved as `failed` while a proxy's copy was visible, which breaks S4. c3d337a answers `expired`. | It resolves as `expired` if an identical request may be saved. Otherwise its cancellation also stops later copies. |
 
-A write that is sent again under such an ID is an ordinary write, and may take effect besides a copy. The changelog therefore says to resolve those writes before the upgrade.
+A request that was sent again under such an ID was an ordinary write. On 3 nodes it took effect besides its saved copy, and overwrote a later write.
+The hash in the ID identifies such a request, so the coordinator now resolves the ID instead, and stores nothing. A rule in the state machine was
+rejected: a result that appears in the middle of a merged command could leave the merged writes without the value that overwrites them.
 
 **Tests.** `index/identical_writes_test.go`, `publichandler/write_id_test.go`, and `TestHistoryBehindFaultyProxy`.
