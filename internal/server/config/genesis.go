@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -98,16 +99,14 @@ type encodedToken struct {
 }
 
 type encodedGenesis struct {
-	FormatVersion    int                  `yaml:"format_version"`
-	ClusterID        string               `yaml:"cluster_id"`
-	CreatedAt        string               `yaml:"created_at"`
-	FirstVersion     uint64               `yaml:"first_version,omitempty"`
-	ShardCount       int                  `yaml:"shard_count"`
-	Epoch            string               `yaml:"epoch"`
-	RelocationPeriod string               `yaml:"relocation_period"`
-	Tokens           []encodedToken       `yaml:"tokens"`
-	Nodes            []encodedRosterEntry `yaml:"nodes"`
-	LaterRoster      *encodedLaterRoster  `yaml:"later_roster,omitempty"`
+	FormatVersion    int            `yaml:"format_version"`
+	ClusterID        string         `yaml:"cluster_id"`
+	CreatedAt        string         `yaml:"created_at"`
+	FirstVersion     uint64         `yaml:"first_version,omitempty"`
+	ShardCount       int            `yaml:"shard_count"`
+	Epoch            string         `yaml:"epoch"`
+	RelocationPeriod string         `yaml:"relocation_period"`
+	Tokens           []encodedToken `yaml:"tokens"`
 }
 
 // WriteGenesis creates a cluster file. It fails if path exists.
@@ -122,6 +121,15 @@ func WriteGenesis(path string, genesis wire.Genesis) error {
 // FormatGenesis returns the content of a cluster file. It fails if the initial state has something that only
 // a running cluster can have: a gap in the node IDs, a second key, a restricted token or a maintenance request.
 func FormatGenesis(genesis wire.Genesis) ([]byte, error) {
+	content, err := formatConstantPart(genesis)
+	if err != nil {
+		return nil, err
+	}
+	return appendLaterRoster(content, genesis)
+}
+
+// formatConstantPart returns the start of a cluster file, which is all but its later roster.
+func formatConstantPart(genesis wire.Genesis) ([]byte, error) {
 	settings := genesis.Settings
 	if settings != (wire.Settings{EpochDuration: settings.EpochDuration, RelocationPeriod: settings.RelocationPeriod}) {
 		return nil, errors.New("a cluster file has no settings other than the epoch and the relocation period")
@@ -134,7 +142,6 @@ func FormatGenesis(genesis wire.Genesis) ([]byte, error) {
 		ShardCount:       genesis.ShardCount,
 		Epoch:            settings.EpochDuration.String(),
 		RelocationPeriod: settings.RelocationPeriod.String(),
-		LaterRoster:      encodeLaterRoster(genesis),
 	}
 	for _, token := range genesis.Tokens {
 		if token != (wire.Token{Hash: token.Hash, Roles: token.Roles, Holder: token.Holder, CreatedAt: token.CreatedAt}) {
@@ -142,15 +149,36 @@ func FormatGenesis(genesis wire.Genesis) ([]byte, error) {
 		}
 		encoded.Tokens = append(encoded.Tokens, encodeToken(token))
 	}
+	var entries []encodedRosterEntry
 	for index, node := range genesis.Nodes {
 		if int(node.ID) != index || len(node.PublicKeys) != 1 || node.IsDraining {
 			return nil, fmt.Errorf("the node at index %d must have that ID and one public key, and must not be draining", index)
 		}
 		entry := RosterEntry{node.Address, node.PublicURL, node.PublicKeys[0], node.Host, node.Zone}
-		encoded.Nodes = append(encoded.Nodes, encodeRosterEntry(entry))
+		entries = append(entries, encodeRosterEntry(entry))
 	}
 	content, err := encodeYAML(encoded)
-	return append([]byte(clusterFileHeader), content...), err
+	if err != nil {
+		return nil, err
+	}
+	return appendList(append([]byte(clusterFileHeader), content...), entries, func(part []encodedRosterEntry) any { return map[string]any{"nodes": part} })
+}
+
+// appendList appends the document that wrapList builds, which must end with its list "nodes". It encodes items in parts, because
+// the encoder needs about 100 times the size of its output: over 100 MB for the rosters of 4,096 nodes.
+func appendList[Item any](content []byte, items []Item, wrapList func(part []Item) any) ([]byte, error) {
+	const partLength = 64
+	for start := 0; start == 0 || start < len(items); start += partLength {
+		encoded, err := encodeYAML(wrapList(items[start:min(start+partLength, len(items))]))
+		if err != nil {
+			return nil, err
+		}
+		if start > 0 {
+			_, encoded, _ = bytes.Cut(encoded, []byte("nodes:\n"))
+		}
+		content = append(content, encoded...)
+	}
+	return content, nil
 }
 
 func encodeToken(token wire.Token) encodedToken {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,17 +49,44 @@ func FormatPublicKeys(keys []wire.PublicKey) []string {
 	return texts
 }
 
-func encodeLaterRoster(genesis wire.Genesis) *encodedLaterRoster {
+func appendLaterRoster(content []byte, genesis wire.Genesis) ([]byte, error) {
 	if genesis.LaterVersion == 0 {
-		return nil
+		return content, nil
 	}
-	roster := &encodedLaterRoster{CatalogVersion: uint64(genesis.LaterVersion)}
+	var nodes []encodedLaterNode
 	for _, node := range genesis.LaterNodes {
-		roster.Nodes = append(roster.Nodes, encodedLaterNode{
+		nodes = append(nodes, encodedLaterNode{
 			uint16(node.ID), node.Address, node.PublicURL, FormatPublicKeys(node.PublicKeys), node.Host, node.Zone, node.IsDraining,
 		})
 	}
-	return roster
+	return appendList(content, nodes, func(part []encodedLaterNode) any {
+		return map[string]any{"later_roster": encodedLaterRoster{uint64(genesis.LaterVersion), part}}
+	})
+}
+
+// readStoredVersion returns the version of the later roster in the cluster file at path, or zero. It parses the whole
+// file only if that does not start with constantPart, as it does when a node of the same cluster has written it.
+func readStoredVersion(path string, constantPart []byte, clusterID wire.ClusterID) (version wire.Version, _ error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	if rest, hasPrefix := bytes.CutPrefix(content, constantPart); err == nil && hasPrefix {
+		if _, scanErr := fmt.Fscanf(bytes.NewReader(rest), "later_roster:\n catalog_version: %d\n", &version); scanErr == nil || len(rest) == 0 {
+			return version, nil
+		}
+	}
+	var stored wire.Genesis
+	if err == nil {
+		stored, err = ParseGenesis(path, content)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("refusing to overwrite a file that is not a valid cluster file: %w", err)
+	}
+	if stored.ClusterID != clusterID {
+		return 0, fmt.Errorf("refusing to overwrite %s, which belongs to cluster %x", path, stored.ClusterID)
+	}
+	return stored.LaterVersion, nil
 }
 
 func readLaterRoster(file *document, roster *yaml.Node) (nodes []wire.Node, version wire.Version) {
@@ -93,6 +121,10 @@ func UpdateClusterFile(path string, genesis wire.Genesis) (err error) {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
+	content, err := formatConstantPart(genesis)
+	if err != nil {
+		return err
+	}
 	lock, err := os.OpenFile(path+".lock", os.O_RDONLY|os.O_CREATE, 0o644)
 	if err != nil {
 		return err
@@ -101,17 +133,10 @@ func UpdateClusterFile(path string, genesis wire.Genesis) (err error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %s: %w", lock.Name(), err)
 	}
-	switch stored, err := LoadGenesis(path); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return fmt.Errorf("refusing to overwrite a file that is not a valid cluster file: %w", err)
-	case stored.ClusterID != genesis.ClusterID:
-		return fmt.Errorf("refusing to overwrite %s, which belongs to cluster %x", path, stored.ClusterID)
-	case stored.LaterVersion >= genesis.LaterVersion:
-		return nil
+	if storedVersion, err := readStoredVersion(path, content, genesis.ClusterID); err != nil || storedVersion >= max(1, genesis.LaterVersion) {
+		return err
 	}
-	content, err := FormatGenesis(genesis)
-	if err != nil {
+	if content, err = appendLaterRoster(content, genesis); err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path))); err != nil {
