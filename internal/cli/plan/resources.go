@@ -46,7 +46,7 @@ type Resources struct {
 }
 
 // encodedSizes are in bytes. valueObject is zero for a value that is stored inside its record.
-type encodedSizes struct{ record, pageRow, writeResult, valueObject float64 }
+type encodedSizes struct{ record, recordInPage, pageRow, writeResult, valueObject float64 }
 
 // measureEncodings encodes typical values with the real codec.
 func measureEncodings(input Input, copyCount int) (sizes, pieceSizes encodedSizes) {
@@ -64,7 +64,7 @@ func measureEncodings(input Input, copyCount int) (sizes, pieceSizes encodedSize
 	} else {
 		record.Value, sizes.valueObject = &reference, float64(input.ValueSize+copyOverhead)
 	}
-	sizes.record = getSize(&record)
+	sizes.record, sizes.recordInPage = getSize(&record), measureRecordInPage(record)
 	return sizes, measurePieceSizes(record, reference)
 }
 
@@ -78,8 +78,8 @@ func calculateResources(input Input, sizes Sizes) Resources {
 		MemberReadRatio:   nodeCount / (shardCount * groupSize), GroupsPerNode: shardCount * groupSize / nodeCount,
 	}
 	pageCount := max(1, result.KeysPerShard*encoded.record/(pageFillShare*index.DefaultPageSize))
-	recentSize := index.GetRecentBudget(pageCount)
 	resultCount := min(result.ShardWriteRate, result.MaxShardWriteRate) * index.DefaultResultRetention.Seconds()
+	recentSize := index.GetBusyRecentBudget(pageCount, resultCount, index.MaxResultCount)
 	result.StateTransferBytes = pageCount*inPiece.pageRow + recentSize/encoded.record*inPiece.record + resultCount*inPiece.writeResult
 	result.ShardStateBytes = pageCount*encoded.pageRow + recentSize + resultCount*encoded.writeResult
 	// A fresh value reaches every member, and a flush makes its copies. The model assumes that none is overwritten before.
@@ -92,7 +92,7 @@ func calculateResources(input Input, sizes Sizes) Resources {
 		// A flush reads such a value, and copies it to the roots of its key.
 		settledCopySize = writtenCopySize + encoded.valueObject
 	}
-	dataSize := float64(input.KeyCount) * (encoded.record + encoded.valueObject)
+	dataSize := float64(input.KeyCount) * (encoded.recordInPage + encoded.valueObject)
 	result.TotalDiskBytes = dataSize*copyCount + shardCount*groupSize*result.StateTransferBytes
 	result.DiskBytes = result.TotalDiskBytes / nodeCount
 
@@ -105,7 +105,7 @@ func calculateResources(input Input, sizes Sizes) Resources {
 
 	// A page that is flushed at k records holds (k-1)/2 of them on average. See journal/maintenance-bytes.md.
 	recordsPerFlush := 2*recentSize/encoded.record/pageCount + 1
-	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*pageFillShare*index.DefaultPageSize + groupSize*encoded.pageRow) / nodeCount
+	result.FlushBytesPerSecond = input.WriteRate / recordsPerFlush * ((copyCount+1)*result.KeysPerShard/pageCount*encoded.recordInPage + groupSize*encoded.pageRow) / nodeCount
 	result.FlushBytesPerSecond += input.WriteRate * settledCopySize / nodeCount
 	result.RotationBytesPerSecond = result.GroupsPerNode * result.StateTransferBytes / input.EpochDuration.Seconds()
 	result.RelocationBytesPerSecond = dataSize * (copyCount + 1) / input.RelocationPeriod.Seconds() / nodeCount

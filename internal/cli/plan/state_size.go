@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/index"
+	"github.com/jorvik-press/shiftkv/internal/protocol/page"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -40,4 +41,13 @@ func measurePieceSizes(record wire.Record, reference wire.Reference) encodedSize
 		pageRow: measureItem(wire.State{Pages: pages}) - overhead, record: measureItem(wire.State{Recent: records}) - overhead,
 		writeResult: measureItem(wire.State{Results: results}) - overhead,
 	}
+}
+
+// measureRecordInPage returns what a further record adds to a page, whose keys are assumed to share their first half.
+func measureRecordInPage(record wire.Record) float64 {
+	records := []wire.Record{record, record, record}
+	for sample := range records {
+		records[sample].Key = record.Key[:len(record.Key)/2] + strings.Repeat(string(rune('A'+sample)), len(record.Key)-len(record.Key)/2)
+	}
+	return float64(len(page.Encode(records)) - len(page.Encode(records[1:])))
 }

@@ -26,3 +26,23 @@ func GetRecentBudget(pageCount float64) float64 {
 	const budgetPerRootPage, minBudget, maxBudget = 24 << 10, 64 << 10, MaxRecentSize / 4
 	return min(max(budgetPerRootPage*math.Sqrt(pageCount), minBudget), maxBudget)
 }
+
+// GetBusyRecentBudget is GetRecentBudget for a shard with resultCount results, which measure its write rate. The cost of
+// flushes follows that rate, so the best budget rises with its square root (journal/maintenance-bytes.md).
+func GetBusyRecentBudget(pageCount, resultCount, resultLimit float64) float64 {
+	const (
+		// baseResultCount is that of 40 writes a second, for which GetRecentBudget is the best.
+		baseResultCount = 45_000
+		// resultLimit follows a shard's share of the memory, of which the increase takes at most 1/32.
+		maxIncreasePerResult = ResultMemorySize / 12
+		// maxBudget stays below the half of MaxRecentSize at which quotas start.
+		maxBudget = MaxRecentSize * 3 / 8
+	)
+	budget := GetRecentBudget(pageCount)
+	return min(budget*math.Sqrt(max(1, resultCount/baseResultCount)), budget+maxIncreasePerResult*resultLimit, maxBudget)
+}
+
+// GetRecentBudget is GetBusyRecentBudget for s.
+func (s *State) GetRecentBudget() int {
+	return int(GetBusyRecentBudget(float64(s.GetPageCount()), float64(s.GetResultCount()), float64(s.results.GetLimit())))
+}

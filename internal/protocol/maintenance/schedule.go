@@ -108,7 +108,7 @@ func (m *Maintainer) dropScheduleLater(shard wire.ShardID, s *schedule) {
 }
 
 func (m *Maintainer) getRecentBudget(state *index.State) int {
-	return cmp.Or(m.config.RecentBudget, int(index.GetRecentBudget(float64(state.GetPageCount()))))
+	return cmp.Or(m.config.RecentBudget, state.GetRecentBudget())
 }
 
 // getIdleRanges returns the ranges that no rewrite is using.
@@ -237,10 +237,12 @@ func (m *Maintainer) getJobView(s *schedule, state *index.State, page *wire.Page
 	pageCount, size := 0, 0
 	pages, _ := state.GetPageRun(page.Start, maxMergedPages)
 	for _, next := range pages {
-		if size > 0 && size+int(next.Object.Size) > m.config.PageSize/2 || s.busyUntil[next.Object.Seed] != 0 {
+		// A page is split by the size of its whole keys. Its object omits their prefix, which is about as long as Start.
+		nextSize := int(next.Object.Size) + next.RecordCount*len(next.Start)
+		if size > 0 && size+nextSize > m.config.PageSize/2 || s.busyUntil[next.Object.Seed] != 0 {
 			break
 		}
-		pageCount, size = pageCount+1, size+int(next.Object.Size)
+		pageCount, size = pageCount+1, size+nextSize
 	}
 	return state.GetView(page.Start, pageCount, 0)
 }

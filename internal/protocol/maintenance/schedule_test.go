@@ -95,7 +95,8 @@ func TestScanNeedsCreditUnlessARangeIsAboutToOutlastThePeriod(t *testing.T) {
 
 func TestJobMergesSmallPagesUpToHalfAPageOrABusyOne(t *testing.T) {
 	var pages []wire.Page
-	for _, size := range []uint32{200, 200, 100, 1} {
+	// The one record of each later page also counts with the one byte of its Start.
+	for _, size := range []uint32{200, 199, 99, 1} {
 		pages = append(pages, wire.Page{Object: wire.Reference{Size: size}})
 	}
 	state := newState(t, pages)
