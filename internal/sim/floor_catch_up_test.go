@@ -7,6 +7,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
+	"github.com/jorvik-press/shiftkv/internal/protocol/index"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -61,7 +62,8 @@ func TestWritesDuringAClockJumpKeepTheFloorInThePast(t *testing.T) {
 }
 
 func TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard(t *testing.T) {
-	f := startShiftedFixture(t, 8<<20, 24*time.Hour, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(-time.Hour) })
+	const resultLimit = 1 << 16
+	f := startShiftedFixture(t, resultLimit*index.ResultMemorySize*8/3+1, 24*time.Hour, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(-time.Hour) })
 	f.startAttempt(0, f.NewPut(0, inlineSize))
 	f.RunFor(time.Minute)
 	count := f.getStatus().ResultCount

@@ -31,7 +31,8 @@ var (
 	scalePhaseDuration  = flag.Duration("scale-phase", 3*time.Second, "the virtual duration of each phase of TestScale")
 )
 
-// These are the densities of 4,096 nodes with 200 million keys, 150,000 reads/s and 5,000 writes/s.
+// These are the rates of 4,096 nodes with 150,000 reads/s and 5,000 writes/s. A full shard has half of the keys and results
+// that it has with 200 million keys, except for the results of the hottest.
 const (
 	keysPerShard, resultsPerShard, hottestResultCount = 780_000, 22_000, 330_000
 	readsPerNode, writesPerNode, floodFactor          = 36.62, 1.221, 25

@@ -15,7 +15,7 @@ const (
 	maxChunkLength = 128
 )
 
-// resultList is a set of results in the order of their IDs. A B-tree of single results takes almost four times the
+// resultList is a set of results in the order of their IDs. A B-tree of single results takes 2.5 times the
 // memory (journal/result-memory.md).
 type resultList struct {
 	// chunks do not overlap.

@@ -104,8 +104,8 @@ func measureHeapSize() int {
 	return int(memory.HeapAlloc)
 }
 
-func TestResultMemorySizeBoundsTheHeap(t *testing.T) {
-	const count, maxSize = 200_000, ResultMemorySize * 2 / 3
+func TestResultTakesAtMost32Bytes(t *testing.T) {
+	const count, maxSize = 200_000, 32
 	for _, isMixed := range []bool{false, true} {
 		random, table, previousSize := rand.New(rand.NewPCG(1, 2)), newResultTable(nil), measureHeapSize()
 		for index := range count {

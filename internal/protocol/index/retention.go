@@ -13,7 +13,7 @@ const (
 	catchUpResultCount = 1 << 14
 	// ResultMemorySize is the budget of one result. It takes up to 32 bytes in a ResultTable. The rest is for the log, which
 	// is compacted only once it is as large as the snapshot.
-	ResultMemorySize = 48
+	ResultMemorySize = 56
 )
 
 // GetCatchUpFloor returns how far the write ID floor must advance at once, if the clocks agree, before the shard fills.

@@ -34,7 +34,7 @@ func GetBusyRecentBudget(pageCount, resultCount, resultLimit float64) float64 {
 		// baseResultCount is that of 40 writes a second, for which GetRecentBudget is the best.
 		baseResultCount = 45_000
 		// resultLimit follows a shard's share of the memory, of which the increase takes at most 1/32.
-		maxIncreasePerResult = ResultMemorySize / 12
+		maxIncreasePerResult = ResultMemorySize / 12.0
 		// maxBudget stays below the half of MaxRecentSize at which quotas start.
 		maxBudget = MaxRecentSize * 3 / 8
 	)
