@@ -1,6 +1,7 @@
 # Offboarding
 
-[offboarding-decisions.md](offboarding-decisions.md) later changed the order of the steps, and replicated the audit log.
+[offboarding-decisions.md](offboarding-decisions.md) later changed the order of the steps, and replicated the audit log. The steps are now
+[committed in batches](#steps-in-batches).
 
 The problem: a departing operator may have every token, every node key and every disk. The cutoff of the threat model
 exists only once none of those works, and the cluster must serve meanwhile.
@@ -59,3 +60,51 @@ its start.
 Data shards are publicly readable, and the catalog is copied to every node and never shrinks, so neither can hold a log. It is
 a synced file on the node that served the action, which the CLI merges. It is therefore neither complete from one node nor
 proof against an operator with root. Shipping the node's log covers both.
+
+## Steps in batches
+
+On 256 idle nodes, 104 had a new key after 88 s, and 2 with 10% blocked. Reading the code and timing its parts gave four causes.
+
+| Cause | Cost at 4,096 nodes | Change | After it |
+|---|---|---|---|
+| Each step was a change of the catalog that conflicted with all others. | 12,288 commits at 2 to 7 a second: at least 29 minutes (calculated) | A collector commits the steps of all nodes, twice a second. | See the runs below |
+| Every node decoded the roster and sorted its ring after each change. | 10.6 ms a change, and 38 ms at 16,384 nodes | A merge updates only what changed. | A key 0.56 ms, an absence 7 µs, a token 2 µs |
+| Every attempt of two steps parsed and encoded the cluster file, since the roster had changed again. | 0.35 s, and a heap of 187 MiB in a node that may have 256 | One rewrite for the three steps, and debounced ones. It encodes in parts, and parses only a file that someone else wrote. | 0.3 s, and a heap of 19 MiB |
+| Each answer to gossip scanned the whole catalog. | Not timed alone | A log of the last changed keys | Included above |
+
+The times are from `BenchmarkMerge` on a busy machine, and "before" is its drain, which still rebuilds the roster. The cluster file is the likely cause of the
+machine that an offboarding nearly saturated, because `shiftkv dev` also makes all nodes share it under one lock. That was not profiled.
+
+A changed key still copies the list of nodes once for each merge, because other goroutines hold snapshots of it. A persistent tree would avoid that, for a change of every user of the
+roster. At two merges a second the copy takes 0.1% of a core. The system shard's members still scan their records for each read of the catalog.
+
+| Option for the commits | Verdict |
+|---|---|
+| Each node commits, conditional only on its own entry | No conflicts between nodes, but 200 commits a second starve an administrator's conditional change. It also needs a new rule in the state machine. |
+| The leader merges the commands in its queue | The same rule, in the code that all shards share. |
+| One step instead of three, relying on retired keys | Every restart during a replacement would depend on the fallback. |
+| **Any node collects, and all choose the system shard's first member that answers** | Chosen. The commit is an ordinary conditional change, so a second collector costs only a retry. |
+
+Each step still starts with a linearizable read, so the argument for crashes is unchanged. A barrier used to wait as long as any straggler made progress. Flooded
+nodes make slow progress for minutes, so it now also has a deadline. The steps moved into the protocol code, and the simulator runs them.
+
+| Run, with 10% of the nodes blocked or flooded | Time for the keys of the others | Catalog changes | Reads, missed | Slowest read |
+|---|---|---|---|---|
+| 128 simulated nodes | 56 s | 28 | 6,496, 0 | 173 ms |
+| 1,024 simulated nodes | 92 s | 100 | 84,824, 0 | 417 ms |
+| 30 processes, 3 of them stopped, on a busy machine | 47 s | not counted | 17,470, 0 | 349 ms |
+
+40 s of each run are the two barriers' wait for the blocked nodes. `TestKeysAreReplacedUnderAttack` is the simulation. It has one read a second for each node, and no
+handshakes or files. A switch of keys costs each pair of nodes one handshake, so the switches are spread over 30 ms a node, up to a minute.
+
+Joins use the same collector. 48 nodes beside 16, in alternating runs on a busy machine:
+
+| | Time, s | CPU of the new nodes, s |
+|---|---|---|
+| Before | 9.9, 9.8, 10.2 | 7.9, 8.5, 8.5 |
+| In batches | 4.2, 3.7, 3.7 | 2.8, 2.7, 2.9 |
+
+A node that corrects its own address still commits alone, so a change of all addresses takes 30 ms a node or more.
+
+Two mistakes reached the simulator's other tests. The incremental holder set divided by zero once every node was absent, which a comparison with a rebuild cannot find when both
+share that code. And simulated nodes that join by themselves broke the scripts that commit joins in a chosen order, so a test now asks for it.
