@@ -122,7 +122,7 @@ func TestMaintenanceBytes(t *testing.T) {
 	// A node of the whole cluster receives this share of one shard's traffic.
 	share := float64(shardCount) / float64(*maintenanceNodeCount)
 	rotationRate := share * float64(rotationByteCount/copyCount*predicted.Sizes.GroupSize) / time.Minute.Seconds()
-	flushRate := share*float64(flushByteCount)/(f.Now()-startedAt).Seconds()
+	flushRate := share * float64(flushByteCount) / (f.Now() - startedAt).Seconds()
 	rate, status := rotationRate+flushRate+resources.RelocationBytesPerSecond, f.getStatus()
 	t.Logf("KB/s a node, simulated and planned: rotation %.0f and %.0f, flush %.0f and %.0f, with the planned relocation %.0f and %.0f; %d pages, %d recent records, %d results",
 		rotationRate/1000, resources.RotationBytesPerSecond/1000, flushRate/1000, resources.FlushBytesPerSecond/1000, rate/1000, resources.MaintenanceBytesPerSecond/1000,
