@@ -11,6 +11,9 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
+// smallMemoryLimit gives a shard a limit of 65,536 results.
+const smallMemoryLimit = 65_536*index.ResultMemorySize*8/3 + 1
+
 // startShiftedFixture returns 3 nodes whose data shard has 30,000 results, with the timestamps that getTimestamp returns.
 func startShiftedFixture(t *testing.T, memoryLimit int64, floorLag time.Duration, getTimestamp func(wire.WriteID) wire.Timestamp) *fixture {
 	config := newLargeStateConfig(t, 3, 30_000, 0, func(snapshot *wire.State) {
@@ -62,8 +65,7 @@ func TestWritesDuringAClockJumpKeepTheFloorInThePast(t *testing.T) {
 }
 
 func TestFloorCatchesUpBeforeWritesWithoutAnIDFillTheShard(t *testing.T) {
-	const resultLimit = 1 << 16
-	f := startShiftedFixture(t, resultLimit*index.ResultMemorySize*8/3+1, 24*time.Hour, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(-time.Hour) })
+	f := startShiftedFixture(t, smallMemoryLimit, 24*time.Hour, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(-time.Hour) })
 	f.startAttempt(0, f.NewPut(0, inlineSize))
 	f.RunFor(time.Minute)
 	count := f.getStatus().ResultCount
@@ -92,7 +94,7 @@ func TestResultOfAnIDFromBeforeAnOutageLastsFifteenMinutes(t *testing.T) {
 
 func TestWritesResumeAfterAClockJumpThatFilledAShard(t *testing.T) {
 	const jump = 24 * time.Hour
-	f := startShiftedFixture(t, 16<<20, 0, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(jump) })
+	f := startShiftedFixture(t, smallMemoryLimit, 0, func(id wire.WriteID) wire.Timestamp { return id.GetIntervalEnd().Add(jump) })
 	f.stepEveryClock(jump, false)
 	f.RunFor(10 * time.Second)
 	_, err := f.sendWithoutID(0)
