@@ -142,3 +142,19 @@ func TestBlockOfStreamsBetweenTheHalvesOfOneZoneIsReported(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "bug-nodes-join-without-tcp", violation)
 }
+
+func TestReportNamesTheNodeThatLosesFullDatagrams(t *testing.T) {
+	const faulty = 3
+	for _, isInbound := range []bool{false, true} {
+		f := startFixture(t, newConfig())
+		dropMessages(f, func(sent message, ping *wire.PingRequest) bool {
+			return len(ping.Padding) > 1 && (isInbound && sent.to == faulty || !isInbound && sent.from == faulty)
+		})
+		nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
+		f.require(err == nil && len(nodes) > faulty, "got %d nodes and error %v", len(nodes), err)
+		for _, node := range nodes {
+			isExpected := node.Report != nil && node.Report.AreFullDatagramsLost == (node.ID == faulty) && !node.Report.AreStreamsBlocked
+			f.require(isExpected, "isInbound=%t: node %d reported %+v", isInbound, node.ID, node.Report)
+		}
+	}
+}

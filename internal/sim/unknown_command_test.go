@@ -75,6 +75,11 @@ func TestMemberStopsAtAnUnknownCommandAndTheOthersContinue(t *testing.T) {
 			writes := f.putKeys(2, inlineSize)
 			f.RunFor(3 * time.Second)
 			f.requireStopped(stopped)
+			nodes, err := runCall(f, 0, api.Operations.CollectNodeReports)
+			f.require(err == nil && len(nodes) > 0, "got %d reports and error %v", len(nodes), err)
+			for _, node := range nodes {
+				f.require(node.Report != nil && node.Report.HasUnknownCommand == (node.ID == stopped), "node %d reported %+v", node.ID, node.Report)
+			}
 			for _, request := range []wire.Value{&wire.BarrierRequest{Group: group}, &wire.ViewRequest{Group: group}} {
 				reply := f.sendLeaderRequest(stopped, request)
 				f.require(isRefusal(reply, wire.RefusalRecovering), "the stopped member answered %T with %+v, expected a refusal", request, reply)

@@ -33,6 +33,8 @@ func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 	addFault("have a full disk", func(node adminapi.NodeHealth) bool { return node.IsDiskFull })
 	addFault("have an expired TLS certificate", func(node adminapi.NodeHealth) bool { return node.IsCertificateExpired })
 	addFault("cannot reach their peers over TCP", func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked })
+	addFault("lose full-size datagrams: the path to their peers needs an MTU of 1,500", func(node adminapi.NodeHealth) bool { return node.AreFullDatagramsLost })
+	addFault("have stopped at a command that their program cannot decode: upgrade them", func(node adminapi.NodeHealth) bool { return node.HasUnknownCommand })
 	return faults
 }
 
@@ -53,9 +55,9 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 	if err := errors.Join(safety.CheckDisksAcceptWrites(status), safety.CheckZonesAcceptWrites(status), safety.CheckGroupsConfirmWrites(status)); err != nil {
 		return err
 	}
-	blockedIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked })
-	if safety.CheckDisksAcceptWrites(status, blockedIDs...) != nil || safety.CheckZonesAcceptWrites(status, blockedIDs...) != nil {
-		return fmt.Errorf("too few disks or zones can take a large value, because %s cannot reach their peers over TCP", formatNodeList(blockedIDs))
+	if !safety.CanPathsCarryWrites(status) {
+		blockedIDs := status.SelectNodes(adminapi.NodeHealth.HasFaultyPeerPath)
+		return fmt.Errorf("too few disks or zones can take a large value, because %s cannot reach their peers over TCP or with full-size datagrams", formatNodeList(blockedIDs))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ func TestFaultOfOneNodeWarnsAndOfAllNodesIsCritical(t *testing.T) {
 		"have a stalled disk":             {IsDiskStalled: true},
 		"have a full disk":                {IsDiskFull: true},
 		"have an expired TLS certificate": {IsCertificateExpired: true},
+		"lose full-size datagrams":        {AreFullDatagramsLost: true},
 	} {
 		for expectedCode, nodes := range map[int][]adminapi.NodeHealth{checkWarning: {{}, {}, faulty}, checkCritical: {faulty, faulty, faulty}} {
 			for index := range nodes {
@@ -28,5 +29,16 @@ func TestFaultOfOneNodeWarnsAndOfAllNodesIsCritical(t *testing.T) {
 				t.Errorf("nodes that %s gave exit code %d, expected %d", text, err.code, expectedCode)
 			}
 		}
+	}
+}
+
+func TestNodeThatStoppedAtAnUnknownCommandIsShownAndFailsTheCheck(t *testing.T) {
+	status := adminapi.ClusterStatus{NodeCount: 1, NodeHealth: []adminapi.NodeHealth{{ID: 4, IsReachable: true, IsReady: true, HasUnknownCommand: true}}}
+	var output strings.Builder
+	if err := printStatus(&output, status, false); err != nil || !strings.Contains(output.String(), "nodes [4] have stopped at a command") {
+		t.Errorf("got %q and error %v", output.String(), err)
+	}
+	if err, _ := errors.AsType[exitError](checkStatus(status, 0)); err.code != checkWarning {
+		t.Errorf("got exit code %d, expected %d", err.code, checkWarning)
 	}
 }

@@ -20,7 +20,7 @@ func confirmBlockedStreams(ctx context.Context, getHealth func() (adminapi.Clust
 	}
 	for {
 		health, err := getHealth()
-		isBlocked := slices.ContainsFunc(health.Nodes, func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked })
+		isBlocked := slices.ContainsFunc(health.Nodes, adminapi.NodeHealth.HasFaultyPeerPath)
 		if err != nil || !isBlocked || time.Until(deadline) < time.Second {
 			return health, err
 		}

@@ -20,7 +20,7 @@ that every other node has verified or refilled its copies since its start, that 
 half of its copies, that writes keep a second zone, and that at most 12% of the nodes would be down.
 
 The exit code is 0 if so, 2 if not, and 1 after an error. A member is not active while it recovers
-from a restart, lags, or has no peer TCP.
+from a restart, lags, has no peer TCP, or loses full-size datagrams.
 
 With --wait, an approval reserves the stop: in other checks, these nodes count as down until they are
 ready after a restart, or until --reserve has passed. Stop them within that time. If a group needs

@@ -44,8 +44,17 @@ type NodeHealth struct {
 	RefillingShards []wire.ShardID `json:"refilling_shards,omitempty"`
 	// AreStreamsBlocked means that the node reaches its peers over UDP, but not over TCP.
 	AreStreamsBlocked bool `json:"are_streams_blocked"`
+	// AreFullDatagramsLost means that only small datagrams pass between the node and its peers.
+	AreFullDatagramsLost bool `json:"are_full_datagrams_lost"`
+	// HasUnknownCommand means that the process has stopped in a group at a committed command that it cannot decode.
+	HasUnknownCommand bool `json:"has_unknown_command,omitempty"`
 	// IsStopReserved is set from ReserveStops until the node is ready after a restart, or the reservation expires.
 	IsStopReserved bool `json:"is_stop_reserved,omitempty"`
+}
+
+// HasFaultyPeerPath reports whether the node answers its peers, but cannot exchange messages of every size with them.
+func (node NodeHealth) HasFaultyPeerPath() bool {
+	return node.AreStreamsBlocked || node.AreFullDatagramsLost
 }
 
 // GetClusterHealth describes every node, after its probes. It needs no shard to be available.

@@ -46,11 +46,12 @@ type collectionWaiter struct {
 func (n *Node) startReports() {
 	s := &reportService{
 		endpoint: n.endpoint, getRoster: func() []wire.Node { return n.directory.Catalog.Roster.Nodes },
-		probes: []Probe{n.reportStreams}, refreshReporters: n.verifier.RefreshVerification,
+		probes: []Probe{n.reportPaths}, refreshReporters: n.verifier.RefreshVerification,
 	}
 	s.collections = rpc.Batcher[collectionWaiter]{Clock: n.endpoint.Clock, MaxRunning: maxRunningCollections, RunBatch: s.runCollection}
 	n.reports = s
 	n.AddReporter(func(report *wire.NodeReport) {
+		report.HasUnknownCommand = n.endpoint.Counters.UnknownCommands > 0
 		report.IsReady, report.CatalogVersion, report.Incarnation = n.GetNodeStatus().IsReady, n.directory.Catalog.Version, n.endpoint.Incarnation
 	})
 	rpc.Handle(n.endpoint, s.handleRequest)

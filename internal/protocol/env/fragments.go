@@ -13,6 +13,10 @@ const (
 	maxResendRequestCount = 5
 )
 
+// FullDatagramMessageSize is the size of a message whose last two fragments share a datagram of the maximum size,
+// whatever else is queued for the peer.
+const FullDatagramMessageSize = 2*FragmentSize + 113
+
 // GetFragmentCount returns the number of fragments of a message of messageSize bytes.
 func GetFragmentCount(messageSize int) int { return (messageSize + FragmentSize - 1) / FragmentSize }
 

@@ -6374,8 +6374,8 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.SoftwareVersion)
 	o = msgp.AppendInt64(o, int64(z.CertificateExpiresAt))
 	o = msgp.AppendBool(o, z.IsDiskStalled)
@@ -6390,6 +6390,8 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.AreStreamsBlocked)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
+	o = msgp.AppendBool(o, z.AreFullDatagramsLost)
+	o = msgp.AppendBool(o, z.HasUnknownCommand)
 	return
 }
 
@@ -6401,8 +6403,8 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.SoftwareVersion, bts, err = msgp.ReadStringBytes(bts)
@@ -6489,13 +6491,23 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Incarnation = Incarnation(zb0006)
 	}
+	z.AreFullDatagramsLost, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "AreFullDatagramsLost")
+		return
+	}
+	z.HasUnknownCommand, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "HasUnknownCommand")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.SoftwareVersion) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.RefillingShards) * (msgp.Uint16Size)) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

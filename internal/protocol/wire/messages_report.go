@@ -29,4 +29,8 @@ type NodeReport struct {
 	AreStreamsBlocked bool
 	// Incarnation identifies the process.
 	Incarnation Incarnation
+	// AreFullDatagramsLost means that peers answered the node's small datagrams, but none of the maximum size.
+	AreFullDatagramsLost bool
+	// HasUnknownCommand means that the process has stopped in a group at a committed entry that it cannot decode.
+	HasUnknownCommand bool
 }

@@ -51,6 +51,7 @@ func describeNodeHealth(node api.ReportedNode) adminapi.NodeHealth {
 	health.IsReady, health.CatalogVersion = report.IsReady, report.CatalogVersion
 	health.HasNewDisk = report.HasNewDisk
 	health.IsRefilling, health.RefillingShards = report.IsRefilling, report.RefillingShards
-	health.AreStreamsBlocked = report.AreStreamsBlocked
+	health.AreStreamsBlocked, health.AreFullDatagramsLost = report.AreStreamsBlocked, report.AreFullDatagramsLost
+	health.HasUnknownCommand = report.HasUnknownCommand
 	return health
 }

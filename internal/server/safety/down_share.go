@@ -32,7 +32,7 @@ func applyHealth(probes []Probe, health []adminapi.NodeHealth) []Probe {
 		nodes[index] = Probe{
 			ID:         probe.ID,
 			IsDraining: probe.IsDraining || report.IsDraining, // health may be newer than the roster of probes.
-			IsReady:    probe.IsReady && report.IsReachable && !report.AreStreamsBlocked,
+			IsReady:    probe.IsReady && report.IsReachable && !report.HasFaultyPeerPath(),
 			IsRunning:  probe.IsRunning || report.IsReachable,
 		}
 	}

@@ -31,7 +31,7 @@ func checkRemainingNodeCount(status adminapi.ClusterStatus, ids []wire.NodeID) e
 	status.NodeHealth = slices.DeleteFunc(slices.Clone(status.NodeHealth), func(node adminapi.NodeHealth) bool { return node.IsDraining || slices.Contains(ids, node.ID) })
 	nodeCount := len(status.NodeHealth)
 	blockedIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool {
-		return node.IsReachable && node.AreStreamsBlocked && nodeCount > 1
+		return node.IsReachable && node.HasFaultyPeerPath() && nodeCount > 1
 	})
 	usableCount := len(status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsReachable })) - len(blockedIDs)
 	// The group size for one shard is exact below 64 nodes, and a lower bound above.
@@ -39,7 +39,7 @@ func checkRemainingNodeCount(status adminapi.ClusterStatus, ids []wire.NodeID) e
 	case usableCount >= requiredCount:
 		return nil
 	case len(blockedIDs) > 0:
-		return fmt.Errorf("%d of the %d nodes that would remain are usable, and %d must be: nodes %v cannot reach their peers over TCP",
+		return fmt.Errorf("%d of the %d nodes that would remain are usable, and %d must be: nodes %v cannot reach their peers over TCP or with full-size datagrams",
 			usableCount, nodeCount, requiredCount, blockedIDs)
 	default:
 		return fmt.Errorf(`%d of the %d nodes that would remain are running, and %d must be: see "shiftkv node list", and remove the nodes that are down too`,

@@ -54,7 +54,7 @@ func checkGroupsCanSpare(status adminapi.ClusterStatus, ids []wire.NodeID) error
 		return err
 	}
 	// A member without peer TCP receives no large value and no snapshot.
-	excluded := append(status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked }), ids...)
+	excluded := append(status.SelectNodes(adminapi.NodeHealth.HasFaultyPeerPath), ids...)
 	for _, shard := range status.Shards {
 		if !shard.IsAvailable {
 			return fmt.Errorf("shard %d is unavailable", shard.Shard)

@@ -29,6 +29,16 @@ func CheckDisksAcceptWrites(status adminapi.ClusterStatus, stopped ...wire.NodeI
 	return nil
 }
 
+// CanPathsCarryWrites reports whether the nodes without a faulty peer path have the disks and zones for a value of any size.
+func CanPathsCarryWrites(status adminapi.ClusterStatus) bool {
+	faultyIDs := status.SelectNodes(adminapi.NodeHealth.HasFaultyPeerPath)
+	usableIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool {
+		return node.IsReachable && !node.IsDraining && !node.IsDiskFull && !node.IsDiskStalled && !node.HasFaultyPeerPath()
+	})
+	requiredCount := placement.GetRequiredCopyCount(status.GetActiveNodeCount(), placement.MaxCopyCount)
+	return len(faultyIDs) == 0 || len(usableIDs) >= requiredCount && CheckZonesAcceptWrites(status, faultyIDs...) == nil
+}
+
 // CheckZonesAcceptWrites returns an error if a write needs a copy in a zone in which no node can take one, without stopped.
 func CheckZonesAcceptWrites(status adminapi.ClusterStatus, stopped ...wire.NodeID) error {
 	var nodes []wire.Node
@@ -81,7 +91,7 @@ func findCriticalZone(status adminapi.ClusterStatus, predicate func(outside []wi
 // listWriteViews returns status as it applies to small values, and to large ones, which reach no node without peer TCP.
 // A node change must stop the writes of neither.
 func listWriteViews(status adminapi.ClusterStatus) []adminapi.ClusterStatus {
-	return []adminapi.ClusterStatus{status, markUnreachable(status, status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked }))}
+	return []adminapi.ClusterStatus{status, markUnreachable(status, status.SelectNodes(adminapi.NodeHealth.HasFaultyPeerPath))}
 }
 
 // markUnreachable returns status with a copy of NodeHealth in which ids are not reachable.
