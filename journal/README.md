@@ -449,3 +449,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A node that was cut off reported its shards as down | fixed | [hot-shard-relays](hot-shard-relays.md#what-failed) |
 | A flood that moves between key ranges exceeds the load ratio | open, in whole or in part | [moving-hot-range](bug-moving-hot-range.md) |
 | Reads waited for the syncs of undecided writes and seals | fixed, unless the leader is silent too | [slow-disks](slow-disks.md) |
+| Repeated recoveries prevented an election on slow disks | fixed | [repeated-recoveries-prevent-election](bug-repeated-recoveries-prevent-election.md) |

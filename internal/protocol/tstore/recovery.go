@@ -13,7 +13,7 @@ import (
 
 const (
 	// A recovering member recovers after one to two recoveryTimeouts without a leader. A recovered one repeats
-	// the rounds after one to two repeatTimeouts without a leader, because its floor may be out of reach.
+	// its Query after one to two repeatTimeouts without a leader, because its floor may be out of reach.
 	recoveryTimeout = 3 * idleHeartbeatInterval / 2
 	repeatTimeout   = 4 * time.Second
 	// rotationGrace is the time from a recovering member's first contact with a leader to its recovery. A rotation
@@ -170,6 +170,12 @@ func (r *recovery) startRounds() {
 
 // startRaise takes the floor from the Raise replies, because an entry can still commit after the Query.
 func (r *recovery) startRaise(query *recoveryTally) {
+	// A recovered member can gain only a lower floor. Each Raise ends an election, so if all members repeated theirs, one on
+	// slow disks would never finish. See journal/bug-repeated-recoveries-prevent-election.md.
+	if !r.isRecovering && !query.newest.IsBefore(r.floor) {
+		r.awaitedNodes = nil
+		return
+	}
 	// Each Raise ends a term, so slow syncs must not make a recovering member start again.
 	if r.isRecovering {
 		r.startAt = r.endpoint.Clock.Now() + roundTimeout
