@@ -30,7 +30,7 @@ const (
 var errInvalidRun = errors.New("the run was stopped because it is invalid")
 
 // figureTable is what machine 0 has collected from all machines. Each machine decides from it by itself. Machine 0
-// keeps the first table that forecasts an invalid run, so all get the same CollectedAt.
+// publishes only the first table that forecasts an invalid run, so all get the same CollectedAt, and a valid run has little traffic.
 type figureTable struct {
 	CollectedAt time.Time               `json:"collected_at"`
 	Machines    []report.MachineFigures `json:"machines"`
@@ -70,6 +70,7 @@ func (r *runner) monitorValidity(ctx context.Context, figures report.MachineFigu
 			continue
 		}
 		r.logger.Printf("the run will be invalid: %s", reason)
+		r.reportProblem(r.Exchange.PublishValue(tableName, table))
 		if !r.AllowsInvalidRun && timing.SleepUntil(ctx, table.CollectedAt.Add(abortDelay)) {
 			r.abortRun(fmt.Errorf("%w: %s", errInvalidRun, reason))
 		}
@@ -91,7 +92,8 @@ func (r *runner) updateFigures(figures report.MachineFigures) report.MachineFigu
 	return figures
 }
 
-// obtainTable omits the machines that do not answer, which may be starting or have lost power.
+// obtainTable omits the machines that do not answer, which may be starting or have lost power. Except on machine 0, it
+// returns an empty table until one is published.
 func (r *runner) obtainTable(ctx context.Context) (table figureTable) {
 	ctx, cancel := context.WithTimeout(ctx, figuresInterval)
 	defer cancel()
@@ -112,7 +114,6 @@ func (r *runner) obtainTable(ctx context.Context) (table figureTable) {
 	}
 	requests.Wait()
 	table.CollectedAt, table.Machines = time.Now(), slices.DeleteFunc(table.Machines, func(figures report.MachineFigures) bool { return figures.Machine < 0 })
-	r.reportProblem(r.Exchange.PublishValue(tableName, table))
 	return table
 }
 
