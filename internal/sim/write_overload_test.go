@@ -52,3 +52,24 @@ func TestStalledLeaderReceivesFewRepeatedProposals(t *testing.T) {
 	t.Logf("the leader received %.1f attempts for each write", attemptsPerWrite)
 	f.require(attemptsPerWrite > 1 && attemptsPerWrite <= maxAttemptsPerWrite, "expected over 1 and at most %d attempts", maxAttemptsPerWrite)
 }
+
+func TestThirdLeaderInARowOutlastsAShortStall(t *testing.T) {
+	const stallDuration, maxBriefTerm = 1200 * time.Millisecond, 5 * time.Second
+	f := startFixture(t, newConfig())
+	isReplacedInStall := func() bool {
+		f.save(f.NewPut(0, inlineSize))
+		f.RunFor(200 * time.Millisecond)
+		leader, write := f.getLeader(), f.startAttempt(f.getFollowers()[0], f.NewPut(1, inlineSize))
+		f.Pause(leader)
+		f.RunFor(stallDuration)
+		f.Resume(leader)
+		_, err := write.wait(f)
+		f.require(err == nil, "the write during the stall returned %v", err)
+		return f.getLeader() != leader
+	}
+	for index, expected := range []bool{true, true, false} {
+		f.require(isReplacedInStall() == expected, "leader %d: expected a replacement: %t", index, expected)
+	}
+	f.RunFor(maxBriefTerm)
+	f.require(isReplacedInStall(), "a leader has kept its grace after %v", maxBriefTerm)
+}

@@ -21,6 +21,9 @@ const (
 	maxOverdueDoublings = 3
 	// A term of maxShortTerm ends that grace.
 	maxShortTerm = 30 * time.Second
+	// After a term below maxBriefTerm, a leader may stall for backlogGrace more. See journal/bug-repeated-proposals-saturate-leader.md.
+	maxBriefTerm = 5 * time.Second
+	backlogGrace = 1500 * time.Millisecond
 	// syncPollInterval is how often a member whose campaign is due checks whether its state is synced.
 	syncPollInterval      = 4 * time.Millisecond
 	impairedCampaignDelay = 2 * time.Second
@@ -58,6 +61,7 @@ type election struct {
 	// overdueTermCount counts the consecutive short terms that ended while the rotation was overdue.
 	overdueTermCount int
 	termStartedAt    time.Duration
+	followsBriefTerm bool
 	// isAfterRecovery reports that a recovery has ended the last term.
 	isAfterRecovery bool
 	holdUntil       time.Duration
@@ -91,10 +95,19 @@ func (e *election) getStallExtension() time.Duration {
 	return 0
 }
 
+// getBacklogGrace lets a leader that has just committed work off the proposals that earlier elections have delayed. Replacing
+// it would only enlarge that backlog. The first two replacements in a row get no grace, nor does a leader that commits nothing.
+func (e *election) getBacklogGrace() time.Duration {
+	if sinceTermStart := e.committedAt - e.termStartedAt; e.followsBriefTerm && sinceTermStart >= 0 && sinceTermStart < maxBriefTerm {
+		return backlogGrace
+	}
+	return 0
+}
+
 func (e *election) getLeaderExpiry() time.Duration {
 	expiry := e.leaderContactAt + idleLeaderTimeout
 	if e.stallAt != 0 {
-		expiry = min(expiry, e.stallAt+e.getStallExtension())
+		expiry = min(expiry, e.stallAt+e.getStallExtension()+e.getBacklogGrace())
 	}
 	// In an overload any leader is slow, and none would last long enough to commit a seal.
 	if count := e.overdueTermCount; count > 0 && expiry-e.termStartedAt < maxShortTerm {
@@ -115,6 +128,7 @@ func (e *election) recordNewLeader(isRotationOverdue bool) {
 	if e.overdueTermCount++; !isRotationOverdue || !wasShortTerm {
 		e.overdueTermCount = 0
 	}
+	e.followsBriefTerm = e.contactTerm != 0 && now-e.termStartedAt < maxBriefTerm && !e.isAfterRecovery
 	e.termStartedAt, e.isAfterRecovery, e.contactTerm, e.stallAt = now, false, e.raft.term, 0
 	e.expectCommit(0)
 }
