@@ -163,17 +163,30 @@ func TestResetKeepsWritesAndDeletionsSinceTheBackup(t *testing.T) {
 	}
 }
 
+// haveAllObjectsHoldersOutside reports that each page and each recent value has a holder that is not in nodes.
+func (f *fixture) haveAllObjectsHoldersOutside(nodes []wire.NodeID) bool {
+	view := f.getView()
+	isConfined := func(object *wire.Reference) bool {
+		return object != nil && len(excludeNodes(object.Holders.GetNodes(), nodes...)) == 0
+	}
+	return !slices.ContainsFunc(view.Pages, func(page wire.Page) bool { return isConfined(&page.Object) }) &&
+		!slices.ContainsFunc(view.Records, func(record wire.Record) bool { return isConfined(record.Value) })
+}
+
 // The survivor misses the commits that replace its page and one of its values, so their copies are deleted.
 func TestBackupFillsOnlyWhatALaggingSurvivorCannotRead(t *testing.T) {
 	for _, isDeletionDelayed := range []bool{false, true} {
 		t.Run(fmt.Sprint("delayed deletion ", isDeletionDelayed), func(t *testing.T) {
 			s, _ := startDisjointGroups(t, 1)
 			keys, large := []string{"a", "b", "changed", "deleted", "large"}, bytes.Repeat([]byte("n"), 100<<10)
-			s.restoreKeys(s.closeShard(), keys...)
-			s.saveValue("deleted", nil)
-			s.saveValue("changed", []byte("c"))
-			s.saveValue("large", large)
 			members, survivor := s.getMembers(), s.getFollowers()[0]
+			// The crash must leave a copy of the page and of the large value.
+			for isPrepared := false; !isPrepared; isPrepared = s.haveAllObjectsHoldersOutside(members) {
+				s.restoreKeys(s.closeShard(), keys...)
+				s.saveValue("deleted", nil)
+				s.saveValue("changed", []byte("c"))
+				s.saveValue("large", large)
+			}
 			stopped := s.stopReplication(survivor)
 			deletions := dropMessages(s.fixture, func(message, *wire.DeleteNotice) bool { return isDeletionDelayed })
 			s.restoreKeys(s.closeShard(), "large")
