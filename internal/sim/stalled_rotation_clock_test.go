@@ -34,7 +34,8 @@ func TestRotationMovesTheValuesThatAClockStepHidFromARelocation(t *testing.T) {
 // The election follows just after the placement times have passed, so the new leader never sees them in the future.
 func TestPeriodicRelocationKeepsItsPeriodAfterAClockStepAndAnElection(t *testing.T) {
 	t.Parallel()
-	const step = scanTestPeriod / 3
+	// After a third of the period, the scan finishes within seconds of the deadline, on either side.
+	const step = scanTestPeriod * 5 / 12
 	f := startScanFixture(t, 1000*time.Hour)
 	before, deadline := f.listPlacementTimes(scanTestKeyCount), f.Now()+scanTestPeriod
 	f.SetLayoutFrozen(false)
