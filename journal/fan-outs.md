@@ -57,7 +57,6 @@ The slow start costs a poll about 1 s: with half of 4,096 nodes down, the shorte
 
 ## What remains
 
-- A partition still raises an idle node's 20 messages a second to about 250. Half of those are pre-votes and barrier retries inside groups, which have no backoff. They depend on the size and number of a node's groups, not on n.
-- With `-fan-out-nodes 2048`, the mean is 379 and the busiest node has 1,741, which is 10% over the test's budget. A node is in more and larger groups there. Syncs and handshakes do not grow.
+- A partition still raised an idle node's 20 messages a second to about 250. [The load of a partition](groups-without-majority.md) continues from there, and makes the polls faster.
 - A cold start still compares every node with every shard twice, and each comparison can need its own barrier.
 - A `status` costs its node n messages, so running it on every node costs n² of them.
