@@ -279,6 +279,10 @@ func TestHotShardWithAFullState(t *testing.T) {
 			if attack.needsFlag && *hotNodeCount == 0 {
 				t.Skip("-hot.nodes is not set")
 			}
+			// A large cluster takes tens of gigabytes.
+			if *hotNodeCount == 0 {
+				t.Parallel()
+			}
 			run := startHotShardRun(t, nodeCount, shardCount, groupSize)
 			run.runAttack(attack)
 			if violation := run.checkGates(); attack.loadRatioBug != "" {
