@@ -19,6 +19,9 @@ const (
 	skewDeviationCount = 3
 	// After skewedRunLength reads of one range in a row, a coordinator assumes that all reads have moved there.
 	skewedRunLength = 2
+	// If movingRangeCount ranges have such a run in the history, the reads keep moving. The first reads of each new run
+	// would overload one relay, so every range is shared.
+	movingRangeCount = 8
 )
 
 // rangeTable divides the keys of a hot shard into ranges, so that each relay needs only a small part of the state.
@@ -75,7 +78,7 @@ func (t *rangeTable) routeKey(key string, relayCount int) (rangeIndex, laneCount
 		}
 		return count
 	}
-	if run := t.history[:min(len(t.history), skewedRunLength)]; countMatches(run) == len(run) {
+	if run := t.history[:min(len(t.history), skewedRunLength)]; countMatches(run) == len(run) || t.countRangesWithRun() >= movingRangeCount {
 		laneCount = relayCount
 	} else {
 		expectedCount := float64(len(t.history)) / float64(relayCount)
@@ -84,4 +87,14 @@ func (t *rangeTable) routeKey(key string, relayCount int) (rangeIndex, laneCount
 	}
 	t.history = slices.Insert(t.history[:min(len(t.history), rangeHistoryLength-1)], 0, rangeIndex)
 	return rangeIndex, laneCount
+}
+
+func (t *rangeTable) countRangesWithRun() int {
+	ranges := make([]int, 0, rangeHistoryLength)
+	for end := skewedRunLength; end <= len(t.history); end++ {
+		if run := t.history[end-skewedRunLength : end]; slices.Min(run) == slices.Max(run) && !slices.Contains(ranges, run[0]) {
+			ranges = append(ranges, run[0])
+		}
+	}
+	return len(ranges)
 }

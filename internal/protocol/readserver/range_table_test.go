@@ -6,13 +6,29 @@ import (
 	"testing"
 )
 
-// Each coordinator has a table of its own, and they must still load no relay with much more than its share.
-func TestLanesFollowTheSkewAmongRanges(t *testing.T) {
-	const coordinatorCount, readCount = 200, 400
+func listSplitKeys() []string {
 	splitKeys := []string{""}
 	for position := 1; position < maxRelayCount; position++ {
 		splitKeys = append(splitKeys, fmt.Sprintf("%03d", position))
 	}
+	return splitKeys
+}
+
+func TestReadsThatKeepMovingUseAllRelays(t *testing.T) {
+	const runLength = 4
+	table := rangeTable{splitKeys: listSplitKeys()}
+	for position := range maxRelayCount * runLength {
+		_, laneCount := table.routeKey(table.splitKeys[position/runLength], maxRelayCount)
+		if position >= rangeHistoryLength && laneCount != maxRelayCount {
+			t.Fatalf("read %d has %d lanes, expected %d", position, laneCount, maxRelayCount)
+		}
+	}
+}
+
+// Each coordinator has a table of its own, and they must still load no relay with much more than its share.
+func TestLanesFollowTheSkewAmongRanges(t *testing.T) {
+	const coordinatorCount, readCount = 200, 400
+	splitKeys := listSplitKeys()
 	for _, attackedCount := range []int{1, 4, 16, 32, maxRelayCount} {
 		random, loads, firstLaneCount := rand.New(rand.NewPCG(1, 2)), map[[2]int]int{}, 0
 		for range coordinatorCount {
