@@ -229,3 +229,23 @@ func TestShardRelayLeavesLargerValuesToTheCoordinator(t *testing.T) {
 		s.require(reply != nil && (len(reply.Value) == size) == expectsValue && (reply.Reference == nil) == expectsValue, "for %d bytes the reply is %+v", size, reply)
 	}
 }
+
+// All relays of an attacked page start without it, and its few roots cannot answer a lookup for each of their reads.
+func TestBatchOfOnePageWaitsForThatPage(t *testing.T) {
+	const keyCount, maxLookupCount = 40, 3
+	config := newConfig()
+	config.NodeCount, config.CacheSize = 12, 1<<20
+	s := relayScript{fixture: startFixture(t, config), kind: wire.RelayForShard, weight: 1}
+	s.putKeys(1, inlineSize)
+	s.flush()
+	s.relay = excludeNodes(s.getNonMembers(), s.getEntry(0).PageHolders...)[0]
+	lookups := recordMessages(s.fixture, func(sent message, _ *wire.LookupRequest) bool { return sent.from == s.relay })
+	var reads []*rule
+	for key := range history.KeyIndex(keyCount) {
+		reads = append(reads, s.startRead(key+1))
+	}
+	for _, replies := range reads {
+		s.requireVersion(replies, 0)
+	}
+	s.require(len(lookups.messages) <= maxLookupCount, "%d reads caused %d lookups, expected at most %d", keyCount, len(lookups.messages), maxLookupCount)
+}

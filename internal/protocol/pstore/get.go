@@ -183,9 +183,15 @@ func (s *Store) FindRecord(operation Operation, row *wire.Page, key string, done
 		return
 	}
 	reference := &row.Object
-	if data := s.cache.getObject(reference.Seed); data != nil {
-		record, err := page.Data(data).FindRecord(key)
+	searchPage := func(data []byte, err error) {
+		var record wire.Record
+		if err == nil {
+			record, err = page.Data(data).FindRecord(key)
+		}
 		done(applySubstitutes(record, row.Substitutes), err)
+	}
+	if data := s.cache.getObject(reference.Seed); data != nil {
+		searchPage(data, nil)
 		return
 	}
 	recordSeed := deriveRecordSeed(reference.Seed, key)
@@ -195,8 +201,16 @@ func (s *Store) FindRecord(operation Operation, row *wire.Page, key string, done
 		done(applySubstitutes(record, row.Substitutes), err)
 		return
 	}
-	// The row arrives in many fragments, so the lookup does not wait for it.
-	if s.cache.countLookup(reference.Seed)%pageFetchThreshold == 0 && s.fetches[reference.Seed] == nil {
+	// The page arrives in many fragments, so the lookup that starts its fetch does not wait for it. Later ones do, because
+	// a flood of one page would otherwise overload its roots before they have sent it.
+	switch lookupCount, isFetching := s.cache.countLookup(reference.Seed), s.fetches[reference.Seed] != nil; {
+	case isFetching && lookupCount > pageFetchThreshold:
+		s.Get(operation, reference, func(data []byte, err error) {
+			operation.Trace.ChargeRemainder(wire.WaitPage)
+			searchPage(data, err)
+		})
+		return
+	case !isFetching && lookupCount%pageFetchThreshold == 0:
 		untraced := operation
 		untraced.Trace = nil
 		s.Get(untraced, reference, func([]byte, error) {})
