@@ -136,7 +136,7 @@ func measurePartitions(t *testing.T, nodeCount int) map[string]phaseLoad {
 	groupSize, scrapes, checks := float64(placement.GetGroupSize(nodeCount, c.Config.ShardCount)), &c.monitoring.ScrapeCounts, &c.monitoring.HealthCheckCounts
 	checkPhase := func(name string, duration time.Duration, budget phaseLoad) {
 		// A health check costs the node that runs it some messages for each node of the cluster.
-		budget.peak.messages += float64(nodeCount) / 100
+		budget.peak.messages *= 1 + float64(nodeCount)/1000
 		load := c.measureLoad(name, duration)
 		load.mean.messages, load.peak.messages = load.mean.messages/groupSize, load.peak.messages/groupSize
 		if loads[name] = load; load.mean.exceeds(budget.mean) || load.peak.exceeds(budget.peak) {
@@ -161,7 +161,7 @@ func measurePartitions(t *testing.T, nodeCount int) map[string]phaseLoad {
 // The budgets count messages for each member of a group.
 var (
 	partitionBudget = phaseLoad{mean: nodeLoad{messages: 2.8, syncs: 0.3, handshakes: 0.15}, peak: nodeLoad{messages: 9, syncs: 1, handshakes: 0.5}}
-	recoveryBudget  = phaseLoad{mean: nodeLoad{messages: 3.6, syncs: 0.7, handshakes: 0.15}, peak: nodeLoad{messages: 9, syncs: 2, handshakes: 1}}
+	recoveryBudget  = phaseLoad{mean: nodeLoad{messages: 3.6, syncs: 0.7, handshakes: 0.15}, peak: nodeLoad{messages: 6.5, syncs: 2, handshakes: 1}}
 )
 
 func TestMonitoredClusterKeepsToItsBudget(t *testing.T) {
