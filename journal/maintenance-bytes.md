@@ -83,3 +83,66 @@ pages and no page table at all, the best budget leaves about 195 KB/s (calculate
 | Relocation | All data read once and written to every holder, once a period |
 
 For 40,000 values of 1 kB on 16 nodes, the model gives 804 MB of disk, and `du` showed 827 MB after the import.
+
+## Four times the writes
+
+At 20,000 writes a second on 4,096 nodes, `shiftkv plan` gave 654 KB/s, and 303 on 16,384 nodes with a billion keys. The default is now 128 shards for 4,096 nodes.
+
+`TestMaintenanceBytes` simulates one shard at its real size and rate: 80,000 overwrites to warm up, and then four rotations. Its pages are 98% full, while `plan`
+assumes 75%. So it has more flush bytes and fewer rotation bytes, and the totals agree within 10%. Each figure is one seed, in KB/s a node, with 12 to 14 of calculated relocation, and without gossip.
+
+| Cluster and writes | Version | Rotation | Flush | Total | `shiftkv plan` |
+|---|---|---|---|---|---|
+| 4,096 nodes, uniform | Before | 174 † | 528 | 714 † | 654 |
+| | Packed pages alone | | | not simulated | 565 |
+| | Larger budget alone | | | not simulated | 573 |
+| | **Both** | 225 † | 301 | 538 † | 512 |
+| 4,096 nodes, Zipf | Before | 165 † | 265 | 442 † | |
+| | **Both** | 201 | 143 | 355 | |
+| 16,384 nodes, uniform | Before | | | not simulated | 303 |
+| | **Both**, of which only the pages apply | 125 | 131 | 270 | 279 |
+
+† The first version of the test missed that 29% of a successor's members among 128 nodes already have the state. These rows divide its rotation bytes by 0.71.
+
+At the normal 5,000 writes a second, `plan` falls from 256 to 233. **4,096 nodes at four times the writes still miss the gate.** 16,384 nodes meet it with little slack, since
+their gossip of descriptors adds about 17 KB/s (calculated).
+
+| Change | Cost |
+|---|---|
+| A page stores its keys' common prefix once, and its records without the wire encoding's framing: 8,792 bytes for 70 records instead of 12,393. | A lookup takes 0.73 to 0.93 µs instead of 0.59 to 0.81. Pages hold the same records, so a fetch has fewer fragments and the cache more pages. Keys without a common prefix gain about a tenth (calculated). |
+| The budget of `recent` rises with the square root of the write rate, which the count of results measures. | 34,000 records instead of 17,400 on each member. The increase is limited to a twelfth of the memory for results, and the budget to 6 MiB, below the start of quotas. |
+
+### The limit of this design
+
+Everything here is calculated, for uniform writes at 4,096 nodes. A shard has P pages and w writes a second. A flush moves F bytes, and a buffered record costs c bytes a second
+in rotations. Flushing at k records costs wF/k + Pc(k-1)/2, whose minimum is √(2wPFc) - Pc/2. PF is 17 times the size of the index at any page size, so only the square root of that size helps.
+
+| Part | KB/s |
+|---|---|
+| 16 copies of each value | 82 |
+| 19 minutes of results, 37 times a minute | 79 |
+| Page table | 47 |
+| Relocation | 11 |
+| Flushes and `recent` at the best budget, 9 MB | 258 |
+| Total | 477 |
+
+| Option | Gain, KB/s | Verdict |
+|---|---|---|
+| A budget above 6 MiB | 12 at 8 MiB | Leaves too little room below the limit of `recent` when flushes stall. |
+| Pages of 24 KiB | About 8 | Undoes the smaller fetches. |
+| 12 copies of a page | About 35 | With its roots and regions blocked, a page would have 4 unknown copies instead of 8. |
+| A flush that keeps its holders, and sends only the change | About 170 | A key written after the cutoff would be on known nodes, which breaks A1. |
+| Fingerprints of 4 bytes | 14 | Weakens the check of a reused ID for little. |
+| An epoch of 120 s | About 110 | An operator's choice. It doubles the exposure of a group. |
+
+### What would meet the gate
+
+No single change does, because the first four parts are already 219.
+
+| Design, not built | Gain, KB/s | What it changes |
+|---|---|---|
+| Each row of the page table gets a small delta object, which a flush rewrites. The page is rewritten after about 20 records. | About 130 | A lookup needs two objects. Repair, refill, collection, salvage and imports must all follow both. |
+| Results older than two minutes move to immutable objects. | About 70 | A late retry or a resolution must bring proof from such an object into its command. |
+
+Together they give about 310, and a two-level page table the rest. Each touches the rules that keep data or S5 safe,
+so they need a design of their own.
