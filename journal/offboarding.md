@@ -92,6 +92,7 @@ nodes make slow progress for minutes, so it now also has a deadline. The steps m
 |---|---|---|---|---|
 | 128 simulated nodes | 56 s | 28 | 6,496, 0 | 173 ms |
 | 1,024 simulated nodes | 92 s | 100 | 84,824, 0 | 417 ms |
+| 4,096 simulated nodes | 157 s | 229 | 578,859, 0 | 664 ms |
 | 30 processes, 3 of them stopped, on a busy machine | 47 s | not counted | 17,470, 0 | 349 ms |
 
 40 s of each run are the two barriers' wait for the blocked nodes. `TestKeysAreReplacedUnderAttack` is the simulation. It has one read a second for each node, and no
