@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -204,6 +205,62 @@ func TestRepeatedResetKeepsTheStateOfThePredecessor(t *testing.T) {
 	s.require(err == nil, "the second reset returned %v", err)
 	s.require(s.restoreKeys(generation, "key").KeepsRecords, "the second reset kept no state")
 	s.requireValue("key", []byte("saved"))
+}
+
+// A majority is cut off, and rotates without the survivor. The descriptor of its last group reaches the survivor through
+// another node, once the survivor has the catalog with the drain of those nodes, or with their removal.
+func TestResetKeepsTheStateOfAGroupBeforeARotationAmongLostNodes(t *testing.T) {
+	for _, rotationCount := range []wire.Epoch{1, 2} {
+		for _, knowsRemoval := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d rotations, knowsRemoval %t", rotationCount, knowsRemoval), func(t *testing.T) {
+				s, others := startDisjointGroups(t, 1)
+				survivor := s.getFollowers()[0]
+				s.saveValue("key", []byte("saved"))
+				s.RunFor(time.Second)
+				lost, lastEpoch := append(excludeNodes(s.getMembers(), survivor), others[0]), s.getEpoch()+rotationCount
+				s.separateNodes(lost)
+				updates := recordMessages(s.fixture, func(_ message, update *wire.DirectoryUpdate) bool {
+					return slices.ContainsFunc(update.Descriptors, func(descriptor *wire.Descriptor) bool {
+						return descriptor.Group.Shard == dataShard && descriptor.Group.Epoch == lastEpoch && descriptor.IsEstablished
+					})
+				})
+				s.rotate(rotationCount)
+				update := s.waitForMessage("the last group is established", updates)
+				s.Crash(lost...)
+
+				var drain api.CatalogUpdate
+				for _, id := range lost {
+					node := s.GetNode(s.via).GetNodeStatus().Nodes[id]
+					node.IsDraining = true
+					drain.PutNodes = append(drain.PutNodes, node)
+				}
+				removal := api.CatalogUpdate{DeleteNodes: lost}
+				if s.updateCatalog(drain); knowsRemoval {
+					s.updateCatalog(removal)
+				}
+				s.RunFor(10 * time.Second)
+				update.from, update.to = s.via, survivor
+				s.deliver(update)
+				s.RunFor(30 * time.Second)
+				s.require(s.GetNode(s.via).GetNodeStatus().Directory[dataShard].Epoch == lastEpoch, "node %d has not learned epoch %d", s.via, lastEpoch)
+				// The state must also be on the survivor's disk.
+				s.Crash(survivor)
+				s.Restart(survivor)
+				if s.RunFor(5 * time.Second); !knowsRemoval {
+					s.updateCatalog(removal)
+				}
+				// A node that was never a member must not prevent the reset.
+				s.Crash(others[1])
+				generation, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
+					operations.ResetShard(api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, RequiresAllSurvivors: true}, done)
+				})
+				s.require(err == nil, "ResetShard: %v", err)
+				s.Restart(others[1])
+				s.restoreKeys(generation, "key")
+				s.requireValue("key", []byte("saved"))
+			})
+		}
+	}
 }
 
 // The replies carry the digests of the previous format version, as if the nodes were upgraded just after the reset.

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -112,11 +113,23 @@ func (h *handover) isStillNeeded(later *wire.Descriptor) bool {
 // known to hold the state outside it. The node then keeps its own for a reset.
 func (h *handover) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
 	roster := h.directory.Catalog.Roster
-	return h.machine.hasState() && slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
+	return slices.ContainsFunc(roster.Zones.LargeZones, func(zone string) bool {
 		isOutside := func(node wire.NodeID) bool { return roster.GetZone(node) != zone }
 		hasOutsideHolder := later.IsEstablished && slices.ContainsFunc(later.GetNodes(), isOutside)
 		return isOutside(h.endpoint.Self) && !hasOutsideHolder
 	})
+}
+
+// isLosingMajority reports that less than a majority of the members of later will stay in the roster. A group that is cut
+// off can rotate among the nodes that the operator is removing as lost, so a reset may find no state but an earlier one.
+// Draining members count as removed, because later can arrive before the catalog that has their removal.
+func (h *handover) isLosingMajority(later *wire.Descriptor) bool {
+	roster := h.directory.Catalog.Roster
+	remaining := slices.DeleteFunc(later.GetNodes(), func(id wire.NodeID) bool {
+		node := roster.FindNode(id)
+		return roster.IsRemoved(id) || node != nil && node.IsDraining
+	})
+	return len(remaining) < placement.GetMajority(len(later.Members))
 }
 
 // deleteLog deletes the log at once only if later descends from its state. Any other log may have the last copy of a lost
@@ -169,7 +182,8 @@ func (s *Store) deleteIfReleased(g *group, later *wire.Descriptor) {
 	hasLaterState := slices.ContainsFunc(s.groups, func(other *group) bool {
 		return other.address.Shard == g.address.Shard && other.address.Epoch > g.address.Epoch && other.log.base != nil
 	})
-	if !hasLaterState && g.handover.mayHaveOnlyStateOutsideZone(later) {
+	mayBeResetSource := g.machine.hasState() && (g.handover.mayHaveOnlyStateOutsideZone(later) || g.handover.isLosingMajority(later))
+	if mayBeResetSource && !hasLaterState {
 		return
 	}
 	g.handover.deleteLog(later)

@@ -49,7 +49,9 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 	caller.Reply(reply)
 }
 
-// FindSurvivors asks the nodes that can have a state of shard on their disks. It learns their descriptors too.
+// FindSurvivors asks the nodes that can have the newest states of shard on their disks. It learns their descriptors too.
+// If they have none, it asks the whole roster, because no descriptor names the members of earlier groups. Those other nodes
+// never count as SilentNodes: a large cluster always has some that are down.
 func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
 	descriptor := s.directory.GetDescriptor(shard)
 	nodes := descriptor.GetNodes()
@@ -60,7 +62,20 @@ func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
 	}
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), s.directory.Catalog.Roster.IsRemoved)
-	s.QuerySurvivors(shard, nodes, done)
+	s.QuerySurvivors(shard, nodes, func(survivors Survivors) {
+		if source := survivors.Source; source != nil && (source.Group == descriptor.Group || source.Group == descriptor.Predecessor) {
+			done(survivors)
+			return
+		}
+		var rosterNodes []wire.NodeID
+		for _, node := range s.directory.Catalog.Roster.Nodes {
+			rosterNodes = append(rosterNodes, node.ID)
+		}
+		s.QuerySurvivors(shard, rosterNodes, func(survivors Survivors) {
+			survivors.SilentNodes = slices.DeleteFunc(survivors.SilentNodes, func(node wire.NodeID) bool { return !slices.Contains(nodes, node) })
+			done(survivors)
+		})
+	})
 }
 
 // QuerySurvivors is FindSurvivors for the given nodes.
