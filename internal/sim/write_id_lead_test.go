@@ -44,6 +44,18 @@ func TestWriteWithASmallLeadIsSavedWithoutTheSystemShard(t *testing.T) {
 	}
 }
 
+// The write reaches the node before its first measurement of the cluster time.
+func TestNodeWithASlowClockRecordsNoLeadForACorrectID(t *testing.T) {
+	s, others := startDisjointGroups(t, 1)
+	s.via = others[0]
+	s.Crash(s.via)
+	s.StepClock(s.via, -100*time.Second)
+	s.Restart(s.via)
+	s.saveValue("key", []byte("saved"))
+	catalog, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
+	s.require(err == nil && catalog.Restore.MaxWriteIDLead == 0, "MaxWriteIDLead is %v with error %v, expected 0", catalog.Restore.MaxWriteIDLead, err)
+}
+
 func TestWriteWithALargeLeadIsSavedWithoutTheSystemShard(t *testing.T) {
 	s := startSystemShardOutage(t)
 	_, err := s.write(s.newLeadingWrite(time.Minute))

@@ -56,8 +56,9 @@ func getMaxWriteIDLead(catalog *directory.Catalog) time.Duration {
 	return max(minWriteIDLead, catalog.Restore.MaxWriteIDLead)
 }
 
-// leadWaiter waits until the catalog covers lead.
+// leadWaiter waits until the catalog covers lead, which is that of ids.
 type leadWaiter struct {
+	ids  []wire.WriteID
 	lead time.Duration
 	done func(error)
 }
@@ -75,9 +76,9 @@ func (w *WriteGuard) computeLead(ids []wire.WriteID) (lead time.Duration) {
 	return lead
 }
 
-// startLeadTimer races a commit against delay, after which the catalog covers ids without the system shard. It returns
+// startLeadTimer races a commit against delay, after which the catalog covers waiter without the system shard. It returns
 // the callback of the commit. waiter.done runs once: at the first success, or after both have failed.
-func (w *WriteGuard) startLeadTimer(ids []wire.WriteID, waiter leadWaiter, delay time.Duration) func(error) {
+func (w *WriteGuard) startLeadTimer(waiter leadWaiter, delay time.Duration) func(error) {
 	pendingCount := 2
 	handleResult := func(err error) {
 		if pendingCount--; pendingCount == 0 || pendingCount > 0 && err == nil {
@@ -86,7 +87,7 @@ func (w *WriteGuard) startLeadTimer(ids []wire.WriteID, waiter leadWaiter, delay
 		}
 	}
 	w.endpoint.Clock.RunAfter(delay+leadDelayMargin, func() {
-		if waiter.lead = w.computeLead(ids); w.isWaiterCovered(waiter) {
+		if waiter.lead = w.computeLead(waiter.ids); w.isWaiterCovered(waiter) {
 			handleResult(nil)
 		} else {
 			handleResult(api.ErrUnavailable)
@@ -97,7 +98,7 @@ func (w *WriteGuard) startLeadTimer(ids []wire.WriteID, waiter leadWaiter, delay
 
 // RecordWriteIDLead succeeds once the catalog covers the lead of ids over the cluster time.
 func (w *WriteGuard) RecordWriteIDLead(ids []wire.WriteID, done func(error)) {
-	waiter := leadWaiter{lead: w.computeLead(ids), done: done}
+	waiter := leadWaiter{ids: ids, lead: w.computeLead(ids), done: done}
 	if w.isWaiterCovered(waiter) {
 		waiter.done(nil)
 		return
@@ -107,15 +108,27 @@ func (w *WriteGuard) RecordWriteIDLead(ids []wire.WriteID, done func(error)) {
 		return
 	}
 	if delay := waiter.lead - getMaxWriteIDLead(w.directory.Catalog); delay > 0 && delay <= maxLeadDelay {
-		waiter.done = w.startLeadTimer(ids, waiter, delay)
+		waiter.done = w.startLeadTimer(waiter, delay)
 	}
 	if w.leadWaiters = append(w.leadWaiters, waiter); len(w.leadWaiters) == 1 {
 		w.serveLeadWaiters()
 	}
 }
 
-// serveLeadWaiters keeps one commit in progress while w.leadWaiters is not empty.
+// serveLeadWaiters keeps one commit in progress while w.leadWaiters is not empty. It first tries to measure the cluster
+// time: a wall clock that is behind would record its error as a lead, and so delay every later reset.
 func (w *WriteGuard) serveLeadWaiters() {
+	if w.endpoint.HasClusterTime() {
+		w.serveFirstLeadWaiter()
+	} else {
+		w.endpoint.MeasureClusterTime(func(wire.Timestamp, error) { w.serveFirstLeadWaiter() })
+	}
+}
+
+func (w *WriteGuard) serveFirstLeadWaiter() {
+	for index, waiter := range w.leadWaiters {
+		w.leadWaiters[index].lead = min(waiter.lead, w.computeLead(waiter.ids))
+	}
 	w.commitWriteIDLead(w.leadWaiters[0], 0, func(err error) {
 		var finished []leadWaiter
 		w.leadWaiters = slices.DeleteFunc(w.leadWaiters, func(waiter leadWaiter) bool {
