@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -80,9 +81,12 @@ func (r *Resetter) prepareReset(request api.ResetRequest, done func(wire.Generat
 				return
 			}
 			r.findSource(request, func(source *wire.ResetSource, err error) {
-				if err != nil {
+				switch {
+				case errors.Is(err, errLaterGroup):
+					r.prepareReset(request, done)
+				case err != nil:
 					done(0, err)
-				} else {
+				default:
 					r.commitReset(request, version, source, done)
 				}
 			})

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,9 @@ const maxBackupClockLag = 5 * time.Minute
 
 // maxUndecidedKeyBytes bounds ResetSource.UndecidedRanges, which every node receives with the descriptor.
 const maxUndecidedKeyBytes = 32 << 10
+
+// errLaterGroup means that the survivors know a later group, which checkReset has not seen.
+var errLaterGroup = errors.New("the shard has a later group than the one that was checked")
 
 // isAwaitingSource reports that the members of a reset group may still lack the state of its source.
 func isAwaitingSource(descriptor *wire.Descriptor) bool {
@@ -78,9 +82,8 @@ func (r *Resetter) findSource(request api.ResetRequest, done func(*wire.ResetSou
 		source, hasMajority := survivors.Source, r.hasMajorityInRoster(lost.GetNodes())
 		isInstallingSource := source != nil && isAwaitingSource(lost) && canInstallState(lost, source)
 		switch {
-		// The survivors know a later group, which checkReset has not seen.
 		case r.directory.GetDescriptor(request.Shard).Group != lost.Group:
-			done(nil, api.ErrUnavailable)
+			done(nil, errLaterGroup)
 		// A group with a majority is replaced only if it can never get its state.
 		case hasMajority && (!r.mayLackState(lost) || hasReachedSeal(lost, source)):
 			done(nil, api.ErrMembersRemain)
