@@ -140,11 +140,6 @@ func (o *operator) drawSubset(ids []wire.NodeID, count int) []wire.NodeID {
 
 // retryStep calls attempt with random active nodes until it succeeds, and reports whether the cluster has not failed.
 func (o *operator) retryStep(description string, attempt func(via wire.NodeID) error) bool {
-	return o.retryDelayedStep(description, func() time.Duration { return 0 }, attempt)
-}
-
-// retryDelayedStep is retryStep for a step with a documented delay, which getDelay adds to stepTimeout once that has passed.
-func (o *operator) retryDelayedStep(description string, getDelay func() time.Duration, attempt func(via wire.NodeID) error) bool {
 	o.Logger.Info("operator step starts", "step", description)
 	defer o.faults.setSuspended(false)
 	for suspendAt := o.Now() + faultyStepTimeout; o.GetFailure() == nil; o.RunFor(retryDelay) {
@@ -158,7 +153,7 @@ func (o *operator) retryDelayedStep(description string, getDelay func() time.Dur
 			o.faults.setSuspended(true)
 			o.replaceOutdatedClusterFiles()
 		}
-		if overdue := o.Now() - suspendAt - stepTimeout; overdue >= 0 && overdue >= getDelay() {
+		if o.Now() >= suspendAt+stepTimeout {
 			o.Fail(fmt.Errorf("the step %q did not succeed within %v without faults: %w", description, stepTimeout, err))
 		}
 	}

@@ -227,12 +227,7 @@ func (o *operator) importBackup(restore adminapi.ShardRestore, backup shardBacku
 func (o *operator) finishRestore(request adminapi.ShardRestore) bool {
 	var err error
 	var fencingNode wire.NodeID
-	// The fence also outlasts the greatest lead of a write ID over the clock of the node that accepted it.
-	getWriteIDLead := func() time.Duration {
-		catalog, _ := o.getCatalog(fencingNode)
-		return catalog.Restore.MaxWriteIDLead
-	}
-	return o.retryDelayedStep(fmt.Sprint("open shard ", request.Shard), getWriteIDLead, func(via wire.NodeID) error {
+	return o.retryStep(fmt.Sprint("open shard ", request.Shard), func(via wire.NodeID) error {
 		if !errors.Is(err, adminapi.ErrFencePending) {
 			fencingNode = via
 		}
