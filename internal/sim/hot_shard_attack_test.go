@@ -207,14 +207,14 @@ func (r *hotShardRun) getLoadRatio(counter string, secondCount int) (ratio, mean
 }
 
 // shuffleNodes returns the nodes in an order whose first tenth has no group's majority. A random tenth has that of some
-// group of 5 in every fifth run, and the default group sizes exist to rule that out.
+// group of 5 in every fifth run. The default group sizes must rule that out, so with those the first order is final.
 func (r *hotShardRun) shuffleNodes() []wire.NodeID {
 	for nodes := r.ListNodes(); ; {
 		r.Random.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
 		shard := slices.IndexFunc(r.GetNode(0).GetNodeStatus().Directory, func(group api.GroupSummary) bool {
 			return len(excludeNodes(group.Members, nodes[:len(nodes)/10]...)) < placement.GetMajority(len(group.Members))
 		})
-		if shard < 0 {
+		if hasDefaultGroupSize := *hotNodeCount != 0; shard < 0 || hasDefaultGroupSize {
 			return nodes
 		}
 		r.t.Logf("the blocked nodes are drawn again, because they include a majority of shard %d", shard)

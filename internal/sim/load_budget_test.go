@@ -135,8 +135,8 @@ func measurePartitions(t *testing.T, nodeCount int) map[string]phaseLoad {
 	c, loads := startMonitoredCluster(t, nodeCount), map[string]phaseLoad{}
 	groupSize, scrapes, checks := float64(placement.GetGroupSize(nodeCount, c.Config.ShardCount)), &c.monitoring.ScrapeCounts, &c.monitoring.HealthCheckCounts
 	checkPhase := func(name string, duration time.Duration, budget phaseLoad) {
-		// A health check costs the node that runs it some messages for each node of the cluster.
-		budget.peak.messages *= 1 + float64(nodeCount)/1000
+		// A health check costs the node that runs it some messages for each node of the cluster. The budget stops growing at 2,048.
+		budget.peak.messages *= 1 + float64(min(nodeCount, 2048))/1000
 		load := c.measureLoad(name, duration)
 		load.mean.messages, load.peak.messages = load.mean.messages/groupSize, load.peak.messages/groupSize
 		if loads[name] = load; load.mean.exceeds(budget.mean) || load.peak.exceeds(budget.peak) {
