@@ -227,3 +227,30 @@ The reviewer wrote none of these changes, and compared each diff. Rows without "
 | `TestLaterWritesWinOverImportsUnderFaults` | As strict | It differs from c3d337a's only in names. `TestLaterWritesWinOverNamedImports` covers the finish. |
 | `TestClientIDNamesNoResultOfARequestWithoutID`, deleted | Changed contract | It required `failed` for an ID whose copy was saved. As in c3d337a, a client that may write a key can again make an identical request without an ID get 428, by resolving its computed ID. |
 | `TestFullShardResolvesOldIDsWithoutGrowing` | As strict | A node sets `IsIDOld` from the same 3 minutes. The refused case has the flag too, so it still tests the floor's limit. |
+
+# Review of the tests of partitions, refills, large clusters and the hot shard's blocked set
+
+The reviewer wrote none of these changes. Each verdict comes from comparing the diff, unless it names a run.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| The simulated operator's step "open shard" (fab1d5b) | Was **weaker**, and hid a bug; reverted | Its timeout grew by a value that the product reports. No writer was ahead: [a node's slow clock](bug-slow-clock-records-lead.md) had recorded that lead, which a scripted run confirms. |
+| The redraw in `TestHotShardWithAFullState` (0285f84) | Was **weaker** with `-hot.nodes`; repaired | The workload changed after a failure. That is sound for groups of 5, which promise no majority against a tenth. Default groups now keep the first draw. The failed run also missed one read of the hot shard while two others were down. That is within the gate of A10, but untraced, and this test no longer meets it. |
+| `TestMonitoredClusterKeepsToItsBudget` | Stricter up to 2,048 nodes; was **weaker** above, and repaired | The recovery's peak budget exceeded the earlier 20 from 2,077 nodes on. It now stops growing at 2,048. The means were raised from 2.6 and 2.4 to 2.8 and 3.6 after a first tightening, against 18 and 5 before. |
+| `TestBackupFillsOnlyWhatALaggingSurvivorCannotRead` | As strict | A value whose holders have all crashed is correctly listed as lost. The set-up now ensures the premise, and no assertion changed. |
+| The expected failures of the delayed scan and of a blocked key's window | Stricter | The greater step and 40 samples instead of 6 make each bug harder to miss. |
+| `FuzzHandleMessage` | As strict | The count of kinds is still exact, and rose with the new messages. A `WaitNotice` that occurs stays among the samples. |
+| `TestCommitOfOlderCopySequencesKeepsNewerOnes`, deleted | Its mechanism is gone | The new unit test requires an exact list, and the simulator checks each command that lists a copy. |
+| `TestEveryValueHasACopyOutsideALargeZone` | As strict | The test's own freeze had kept a group that cannot commit. Every assertion is unchanged. |
+| `TestRestartWithCurrentDiskReadsNoPage`, `TestReportUsesTheLastComparisonIfAShardDoesNotAnswer` | As strict; the first is stricter | They count the renamed request, and the first also allows no inventory. |
+| `TestNodesJoinInBatchesAndOnlyWithPeerTCP` | As strict on the outcome | It has the three cases, with real nodes' logic instead of a fake backend. The error of a blocked node is no longer checked. |
+| The tests of the step barrier, of joins that relocate data, and of first joins | As strict | They have the same numbers. The batch has a first join beside repeated ones, and requires exactly that one. |
+| `TestChangingRosterIsSavedRarelyAndOnceItIsStable` | Changed contract | It requires exactly one rewrite instead of two, and the same rewrite after the last change. |
+| The two tests of clock jumps that used 16 MiB | As strict | 3/8 of 16 MiB over 96 bytes was 65,536 results, as now. |
+| `TestGrownClusterIsComparedWithNewCluster` | Changed contract | The limit of results doubled, and so did the rate. It requires the same four warnings. |
+| `TestMemoryBudgetsFitInTheMemoryLimit` | As strict | It now takes the product's size of a result, and `TestResultTakesAtMost32Bytes` measures the heap. |
+| `TestJobMergesSmallPagesUpToHalfAPageOrABusyOne` | As strict | The sizes still add up to exactly half a page. |
+| `TestPageEncodingMatchesGoldenBytes` | As strict | The old bytes are unchanged, and are now decoded for each earlier format. The new ones also cover a reference. |
+| `TestHeavilyWrittenHotShardMissesNoRead`, `TestCachedRangeFollowsEveryChange` | Stricter | They count every read, and have one more case. The helper has the same check. |
+| `TestRelocationIsCompleteOnlyAfterTheRotation` | Stricter | Only the case that required a false success changed. |
+| `TestPeriodicRelocationCoversAllDataWithinAPeriodAfterAClockStep` | As strict | The extracted set-up and check are the same. |
