@@ -67,6 +67,31 @@ Without the pacing the busiest member got 317 barrier requests a second instead 
 | Two fetches of a range may run at once | 1.7% of the reads were named for that reason, at 2,048 nodes | Not measured alone |
 | Coordinators fetch values above 2 KiB | 19 MB/s at a relay for 16 KiB at 4,096 nodes (calculated) | Not measured |
 
+## Results
+
+Each run at 4,096 nodes has 3 million reads, and none missed its deadline. The hot shard rotated during none of them, but does in runs at 192 and 1,024 nodes.
+The last four columns are ratios of the busiest node to the mean.
+
+| Nodes | Attack; seed | Commit | Misses | Attack's median; p99.9 | A3 | Batched | CPU | Sent bytes |
+|---|---|---|---|---|---|---|---|---|
+| 4,096 | Absent keys; 1 | Before `59e8f4e` | 0 | 50; 370 ms | 3.96 | 2.90 | 3.85 | 27 |
+| 4,096 | Absent keys; 201 | `1ced50a` | 0 | 48; 371 ms | 3.82 | 2.97 | 3.66 | 25 |
+| 4,096 | Stored values; 202 | `de12d3f` | 0 | 62; 444 ms | 3.60 | 2.68 | 3.27 | 18 |
+| 4,096 | One page; 203 | `5d2a9b8` | 0 | 48; 348 ms | 3.05 | 2.91 | 4.94 | 40 |
+| 2,048 | One page; 205 | `de12d3f` | 0 | 72; 1,018 ms | **19.97** | 20.15 | 4.63 | 28 |
+| 2,048 | Moving page; 204 | `de12d3f` | 0 | 208; 846 ms | **13.93** | 4.12 | 3.00 | 22 |
+| 2,048 | The same | With the rule for moving reads | 0 | 89; 838 ms | **12.94** | 3.76 | 3.29 | 20 |
+| 1,024 | Keys in `recent`; 206 | `de12d3f` | 0 | 43; 357 ms | 2.98 | 2.68 | 3.25 | 18 |
+
+The margin of A3 is thin. About a third of the busiest member's requests in the first row are keys that relays still name: at the onset, in hedges, and in further lanes.
+
+Two rules came from these runs:
+
+- In the run of one page at 2,048 nodes, a root of that page got 14,500 lookups a second, because each new relay sent one for every read until it had the page.
+  Lookups now wait for a fetch that is in progress, so a batch of 40 reads costs 3 instead of 40. That seed was not repeated.
+- After each move of the attack, two reads of every coordinator went to one relay. A coordinator that has seen runs in 8 ranges now shares every range,
+  which halved the pending reads, from about 20,000 to 10,000.
+
 ## What it costs
 
 `TestMeasureReads` at 3, 16, 64 and 256 nodes, with and without a block, has the same median within 0.1 ms and the same requests a read within 2%.
@@ -82,6 +107,7 @@ from at most 139 ms to at most 191. A shard's relay sends a batch every 30 ms in
 - **Separate relays for each range and lane.** An attack on 16 pages then kept 11,000 reads pending at 1,024 nodes,
   probably because hundreds of relays sent batches of one key. Lanes now share the 128 relays, so the number of batches has a bound whatever is read.
 - **Lanes from every suffix of the history** take chance repeats for skew (calculated). A run of two and one long window remain.
+- **The small test blocked a random tenth,** which in one run had the majorities of two groups of 5. Their shards missed 4,346 reads. It now draws again.
 - **The longest reads, of 1.2 s, were blamed on the hedge delay between nodes.** They stayed when it was lowered, and occur in other shards too.
   1.2 s is the time of a client's fifth attempt.
 - **The two misses above had nothing to do with relays.** All four attempts of each went to nodes that had just been cut off from their peers. Some had opened the hot shard's breaker,
