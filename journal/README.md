@@ -453,3 +453,4 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | Repeated recoveries prevented an election on slow disks | fixed | [repeated-recoveries-prevent-election](bug-repeated-recoveries-prevent-election.md) |
 | A reset fell back to the backup after a rotation among the lost nodes | fixed | [reset-after-rotation-among-lost-nodes](bug-reset-after-rotation-among-lost-nodes.md) |
 | A node's slow clock delayed every later restore of a shard | fixed | [slow-clock-records-lead](bug-slow-clock-records-lead.md) |
+| After the loss of a leader, reads of its last writes wait for slow syncs | open | [silent-leader-on-slow-disks](bug-silent-leader-on-slow-disks.md) |

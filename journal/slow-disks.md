@@ -77,8 +77,22 @@ No check finds every planted bug, so all three stay. A dash means that the model
 | The leader of any term will do. | 1 | 41 | 18 |
 | A member applies its log without comparing the term. | - | 24 | 5 |
 
+## Real nodes
+
+These ran at `6e13d49` on one idle 32-core machine with one disk, and all were valid. [Performance](../docs/performance.md#slow-machines) has the three runs of 256 nodes.
+The following ran at the same time as each other, once each, with seed 914. The release was not run with this fault, so they show no gain by themselves.
+
+| Scenario | Missed reads | Writes within 5 s |
+|---|---|---|
+| `insider`, 64 nodes, 3 s on a third | 0 of 261,531 | 100% |
+| `insider`, 64 nodes, 3 s on all | [226](bug-silent-leader-on-slow-disks.md) of 259,947 | 5% |
+| `flood`, 128 scraped nodes with 12 flooded, 1 s on all | 0 of 576,346 | 54% |
+
+The last also failed A8, with 1.89, which I did not trace. An earlier version had missed 97% of the reads of 128 scraped nodes with 12 flooded on a shared disk. That run was not traced either, and
+[scrapes](bug-scrapes-sustain-outage.md) have changed since, so the barrier is only a probable part of its cause.
+Two runs of 64 nodes beside other work, at a load average of 120, missed reads before any fault, and were invalid.
+
 ## What remains
 
-- If the leader is silent, an entry on about half of the answering members blocks its key until further syncs end. That cannot be avoided without the second round for writes:
-  the silent members may have committed and acknowledged it, and may as well not have.
+- If the leader is silent, an entry on about half of the answering members blocks its key [until further syncs end](bug-silent-leader-on-slow-disks.md).
 - With syncs of 5 s on all nodes and a restart every 5 s, no group rotated, because each recovery ends an election.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/lab/history"
 	"github.com/jorvik-press/shiftkv/internal/lab/keyspace"
 	"github.com/jorvik-press/shiftkv/internal/lab/slowdown"
@@ -116,4 +117,20 @@ func TestReadsOfAWrittenKeyWaitForNoSyncDuringRotations(t *testing.T) {
 		load := f.runReads(f.ListNodes(), 50, duration, func() history.KeyIndex { return 0 })
 		f.require(load.errorCount == 0 && load.maxLatency < minSyncTime/4 && f.getEpoch() >= epoch+2, "load = %+v in %d rotations", load, f.getEpoch()-epoch)
 	})
+}
+
+// The leader and two followers have synced the write, so it may have been acknowledged. The other two sync it 5 s later.
+func TestReadWaitsForNoSyncAfterTheLeaderHasCrashed(t *testing.T) {
+	f := startFixture(t, newConfig())
+	f.putKeys(1, inlineSize)
+	leader, followers, coordinator := f.getLeader(), f.getFollowers(), f.getNonMembers()[0]
+	f.SlowDown(slowdown.Slowdown{SyncDelay: 5 * time.Second}, time.Minute, followers[:2]...)
+	dropMessages(f, func(sent message, _ *wire.RaftMessage) bool { return sent.to == leader })
+	f.startAttempt(leader, f.NewPut(0, inlineSize))
+	f.RunFor(100 * time.Millisecond)
+	f.Crash(leader)
+	_, err := f.Get(coordinator, 1)
+	f.require(err == nil, "the read of another key returned %v", err)
+	_, err = f.Get(coordinator, 0)
+	knownbug.ExpectFailure(t, "bug-silent-leader-on-slow-disks", err)
 }
