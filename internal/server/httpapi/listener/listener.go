@@ -11,14 +11,9 @@ import (
 	"log/slog"
 	"net"
 	"time"
-
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const acceptRetryDelay = 100 * time.Millisecond
-
-// overloadAlertRecord is a plaintext TLS record of 2 bytes with a fatal alert (RFC 8446, section 5.1).
-var overloadAlertRecord = []byte{21, 3, 3, 0, 2, 2, publicapi.OverloadAlert}
 
 // Config configures a Listener. ReadRefusal is required unless UseNetHTTP is set.
 type Config struct {
@@ -104,26 +99,31 @@ func (listener *Listener) acceptConnections() {
 			continue
 		}
 		isFailing = false
-		// After an overload, the accept queue holds seconds of requests whose clients have timed out.
-		if socket = wrapSocket(socket); isReset(socket) {
-			_ = socket.Close()
-			continue
-		}
-		// A handshake costs more than a read, so it takes the slot of its first request.
-		if listener.tlsConfig != nil && !listener.connections.shedder.TryTakeSlot(time.Now()) {
-			listener.connections.refusedHandshakeCount.Add(1)
-		} else if connection := listener.connections.Add(socket, time.Now()); connection != nil {
-			go listener.serveConnection(connection)
-			continue
-		}
-		// The send buffer of a new socket is empty, so a write does not block.
-		if listener.tlsConfig == nil {
-			_, _ = socket.Write(refusal)
-		} else if listener.connections.shedder.IsClusterOverloaded.Load() {
-			_, _ = socket.Write(overloadAlertRecord)
-		}
-		_ = socket.Close()
+		listener.admitConnection(wrapSocket(socket), refusal)
 	}
+}
+
+// admitConnection serves or closes socket. The send buffer of a new socket is empty, so a write of a refusal does not block.
+func (listener *Listener) admitConnection(socket net.Conn, plaintextRefusal []byte) {
+	table := listener.connections
+	switch {
+	// After an overload, the accept queue holds seconds of requests whose clients have timed out.
+	case isReset(socket):
+	// A handshake costs more than a read, so it takes the slot of its first request.
+	case listener.tlsConfig != nil && !table.shedder.TryTakeSlot(time.Now()):
+		table.refuseHandshake(socket)
+		listener.refuseQueuedHandshakes()
+		return
+	default:
+		if connection := table.Add(socket, time.Now()); connection != nil {
+			go listener.serveConnection(connection)
+			return
+		}
+		if listener.tlsConfig == nil {
+			_, _ = socket.Write(plaintextRefusal)
+		}
+	}
+	_ = socket.Close()
 }
 
 func (listener *Listener) serveConnection(connection *Connection) {

@@ -48,9 +48,8 @@ func admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	connection := getConnection(hello.Conn)
 	arrivedAt := time.Now().Add(-getInputAge(connection.Conn))
 	if time.Since(arrivedAt) >= maxBurstWait || !connection.table.pacers.handshakes.Admit(connection.Client, 1) || time.Since(arrivedAt) >= maxBurstWait {
-		connection.table.refusedHandshakeCount.Add(1)
-		// This saves sending the alert.
-		_ = connection.Close()
+		// The close keeps crypto/tls from sending an alert of its own.
+		connection.table.refuseHandshake(connection)
 		return nil, errHandshakeRefused
 	}
 	connection.hasHandshake, connection.handshakeDelay = true, time.Since(arrivedAt)

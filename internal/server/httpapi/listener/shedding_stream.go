@@ -36,8 +36,12 @@ type sheddingStream struct {
 
 // Read implements net.Conn.
 func (stream *sheddingStream) Read(buffer []byte) (int, error) {
-	for {
+	for hasRefused := false; ; hasRefused = true {
 		count, err := stream.Conn.Read(buffer)
+		// The reader has seen no request, so it would answer a reset or an idle timeout as a malformed first one.
+		if hasRefused && count == 0 && err != nil {
+			return 0, io.EOF
+		}
 		isRefused, isLast := false, false
 		if err == nil && stream.isBetweenRequests && !stream.connection.hasHandshakeTurn() && stream.connection.table.shedder.IsFull(time.Now()) {
 			isRefused, isLast = matchSingleRead(buffer[:count])

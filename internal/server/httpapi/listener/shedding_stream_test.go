@@ -4,12 +4,14 @@ import (
 	"crypto/tls"
 	"io"
 	"math"
+	"net"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/server/httpapi/apitest"
+	"github.com/jorvik-press/shiftkv/internal/server/httpapi/listener"
 )
 
 // setFreeSlotCount sets a count that neither expires nor admits a probe during the test.
@@ -118,4 +120,39 @@ func TestRefusedReadsAreCountedAndStateAnOverloadOfTheCluster(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestQueuedHandshakesAreRefusedAndCounted(t *testing.T) {
+	const connectionCount = 20
+	var sockets []net.Conn
+	f := startFixture(t, fixtureConfig{TLS: apitest.WriteCertificate(t, t.TempDir())}, func(bound *listener.Listener) {
+		sockets = queueRefusedConnections(t, bound, connectionCount)
+	})
+	for _, socket := range sockets {
+		if received, err := io.ReadAll(socket); err != nil || len(received) != 7 || received[6] != publicapi.OverloadAlert {
+			t.Errorf("received %v and error %v, expected the overload alert", received, err)
+		}
+	}
+	// The listener counts a refusal after its close, and before it accepts a further connection.
+	f.setFreeSlotCount(math.MaxInt)
+	f.Send("GET", "/v1/kv/a", "").ExpectStatus(404)
+	f.ConfigureBackend(func() {
+		if count := f.listener.GetRefusedHandshakeCount(); count != connectionCount || f.Backend.RefusalCount != connectionCount {
+			t.Errorf("refusedHandshakeCount is %d and RefusalCount %d, expected %d", count, f.Backend.RefusalCount, connectionCount)
+		}
+	})
+}
+
+// queueRefusedConnections fills the accept queue of a listener that has not started, and whose cluster is overloaded.
+func queueRefusedConnections(t testing.TB, bound *listener.Listener, count int) (sockets []net.Conn) {
+	shedder := bound.GetConnections().GetShedder()
+	shedder.SetFreeCount(0, time.Now().Add(time.Hour))
+	shedder.IsClusterOverloaded.Store(true)
+	for range count {
+		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", bound.GetAddress())
+		apitest.RequireNoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		sockets = append(sockets, socket)
+	}
+	return sockets
 }

@@ -119,6 +119,22 @@ func getInputAge(socket net.Conn) time.Duration {
 // isReset reports whether the peer has reset socket, which then cannot send a response.
 func isReset(socket net.Conn) bool { return getTCPInfo(socket).State == unix.BPF_TCP_CLOSE }
 
+// refuseQueuedConnection takes one connection from the accept queue of socket, sends it message, and closes it. It returns false if
+// there was none. That takes 3 system calls, where a net.Conn takes 8.
+func refuseQueuedConnection(socket syscall.RawConn, message []byte) (wasQueued bool) {
+	_ = socket.Control(func(listenDescriptor uintptr) {
+		descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, listenDescriptor, 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		if wasQueued = errno == 0; !wasQueued {
+			return
+		}
+		if len(message) > 0 {
+			_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, descriptor, uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)), unix.MSG_NOSIGNAL, 0, 0)
+		}
+		_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, descriptor, 0, 0)
+	})
+	return wasQueued
+}
+
 // getTCPInfo returns the zero value after an error.
 func getTCPInfo(socket net.Conn) (information unix.TCPInfo) {
 	if wrapped, isWrapped := socket.(*rawSocket); isWrapped {

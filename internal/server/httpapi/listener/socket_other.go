@@ -17,3 +17,5 @@ func configureListenSocket(_, _ string, _ syscall.RawConn) error { return nil }
 func getInputAge(net.Conn) time.Duration { return 0 }
 
 func isReset(net.Conn) bool { return false }
+
+func refuseQueuedConnection(syscall.RawConn, []byte) bool { return false }
