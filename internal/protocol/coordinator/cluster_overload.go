@@ -14,17 +14,21 @@ const (
 	// and over minRefusalRate a second. Until a survey confirms that, it takes initialRefusalFactor times as many, because
 	// immediate retries still bring nearly every read through a brief congestion.
 	initialRefusalFactor  = 2
-	localOverloadDuration = 500 * time.Millisecond
+	localOverloadDuration = time.Second
 	refusalRateWindow     = 500 * time.Millisecond
 	minRefusalRate        = 10
 	// Reads that get an answer must also occupy minAnsweredShare of the normal read limit. In an overload they fill it.
 	// Reads of blocked keys cause refusals too, but get no answer, and an immediate retry of any other read succeeds.
-	minAnsweredShare = 0.5
+	// In the worst overload no read gets an answer, so round trips with saturatedQueueDelay suffice too.
+	minAnsweredShare    = 0.5
+	saturatedQueueDelay = 100 * time.Millisecond
 	// The cluster is overloaded if minOverloadedShare of a survey is. A flood of 45% of the nodes passes 1 survey in 350.
 	minOverloadedShare = 0.75
 	// The interval between surveys doubles while a node stays overloaded.
 	minOverloadSurveyInterval, maxOverloadSurveyInterval = 250 * time.Millisecond, 4 * time.Second
-	overloadSurveyLifetime                               = maxOverloadSurveyInterval + time.Second
+	// In the worst overload a reply takes seconds, so a confirmation lasts until that of the next survey can have arrived.
+	overloadSurveyTimeout  = 3 * time.Second
+	overloadSurveyLifetime = maxOverloadSurveyInterval + overloadSurveyTimeout
 	// overloadAddedLatency raises the target latency of reads. On saturated processors even a single read exceeds the
 	// normal target, so the limits would fall to their minimum, and the time would go to refusals.
 	overloadAddedLatency = 200 * time.Millisecond
@@ -60,21 +64,28 @@ func (d *overloadDetector) recordRefusals(count int) {
 	d.refusals.Add(d.endpoint.Clock.Now(), float64(count))
 }
 
-func (d *overloadDetector) isNodeOverloaded(now time.Duration) bool {
-	answerRate := d.answers.Add(now, 0)
-	threshold := answerRate
+func (d *overloadDetector) refusesMostReads(now time.Duration) bool {
+	threshold := d.answers.Add(now, 0)
 	if now >= d.confirmedUntil {
 		threshold *= initialRefusalFactor
 	}
-	normalLimit := minReadLimit + answerRate*getTargetLatency(d.endpoint.RoundTrip.GetBase()).Seconds()
-	return d.refusals.Add(now, 0) > max(threshold, minRefusalRate) && d.answerSeconds.Add(now, 0) >= minAnsweredShare*normalLimit
+	return d.refusals.Add(now, 0) > max(threshold, minRefusalRate)
+}
+
+func (d *overloadDetector) isSaturated(now time.Duration) bool {
+	normalLimit := minReadLimit + d.answers.Add(now, 0)*getTargetLatency(d.endpoint.RoundTrip.GetBase()).Seconds()
+	return d.answerSeconds.Add(now, 0) >= minAnsweredShare*normalLimit || d.endpoint.GetQueueDelay() >= saturatedQueueDelay
 }
 
 // checkCluster reports whether this node and the cluster are overloaded. It starts a survey if one is due.
 func (d *overloadDetector) checkCluster() bool {
 	now := d.endpoint.Clock.Now()
-	if !d.isNodeOverloaded(now) {
+	if !d.refusesMostReads(now) {
 		return false
+	}
+	// A confirmed overload needs no further evidence, which is missing while clients abandon their handshakes.
+	if !d.isSaturated(now) {
+		return now < d.confirmedUntil
 	}
 	if now >= d.localUntil+maxOverloadSurveyInterval {
 		d.surveyInterval = 0
@@ -89,7 +100,7 @@ func (d *overloadDetector) checkCluster() bool {
 
 func (d *overloadDetector) startSurvey() {
 	startedAt, requiredCount, overloadedCount := d.endpoint.Clock.Now(), minOverloadedShare*float64(d.endpoint.GetSurveySize()), 0.0
-	d.endpoint.StartSurvey(&wire.OverloadRequest{}, func(body wire.Value) {
+	d.endpoint.StartSurveyWithTimeout(&wire.OverloadRequest{}, overloadSurveyTimeout, func(body wire.Value) {
 		if reply, isReply := body.(*wire.OverloadReply); isReply && reply.IsOverloaded {
 			overloadedCount++
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim/simenv"
 )
 
 func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
@@ -44,6 +45,30 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 				c.RunFor(interval)
 			}
 		})
+	}
+}
+
+func TestOverloadIsReportedWithoutAnyAnswerAndWithSlowReplies(t *testing.T) {
+	const nodeCount, interval = 40, 100 * time.Millisecond
+	c := newTestCluster(t, nodeCount)
+	c.Network.Conditions.Latency = simenv.Latency{Min: time.Second, Max: time.Second}
+	var detectors []*overloadDetector
+	for _, endpoint := range c.endpoints {
+		for range 10 {
+			endpoint.RoundTrip.Observe(0)
+		}
+		detectors = append(detectors, newOverloadDetector(endpoint))
+	}
+	for elapsed := time.Duration(0); elapsed < 12*time.Second && !t.Failed(); elapsed += interval {
+		for node, detector := range detectors {
+			c.GetMachine(wire.NodeID(node)).Submit(func() {
+				detector.endpoint.RoundTrip.Observe(2 * time.Second)
+				if detector.recordRefusals(20); !detector.checkCluster() && elapsed > 3*time.Second {
+					t.Errorf("after %v, checkCluster of node %d is false", elapsed, node)
+				}
+			})
+		}
+		c.RunFor(interval)
 	}
 }
 

@@ -7,11 +7,11 @@ import (
 
 // These constants non-voting replica those of the coordinator's overloadDetector.
 const (
-	localOverloadDuration, refusalRateWindow             = 500 * millisecond, 500 * millisecond
+	localOverloadDuration, refusalRateWindow             = time.Second, 500 * millisecond
 	minRefusalRate, initialRefusalFactor                 = 10, 2
 	surveySize, minOverloadedCount                       = 24, 18
 	minOverloadSurveyInterval, maxOverloadSurveyInterval = 250 * millisecond, 4 * time.Second
-	overloadSurveyLifetime                               = maxOverloadSurveyInterval + time.Second
+	overloadSurveyLifetime                               = maxOverloadSurveyInterval + 3*time.Second
 )
 
 // overloadState models that detector, with surveys that take no time. It omits minAnsweredShare, because no key is blocked.

@@ -1,6 +1,10 @@
 package rpc
 
-import "github.com/jorvik-press/shiftkv/internal/protocol/wire"
+import (
+	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+)
 
 // maxSurveySize does not depend on the size of the cluster.
 const maxSurveySize = 24
@@ -25,7 +29,12 @@ func (e *Endpoint) GetSurveySize() int { return min(maxSurveySize, len(e.activeP
 // StartSurvey sends request once to a uniform sample of the peers that are not draining. done runs after the last reply,
 // or once the others count as lost.
 func (e *Endpoint) StartSurvey(request wire.Value, onReply func(wire.Value), done func()) {
-	timeout, pendingCount := e.getLossTimeout(), e.GetSurveySize()
+	e.StartSurveyWithTimeout(request, e.getLossTimeout(), onReply, done)
+}
+
+// StartSurveyWithTimeout is StartSurvey with a fixed timeout.
+func (e *Endpoint) StartSurveyWithTimeout(request wire.Value, timeout time.Duration, onReply func(wire.Value), done func()) {
+	pendingCount := e.GetSurveySize()
 	race := &Race{Class: wire.ClassBackground, Delay: timeout, Deadline: e.Clock.Now() + timeout, OnTimeout: done}
 	handleReply := func(reply wire.Value) {
 		onReply(reply)
