@@ -24,8 +24,13 @@ func TestRemovalIgnoresALostValueThatTheNodeNeverHeld(t *testing.T) {
 		f.Crash(holders...)
 		f.SetLayoutFrozen(false)
 		f.RunFor(time.Minute)
-		f.freezeLayout()
 		via := excludeNodes(f.ListNodes(), slices.Concat(holders, drained)...)[0]
+		// Each new absence changes the holders, and a removal is refused until the shard has counted its copies again.
+		f.pollUntil("the count of copies after the last absence", func() bool {
+			status := f.GetNode(via).GetNodeStatus()
+			return len(status.AbsentNodes) == len(holders) && f.getStatus().Copies.HolderVersion >= status.HolderVersion
+		})
+		f.freezeLayout()
 		violation := f.RemoveDrainedNode(via, drained[0])
 		f.save(f.NewPut(0, objectSize))
 		err := f.RemoveDrainedNode(via, drained[1])
