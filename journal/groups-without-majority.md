@@ -49,6 +49,9 @@ The last slow or failed operation ended at most 0.7 s after the fault, against 0
 The first write after a block of the leader and a tenth of the nodes took the same time in 40 seeds: a median of 0.67 s on 3 nodes, and 0.72 s on 64. With 20% loss on every link and 32 nodes,
 the median of 200 seeds rose from 1.32 to 1.37 s, and their 95th percentile from 2.8 to 3.2 s.
 
+A barrier that started during a suspension at first waited for its next round after the member had resumed. After congestion that took up to 400 ms, which failed a read of 1 MiB at 1 MB/s.
+It now sends its requests when the member resumes (`TestSuspendedBarrierResumesWithItsMember`).
+
 ## Polls of the roster
 
 Each reply to a poll now starts the next request, so a poll takes a few round trips instead of seconds, and fewer overlap. With 16,384 nodes, a tenth of them and the system shard down, a node

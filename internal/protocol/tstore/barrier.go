@@ -59,7 +59,7 @@ func (q *readQueue) startBarrier(readers []Reader) {
 func (b *barrier) finish() {
 	b.race.Finish()
 	b.readers = nil
-	b.queue.removeBlocked(b)
+	b.queue.removeBarrier(b)
 }
 
 func (b *barrier) fail() {
@@ -112,6 +112,7 @@ func (b *barrier) runRound(round int) {
 // askMembers asks count members. Those that have left this barrier unanswered come last. A suspended member asks none.
 func (b *barrier) askMembers(count int, includesAnswered bool) {
 	if b.queue.prober.isSuspended() {
+		b.queue.addSuspended(b)
 		return
 	}
 	members := b.queue.selector.orderMembers(b.isAsked, func(member int) bool { return includesAnswered || b.tally.replies[member] == nil })

@@ -262,6 +262,7 @@ func (g *group) recordLeaderContact(leader int) {
 func (g *group) handleMajorityContact() {
 	g.hooks.HoldsLease(g.descriptor.CatalogVersion)
 	g.election.recordMajorityContact()
+	g.reads.resumeBarriers()
 	g.scheduleTimer()
 }
 

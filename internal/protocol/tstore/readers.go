@@ -75,6 +75,8 @@ type readQueue struct {
 	readerCounts map[wire.NodeID]int
 	// blocked holds the barriers that have a majority, and readers that wait for an entry, oldest first.
 	blocked []*barrier
+	// suspended holds the running barriers that have omitted a round of requests, because prober was suspended.
+	suspended []*barrier
 	// inferred is the newest commit that a barrier has inferred and this member has synced. It may not be applied anywhere yet.
 	inferred wire.Position
 }
@@ -167,8 +169,24 @@ func (q *readQueue) addBlocked(b *barrier) {
 	q.batcher.FinishBatch()
 }
 
-func (q *readQueue) removeBlocked(b *barrier) {
-	q.blocked = slices.DeleteFunc(q.blocked, func(other *barrier) bool { return other == b })
+func (q *readQueue) addSuspended(b *barrier) {
+	if !slices.Contains(q.suspended, b) {
+		q.suspended = append(q.suspended, b)
+	}
+}
+
+func (q *readQueue) removeBarrier(b *barrier) {
+	isRemoved := func(other *barrier) bool { return other == b }
+	q.blocked, q.suspended = slices.DeleteFunc(q.blocked, isRemoved), slices.DeleteFunc(q.suspended, isRemoved)
+}
+
+// resumeBarriers sends the requests that a suspension has withheld. After congestion, the next round is hundreds of milliseconds away.
+func (q *readQueue) resumeBarriers() {
+	suspended := q.suspended
+	q.suspended = nil
+	for _, b := range suspended {
+		b.askMembers(len(q.nodes), false)
+	}
 }
 
 func (q *readQueue) isOldestBlocked(b *barrier) bool { return len(q.blocked) > 0 && q.blocked[0] == b }
