@@ -46,12 +46,12 @@ No seed without a miss had one afterwards, at 53 to 77%. On real nodes, 8 surges
 ## Open
 
 - One of the three valid runs of the final code missed A9, at 68%. Its cause is not established.
-- At ten times the capacity, the refusals alone exceed it, and goodput is near zero until the burst ends. One generator cannot deliver that burst, so A7 after it has no valid run (KB104).
-- A refused TLS handshake carries no header. With 32 nodes on 2 cores, above their capacity, 13% of the reads missed, against 17% before, in invalid runs.
+- [Clients now throttle themselves](client-throttle.md), also after a refused TLS handshake. At ten times the capacity, goodput still falls to almost nothing for the first seconds, and sometimes for all ten.
+  One generator cannot deliver that burst, so A7 after it has no valid run (KB104).
 - An attack on a network that is over half busy still causes misses.
 
-**Tests.** `TestAttackOnABusyNetworkCausesNoHedgeStorm` is an expected failure: 20 and 38% of its reads miss, against 84 and 88%. The `overload-2x` case of `TestPolicyMatrix` has its earlier, stricter limits again.
-The fixes have `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`, `TestRefusedReadsAreCountedAndStateAnOverloadOfTheCluster`, `TestReadWaitsForTheRetryAfterOfAnOverloadedCluster`,
+**Tests.** `TestAttackOnABusyNetworkCausesNoHedgeStorm` is an expected failure: up to 38% of its reads miss, against 84 and 88%. The `overload-2x` case of `TestPolicyMatrix` has its earlier, stricter limits again.
+The fixes have `TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads`, `TestRefusedReadsAreCountedAndStateAnOverloadOfTheCluster`, `TestReadWaitsForTheRetryAfterOnceTwoNodesReportAnOverloadedCluster`,
 `TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster` and `TestConnectionThatWasResetInTheAcceptQueueTakesNoSlot`.
 
 ## 256 nodes on one machine
