@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 	"github.com/jorvik-press/shiftkv/internal/sim"
@@ -27,7 +26,6 @@ func TestReadsOfABlockedKeyLeaveReadSlotsOnCongestedNodes(t *testing.T) {
 
 func TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes(t *testing.T) {
 	f, via := startFixtureWithBlockedKey(t, 40*time.Millisecond)
-	var violation error
 	// The window applies only while the node's mean round trip shows the congestion, which is a part of the time.
 	for range 40 {
 		for range 10 {
@@ -37,13 +35,12 @@ func TestReadsOfABlockedKeyLeaveTheirShardsWindowOnCongestedNodes(t *testing.T) 
 		f.GetMachine(via).Submit(func() {
 			f.GetNode(via).Read(api.ReadRequest{Key: sim.GetKeyName(1)}, func(_ api.ReadResult, err error) {
 				if errors.Is(err, api.ErrOverloaded) {
-					violation = fmt.Errorf("the read of another key returned: %w", err)
+					t.Errorf("the read of another key returned: %v", err)
 				}
 			})
 		})
 	}
 	f.RunFor(2 * time.Second)
-	knownbug.ExpectFailure(t, "bug-blocked-key-fills-read-limit", violation)
 }
 
 func TestReadsOfABlockedKeySignalNoClusterOverload(t *testing.T) {
