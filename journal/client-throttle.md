@@ -69,7 +69,7 @@ probably because the new apps, 5% of the reads, have no history and make 16 atte
 
 `overload` and `overload-handshakes` ran alternately, with pregenerated keys, and 6 and 10 cores for the generator. **All 12 runs are invalid:** its lag was 125 to 9,841 ms, and it often ran out of
 descriptors. With keep-alive, five of six runs had only 7 to 8 times the capacity in attempts. The measured capacity varied from 612 to 1,464 with handshakes.
-"After" includes [the merged read limit](read-limit.md).
+"After" also had [the merged read limit](read-limit.md), which was not adopted.
 
 | | Keep-alive, before | After | Handshakes, before | After |
 |---|---|---|---|---|

@@ -17,29 +17,36 @@ const (
 	reductionDuration = 4 * time.Second
 )
 
-// writeClass is a kind of write whose latency has causes of its own. journal/peer-overload.md has the measurements.
-type writeClass struct {
+// requestClass is a kind of request whose latency has causes of its own. journal/peer-overload.md has the measurements.
+type requestClass struct {
 	minWindowSize int
 	// The target latency is localLatency plus roundTripCount round trips without queueing.
 	localLatency   time.Duration
 	roundTripCount int
+	// isWrite also applies the window while successes are slow, because writes queue for disks and for the log. Reads must
+	// not do that: anyone can make them slow, by asking for keys whose copies are blocked.
+	isWrite bool
 	// overloadLatency, unless zero, is the latency, without slot.objectWaitTime, from which a request reduces its window.
 	overloadLatency time.Duration
 }
 
 var (
-	smallWriteClass = writeClass{minWindowSize: 12, localLatency: time.Second, roundTripCount: 6, overloadLatency: 3 * time.Second}
-	largeWriteClass = writeClass{minWindowSize: 4, localLatency: 2 * time.Second, roundTripCount: 12}
+	readClass       = requestClass{minWindowSize: 4, localLatency: 200 * time.Millisecond, roundTripCount: 4}
+	smallWriteClass = requestClass{minWindowSize: 12, localLatency: time.Second, roundTripCount: 6, isWrite: true, overloadLatency: 3 * time.Second}
+	largeWriteClass = requestClass{minWindowSize: 4, localLatency: 2 * time.Second, roundTripCount: 12, isWrite: true}
 )
 
-// admission limits the writes of one class that are in progress while peers are congested or successes are slow. Writes queue for
-// disks and for a shard's log, so each shard has a window of its own: its minimum, plus as many writes as it completes within the
-// target latency. It has no queue, because the client of a waiting write would send duplicates to other nodes.
+// admission limits the requests of one class that are in progress while peers are congested. Each shard has a window of
+// its own, so a slow shard does not affect the others. A window holds its minimum, plus as many requests as it completes
+// within the target latency. By Little's law, more would only wait in the queues of peers. It has no queue, because the
+// client of a waiting request would send duplicates to other nodes.
 type admission struct {
-	writeClass
+	requestClass
 	endpoint     *rpc.Endpoint
 	windows      []window
 	runningCount int
+	// addedLatency raises the target latency.
+	addedLatency time.Duration
 }
 
 type window struct {
@@ -58,14 +65,14 @@ type slot struct {
 	objectWaitTime time.Duration
 }
 
-func newAdmission(endpoint *rpc.Endpoint, shardCount int, class writeClass) *admission {
+func newAdmission(endpoint *rpc.Endpoint, shardCount int, class requestClass) *admission {
 	empty := window{successes: hedging.Rate{Window: class.localLatency}, successLatency: hedging.Latency{Maximum: WriteTimeout}}
-	return &admission{writeClass: class, endpoint: endpoint, windows: slices.Repeat([]window{empty}, shardCount+1)}
+	return &admission{requestClass: class, endpoint: endpoint, windows: slices.Repeat([]window{empty}, shardCount+1)}
 }
 
 func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool) {
 	now, w := a.endpoint.Clock.Now(), &a.windows[shard]
-	if isImpairedAndFull(a.endpoint, a.runningCount) || a.isWindowFull(w, now) {
+	if a.runningCount >= maxImpairedCount && a.endpoint.IsImpaired() || a.isWindowFull(w, now) {
 		a.endpoint.Counters.CongestionRefusals++
 		return slot{}, false
 	}
@@ -74,12 +81,8 @@ func (a *admission) tryAcquireSlot(shard wire.ShardID) (_ slot, isAdmitted bool)
 	return slot{admission: a, window: w, admittedAt: now}, true
 }
 
-func isImpairedAndFull(endpoint *rpc.Endpoint, runningCount int) bool {
-	return runningCount >= maxImpairedCount && endpoint.IsImpaired()
-}
-
 func (a *admission) isWindowFull(w *window, now time.Duration) bool {
-	target := a.localLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
+	target := a.localLatency + a.addedLatency + time.Duration(a.roundTripCount)*a.endpoint.RoundTrip.GetBase()
 	completedCount := int(w.successes.Add(now, 0) * target.Seconds())
 	// The minimum windows of many nodes together keep a leader overloaded, and CheckCongestion ignores a few slow peers.
 	// See journal/bug-overload-collapse.md.
@@ -87,7 +90,7 @@ func (a *admission) isWindowFull(w *window, now time.Duration) bool {
 		return w.runningCount >= 1+completedCount/2
 	}
 	return w.runningCount >= a.minWindowSize+completedCount &&
-		(w.successLatency.GetMean() > target || a.endpoint.CheckCongestion())
+		(a.isWrite && w.successLatency.GetMean() > target || a.endpoint.CheckCongestion())
 }
 
 func (s slot) releaseSlot(isSuccess bool) {

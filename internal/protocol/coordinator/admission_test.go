@@ -23,14 +23,16 @@ func (c *testCluster) startRequests(limit *admission, shard wire.ShardID, latenc
 func TestWindowAppliesOnlyToASlowShardDuringCongestion(t *testing.T) {
 	const distant = 100 * time.Millisecond
 	for name, test := range map[string]struct {
-		class                          writeClass
+		class                          requestClass
 		roundTrip, queueDelay, latency time.Duration
 		isFailure, isRefusalExpected   bool
 	}{
-		"congested writes":     {class: smallWriteClass, queueDelay: distant, latency: WriteTimeout, isFailure: true, isRefusalExpected: true},
-		"failing writes":       {class: smallWriteClass, latency: WriteTimeout, isFailure: true},
-		"writes on slow disks": {class: smallWriteClass, latency: 3 * time.Second, isRefusalExpected: true},
-		"distant writes":       {class: smallWriteClass, roundTrip: distant, latency: 8 * distant},
+		"congested reads":         {class: readClass, queueDelay: distant, latency: time.Second, isRefusalExpected: true},
+		"distant congested reads": {class: readClass, roundTrip: distant, queueDelay: 2 * distant, latency: time.Second, isRefusalExpected: true},
+		"distant reads":           {class: readClass, roundTrip: distant, latency: 4 * distant},
+		"reads of blocked copies": {class: readClass, latency: ReadTimeout, isFailure: true},
+		"writes on slow disks":    {class: smallWriteClass, latency: 3 * time.Second, isRefusalExpected: true},
+		"distant writes":          {class: smallWriteClass, roundTrip: distant, latency: 8 * distant},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 3)

@@ -29,23 +29,25 @@ const (
 	// In the worst overload a reply takes seconds, so a confirmation lasts until that of the next survey can have arrived.
 	overloadSurveyTimeout  = 3 * time.Second
 	overloadSurveyLifetime = maxOverloadSurveyInterval + overloadSurveyTimeout
+	// overloadAddedLatency raises the target latency of reads. On saturated processors even a single read exceeds the
+	// normal target, so the limits would fall to their minimum, and the time would go to refusals.
+	overloadAddedLatency = 200 * time.Millisecond
 )
 
 // overloadDetector distinguishes an overload of the whole cluster, which retries worsen, from a flood of this node, which
 // they evade. A client cannot do that, because it would have to be refused by a dozen nodes first.
 type overloadDetector struct {
 	endpoint                     *rpc.Endpoint
-	limit                        *readLimit
 	refusals, answers            hedging.Rate
-	localUntil                   time.Duration
+	localUntil, confirmedUntil   time.Duration
 	nextSurveyAt, surveyInterval time.Duration
 	// answerSeconds sums the latencies of answers. By Little's law, its rate is the mean number of those reads in progress.
 	answerSeconds hedging.Rate
 }
 
-func newOverloadDetector(endpoint *rpc.Endpoint, limit *readLimit) *overloadDetector {
+func newOverloadDetector(endpoint *rpc.Endpoint) *overloadDetector {
 	emptyRate := hedging.Rate{Window: refusalRateWindow}
-	d := &overloadDetector{endpoint: endpoint, limit: limit, refusals: emptyRate, answers: emptyRate, answerSeconds: emptyRate}
+	d := &overloadDetector{endpoint: endpoint, refusals: emptyRate, answers: emptyRate, answerSeconds: emptyRate}
 	rpc.Handle(endpoint, func(caller rpc.Caller, _ *wire.OverloadRequest) {
 		caller.Reply(&wire.OverloadReply{IsOverloaded: endpoint.Clock.Now() < d.localUntil})
 	})
@@ -64,14 +66,14 @@ func (d *overloadDetector) recordRefusals(count int) {
 
 func (d *overloadDetector) refusesMostReads(now time.Duration) bool {
 	threshold := d.answers.Add(now, 0)
-	if !d.limit.isClusterOverloaded() {
+	if now >= d.confirmedUntil {
 		threshold *= initialRefusalFactor
 	}
 	return d.refusals.Add(now, 0) > max(threshold, minRefusalRate)
 }
 
 func (d *overloadDetector) isSaturated(now time.Duration) bool {
-	normalLimit := minNodeLimit + d.answers.Add(now, 0)*d.limit.getNormalTarget().Seconds()
+	normalLimit := minReadLimit + d.answers.Add(now, 0)*getTargetLatency(d.endpoint.RoundTrip.GetBase()).Seconds()
 	return d.answerSeconds.Add(now, 0) >= minAnsweredShare*normalLimit || d.endpoint.GetQueueDelay() >= saturatedQueueDelay
 }
 
@@ -83,7 +85,7 @@ func (d *overloadDetector) checkCluster() bool {
 	}
 	// A confirmed overload needs no further evidence, which is missing while clients abandon their handshakes.
 	if !d.isSaturated(now) {
-		return d.limit.isClusterOverloaded()
+		return now < d.confirmedUntil
 	}
 	if now >= d.localUntil+maxOverloadSurveyInterval {
 		d.surveyInterval = 0
@@ -93,7 +95,7 @@ func (d *overloadDetector) checkCluster() bool {
 		d.nextSurveyAt = now + d.surveyInterval
 		d.startSurvey()
 	}
-	return d.limit.isClusterOverloaded()
+	return now < d.confirmedUntil
 }
 
 func (d *overloadDetector) startSurvey() {
@@ -103,7 +105,7 @@ func (d *overloadDetector) startSurvey() {
 			overloadedCount++
 		}
 		if overloadedCount >= requiredCount {
-			d.limit.clusterOverloadedUntil, d.nextSurveyAt, d.surveyInterval = startedAt+overloadSurveyLifetime, startedAt+maxOverloadSurveyInterval, 0
+			d.confirmedUntil, d.nextSurveyAt, d.surveyInterval = startedAt+overloadSurveyLifetime, startedAt+maxOverloadSurveyInterval, 0
 		}
 	}, func() {})
 }
@@ -111,5 +113,10 @@ func (d *overloadDetector) startSurvey() {
 // CheckClusterOverload implements api.Operations.
 func (c *Coordinator) CheckClusterOverload(newRefusalCount int) bool {
 	c.overload.recordRefusals(newRefusalCount)
+	var addedLatency time.Duration
+	if c.endpoint.Clock.Now() < c.overload.confirmedUntil {
+		addedLatency = overloadAddedLatency
+	}
+	c.readLimit.addedLatency, c.reads.addedLatency = addedLatency, addedLatency
 	return c.endpoint.GetRosterSize() >= minSheddingNodeCount && c.overload.checkCluster()
 }

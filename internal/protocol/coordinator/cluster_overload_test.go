@@ -26,7 +26,7 @@ func TestClusterIsOverloadedOnlyWhileMostNodesRefuseMostReads(t *testing.T) {
 			c := newTestCluster(t, nodeCount)
 			var detectors []*overloadDetector
 			for _, endpoint := range c.endpoints {
-				detectors = append(detectors, newOverloadDetector(endpoint, newReadLimit(endpoint, 1)))
+				detectors = append(detectors, newOverloadDetector(endpoint))
 			}
 			for elapsed := time.Duration(0); elapsed < loadDuration+2*time.Second && !t.Failed(); elapsed += interval {
 				isTransition := test.isExpected && elapsed%loadDuration < time.Second
@@ -57,7 +57,7 @@ func TestOverloadIsReportedWithoutAnyAnswerAndWithSlowReplies(t *testing.T) {
 		for range 10 {
 			endpoint.RoundTrip.Observe(0)
 		}
-		detectors = append(detectors, newOverloadDetector(endpoint, newReadLimit(endpoint, 1)))
+		detectors = append(detectors, newOverloadDetector(endpoint))
 	}
 	for elapsed := time.Duration(0); elapsed < 12*time.Second && !t.Failed(); elapsed += interval {
 		for node, detector := range detectors {
@@ -70,4 +70,33 @@ func TestOverloadIsReportedWithoutAnyAnswerAndWithSlowReplies(t *testing.T) {
 		}
 		c.RunFor(interval)
 	}
+}
+
+func TestReadLimitsAllowMoreLatencyOnlyInAnOverloadedCluster(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	endpoint := cluster.endpoints[0]
+	c := &Coordinator{
+		endpoint: endpoint, overload: newOverloadDetector(endpoint), reads: newAdmission(endpoint, 1, readClass),
+		readLimit: newFullReadLimit(&fixedCongestion{isConfirmed: true}),
+	}
+	for range 10 {
+		endpoint.RoundTrip.Observe(0)
+	}
+	endpoint.RoundTrip.Observe(time.Second)
+	window := &c.reads.windows[0]
+	window.runningCount = 20
+	window.successes.Add(0, 10)
+	c.readLimit.answers.Add(0, 10)
+	c.readLimit.limitedUntil = time.Hour
+	cluster.GetMachine(0).Submit(func() {
+		for confirmedUntil, expectedCount := range map[time.Duration]int{0: 10, endpoint.Clock.Now() + time.Second: 20} {
+			c.overload.confirmedUntil = confirmedUntil
+			c.CheckClusterOverload(0)
+			expectFreeSlots(t, c.readLimit, 0, expectedCount)
+			if isFull := c.reads.isWindowFull(window, 0); isFull != (confirmedUntil == 0) {
+				t.Errorf("isWindowFull is %t with confirmedUntil %v", isFull, confirmedUntil)
+			}
+		}
+	})
+	cluster.RunFor(time.Second)
 }

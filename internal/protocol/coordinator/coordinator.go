@@ -41,28 +41,30 @@ type Coordinator struct {
 	groups     *groupclient.Client
 	config     Config
 
-	smallWrites, largeWrites *admission
-	readLimit                *readLimit
-	overload                 *overloadDetector
-	budgets                  forwardingBudgets
-	refresher                refresher
-	relay                    writeRelay
-	storedKeys               storedKeyCache
-	values                   valueTracker
-	slowReads                slowReadLog
+	reads, smallWrites, largeWrites *admission
+	readLimit                       *readLimit
+	overload                        *overloadDetector
+	peers                           peerMonitor
+	budgets                         forwardingBudgets
+	refresher                       refresher
+	relay                           writeRelay
+	storedKeys                      storedKeyCache
+	values                          valueTracker
+	slowReads                       slowReadLog
 }
 
 // New returns the coordinator of a node.
 func New(endpoint *rpc.Endpoint, shards *directory.Directory, objects *pstore.Store, store *tstore.Store, readServer *readserver.Server, groups *groupclient.Client, config Config) *Coordinator {
 	c := &Coordinator{
 		endpoint: endpoint, directory: shards, objects: objects, store: store, readServer: readServer, groups: groups, config: config,
-		readLimit:   newReadLimit(endpoint, shards.GetShardCount()),
+		reads:       newAdmission(endpoint, shards.GetShardCount(), readClass),
 		smallWrites: newAdmission(endpoint, shards.GetShardCount(), smallWriteClass),
 		largeWrites: newAdmission(endpoint, shards.GetShardCount(), largeWriteClass),
 		slowReads:   slowReadLog{endpoint: endpoint},
+		peers:       peerMonitor{Endpoint: endpoint, readServer: readServer},
 		budgets:     newForwardingBudgets(endpoint, func() int { return len(shards.Catalog.Roster.Order) }),
 	}
-	c.overload = newOverloadDetector(endpoint, c.readLimit)
+	c.readLimit, c.overload = newReadLimit(&c.peers), newOverloadDetector(endpoint)
 	c.initializeRefresher()
 	c.values.checkAdmissionUntil = make([]time.Duration, shards.GetShardCount()+1)
 	c.relay = writeRelay{queues: map[string]*keyQueue{}, inlineBudgets: make([]inlineBudget, c.directory.GetShardCount()+1)}

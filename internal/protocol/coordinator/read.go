@@ -46,21 +46,22 @@ func (r *read) finish(result api.ReadResult, err error) {
 func (r *read) lookUpKey(isAdmitted bool) {
 	c := r.coordinator
 	r.operation.Trace.ChargeRemainder(wire.WaitQueue)
+	var acquired slot
+	if isAdmitted {
+		if acquired, isAdmitted = c.reads.tryAcquireSlot(r.operation.Shard); !isAdmitted {
+			c.overload.recordRefusals(1)
+		}
+	}
 	if !isAdmitted {
 		r.finish(api.ReadResult{}, api.ErrOverloaded)
 		return
 	}
-	acquired := c.readLimit.tryAcquireSlot(r.operation.Shard, r.request.Key)
-	if acquired == nil {
-		c.overload.recordRefusals(1)
-		r.finish(api.ReadResult{}, api.ErrOverloaded)
-		return
-	}
-	r.operation.Trace.Observer = acquired
+	c.peers.lastReadShard = r.operation.Shard
+	recordEnd := c.countRead(r.request.Key)
 	lookup := wire.ReadRequest{Key: r.request.Key, OmitValue: r.request.OmitValue, KnownVersion: r.request.KnownVersion}
 	c.readServer.SendClientRead(r.operation, lookup, func(reply *wire.ReadReply) {
-		r.operation.Trace.Observer = nil
 		acquired.releaseSlot(reply != nil)
+		recordEnd(reply != nil)
 		if reply == nil {
 			r.finish(api.ReadResult{}, api.ErrUnavailable)
 			return

@@ -24,21 +24,24 @@ const (
 
 // These constants non-voting replica those of the coordinator.
 const (
-	maxHedgeQueueDelay = 10 * millisecond
-	minReadLimit       = 3
-	targetLatency      = 208 * millisecond
-	maxLimitedAge      = 3 * targetLatency
-	limitDuration      = 2 * time.Second
+	maxHedgeQueueDelay   = 10 * millisecond
+	minReadLimit         = 3
+	targetLatency        = 208 * millisecond
+	maxLimitedAge        = 3 * targetLatency
+	limitDuration        = 2 * time.Second
+	provisionalRoundTrip = 3 * millisecond
+	provisionalDuration  = 400 * millisecond
+	provisionalInterval  = 4 * time.Second
 )
 
 // networkNode is the state of a node in a model with a utilization.
 type networkNode struct {
 	machineIndex int
 	// The remaining fields model the coordinator's read limit.
-	startTimes   []time.Duration
-	roundTrip    Latency
-	limitedUntil time.Duration
-	answers      Rate
+	startTimes                      []time.Duration
+	roundTrip                       Latency
+	limitedUntil, nextProvisionalAt time.Duration
+	answers                         Rate
 }
 
 // sendPackets calls done after the packets have passed the machine's queue passCount times, or never.
@@ -117,6 +120,8 @@ func (n *networkNode) isReadLimitFull(now time.Duration) bool {
 		return false
 	case n.roundTrip.GetMean() > congestedRoundTrip:
 		n.limitedUntil = now + limitDuration
+	case now >= max(n.limitedUntil, n.nextProvisionalAt) && now-n.startTimes[limit-1] > targetLatency && n.roundTrip.GetMean() > provisionalRoundTrip:
+		n.limitedUntil, n.nextProvisionalAt = now+provisionalDuration, now+provisionalInterval
 	}
 	return now < n.limitedUntil
 }

@@ -18,8 +18,6 @@ type Trace struct {
 	// Route is the relay that the last attempt has used.
 	Route                      wire.RelayKind
 	AttemptCount, RefusalCount int
-	// Observer, unless nil, learns of each cause that a peer reports.
-	Observer WaitObserver
 
 	clock        env.Clock
 	waits        [wire.WaitCauseCount]time.Duration
@@ -30,11 +28,6 @@ type Trace struct {
 	// currentCause is from BeginWait. reportedCause is from the last notice, or refusal with waits, if hasReport is set.
 	currentCause, reportedCause wire.WaitCause
 	hasReport                   bool
-}
-
-// WaitObserver follows a read that is still in progress.
-type WaitObserver interface {
-	ObserveWait(cause wire.WaitCause)
 }
 
 // NewTrace returns the trace of a read that arrived at startedAt.
@@ -90,14 +83,8 @@ func (t *Trace) recordReply(sentAt time.Duration, envelope wire.Envelope) {
 	t.replySentAt, t.replyWaits = sentAt, envelope.Waits
 	if _, isRefusal := envelope.Body.(*wire.Refusal); isRefusal {
 		if t.RefusalCount++; envelope.Waits != (wire.Waits{}) {
-			t.recordReport(envelope.Waits.GetLongestCause())
+			t.reportedCause, t.hasReport = envelope.Waits.GetLongestCause(), true
 		}
-	}
-}
-
-func (t *Trace) recordReport(cause wire.WaitCause) {
-	if t.reportedCause, t.hasReport = cause, true; t.Observer != nil {
-		t.Observer.ObserveWait(cause)
 	}
 }
 
@@ -131,7 +118,7 @@ func (c Caller) ReportWait(cause wire.WaitCause) {
 func (e *Endpoint) handleWaitNotice(caller Caller, notice *wire.WaitNotice) {
 	request := e.calls[notice.RequestID]
 	if isTraced := request != nil && request.trace != nil; isTraced && request.to == caller.Node && notice.Cause < wire.WaitCauseCount {
-		request.trace.recordReport(notice.Cause)
+		request.trace.reportedCause, request.trace.hasReport = notice.Cause, true
 	}
 }
 

@@ -3,7 +3,7 @@ package wire
 //msgp:ignore Waits
 //msgp:tuple WaitNotice
 
-// WaitCause is what a read has waited for. It affects only counters, logs and the limit on reads in progress.
+// WaitCause is what a read has waited for. It affects only counters and logs.
 type WaitCause uint8
 
 // The causes. docs/monitoring.md describes them.
