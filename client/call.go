@@ -21,6 +21,8 @@ type call struct {
 	deadline time.Time
 	timer    *time.Timer
 	replies  chan *reply
+	// wakeups ends the wait for timer.
+	wakeups chan struct{}
 	// stopped is closed when the owner has its result.
 	stopped  chan struct{}
 	download downloadProgress
@@ -37,7 +39,7 @@ type call struct {
 }
 
 func (client *Client) newCall(ctx context.Context) *call {
-	return &call{client: client, ctx: ctx, timer: time.NewTimer(time.Hour), replies: make(chan *reply, 1), stopped: make(chan struct{})}
+	return &call{client: client, ctx: ctx, timer: time.NewTimer(time.Hour), replies: make(chan *reply, 1), wakeups: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
 func (client *Client) startCall(ctx context.Context, request *request) *call {
@@ -60,6 +62,14 @@ func (client *Client) startCall(ctx context.Context, request *request) *call {
 
 func (call *call) startPolicy(request *request, now time.Duration) {
 	call.request, call.policy = request, hedging.NewCall(call.client.selector, call.class, len(request.body), now)
+	call.policy.SetWakeHandler(call.sendWakeup)
+}
+
+func (call *call) sendWakeup() {
+	select {
+	case call.wakeups <- struct{}{}:
+	default:
+	}
 }
 
 // replaceRequest restarts the schedule for request. Replies to earlier requests still arrive.
@@ -101,6 +111,7 @@ func (call *call) awaitReply(until time.Time) *reply {
 		case <-call.timer.C:
 			// A busy scheduler runs timers before the goroutines whose responses have arrived. This waits behind those.
 			runtime.Gosched()
+		case <-call.wakeups:
 		case <-call.ctx.Done():
 		}
 	}

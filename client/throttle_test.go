@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 func reportClusterOverload(retryAfter string) behaviour {
@@ -131,6 +133,67 @@ func TestThrottlingAfterAnOutageEndsAlthoughNodesStayBlocked(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startOutage returns a network that drops every request until endOutage, and then those to blockedCount of its 100 nodes.
+func startOutage(t *testing.T, blockedCount int, latency time.Duration) (network *fakeNetwork, endOutage func()) {
+	var hasRecovered atomic.Bool
+	return startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
+		if !hasRecovered.Load() || request.node < blockedCount {
+			return dropRequest
+		}
+		return respondAfter(latency, sendValue)
+	}), func() { hasRecovered.Store(true) }
+}
+
+func TestPauseOrShortOutageWithholdsNoLaterRead(t *testing.T) {
+	for _, outage := range []struct {
+		readCount int
+		interval  time.Duration
+	}{{3, 0}, {75, 20 * millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			const latency = 150 * millisecond
+			network, endOutage := startOutage(t, 10, latency)
+			network.runReads(outage.readCount, outage.interval)
+			endOutage()
+			if latencies := network.runReads(50, 0); len(latencies) != 50 || latencies[10] != latency {
+				t.Errorf("after the timeouts of %+v, 50 concurrent reads took %v, expected an answer to each and no delay of first attempts", outage, latencies)
+			}
+		})
+	}
+}
+
+func TestConcurrentReadsAfterALastingOutageAreAnsweredInTime(t *testing.T) {
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			const readCount = 200
+			network, endOutage := startOutage(t, 0, 10*millisecond)
+			network.runReads(24, 500*millisecond)
+			endOutage()
+			if answeredCount := len(network.runReads(readCount, 0)); answeredCount != readCount {
+				t.Errorf("%d of %d reads were answered", answeredCount, readCount)
+			}
+		})
+	}
+}
+
+func TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var firstAnsweredIndex atomic.Int64
+		firstAnsweredIndex.Store(math.MaxInt64)
+		network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
+			if int64(request.index) < firstAnsweredIndex.Load() {
+				return dropRequest
+			}
+			return sendValue
+		})
+		network.runReads(24, 500*millisecond)
+		firstAnsweredIndex.Store(int64(len(network.getRequests()) + 2))
+		ctx, cancel := context.WithTimeout(t.Context(), network.readTimeout)
+		defer cancel()
+		_, err := network.client.Get(ctx, "key")
+		knownbug.ExpectFailure(t, "bug-throttled-read-does-not-hedge", err)
+	})
 }
 
 // The client reads a blocked key twice for each other key, and one of those reads meets only unresponsive nodes.

@@ -1,6 +1,7 @@
 package hedging
 
 import (
+	"container/list"
 	"slices"
 	"time"
 )
@@ -82,7 +83,7 @@ func newClass(minDelay, initialDelay, maxDelay time.Duration, attemptTotals []in
 		schedule:  Schedule{EarlyRoundCount: 1, Growth: 3, MaxDelay: maxDelay},
 		hedges:    Limiter{PerCall: 0.25, PerSecond: 0.5, Capacity: 200, Balance: 32},
 		retries:   Limiter{PerCall: 0.25, PerSecond: 0.25, Balance: retryCapacity},
-		busyUntil: map[string]time.Duration{}, attemptTotals: attemptTotals,
+		busyUntil: map[string]time.Duration{}, attemptTotals: attemptTotals, throttle: throttle{waiters: list.New()},
 	}
 }
 
@@ -106,6 +107,7 @@ type Call struct {
 	// hasFreeAttempt lets one attempt bypass the limiter, which thus slows a call down but never starves it.
 	hasFreeAttempt bool
 	isAnswered     bool
+	waiter         permitWaiter
 }
 
 type attempt struct {
@@ -128,11 +130,16 @@ func NewCall(selector *Selector, class *Class, bodySize int, now time.Duration) 
 	selector.recordCall(now, bodySize)
 	class.retries.Capacity = float64(retryCapacity - 1 + selector.width)
 	class.throttle.setNodeCount(now, selector.width)
+	class.throttle.limitProbeWait(now)
 	return Call{
 		selector: selector, class: class, bodySize: bodySize, hasFreeAttempt: true,
 		createdAt: now, firstDelay: class.latency.GetTimeout(), roundStartedAt: now, wakeAt: now,
 	}
 }
+
+// SetWakeHandler sets the function that asks the owner for a StartAttempt before GetWakeTime, when another call has returned a
+// permit of the throttle. wake runs inside a method of that call, so it must not block or call any.
+func (c *Call) SetWakeHandler(wake func()) { c.waiter.wake = wake }
 
 // StartAttempt returns the node of an attempt that is due.
 func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
@@ -165,6 +172,7 @@ func (c *Call) StartAttempt(now time.Duration) (node string, isDue bool) {
 	if node, isDue = c.selectNode(now); !isDue {
 		return "", false
 	}
+	c.class.throttle.removeWaiter(&c.waiter)
 	c.class.throttle.recordAttempt(now, c.getPendingCount() > 0, c.selector.random)
 	if !c.hasFreeAttempt {
 		limiter.RecordRepeat()
@@ -193,6 +201,9 @@ func (c *Call) findWakeTime(now time.Duration) time.Duration {
 		return now + duplicatePollInterval
 	}
 	if c.isThrottled(now) {
+		if c.getPendingCount() == 0 {
+			c.class.throttle.addWaiter(&c.waiter)
+		}
 		// The newest call wakes first and takes the probe, because it has the most time left for an answer.
 		return min(c.class.throttle.nextProbeAt+(now-c.createdAt)/probeAgeDivisor, now+c.class.schedule.MaxDelay)
 	}
@@ -266,13 +277,14 @@ func (c *Call) RestartRound(at time.Duration) { c.roundStartedAt = max(c.roundSt
 func (c *Call) Finish(now time.Duration) {
 	c.class.uploadSize -= c.bodySize * c.getPendingCount()
 	c.updateDuplicateSize(0)
+	c.class.throttle.removeWaiter(&c.waiter)
 	switch {
 	case c.isAnswered:
 	case c.reserve > 0:
-		c.class.throttle.recordErrorResponse()
+		c.class.throttle.recordErrorResponse(now)
 	default:
 		if c.class.unansweredCount++; c.class.countsTimeouts && c.hasOverdueAttempt(now) {
-			c.class.throttle.recordTimeout(now)
+			c.class.throttle.recordTimeout(c.createdAt, now)
 		}
 	}
 	// A timeout below the hedge delay ends no round, and would otherwise keep the client at an unresponsive node.

@@ -103,6 +103,7 @@ type modelClient struct {
 }
 
 type modelRead struct {
+	timerCount                            int
 	client                                *modelClient
 	call                                  Call
 	startedAt                             time.Duration
@@ -187,23 +188,36 @@ func (r *modelRun) startRead(client *modelClient, isMeasured bool) {
 	if isMeasured {
 		r.callCount++
 	}
-	r.wakeRead(&modelRead{
+	read := &modelRead{
 		client: client, call: NewCall(client.selector, &client.class, 0, r.now), startedAt: r.now,
 		isMeasured: isMeasured, isInLostShard: r.hasFault() && r.random.Float64() < r.lostShardShare,
-	})
+	}
+	read.call.SetWakeHandler(func() { r.scheduleWake(read, r.now) })
+	r.wakeRead(read)
 }
 
 func (r *modelRun) wakeRead(read *modelRead) {
-	switch deadline := read.startedAt + readDeadline; {
+	switch {
 	case read.isFinished:
-	case r.now >= deadline:
+	case r.now >= read.startedAt+readDeadline:
 		r.finishRead(read)
 	default:
 		r.startAttempts(read)
-		r.scheduleEvent(min(read.call.GetWakeTime(r.now), deadline), func() {
-			r.runClientTimer(deadline, func() { r.wakeRead(read) })
-		})
+		r.scheduleWake(read, read.call.GetWakeTime(r.now))
 	}
+}
+
+// scheduleWake replaces the timer of read.
+func (r *modelRun) scheduleWake(read *modelRead, wakeAt time.Duration) {
+	read.timerCount++
+	deadline, timerNumber := read.startedAt+readDeadline, read.timerCount
+	r.scheduleEvent(min(wakeAt, deadline), func() {
+		r.runClientTimer(deadline, func() {
+			if timerNumber == read.timerCount {
+				r.wakeRead(read)
+			}
+		})
+	})
 }
 
 func (r *modelRun) finishRead(read *modelRead) {

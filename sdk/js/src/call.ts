@@ -65,7 +65,13 @@ export class Call {
     this.request = request ?? this.request;
     this.policy =
       request &&
-      new CallPolicy(this.transport.selector, this.trafficClass, request.body?.length ?? 0, performance.now());
+      new CallPolicy(
+        this.transport.selector,
+        this.trafficClass,
+        request.body?.length ?? 0,
+        performance.now(),
+        this.notifyWaiter,
+      );
   }
 
   stop(): void {

@@ -79,6 +79,35 @@ for (const [cause, handleRequest] of Object.entries<() => Response | undefined>(
   });
 }
 
+for (const [cause, { readCount, intervalMs }] of Object.entries({
+  "a pause with 3 pending reads": { readCount: 3, intervalMs: 0 },
+  "an outage of under 4 s": { readCount: 75, intervalMs: 20 },
+})) {
+  test(`${cause} withholds no later read`, async (t) => {
+    let hasRecovered = false;
+    const { client, requests, runUntilSettled } = createFakeNetwork(t, async (_, index) => {
+      await sleepFor(150);
+      return hasRecovered && index % 10 !== 0 ? createValueResponse("v") : new Promise<never>(() => {});
+    });
+    await runUntilSettled(runReads(client, readCount, intervalMs));
+    [hasRecovered, requests.length] = [true, 0];
+    const latencies = await runUntilSettled(runReads(client, 50, 0));
+    assert.equal(latencies.length, 50);
+    assert.ok(latencies[40]! < 160, `the reads took ${latencies} ms`);
+  });
+}
+
+test("concurrent reads after a lasting outage are answered within 2 s", async (t) => {
+  let hasRecovered = false;
+  const { client, runUntilSettled } = createFakeNetwork(t, async () => {
+    await sleepFor(10);
+    return hasRecovered ? createValueResponse("v") : new Promise<never>(() => {});
+  });
+  await runUntilSettled(runReads(client, 24, 500));
+  hasRecovered = true;
+  assert.equal((await runUntilSettled(runReads(client, 200, 0))).length, 200);
+});
+
 test("a late timer starts no hedge while the response waits in the event loop", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, async () => {
     await sleepFor(510);

@@ -93,10 +93,13 @@ export class CallPolicy {
     private readonly trafficClass: TrafficClass,
     private readonly bodySize: number,
     private roundStartedAt: number,
+    /** Asks the owner for a `startAttempt` before `getWakeTime`, when another call has returned a permit. */
+    private readonly wake: () => void,
   ) {
     selector.recordCall(roundStartedAt, bodySize);
     trafficClass.retries.capacity = RETRY_CAPACITY - 1 + selector.width;
     trafficClass.throttle.setNodeCount(roundStartedAt, selector.width);
+    trafficClass.throttle.limitProbeWait(roundStartedAt);
     this.createdAt = this.wakeAt = roundStartedAt;
     this.firstDelay = trafficClass.getHedgeDelay();
   }
@@ -132,6 +135,7 @@ export class CallPolicy {
     if (!node) {
       return undefined;
     }
+    this.trafficClass.throttle.waiters.delete(this.wake);
     this.trafficClass.throttle.recordAttempt(now, this.getPendingCount() > 0);
     if (!this.hasFreeAttempt) {
       limiter.recordRepeat();
@@ -242,12 +246,13 @@ export class CallPolicy {
   finish(now: number): void {
     this.trafficClass.uploadSize -= this.bodySize * this.getPendingCount();
     this.updateDuplicateSize(0);
+    this.trafficClass.throttle.waiters.delete(this.wake);
     if (!this.isAnswered && this.reserve > 0) {
-      this.trafficClass.throttle.recordErrorResponse();
+      this.trafficClass.throttle.recordErrorResponse(now);
     } else if (!this.isAnswered) {
       this.trafficClass.unansweredCount++;
       if (this.trafficClass.schedule.countsTimeouts && this.hasOverdueAttempt(now)) {
-        this.trafficClass.throttle.recordTimeout(now);
+        this.trafficClass.throttle.recordTimeout(this.createdAt, now);
       }
     }
     for (const { node, isFailed, isScored } of this.attempts) {
@@ -266,6 +271,9 @@ export class CallPolicy {
       return this.roundStartedAt;
     }
     if (this.isThrottled(now)) {
+      if (this.getPendingCount() === 0) {
+        throttle.waiters.add(this.wake);
+      }
       // The newest call wakes first and takes the probe, because it has the most time left for an answer.
       return Math.min(throttle.nextProbeAt + (now - this.createdAt) / PROBE_AGE_DIVISOR, now + schedule.maxDelay);
     }

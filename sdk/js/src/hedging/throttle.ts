@@ -3,17 +3,18 @@ export const RESPONSE_TIMEOUT_MS = 1600;
 export const SLOW_ANSWER_LATENCY_MS = 1000;
 const PERMITS_PER_NODE = 3;
 const PERMITS_PER_TIMEOUT = 2;
-const MIN_PROBE_INTERVAL_MS = 1000;
+/** The next probe is due at most this long after the start of a read. */
+const MAX_PROBE_WAIT_MS = 1600;
 const IDLE_DURATION_MS = 3000;
 
 /** The limits that follow one sign of an overload. */
 interface OverloadSign {
-  maxProbeInterval: number;
+  probeInterval: number;
   throttleDuration: number;
 }
 
-const REFUSAL_SIGN: OverloadSign = { maxProbeInterval: 1600, throttleDuration: 3000 };
-const TIMEOUT_SIGN: OverloadSign = { maxProbeInterval: 3000, throttleDuration: 9000 };
+const REFUSAL_SIGN: OverloadSign = { probeInterval: 1600, throttleDuration: 3000 };
+const TIMEOUT_SIGN: OverloadSign = { probeInterval: 3000, throttleDuration: 9000 };
 
 /**
  * Withholds attempts, first ones too, while they would only wait in a queue: of the cluster, or of the client's own
@@ -23,13 +24,16 @@ export class Throttle {
   /** From this time on, one attempt needs no permit. */
   nextProbeAt = 0;
   private probeInterval = 0;
-  private maxProbeInterval = 0;
   /** The number of permits that the balance lacks, from 0 to `capacity`. */
   private spentCount = 0;
   private capacity = PERMITS_PER_NODE;
   private overloadedUntil = 0;
   /** Keeps the throttle active after an unanswered probe. */
   private probingUntil = 0;
+  /** The time of the last timeout that found the balance full. */
+  private firstTimeoutAt = 0;
+  /** Wakes the withheld calls that have no pending attempt, the newest last. */
+  readonly waiters = new Set<() => void>();
 
   setNodeCount(now: number, count: number): void {
     const capacity = PERMITS_PER_NODE * count;
@@ -38,6 +42,10 @@ export class Throttle {
     }
     this.spentCount = Math.min(Math.max(this.spentCount, 0), capacity);
     this.capacity = capacity;
+  }
+
+  limitProbeWait(now: number): void {
+    this.nextProbeAt = Math.min(this.nextProbeAt, now + MAX_PROBE_WAIT_MS);
   }
 
   isActive(now: number): boolean {
@@ -60,17 +68,21 @@ export class Throttle {
   }
 
   recordAnswer(now: number, isPrompt: boolean): void {
-    this.returnPermits(this.isActive(now) && isPrompt ? 2 : 1);
-    this.probeInterval /= 2;
+    this.returnPermits(now, this.isActive(now) && isPrompt ? 2 : 1);
   }
 
-  recordErrorResponse(): void {
-    this.returnPermits(1);
+  recordErrorResponse(now: number): void {
+    this.returnPermits(now, 1);
   }
 
-  recordTimeout(now: number): void {
+  /** One pause or short outage ends all pending calls, so a call from before `firstTimeoutAt` activates nothing. */
+  recordTimeout(createdAt: number, now: number): void {
+    if (this.spentCount === 0) {
+      this.firstTimeoutAt = now;
+    }
     this.spentCount = Math.min(this.spentCount + PERMITS_PER_TIMEOUT, this.capacity);
-    if (this.isActive(now) || this.spentCount >= this.capacity) {
+    const isLasting = createdAt >= this.firstTimeoutAt;
+    if (this.isActive(now) || (isLasting && this.spentCount >= this.capacity)) {
       this.activateThrottle(now, TIMEOUT_SIGN);
     }
   }
@@ -80,12 +92,17 @@ export class Throttle {
     this.activateThrottle(now, REFUSAL_SIGN);
     if (!wasActive) {
       this.scheduleProbe(now);
+      this.limitProbeWait(now);
     }
   }
 
-  private returnPermits(count: number): void {
+  private returnPermits(now: number, count: number): void {
     this.spentCount = Math.max(this.spentCount - count, 0);
     this.probingUntil = 0;
+    for (const wake of [...this.waiters].slice(this.isActive(now) ? -count : 0)) {
+      this.waiters.delete(wake);
+      wake();
+    }
   }
 
   private hasPermit(isDuplicate: boolean): boolean {
@@ -94,14 +111,13 @@ export class Throttle {
 
   private activateThrottle(now: number, sign: OverloadSign): void {
     if (!this.isActive(now)) {
-      [this.spentCount, this.nextProbeAt, this.probeInterval] = [this.capacity, now, 0];
+      [this.spentCount, this.nextProbeAt] = [this.capacity, now];
     }
     this.overloadedUntil = now + sign.throttleDuration;
-    this.maxProbeInterval = sign.maxProbeInterval;
+    this.probeInterval = sign.probeInterval;
   }
 
   private scheduleProbe(now: number): void {
-    this.probeInterval = Math.min(Math.max(2 * this.probeInterval, MIN_PROBE_INTERVAL_MS), this.maxProbeInterval);
     this.nextProbeAt = now + this.probeInterval * (0.5 + Math.random());
     this.probingUntil = this.nextProbeAt + IDLE_DURATION_MS;
   }
