@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
+	"github.com/jorvik-press/shiftkv/internal/protocol/env"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
+	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
 // The first member that the refilling node asks fails in one way or another.
@@ -74,4 +77,32 @@ func TestMalformedInventoryRequestIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The node is in no group, so it cannot list its copies itself, and they exceed the largest message that needs no stream.
+func TestRefillOfSmallValuesNeedsNoStream(t *testing.T) {
+	scenario := refillScenario{nodeCount: 24, shardCount: 1, keyCount: 3000}
+	f := newFixture(t, sim.Config{
+		Seed: 1, NodeCount: scenario.nodeCount, ShardCount: scenario.shardCount,
+		Settings:          wire.Settings{EpochDuration: time.Hour, RelocationPeriod: 1000 * time.Hour, IsRelocationPaused: true},
+		GetInitialRecords: func(genesis *wire.Genesis) map[wire.NodeID][]env.Mutation { return scenario.buildRecords(t, genesis) },
+	})
+	f.RunFor(5 * time.Second)
+	node := f.getNonMembers()[0]
+	listCopies := func() []string { return f.SaveDiskImage(node).ListKeys(sim.ObjectKeyPrefix) }
+	expectedCopies := listCopies()
+	streams := dropMessages(f, func(sent message, _ wire.Value) bool {
+		return (sent.to == node || sent.from == node) && env.GetFragmentCount(len(wire.EncodeMessage(sent.Envelope))) > env.MaxFragmentCount
+	})
+	f.restartWithEmptyDisks(node)
+	f.RunFor(time.Minute)
+	var violation error
+	if count := len(listCopies()); count < len(expectedCopies) {
+		f.require(f.getReport(node).IsRefilling, "node %d lacks copies, and reports no refill", node)
+		violation = fmt.Errorf("node %d has %d of %d copies", node, count, len(expectedCopies))
+	}
+	knownbug.ExpectFailure(t, "bug-large-inventory-needs-tcp", violation)
+	f.removeRules(streams)
+	f.RunFor(20 * time.Second)
+	f.require(slices.Equal(listCopies(), expectedCopies), "node %d lacks copies although streams work again", node)
 }

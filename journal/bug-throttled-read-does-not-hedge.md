@@ -1,0 +1,32 @@
+# A throttled read does not hedge
+
+Open, in part. **Found by** an independent test of the clients' throttle, with the Go client, 100 scripted nodes and virtual time.
+
+**Symptom.** The first throttle withheld reads that a healthy cluster would have answered. The table has the share of reads that missed 2 s, with round trips of
+10 and 150 ms. The client before the throttle missed none of the first four rows.
+
+| Case | Blocked nodes | First throttle | Now |
+|---|---|---|---|
+| 3 pending reads time out, then 50 start at once | none | 17%, 33% | 0 |
+| | 10% | 28%, 41% | 0 |
+| 50 reads a second, in the 10 s after an outage of 3 s | none | 6%, 12% | 0 |
+| | 10% | 5%, 14% | 0 |
+| 2 or 50 reads a second, in the 10 s after an outage of 12 s | none | not measured | 0 to 0.7% |
+| | 10% | not measured | 0.1 to 3.5% |
+
+**Causes and fixes.** Each row includes those above it. The model's `slow-link-recovery` has 3,500 apps behind one link, and collapses if they send too much.
+
+| Change | Gain | Cost in the model |
+|---|---|---|
+| A returned permit wakes a read. They had polled every 400 ms, so most permits exceeded the balance's capacity. | No miss in the first row | None |
+| A probe is due within 1.6 s of a read's start. It had taken up to 4.5 s. | `recovery` and `network-recovery` miss a read on 0 of 20 seeds, instead of 8. | None on 10 seeds |
+| Timeouts that overlap the first one activate nothing. | No miss in the first four rows | `slow-link-recovery` collapses on 8 of 24 seeds. |
+| The probes' interval starts at its maximum, instead of doubling from 1 s. | It collapses on 0 of 24. | |
+
+Charging no permit for an overlapping timeout made it collapse on 5 of 5 seeds. Three permits for a timeout still left 3 of 24.
+
+**What is open.** After an outage of over 4 s, a read gets one or two probes and no hedge. It misses 2 s if they reach blocked nodes, or if the probe is late and the
+round trip long. A small app cannot tell that outage from a link that its neighbours fill, where the hedges sustain the collapse.
+
+**Tests.** `TestPauseOrShortOutageWithholdsNoLaterRead` and `TestConcurrentReadsAfterALastingOutageAreAnsweredInTime` fail without the fixes, as do their JavaScript
+equivalents. `TestFirstReadAfterALastingOutageHedgesAroundBlockedNodes` is an expected failure.
