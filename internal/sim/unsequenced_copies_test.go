@@ -77,18 +77,34 @@ func TestCopyOfALateReferenceIsRefilled(t *testing.T) {
 // The refill has passed the key when its reference commits. A later copy sequence of the same process has committed
 // before, so no comparison reveals that reference.
 func TestRefillBeforeTheSecondComparisonIsRepeated(t *testing.T) {
-	f := startFixture(t, newCopiesConfig(10))
-	f.RunFor(verificationTimeout)
-	node := f.getNonMembers()[0]
-	rollBackDisk := f.saveDisks(node)
-	write, command := f.holdWrite(f.getNonMembers()[1])
-	later := f.save(f.NewPut(1, objectSize))
-	rollBackDisk()
-	f.RunFor(10 * time.Second)
-	f.require(!f.getReport(node).IsRefilling && slices.Contains(f.listNodesWithValue(later), node), "node %d has not refilled", node)
-	f.require(f.propose(command) == wire.StatusApplied, "the write was not applied")
-	f.RunFor(verificationTimeout)
-	f.requireListedCopies([]*sim.Write{write, later}, 10)
+	for _, restartsBeforeRepeat := range []bool{false, true} {
+		t.Run(fmt.Sprintf("restartsBeforeRepeat=%t", restartsBeforeRepeat), func(t *testing.T) {
+			f := startFixture(t, newCopiesConfig(10))
+			f.RunFor(verificationTimeout)
+			node := f.getNonMembers()[0]
+			rollBackDisk := f.saveDisks(node)
+			write, command := f.holdWrite(f.getNonMembers()[1])
+			later := f.save(f.NewPut(1, objectSize))
+			rollBackDisk()
+			f.RunFor(10 * time.Second)
+			f.require(!f.getReport(node).IsRefilling && slices.Contains(f.listNodesWithValue(later), node), "node %d has not refilled", node)
+			f.require(f.propose(command) == wire.StatusApplied, "the write was not applied")
+			if restartsBeforeRepeat {
+				// This write syncs all that the process has stored.
+				f.save(f.NewPut(2, objectSize))
+				f.Restart(node)
+			}
+			f.RunFor(verificationTimeout)
+			f.requireListedCopies([]*sim.Write{write, later}, 10)
+
+			f.RunFor(verificationTimeout)
+			f.save(f.NewPut(2, objectSize))
+			inventories := recordMessages[*wire.InventoryRequest](f, nil)
+			f.Restart(node)
+			f.RunFor(verificationTimeout)
+			f.require(len(inventories.messages) == 0, "a restart after the repeat sent %d InventoryRequests, expected none", len(inventories.messages))
+		})
+	}
 }
 
 // The first disk has an uncommitted copy sequence, and returns after an empty disk has taken a copy in its place.

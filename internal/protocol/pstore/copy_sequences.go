@@ -32,6 +32,8 @@ type shardState struct {
 	wire.HolderState
 	isVerified bool
 	isFinished bool
+	// hasRefillEnded overrides NeedsRefill in this process, between EndRefill and ConfirmRefill.
+	hasRefillEnded bool
 	// firstSequence is wire.CopySequence.FirstSequence, or zero if the next copy sequence is the first.
 	firstSequence uint64
 	// pendingGap is added once, to the next copy sequence.
@@ -68,12 +70,24 @@ func (state *shardState) getMutation() env.Mutation {
 func (s *Store) IsVerified(shard wire.ShardID) bool { return s.shards[shard].isVerified }
 
 // NeedsRefill reports whether the disk is known to be older than the references of shard.
-func (s *Store) NeedsRefill(shard wire.ShardID) bool { return s.shards[shard].NeedsRefill }
+func (s *Store) NeedsRefill(shard wire.ShardID) bool {
+	return s.shards[shard].NeedsRefill && !s.shards[shard].hasRefillEnded
+}
 
 // SetNeedsRefill stores the result of NeedsRefill.
 func (s *Store) SetNeedsRefill(shard wire.ShardID, needsRefill bool) {
-	s.shards[shard].NeedsRefill = needsRefill
+	s.shards[shard].NeedsRefill, s.shards[shard].hasRefillEnded = needsRefill, false
 	s.endpoint.Disk.Write([]env.Mutation{s.shards[shard].getMutation()}, nil)
+}
+
+// EndRefill clears NeedsRefill only for this process. A restart before ConfirmRefill repeats the refill.
+func (s *Store) EndRefill(shard wire.ShardID) { s.shards[shard].hasRefillEnded = true }
+
+// ConfirmRefill stores the effect of EndRefill, if there is one.
+func (s *Store) ConfirmRefill(shard wire.ShardID) {
+	if s.shards[shard].hasRefillEnded {
+		s.SetNeedsRefill(shard, false)
+	}
 }
 
 // VerifySequence compares the disk with the sequence of this node's newest committed copy sequence in shard.

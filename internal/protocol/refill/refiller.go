@@ -252,11 +252,18 @@ func (r *Refiller) finishScan(s *scan) {
 	delete(r.scans, s.shard)
 	// The shard stays reported through the repeat, but the node's readiness does not wait for it.
 	r.addRanges(s.shard, min(s.purpose, purposeCheck), r.takeEarlyRanges(s.shard)...)
-	if s.purpose != purposeRefill {
-		return
+	if s.purpose == purposeRefill {
+		r.finishRefill(s.shard)
 	}
-	r.objects.SetNeedsRefill(s.shard, false)
-	r.stall.removeShard(s.shard)
+	// The ranges to repeat are only in memory, so the disk keeps its flag until they are done.
+	if r.scans[s.shard] == nil && len(r.earlyRanges[s.shard]) == 0 {
+		r.objects.ConfirmRefill(s.shard)
+	}
+}
+
+func (r *Refiller) finishRefill(shard wire.ShardID) {
+	r.objects.EndRefill(shard)
+	r.stall.removeShard(shard)
 	if r.refillCount--; r.refillCount == 0 {
 		r.endpoint.Logger.Info("the data directory has been refilled")
 		r.OnRefilled()
