@@ -29,12 +29,12 @@ export async function startResettingNode() {
       if (request.method === "OPTIONS") {
         response.writeHead(204).end();
       } else if (writeCount === 1) {
-        response.end(JSON.stringify({ outcome: "saved", version: "1" }));
+        response.end(JSON.stringify({ outcome: "saved", version: "1", write_id: writeIds.at(-1) }));
       } else if (writeCount === 2) {
         request.socket.resetAndDestroy();
       } else {
         response.writeHead(401, { "Shiftkv-Problem": "urn:shiftkv:problem:unauthenticated" });
-        response.end(JSON.stringify({ outcome: "not_attempted" }));
+        response.end(JSON.stringify({ outcome: "not_attempted", write_id: writeIds.at(-1) }));
       }
     }),
   );
