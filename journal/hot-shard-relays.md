@@ -92,6 +92,22 @@ Two rules came from these runs:
 - After each move of the attack, two reads of every coordinator went to one relay. A coordinator that has seen runs in 8 ranges now shares every range,
   which halved the pending reads, from about 20,000 to 10,000.
 
+### Real processes
+
+`hot-shard.yaml` has not passed with this design. Every run shared its 32 cores with other jobs, and its state is so small that replicas had no trouble with it.
+
+| Code; nodes; seed | Machine busy | Valid | Missed reads | A3 | CPU a read |
+|---|---|---|---|---|---|
+| `59e8f4e`; 256; 101, on 20 cores | 88% | No | 595,960, from 8 s before the attack to the end | 5.53 | 622 µs |
+| `59e8f4e`; 128; 101, on 20 cores | 74% | Yes | 1,045 | 2.06 | 818 µs |
+| Its parent; the same | 85% | No | 57,625 | 1.98 | 733 µs |
+| `c932216`; 256; 101 | 79% | No | 5,398, in the first 11 s of the attack | 2.25 | 771 µs |
+| The parent of `59e8f4e`; the same | 75% | No | 1,982, in the first 5 s | 2.27 | 804 µs |
+| `c932216`; 256; 102 | 75% | Yes | **1,904** of 1,137,058, from 16 to 22 s into the attack | 2.50 | 818 µs |
+
+In the last run all five shards missed reads at once, and most slow attempts were refusals for congestion. That suggests that the machine was saturated, but
+what started it is not established. These runs do not show whether relays or replicas do better on a saturated machine.
+
 ## What it costs
 
 `TestMeasureReads` at 3, 16, 64 and 256 nodes, with and without a block, has the same median within 0.1 ms and the same requests a read within 2%.
