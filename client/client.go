@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
@@ -46,7 +47,7 @@ type Config struct {
 	TLSConfig *tls.Config
 	// LocalAddress is the source address of connections. DialContext overrides it.
 	LocalAddress netip.Addr
-	// DialContext opens TCP connections. The default is a net.Dialer.
+	// DialContext opens TCP connections, and resolves names. By default, the client tries every address of a name.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// DisableKeepAlives opens a new connection for every attempt.
 	DisableKeepAlives bool
@@ -73,6 +74,8 @@ type Client struct {
 	lifetime  context.Context
 	cancel    context.CancelFunc
 	cluster   clusterBinding
+	// resolver is nil if Config.DialContext resolves names.
+	resolver *failover.Resolver
 	// importLimit, unless zero, limits the entries of an import request.
 	importLimit atomic.Int64
 	// scanLimit, unless zero, is the length of the next page of Scan.
@@ -108,16 +111,17 @@ func New(config Config) (client *Client, err error) {
 	} else if len(config.Endpoints) > 0 {
 		return nil, errors.New("set either EndpointList or Endpoints, not both")
 	}
+	var resolver *failover.Resolver
 	if config.DialContext == nil {
 		// TCP keep-alive probes cost system calls on every connection, and every attempt has a deadline.
 		dialer := &net.Dialer{KeepAlive: -1}
 		if config.LocalAddress.IsValid() {
 			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(config.LocalAddress, 0))
 		}
-		config.DialContext = dialer.DialContext
+		config.DialContext, resolver = dialer.DialContext, new(failover.Resolver)
 	}
 	client = &Client{
-		config: config, createdAt: time.Now(), list: list, endpoints: map[string]*endpoint{},
+		config: config, resolver: resolver, createdAt: time.Now(), list: list, endpoints: map[string]*endpoint{},
 		selector: hedging.NewSelector(list.urls, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		reads:    hedging.NewReadClass(), writes: hedging.NewWriteClass(),
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
@@ -44,7 +45,7 @@ func (client *Client) discoverClusterID() error {
 			endpoint := client.getEndpoint(urls[index])
 			client.mutex.Unlock()
 			probe := &reply{index: position, request: &request{method: http.MethodHead, target: publicapi.LivenessPath}}
-			endpoint.send(call, probe, dialTimeout)
+			endpoint.send(call, probe, failover.ConnectTimeout)
 			probes <- probe
 		}()
 	}

@@ -14,15 +14,12 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
-const (
-	// maxConnections limits the attempts in progress at one node. Further ones wait.
-	maxConnections = 256
-	// dialTimeout allows TCP one retransmission of SYN, and includes the TLS handshake.
-	dialTimeout = 3 * time.Second
-)
+// maxConnections limits the attempts in progress at one node. Further ones wait.
+const maxConnections = 256
 
 var errCallStopped = errors.New("the call has ended")
 
@@ -33,32 +30,19 @@ var (
 
 // endpoint exchanges HTTP/1.1 messages with one node. It never resends: that would hide an attempt that may have been delivered.
 type endpoint struct {
-	client    *Client
-	url       string
-	base      *url.URL
-	tlsConfig *tls.Config
-	pool      connectionPool
-	pending   pendingAttempts
-	slots     chan struct{}
+	client  *Client
+	url     string
+	base    *url.URL
+	dialer  *failover.Dialer
+	pool    connectionPool
+	pending pendingAttempts
+	slots   chan struct{}
 }
 
 func newEndpoint(client *Client, text string) *endpoint {
 	base, _ := url.Parse(text) // An EndpointList holds only valid URLs.
-	created := &endpoint{client: client, url: text, base: base, slots: make(chan struct{}, maxConnections)}
-	if base.Scheme == "https" {
-		created.tlsConfig = newTLSConfig(client.config.TLSConfig, base.Hostname())
-	}
-	return created
-}
-
-// newTLSConfig gives each endpoint its own session cache: a cache is keyed by host name, but nodes on one
-// host do not share ticket keys.
-func newTLSConfig(template *tls.Config, hostname string) *tls.Config {
-	config := cmp.Or(template, &tls.Config{MinVersion: tls.VersionTLS12}).Clone()
-	config.ServerName = cmp.Or(config.ServerName, hostname)
-	config.NextProtos = []string{"http/1.1"}
-	config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
-	return config
+	network := failover.Network{Resolver: client.resolver, DialContext: client.config.DialContext, TLSConfig: client.config.TLSConfig}
+	return &endpoint{client: client, url: text, base: base, dialer: network.NewDialer(base), slots: make(chan struct{}, maxConnections)}
 }
 
 // send transmits reply.request at most once, and stores the result in reply.
@@ -131,7 +115,7 @@ func (endpoint *endpoint) acquireConnection(call *call, timeout time.Duration) (
 	if connection = endpoint.pool.takeConnection(); connection != nil {
 		return connection, nil
 	}
-	if connection, err = endpoint.dialNode(min(timeout, dialTimeout)); err != nil {
+	if connection, err = endpoint.dialNode(call, timeout); err != nil {
 		return nil, err
 	}
 	if !call.isStopped() {
@@ -145,28 +129,14 @@ func (endpoint *endpoint) acquireConnection(call *call, timeout time.Duration) (
 	return nil, errCallStopped
 }
 
-func (endpoint *endpoint) dialNode(timeout time.Duration) (net.Conn, error) {
+// dialNode gives a hedge another address of the name than the attempts that its call still waits for.
+func (endpoint *endpoint) dialNode(call *call, timeout time.Duration) (net.Conn, error) {
+	for _, connection := range endpoint.pending.listConnections(call) {
+		endpoint.dialer.AvoidAddress(connection.RemoteAddr().String())
+	}
 	ctx, cancel := context.WithTimeout(endpoint.client.lifetime, timeout)
 	defer cancel()
-	defaultPort := "80"
-	if endpoint.tlsConfig != nil {
-		defaultPort = "443"
-	}
-	connection, err := endpoint.client.config.DialContext(ctx, "tcp", net.JoinHostPort(endpoint.base.Hostname(), cmp.Or(endpoint.base.Port(), defaultPort)))
-	// After an orderly close the kernel keeps retransmitting an abandoned request, which prolongs the overload
-	// that made it time out. A reset discards it. If the option cannot be set, only that benefit is lost.
-	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP && err == nil {
-		_ = tcpConnection.SetLinger(0)
-	}
-	if err != nil || endpoint.tlsConfig == nil {
-		return connection, err
-	}
-	tlsConnection := tls.Client(connection, endpoint.tlsConfig)
-	if err := tlsConnection.HandshakeContext(ctx); err != nil {
-		_ = connection.Close()
-		return nil, err
-	}
-	return tlsConnection, nil
+	return endpoint.dialer.Dial(ctx)
 }
 
 // isOverloadAlert reports whether a node has ended a handshake with publicapi.OverloadAlert. crypto/tls returns a received

@@ -46,6 +46,17 @@ func (pending *pendingAttempts) removeAttempt(attempt *pendingAttempt, hasRespon
 	pending.attempts = slices.Delete(pending.attempts, index, index+1)
 }
 
+func (pending *pendingAttempts) listConnections(call *call) (connections []net.Conn) {
+	pending.mutex.Lock()
+	defer pending.mutex.Unlock()
+	for _, attempt := range pending.attempts {
+		if attempt.call == call {
+			connections = append(connections, attempt.connection)
+		}
+	}
+	return connections
+}
+
 // expireLosingAttempts times out each attempt whose call has ended with another's answer.
 func (pending *pendingAttempts) expireLosingAttempts() {
 	pending.mutex.Lock()

@@ -2,11 +2,10 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/hedging"
 )
@@ -61,11 +60,7 @@ type reply struct {
 }
 
 // isRejection reports whether every other node would respond with the same client error.
-func (reply *reply) isRejection() bool {
-	return reply.problem != nil && reply.status/100 == 4 && reply.status != http.StatusRequestTimeout &&
-		reply.status != http.StatusTooManyRequests && reply.status != http.StatusMisdirectedRequest &&
-		!errors.Is(reply.problem, publicapi.ErrUnknownPath) && !errors.Is(reply.problem, publicapi.ErrSizeMismatch)
-}
+func (reply *reply) isRejection() bool { return failover.IsRejection(reply.problem, reply.status) }
 
 func (reply *reply) isShardFull() bool {
 	return reply.problem != nil && reply.problem.Type == publicapi.ErrShardFull.Type

@@ -1,87 +1,163 @@
 package connection
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
 const (
+	// AdminAttemptTimeout exceeds the time that a node spends on an action.
+	AdminAttemptTimeout = 25 * time.Second
+	// The delay between two attempts doubles within these bounds.
+	minRetryDelay, maxRetryDelay = 125 * time.Millisecond, 2 * time.Second
+	// maxMisconfiguredAttempts allows for one misconfigured node behind a load balancer.
+	maxMisconfiguredAttempts = 4
+
 	// adminProbeTimeout covers a node that first waits for an unavailable system shard.
 	adminProbeTimeout = 6 * time.Second
 	// adminProbeInterval is the delay before the next node is probed too.
 	adminProbeInterval = 50 * time.Millisecond
 	// maxAdminProbes is the number of probes after which an answer, or a refusal of the token, ends the search.
 	maxAdminProbes = 16
+	// failedNodeProbeDelay lets the other nodes answer first.
+	failedNodeProbeDelay = 500 * time.Millisecond
 )
 
-type adminProbe struct {
+var errNotServing = errors.New("the node is not ready, is draining, or does not reach the system shard")
+
+// adminNode is what the calls of one command know about one of AdminURLs.
+type adminNode struct {
 	client *adminapi.Client
-	// isServing means that the node is ready, is not draining, and reaches the system shard.
-	isServing bool
-	err       error
+	// hasFailed describes the last attempt. A node can pass the probe, and fail every action.
+	hasFailed atomic.Bool
 }
 
-// ConnectAdmin returns a client for one of AdminURLs. Given several, it probes them in random order for a
-// node that is serving, and settles for one that answers.
-func (settings Settings) ConnectAdmin(ctx context.Context) (*adminapi.Client, error) {
-	clients, err := settings.NewAdminClients()
+func (settings Settings) withNewAdminNodes() Settings {
+	settings.getAdminNodes = sync.OnceValues(func() (nodes []*adminNode, _ error) {
+		clients, err := settings.NewAdminClients()
+		for _, client := range clients {
+			nodes = append(nodes, &adminNode{client: client})
+		}
+		return nodes, err
+	})
+	return settings
+}
+
+// WithAdminClient returns settings with which CallAdmin uses only client, for requests that need the state of one node.
+func (settings Settings) WithAdminClient(client *adminapi.Client) Settings {
+	nodes := []*adminNode{{client: client}}
+	settings.getAdminNodes = func() ([]*adminNode, error) { return nodes, nil }
+	return settings
+}
+
+// CallAdmin runs call with the client of a node, and repeats it until Timeout while another attempt can succeed. It passes
+// the first such error to reportRetry. Attempts never overlap, and each action in one gets a new ticket, so a delayed request
+// of an earlier attempt cannot undo a later action.
+func CallAdmin[Result any](ctx context.Context, settings Settings, reportRetry func(error), call func(*adminapi.Client, context.Context) (Result, error)) (result Result, _ error) {
+	nodes, err := settings.getAdminNodes()
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	if len(clients) == 1 {
-		return clients[0], nil
+	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
+	defer cancel()
+	var previousError error
+	misconfiguredCount := 0
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		result, err = runAdminAttempt(ctx, nodes, call)
+		if failover.IsMisconfiguration(err) {
+			misconfiguredCount++
+		} else {
+			misconfiguredCount = 0
+		}
+		// The attempt that the timeout cuts off says nothing of the cause.
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && previousError != nil {
+			return result, fmt.Errorf("%w; the previous attempt: %w", err, previousError)
+		}
+		if !adminapi.IsNodeFailure(err) || misconfiguredCount == maxMisconfiguredAttempts || ctx.Err() != nil {
+			return result, err
+		}
+		if previousError == nil {
+			reportRetry(err)
+		}
+		select {
+		case <-ctx.Done():
+			return result, err
+		case <-time.After(delay):
+			previousError = err
+		}
+	}
+}
+
+func runAdminAttempt[Result any](ctx context.Context, nodes []*adminNode, call func(*adminapi.Client, context.Context) (Result, error)) (result Result, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, AdminAttemptTimeout)
+	defer cancel()
+	node, err := selectAdminNode(ctx, nodes)
+	if err != nil {
+		return result, err
+	}
+	defer node.client.Close()
+	result, err = call(node.client, ctx)
+	node.hasFailed.Store(adminapi.IsNodeFailure(err))
+	return result, err
+}
+
+// selectAdminNode probes several nodes in random order for one that is serving, and settles for one that answers.
+func selectAdminNode(ctx context.Context, nodes []*adminNode) (*adminNode, error) {
+	if len(nodes) == 1 {
+		return nodes[0], nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	probes := make(chan adminProbe, len(clients))
-	for position, index := range rand.Perm(len(clients)) {
-		timer := time.AfterFunc(time.Duration(position)*adminProbeInterval, func() { probes <- probeNode(ctx, clients[index]) })
-		defer timer.Stop()
+	var fallback atomic.Pointer[adminNode]
+	var refusalCount atomic.Int32
+	order := rand.Perm(len(nodes))
+	selected, _, errs := failover.Race(ctx, len(nodes), adminProbeInterval, func(ctx context.Context, position int) (*adminNode, error) {
+		node := nodes[order[position]]
+		err := node.probeStatus(ctx)
+		if errors.Is(err, errNotServing) && fallback.CompareAndSwap(nil, node) {
+			time.AfterFunc(maxAdminProbes*adminProbeInterval, cancel)
+		} else if errors.Is(err, publicapi.ErrUnauthenticated) && refusalCount.Add(1) == maxAdminProbes {
+			cancel()
+		}
+		return node, err
+	}, func(node *adminNode) { node.client.Close() })
+	if selected = cmp.Or(selected, fallback.Load()); selected != nil {
+		return selected, nil
 	}
-	return selectAdminClient(ctx, probes, len(clients))
+	// One wrong URL must not end the attempts while another may recover.
+	if err := failover.SelectError(errs...); !failover.IsMisconfiguration(err) || !slices.ContainsFunc(errs, adminapi.IsTransient) {
+		return nil, err
+	}
+	return nil, failover.SelectError(slices.DeleteFunc(errs, failover.IsMisconfiguration)...)
 }
 
-// selectAdminClient gives the other nodes the time of maxAdminProbes probes to improve on the first answer.
-func selectAdminClient(ctx context.Context, probes <-chan adminProbe, probeCount int) (*adminapi.Client, error) {
-	best := adminProbe{err: context.DeadlineExceeded}
-	var searchEnded <-chan time.Time
-	for resultCount := range probeCount {
+func (node *adminNode) probeStatus(ctx context.Context) error {
+	if node.hasFailed.Load() {
 		select {
 		case <-ctx.Done():
-			return best.client, best.err
-		case <-searchEnded:
-			return best.client, best.err
-		case probe := <-probes:
-			// An answer says more than a refusal, and the refusal of one node more than the timeout of another.
-			_, hasRefusal := errors.AsType[*publicapi.Problem](best.err)
-			if probe.isServing || best.err != nil && (probe.err == nil || !hasRefusal) {
-				best = probe
-			}
-		}
-		if best.isServing || resultCount >= maxAdminProbes && errors.Is(best.err, publicapi.ErrUnauthenticated) {
-			break
-		}
-		if best.err == nil && searchEnded == nil {
-			searchEnded = time.After(maxAdminProbes * adminProbeInterval)
+		case <-time.After(failedNodeProbeDelay):
 		}
 	}
-	return best.client, best.err
-}
-
-func probeNode(ctx context.Context, client *adminapi.Client) adminProbe {
 	ctx, cancel := context.WithTimeout(ctx, adminProbeTimeout)
 	defer cancel()
-	defer client.Close()
-	status, err := client.GetNodeStatus(ctx)
-	if err != nil {
-		return adminProbe{err: err}
+	status, err := node.client.GetNodeStatus(ctx)
+	isDraining := slices.ContainsFunc(status.Nodes, func(entry adminapi.Node) bool { return entry.ID == status.ID && entry.IsDraining })
+	if err == nil && (!status.IsReady || isDraining || status.IsPlacementOmitted) {
+		err = errNotServing
 	}
-	isDraining := slices.ContainsFunc(status.Nodes, func(node adminapi.Node) bool { return node.ID == status.ID && node.IsDraining })
-	return adminProbe{client: client, isServing: status.IsReady && !isDraining && !status.IsPlacementOmitted}
+	if err != nil {
+		node.client.Close()
+	}
+	return err
 }

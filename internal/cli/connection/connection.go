@@ -17,6 +17,7 @@ import (
 
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 )
 
@@ -68,7 +69,8 @@ type Settings struct {
 	Timeout   time.Duration
 
 	getToken             func() (string, error)
-	tlsConfig            *tls.Config
+	getAdminNodes        func() ([]*adminNode, error)
+	network              failover.Network
 	allowPlaintextTokens bool
 }
 
@@ -83,6 +85,7 @@ func (flags *Flags) Load() (Settings, error) {
 	}
 	settings := Settings{
 		Endpoints: flags.endpoints, AdminURLs: flags.adminURLs, Timeout: flags.timeout, allowPlaintextTokens: flags.allowPlaintextTokens,
+		network: failover.Network{Resolver: new(failover.Resolver)},
 	}
 	var cluster client.ClusterFile
 	var err error
@@ -111,9 +114,9 @@ func (flags *Flags) Load() (Settings, error) {
 		return Settings{}, err
 	}
 	if flags.caFile != "" {
-		settings.tlsConfig, err = loadTLSConfig(flags.caFile)
+		settings.network.TLSConfig, err = loadTLSConfig(flags.caFile)
 	}
-	return settings, err
+	return settings.withNewAdminNodes(), err
 }
 
 func loadEndpointList(path string) (*client.EndpointList, error) {
@@ -196,7 +199,7 @@ func (settings Settings) newClient(token string) (*client.Client, error) {
 	}
 	return client.New(client.Config{
 		Endpoints: settings.Endpoints, ClusterID: settings.ClusterID, Token: token,
-		TLSConfig: settings.tlsConfig, AllowPlaintextTokens: settings.allowPlaintextTokens,
+		TLSConfig: settings.network.TLSConfig, AllowPlaintextTokens: settings.allowPlaintextTokens,
 	})
 }
 
@@ -206,11 +209,11 @@ func (settings Settings) GetToken() (string, error) { return settings.getToken()
 // WithToken returns settings that use token.
 func (settings Settings) WithToken(token string) Settings {
 	settings.getToken = func() (string, error) { return token, nil }
-	return settings
+	return settings.withNewAdminNodes()
 }
 
-// GetTLSConfig returns the configuration that trusts --ca-file, or nil for the system's authorities.
-func (settings Settings) GetTLSConfig() *tls.Config { return settings.tlsConfig }
+// GetNetwork returns the resolver of this command, and the TLS configuration of --ca-file.
+func (settings Settings) GetNetwork() failover.Network { return settings.network }
 
 // NewAdminClients returns a client for each of AdminURLs.
 func (settings Settings) NewAdminClients() ([]*adminapi.Client, error) {
@@ -221,7 +224,7 @@ func (settings Settings) NewAdminClients() ([]*adminapi.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := []adminapi.Option{adminapi.WithTLSConfig(settings.tlsConfig)}
+	options := []adminapi.Option{adminapi.WithTLSConfig(settings.network.TLSConfig), adminapi.WithResolver(settings.network.Resolver), adminapi.WithLossDetection()}
 	if settings.allowPlaintextTokens {
 		options = append(options, adminapi.WithPlaintextTokens())
 	}

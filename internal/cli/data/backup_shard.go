@@ -11,6 +11,7 @@ import (
 	"github.com/jorvik-press/shiftkv/client"
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
+	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -41,14 +42,12 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	if summary.ClusterID == cluster.Sharding.ClusterID {
 		restore.BackupVersion, restore.BackupFinishedAt = wire.Version(summary.ShardVersions[int(shard)]), wire.NewTimestamp(summary.FinishedAt)
 	}
-	admin, err := connectAdmin(ctx, flags, cluster)
+	settings, err := flags.connection.Load()
 	if err != nil {
 		return err
 	}
-	defer admin.Close()
-	err = cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
-		restore, err = adminapi.StartRestore.Send(ctx, admin, restore)
-		return err
+	restore, err = connection.CallAdmin(ctx, settings, newRetryReporter(command), func(admin *adminapi.Client, ctx context.Context) (adminapi.ShardRestore, error) {
+		return adminapi.StartRestore.Send(ctx, admin, restore)
 	})
 	if err != nil {
 		return fmt.Errorf("start the restore of shard %d: %w", shard, err)
@@ -76,7 +75,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 	}
 	if err == nil {
 		fmt.Fprintln(command.ErrOrStderr(), "Waiting until the leases of the removed nodes have expired. If a writer's clock was ahead, that adds up to 5 minutes.")
-		err = finishShardRestore(ctx, cluster, admin, restore)
+		err = finishShardRestore(ctx, settings, newRetryReporter(command), restore)
 	}
 	if err != nil {
 		return fmt.Errorf("shard %d refuses clients until this command succeeds: %w", shard, err)
@@ -108,26 +107,20 @@ func describeLostRanges(ranges backup.LostRanges) string {
 	return "These pages or values had no copy left. Their unreadable keys now have the backup's values, or are absent if it lacks them:\n" + ranges.FormatLines()
 }
 
-func connectAdmin(ctx context.Context, flags *importFlags, cluster bulk.Cluster) (admin *adminapi.Client, err error) {
-	settings, err := flags.connection.Load()
-	if err != nil {
-		return nil, err
-	}
-	err = cluster.RunRequest(ctx, func(ctx context.Context) (err error) {
-		admin, err = settings.ConnectAdmin(ctx)
-		return err
-	})
-	return admin, err
-}
-
-func finishShardRestore(ctx context.Context, cluster bulk.Cluster, admin *adminapi.Client, restore adminapi.ShardRestore) error {
-	for {
-		restore.Time = wire.NewTimestamp(time.Now())
-		err := cluster.RunRequest(ctx, func(ctx context.Context) error {
+// finishShardRestore keeps to one node while that answers, because each node measures the wait for the leases by itself.
+func finishShardRestore(ctx context.Context, settings connection.Settings, reportRetry func(error), restore adminapi.ShardRestore) error {
+	for current, isPinned := settings, false; ; {
+		admin, err := connection.CallAdmin(ctx, current, reportRetry, func(admin *adminapi.Client, ctx context.Context) (*adminapi.Client, error) {
+			restore.Time = wire.NewTimestamp(time.Now())
 			_, err := adminapi.FinishRestore.Send(ctx, admin, restore)
-			return err
+			return admin, err
 		})
-		if !errors.Is(err, adminapi.ErrFencePending) {
+		switch {
+		case errors.Is(err, adminapi.ErrFencePending):
+			current, isPinned = settings.WithAdminClient(admin), true
+		case isPinned && adminapi.IsTransient(err):
+			current, isPinned = settings, false
+		default:
 			return err
 		}
 	}

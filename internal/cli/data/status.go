@@ -1,7 +1,6 @@
 package data
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
 	"github.com/jorvik-press/shiftkv/internal/server/safety"
@@ -41,7 +41,7 @@ cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
 	maxExposureAge := command.Flags().Duration("max-exposure-age", 0, "with --check, warn if the advisory exposure age exceeds this")
 	showsAllShards := command.Flags().Bool("shards", false, "list healthy shards too")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		status, err := fetchStatus(command.Context(), flags)
+		status, err := fetchStatus(command, flags)
 		switch {
 		case errors.Is(err, adminapi.ErrNodeIsolated) && *isCheck:
 			return exitError{err, checkCritical}
@@ -62,19 +62,16 @@ cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
 	return command
 }
 
-func fetchStatus(ctx context.Context, flags *commonFlags) (adminapi.ClusterStatus, error) {
+func newRetryReporter(command *cobra.Command) func(error) {
+	return func(err error) { fmt.Fprintf(command.ErrOrStderr(), "Retrying: %v\n", err) }
+}
+
+func fetchStatus(command *cobra.Command, flags *commonFlags) (adminapi.ClusterStatus, error) {
 	settings, err := flags.connection.Load()
 	if err != nil {
 		return adminapi.ClusterStatus{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
-	defer cancel()
-	admin, err := settings.ConnectAdmin(ctx)
-	if err != nil {
-		return adminapi.ClusterStatus{}, err
-	}
-	defer admin.Close()
-	return admin.GetStatusWithRecentHealth(ctx)
+	return connection.CallAdmin(command.Context(), settings, newRetryReporter(command), (*adminapi.Client).GetStatusWithRecentHealth)
 }
 
 // isDegraded ignores a missing leader, which every rotation causes for a moment.

@@ -78,6 +78,10 @@ func runOwnRemoval(t *testing.T, stopsDuringRequest bool) error {
 			if id == 1 && isRemoved.Load() {
 				panic(http.ErrAbortHandler)
 			}
+			if request.URL.Path == adminapi.TicketPath {
+				_ = json.NewEncoder(writer).Encode(adminapi.Ticket{}) // The client may have cancelled.
+				return
+			}
 			if request.URL.Path == adminapi.RemoveNodes.Path {
 				if !isRemoved.Swap(true) && stopsDuringRequest {
 					time.AfterFunc(3*time.Second, cancel) // This replaces the wait for --timeout.

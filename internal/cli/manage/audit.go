@@ -35,7 +35,7 @@ the replicated log has evicted a part of the requested period, and 1 if it could
 	isJSON := command.Flags().Bool("json", false, "print each action as a line of JSON")
 	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
 		replicated, readErr := callAdmin(ctx, s, (*adminapi.Client).GetClusterAuditLog)
-		if readErr != nil && !isTransient(readErr) {
+		if readErr != nil && !adminapi.IsTransient(readErr) {
 			return readErr
 		}
 		fileEntries, err := s.readAuditFiles(ctx)

@@ -70,11 +70,11 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 
 func (s *session) salvageBackup(ctx context.Context, path string, survivorIDs []wire.NodeID, survivors backup.Survivors) (_ backup.Summary, err error) {
 	// The proof of access and the cached states are those of one node.
-	s.pinnedClient, err = callAdmin(ctx, s, func(admin *adminapi.Client, _ context.Context) (*adminapi.Client, error) { return admin, nil })
+	pinned, err := callAdmin(ctx, s, func(admin *adminapi.Client, _ context.Context) (*adminapi.Client, error) { return admin, nil })
 	if err != nil {
 		return backup.Summary{}, err
 	}
-	defer s.pinnedClient.Close()
+	s.settings = s.settings.WithAdminClient(pinned)
 	genesis, err := s.fetchGenesis(ctx)
 	if err == nil {
 		err = checkSalvageRoster(config.GetLatestRoster(genesis), survivorIDs, survivors.LostNodes)

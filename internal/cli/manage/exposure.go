@@ -121,7 +121,7 @@ if a shard did not answer, or if the cluster has not recorded the cutoff.`,
 
 func (s *session) getExposure(ctx context.Context, cutoff time.Time, isWaiting bool) (exposure, error) {
 	layout, err := s.getLayoutStatus(ctx)
-	if isWaiting && isTransient(err) {
+	if isWaiting && adminapi.IsTransient(err) {
 		err = s.waitUntil(ctx, func() (_ bool, _ string, err error) {
 			layout, err = s.getLayoutStatus(ctx)
 			return true, "the cluster answers", err

@@ -30,7 +30,7 @@ A node needs it to join, and after it was down while its peers replaced their ke
 	outputPath := command.Flags().String("output", "", "cluster `FILE` to create or update (default: standard output)")
 	return setRunner(command, func(ctx context.Context, s *session, _ []string) error {
 		err := s.exportClusterFile(ctx, *outputPath)
-		if isTransient(err) {
+		if adminapi.IsTransient(err) {
 			// A restarted node authorizes no administrator until the system shard answers, because its disk may be old.
 			return fmt.Errorf("%w. While the cluster is down, copy the cluster file of a node that completed the last key replacement instead", err)
 		}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -95,16 +96,8 @@ type probedNode struct {
 
 func (node probedNode) hasAnsweredProbe() bool { return node.isRunning && !node.isOtherResponder }
 
-// sendPublicRequest gets url without a token. A node of another cluster refuses the request.
-func (s *session) sendPublicRequest(ctx context.Context, clusterID, url string) (*http.Response, error) {
-	client := &http.Client{Timeout: readinessTimeout, Transport: &http.Transport{TLSClientConfig: s.settings.GetTLSConfig(), DisableKeepAlives: true}}
-	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set(publicapi.ClusterIDHeader, clusterID)
-	return client.Do(request)
+func (s *session) sendPublicRequest(ctx context.Context, clusterID, url string) (failover.PublicResponse, error) {
+	return s.settings.GetNetwork().GetPublic(ctx, clusterID, url, readinessTimeout)
 }
 
 // probeNodes requests /readyz at each node's public URL.
@@ -119,11 +112,11 @@ func (s *session) probeNodes(ctx context.Context, roster adminapi.Roster) []prob
 			if err != nil {
 				return err
 			}
-			nodes[index].IsReady = response.StatusCode == http.StatusOK
+			nodes[index].IsReady = response.Status == http.StatusOK
 			nodes[index].isRunning = nodes[index].IsReady || response.Header.Get(publicapi.ProblemHeader) == publicapi.ErrNotReady.Type
 			responderID := response.Header.Get(publicapi.NodeIDHeader)
 			nodes[index].isOtherResponder = responderID != "" && responderID != strconv.Itoa(int(node.ID))
-			return response.Body.Close()
+			return nil
 		})
 	}
 	_ = probes.Wait() // An error means only that a node is not ready.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
@@ -43,7 +44,7 @@ func (s *session) isEveryAdminNodeIn(ctx context.Context, ids []wire.NodeID) (bo
 	if err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, connection.AdminAttemptTimeout)
 	defer cancel()
 	var hasRemovedNode, hasRemainingNode atomic.Bool
 	var requests errgroup.Group
@@ -113,11 +114,8 @@ func (s *session) sendOwnRemoval(ctx context.Context, selection adminapi.NodeSel
 func (s *session) isRemovalListed(ctx context.Context, check removalCheck) bool {
 	baseURL := check.remainingURLs[rand.N(len(check.remainingURLs))]
 	response, err := s.sendPublicRequest(ctx, check.clusterID, baseURL+publicapi.EndpointsPath+"?"+publicapi.CompactEndpointsQuery)
-	if err != nil {
-		return false
-	}
 	var list publicapi.EndpointList
-	if errors.Join(json.NewDecoder(response.Body).Decode(&list), response.Body.Close()) != nil {
+	if err != nil || json.Unmarshal(response.Body, &list) != nil {
 		return false
 	}
 	urls, err := list.ExpandURLs()

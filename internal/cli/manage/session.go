@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,14 +12,11 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
 	"github.com/jorvik-press/shiftkv/internal/cli/signals"
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
-	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
 	defaultTimeout = time.Minute
-	// attemptTimeout exceeds the time that a node spends on an action.
-	attemptTimeout = 25 * time.Second
 	retryDelay     = 500 * time.Millisecond
 	// The interval between two polls grows to a tenth of the time waited, within these bounds.
 	minPollInterval   = 250 * time.Millisecond
@@ -35,8 +30,6 @@ type session struct {
 	output, progress io.Writer
 	// lostShards are the shards that "node remove" does not wait for while they are unavailable.
 	lostShards []wire.ShardID
-	// pinnedClient, unless nil, receives every request.
-	pinnedClient *adminapi.Client
 }
 
 type runFunc func(ctx context.Context, s *session, arguments []string) error
@@ -81,49 +74,9 @@ func (s *session) reportf(format string, arguments ...any) {
 	fmt.Fprintf(s.progress, format+"\n", arguments...)
 }
 
-// isTransient reports whether another attempt, possibly at another node, can succeed.
-func isTransient(err error) bool {
-	if problem, isProblem := errors.AsType[*publicapi.Problem](err); isProblem {
-		return problem.Status > http.StatusInternalServerError
-	}
-	_, isNetworkError := errors.AsType[*net.OpError](err)
-	return isNetworkError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-}
-
 // callAdmin runs call with a client of any node, and repeats it after a transient error until --timeout.
 func callAdmin[Result any](ctx context.Context, s *session, call func(*adminapi.Client, context.Context) (Result, error)) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.settings.Timeout)
-	defer cancel()
-	attempt := func() (result Result, _ error) {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		if s.pinnedClient != nil {
-			return call(s.pinnedClient, ctx)
-		}
-		client, err := s.settings.ConnectAdmin(ctx)
-		if err != nil {
-			return result, err
-		}
-		defer client.Close()
-		return call(client, ctx)
-	}
-	var previousError error
-	for {
-		result, err := attempt()
-		// The attempt that the timeout cuts off says nothing of the cause.
-		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && previousError != nil {
-			err = fmt.Errorf("%w; the previous attempt: %s", err, previousError.Error())
-		}
-		if err == nil || !isTransient(err) || ctx.Err() != nil {
-			return result, err
-		}
-		if previousError == nil {
-			s.reportf("Retrying: %v", err)
-		}
-		if previousError = err; sleep(ctx, retryDelay) != nil {
-			return result, err
-		}
-	}
+	return connection.CallAdmin(ctx, s.settings, func(err error) { s.reportf("Retrying: %v", err) }, call)
 }
 
 func sendAction[Request, Result any](ctx context.Context, s *session, action adminapi.Action[Request, Result], request Request) (Result, error) {
@@ -148,7 +101,7 @@ func (s *session) waitUntil(ctx context.Context, check func() (isMet bool, progr
 	var printedAt time.Time
 	for {
 		isMet, progress, err := check()
-		if err != nil && !isTransient(err) {
+		if err != nil && !adminapi.IsTransient(err) {
 			return err
 		}
 		if err == nil && progress != lastProgress && (isMet || time.Since(printedAt) >= minReportInterval) {

@@ -45,7 +45,13 @@ func runWithStatusSource(t *testing.T, command *cobra.Command, getStatus func(pa
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var document any
 		switch status := getStatus(request.URL.Path); request.URL.Path {
-		case publicapi.ReadinessPath, adminapi.TicketPath, adminapi.SettingsPath, adminapi.ReserveStops.Path, adminapi.RequestMaintenance.Path:
+		case publicapi.ReadinessPath:
+		case adminapi.TicketPath:
+			document = adminapi.Ticket{}
+		case adminapi.SettingsPath, adminapi.RequestMaintenance.Path:
+			document = adminapi.Settings{}
+		case adminapi.ReserveStops.Path:
+			document = adminapi.NodeSelection{}
 		case adminapi.StatusPath:
 			document = status
 		case adminapi.HealthPath:

@@ -1,11 +1,9 @@
 package adminapi
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,23 +12,24 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
-	strictjson "github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-	jsonv1 "github.com/go-json-experiment/json/v1"
-
+	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
-const maxResponseSize = 64 << 20
-
-// Client sends requests to one node's administration listener. A node's refusal is a *publicapi.Problem.
+// Client sends requests to one administration URL. A node's refusal is a *publicapi.Problem.
 type Client struct {
 	adminURL, token      string
-	transport            *http.Transport
+	network              failover.Network
 	allowPlaintextTokens bool
+	detectsLosses        bool
+
+	// urlError is set if adminURL is invalid, or unsafe for the token. dialer and transport are then nil.
+	urlError  error
+	baseURL   string
+	dialer    *failover.Dialer
+	transport *http.Transport
 }
 
 // Option configures a Client.
@@ -38,7 +37,17 @@ type Option func(*Client)
 
 // WithTLSConfig sets the TLS configuration for an https URL.
 func WithTLSConfig(config *tls.Config) Option {
-	return func(client *Client) { client.transport.TLSClientConfig = config }
+	return func(client *Client) { client.network.TLSConfig = config }
+}
+
+// WithResolver shares resolver with other clients.
+func WithResolver(resolver *failover.Resolver) Option {
+	return func(client *Client) { client.network.Resolver = resolver }
+}
+
+// WithLossDetection makes the client probe its URL while a response is late, and repeat or end a request that may be lost.
+func WithLossDetection() Option {
+	return func(client *Client) { client.detectsLosses = true }
 }
 
 // WithPlaintextTokens permits an http URL that is not on loopback.
@@ -48,15 +57,27 @@ func WithPlaintextTokens() Option {
 
 // NewClient returns a client for adminURL. An invalid URL makes every request fail.
 func NewClient(adminURL, token string, options ...Option) *Client {
-	client := &Client{adminURL: adminURL, token: token, transport: &http.Transport{IdleConnTimeout: 30 * time.Second}}
+	client := &Client{adminURL: adminURL, token: token, network: failover.Network{Resolver: new(failover.Resolver)}}
 	for _, option := range options {
 		option(client)
+	}
+	base, err := publicapi.ParseBaseURL(adminURL)
+	if err == nil && !client.allowPlaintextTokens {
+		err = publicapi.CheckTokenTransport(base)
+	}
+	if client.urlError = err; err == nil {
+		client.baseURL, client.dialer = base.String(), client.network.NewDialer(base)
+		client.transport = client.dialer.NewTransport()
 	}
 	return client
 }
 
 // Close closes idle connections.
-func (client *Client) Close() { client.transport.CloseIdleConnections() }
+func (client *Client) Close() {
+	if client.transport != nil {
+		client.transport.CloseIdleConnections()
+	}
+}
 
 // GetStatus describes every shard.
 func (client *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
@@ -105,8 +126,8 @@ func getDocument[Document any](ctx context.Context, client *Client, target strin
 
 // exchangeDocuments sends input as JSON, unless it is nil.
 func exchangeDocuments[Document any](ctx context.Context, client *Client, method, target string, ticket Ticket, input any) (Document, error) {
-	var document Document
-	if err := client.send(ctx, method, target, ticket, input, &document); err != nil {
+	document, err := sendRequest[Document](ctx, client, request{method: method, target: target, ticket: ticket}, input)
+	if err != nil {
 		return document, fmt.Errorf("administration API at %q: %w%s", client.adminURL, err, client.getErrorHint(err))
 	}
 	return document, nil
@@ -127,46 +148,4 @@ func (client *Client) getErrorHint(err error) string {
 	default:
 		return ""
 	}
-}
-
-func (client *Client) send(ctx context.Context, method, target string, ticket Ticket, input, document any) error {
-	base, err := publicapi.ParseBaseURL(client.adminURL)
-	if err == nil && !client.allowPlaintextTokens {
-		err = publicapi.CheckTokenTransport(base)
-	}
-	if err != nil {
-		return err
-	}
-	var content []byte
-	if input != nil {
-		// encoding/json would replace invalid UTF-8, and so name another prefix or holder.
-		if content, err = strictjson.Marshal(input, jsonv1.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false)); err != nil {
-			return fmt.Errorf("encode the request: %w", err)
-		}
-	}
-	request, err := http.NewRequestWithContext(ctx, method, base.String()+target, bytes.NewReader(content))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+client.token)
-	if ticket.Value != "" {
-		request.Header.Set(TicketHeader, ticket.Value)
-	}
-	response, err := client.transport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = response.Body.Close() }()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
-	if err != nil {
-		return err
-	}
-	if response.StatusCode == http.StatusOK {
-		return json.Unmarshal(body, document)
-	}
-	problem := new(publicapi.Problem)
-	if json.Unmarshal(body, problem) != nil || problem.Type == "" {
-		return fmt.Errorf("unexpected response with HTTP status %d", response.StatusCode)
-	}
-	return problem
 }
