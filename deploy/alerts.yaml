@@ -34,6 +34,25 @@ groups:
           summary: The node has not answered scrapes for 10 minutes.
           runbook: docs/runbook.md#node-that-does-not-start
 
+      # Nodes that accept connections only from a load balancer never answer a probe, but they receive requests.
+      - alert: ShiftkvNoPublicURLAnswers
+        expr: |
+          max by (job) (shiftkv_peer_public_url_up) == 0
+          and (max by (job) (max_over_time(shiftkv_peer_public_url_up[1d])) == 1 or sum by (job) (rate(shiftkv_http_requests_total[2m])) == 0)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No node's public URL answers its peer with a valid certificate, so clients cannot reach the cluster.
+          runbook: docs/runbook.md#attack
+
+      - alert: ShiftkvPublicURLDown
+        expr: shiftkv_peer_public_url_up == 0 and on (job) max by (job) (shiftkv_peer_public_url_up) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The public URL of the node with the ID in the label peer is blocked, or has an invalid certificate.
+          runbook: docs/runbook.md#attack
+
       - alert: ShiftkvNodeNotReady
         expr: shiftkv_ready == 0
         for: 5m

@@ -381,3 +381,47 @@ tests:
             exp_annotations:
               summary: A shard is at its limit, and refuses the writes of at least one token.
               runbook: docs/guarantees.md#bounds
+
+  # Every public port is blocked, while local health checks continue.
+  - interval: 1m
+    input_series:
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="a", peer="1"}', values: '1x4 0x10'}
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="b", peer="0"}', values: '1x4 0x10'}
+      - {series: 'shiftkv_http_requests_total{job="shiftkv", instance="a"}', values: '0+6x15'}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS{alertname=~".*PublicURL.*", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="ShiftkvNoPublicURLAnswers"}', value: 1}]
+
+  # Every public port has been blocked from the start.
+  - interval: 1m
+    input_series:
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="a", peer="1"}', values: '0x15'}
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="b", peer="0"}', values: '0x15'}
+      - {series: 'shiftkv_http_requests_total{job="shiftkv", instance="a"}', values: '0x15'}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS{alertname=~".*PublicURL.*", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="ShiftkvNoPublicURLAnswers"}', value: 1}]
+
+  # One public port is blocked.
+  - interval: 1m
+    input_series:
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="a", peer="1"}', values: '1x4 0x10'}
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="b", peer="0"}', values: '1x15'}
+      - {series: 'shiftkv_http_requests_total{job="shiftkv", instance="a"}', values: '0+6x15'}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS{alertname=~".*PublicURL.*", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="ShiftkvPublicURLDown", peer="1"}', value: 1}]
+
+  # The nodes accept connections only from a load balancer.
+  - interval: 1m
+    input_series:
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="a", peer="1"}', values: '0x15'}
+      - {series: 'shiftkv_peer_public_url_up{job="shiftkv", instance="b", peer="0"}', values: '0x15'}
+      - {series: 'shiftkv_http_requests_total{job="shiftkv", instance="a"}', values: '0+6x15'}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS{alertname=~".*PublicURL.*", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []

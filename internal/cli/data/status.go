@@ -1,9 +1,11 @@
 package data
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -31,6 +33,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the health of every shard, and the exposure age",
 		Long: `Show the health of every shard, and the exposure age: the age of the oldest live placement.
 That age is advisory, because it follows from the nodes' clocks. Only "shiftkv exposure" certifies a cutoff.
+
+The command also probes the public URLs of up to 32 nodes from this machine, as a client would. If clients
+reach the nodes only through a load balancer, set --endpoints to it.
 
 With --check, the exit code is 0 (healthy), 1 (the cluster serves, but needs attention), 2 (some reads or writes
 cannot succeed, or a shard has diverged) or 3 (the status could not be read).`,
@@ -71,7 +76,28 @@ func fetchStatus(command *cobra.Command, flags *commonFlags) (adminapi.ClusterSt
 	if err != nil {
 		return adminapi.ClusterStatus{}, err
 	}
-	return connection.CallAdmin(command.Context(), settings, newRetryReporter(command), (*adminapi.Client).GetStatusWithRecentHealth)
+	ctx, cancel := context.WithTimeout(command.Context(), settings.Timeout)
+	defer cancel()
+	// The probes run beside the survey, because each may take most of the timeout.
+	var probes []publicProbe
+	var rosterErr error
+	var probing sync.WaitGroup
+	probing.Go(func() {
+		var node adminapi.NodeStatus
+		if node, rosterErr = connection.CallAdmin(ctx, settings, func(error) {}, (*adminapi.Client).GetNodeStatus); rosterErr == nil {
+			probes = probePublicURLs(ctx, settings.GetNetwork(), node, settings.Endpoints)
+		}
+	})
+	status, err := connection.CallAdmin(ctx, settings, newRetryReporter(command), (*adminapi.Client).GetStatusWithRecentHealth)
+	if err != nil {
+		cancel()
+	}
+	probing.Wait()
+	readyIDs := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsReady })
+	if status.PublicAccess = summarizeProbes(probes, readyIDs, settings.GetNetwork().TLSConfig != nil); rosterErr != nil {
+		status.PublicAccess.UncheckedCount = min(len(readyIDs), maxProbedNodes)
+	}
+	return status, err
 }
 
 // isDegraded ignores a missing leader, which every rotation causes for a moment.

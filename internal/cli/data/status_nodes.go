@@ -22,7 +22,7 @@ func formatNodeList(ids []wire.NodeID) string {
 	return fmt.Sprintf("nodes %v", ids)
 }
 
-// listNodeFaults describes each kind of fault that a running node reports.
+// listNodeFaults describes each kind of fault of a running node.
 func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 	addFault := func(description string, hasFault func(adminapi.NodeHealth) bool) {
 		if ids := status.SelectNodes(hasFault); len(ids) > 0 {
@@ -35,7 +35,7 @@ func listNodeFaults(status adminapi.ClusterStatus) (faults []string) {
 	addFault("cannot reach their peers over TCP", func(node adminapi.NodeHealth) bool { return node.AreStreamsBlocked })
 	addFault("lose full-size datagrams: the path to their peers needs an MTU of 1,500", func(node adminapi.NodeHealth) bool { return node.AreFullDatagramsLost })
 	addFault("have stopped at a command that their program cannot decode: upgrade them", func(node adminapi.NodeHealth) bool { return node.HasUnknownCommand })
-	return faults
+	return append(faults, listPublicFaults(status.PublicAccess)...)
 }
 
 // checkNodesCanServe returns an error if a shard is full, or the nodes' faults leave no way to write, or no node that clients trust.
@@ -48,8 +48,12 @@ func checkNodesCanServe(status adminapi.ClusterStatus) error {
 			return fmt.Errorf("shard %d expires every current write ID, because most clocks were ahead: wait for the time that they showed, or restore a new backup into a new cluster", shard.Shard)
 		}
 	}
+	if err := checkPublicAccess(status.PublicAccess); err != nil {
+		return err
+	}
+	// A chain may have an expired certificate that no client needs, which only a probe shows.
 	trusted := status.SelectNodes(func(node adminapi.NodeHealth) bool { return node.IsReachable && !node.IsCertificateExpired })
-	if len(status.NodeHealth) > 0 && len(trusted) == 0 {
+	if len(status.NodeHealth) > 0 && len(trusted) == 0 && status.PublicAccess.ServingCount == 0 {
 		return errors.New("every node that answered has an expired TLS certificate")
 	}
 	if err := errors.Join(safety.CheckDisksAcceptWrites(status), safety.CheckZonesAcceptWrites(status), safety.CheckGroupsConfirmWrites(status)); err != nil {
@@ -82,6 +86,7 @@ func printNodeHealth(table io.Writer, status adminapi.ClusterStatus) {
 	if ids := status.SelectNodes(func(node adminapi.NodeHealth) bool { return !node.IsReachable }); len(ids) > 0 {
 		fmt.Fprintf(table, "Unreachable:\t%s\n", formatNodeList(ids))
 	}
+	printPublicAccess(table, status.PublicAccess)
 	for _, fault := range listNodeFaults(status) {
 		fmt.Fprintf(table, "Fault:\t%s\n", fault)
 	}

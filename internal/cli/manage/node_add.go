@@ -75,6 +75,9 @@ Repeating the command is safe, for example with --wait.`,
 			return err
 		}
 		ids, err := s.addNodes(ctx, adminapi.AddNodesRequest{Nodes: nodes}, *outputPath)
+		if err == nil {
+			err = s.checkEarlierJoins(ctx, ids, nodes, *isWaiting)
+		}
 		if err != nil || !*isWaiting {
 			return err
 		}

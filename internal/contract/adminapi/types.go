@@ -57,6 +57,8 @@ type ClusterStatus struct {
 	// NodeHealth and StopVersion are set only by Client.GetStatusWithHealth and Client.GetStatusWithRecentHealth.
 	NodeHealth  []NodeHealth `json:"node_health,omitempty"`
 	StopVersion wire.Version `json:"stop_version,string,omitzero"`
+	// PublicAccess is set only by "shiftkv status".
+	PublicAccess PublicAccess `json:"public_access,omitzero"`
 }
 
 // GetActiveNodeCount returns the node count from which the group size and the copy count follow, at least 1.

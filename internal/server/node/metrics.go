@@ -16,6 +16,7 @@ func (n *Node) newRegistry(service *admin.Service) *prometheus.Registry {
 		collectors.NewGoCollector(),
 		&clusterCollector{admin.NewSurveyor(service)},
 		prometheus.CollectorFunc(n.collectProcessMetrics),
+		prometheus.CollectorFunc(n.publicMonitor.collectMetrics),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addTransport(n.transport.GetCounters()) }),
 		prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) { metricSink(metrics).addStorage(n.store.GetStatistics()) }),
 	)

@@ -29,15 +29,16 @@ import (
 
 // Node is a running node. Its methods are goroutine-safe.
 type Node struct {
-	logger    *slog.Logger
-	loop      *eventloop.Loop
-	store     *storage.Store
-	transport *transport.Transport
-	network   batchedNetwork
-	core      *core.Node
-	served    servedOperations
-	server    *httpapi.Server
-	resources resources
+	logger        *slog.Logger
+	loop          *eventloop.Loop
+	store         *storage.Store
+	transport     *transport.Transport
+	network       batchedNetwork
+	core          *core.Node
+	served        servedOperations
+	server        *httpapi.Server
+	resources     resources
+	publicMonitor publicMonitor
 
 	shutdownDelay time.Duration
 	// isListening is set after server. Peers can ask for a report before that.
@@ -170,6 +171,9 @@ func (n *Node) startAgent(self wire.NodeID, agent *rosterAgent) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { agent.run(ctx) })
+	n.publicMonitor.logger = n.logger
+	running.Go(func() { n.publicMonitor.run(ctx, agent.service.GetNodeStatus) })
+	running.Go(func() { n.reportRefusedKey(ctx, agent.service.GetNodeStatus) })
 	running.Go(func() { n.sendBeacons(ctx, agent.service.Genesis, self) })
 	n.loop.Run(func() { n.core.StartNodeSteps(stepHost{n, agent}) })
 	n.stopAgent = func() {

@@ -61,6 +61,8 @@ type Counters struct {
 	BytesIn, BytesOut uint64
 	// Handshakes counts established sessions.
 	Handshakes uint64
+	// HellosForOtherKeys counts the hellos that accept no current or retired key of this node. They may be spoofed.
+	HellosForOtherKeys uint64
 	// StreamsIn and StreamsOut count authenticated stream connections.
 	StreamsIn, StreamsOut uint64
 	// Drops is indexed by DropCause.
@@ -71,6 +73,7 @@ type atomicCounters struct {
 	packetsIn, packetsOut atomic.Uint64
 	bytesIn, bytesOut     atomic.Uint64
 	handshakes            atomic.Uint64
+	hellosForOtherKeys    atomic.Uint64
 	streamsIn, streamsOut atomic.Uint64
 	drops                 [DropCauseCount]atomic.Uint64
 }
@@ -80,13 +83,14 @@ func (c *atomicCounters) addDrops(cause DropCause, count int) { c.drops[cause].A
 // GetCounters returns the current totals.
 func (t *Transport) GetCounters() Counters {
 	counters := Counters{
-		PacketsIn:  t.counters.packetsIn.Load(),
-		PacketsOut: t.counters.packetsOut.Load(),
-		BytesIn:    t.counters.bytesIn.Load(),
-		BytesOut:   t.counters.bytesOut.Load(),
-		Handshakes: t.counters.handshakes.Load(),
-		StreamsIn:  t.counters.streamsIn.Load(),
-		StreamsOut: t.counters.streamsOut.Load(),
+		PacketsIn:          t.counters.packetsIn.Load(),
+		PacketsOut:         t.counters.packetsOut.Load(),
+		BytesIn:            t.counters.bytesIn.Load(),
+		BytesOut:           t.counters.bytesOut.Load(),
+		Handshakes:         t.counters.handshakes.Load(),
+		HellosForOtherKeys: t.counters.hellosForOtherKeys.Load(),
+		StreamsIn:          t.counters.streamsIn.Load(),
+		StreamsOut:         t.counters.streamsOut.Load(),
 	}
 	for cause := range counters.Drops {
 		counters.Drops[cause] = t.counters.drops[cause].Load()

@@ -47,7 +47,11 @@ func (t *Transport) answerHello(batch *sendBatch, p *peer, hello *packet, now ti
 	if p.current.canSend() && isSameChallenge(p.current.peerChallenge, peerChallenge) {
 		t.scheduleReply(p, p.current)
 	} else if pending := t.getPendingHandshake(p, now); pending != nil {
-		offer := handshakeBlock{challenge: pending.challenge, echo: peerChallenge, credential: pending.identity.selectCredential(&block, t.privateKey)}
+		selected, isAccepted := pending.identity.selectCredential(&block, t.privateKey)
+		if !isAccepted {
+			t.counters.hellosForOtherKeys.Add(1)
+		}
+		offer := handshakeBlock{challenge: pending.challenge, echo: peerChallenge, credential: selected}
 		t.addHandshakePacket(batch, p, packetOffer, &offer, now)
 	}
 }

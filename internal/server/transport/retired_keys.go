@@ -61,11 +61,11 @@ func containsKey(accepted []byte, key ed25519.PrivateKey) bool {
 }
 
 // selectCredential prefers the current key. It changes no state, because hello may be spoofed.
-func (local *identity) selectCredential(hello *handshakeBlock, currentKey ed25519.PrivateKey) credential {
+func (local *identity) selectCredential(hello *handshakeBlock, currentKey ed25519.PrivateKey) (_ credential, isAccepted bool) {
 	accepted := hello.credential.signature[:]
 	index := slices.IndexFunc(local.retired, func(retired retiredCredential) bool { return containsKey(accepted, retired.privateKey) })
-	if index < 0 || containsKey(accepted, currentKey) {
-		return local.credential
+	if acceptsCurrent := containsKey(accepted, currentKey); index < 0 || acceptsCurrent {
+		return local.credential, acceptsCurrent
 	}
-	return local.retired[index].credential
+	return local.retired[index].credential, true
 }
