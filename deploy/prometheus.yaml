@@ -13,7 +13,6 @@ scrape_configs:
     # tls_config: {ca_file: ca.pem}
     authorization:
       credentials_file: metrics.token
-    static_configs:
-      - targets: ["kv1.example.org:7002", "kv2.example.org:7002"]
-        labels:
-          zone: oslo
+    # "shiftkv node targets" prints this file, and Prometheus reloads it when it changes.
+    file_sd_configs:
+      - files: [targets.json]

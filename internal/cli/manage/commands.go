@@ -30,7 +30,7 @@ func AddCommands(root *cobra.Command) {
 	for _, parent := range root.Commands() {
 		switch parent.Name() {
 		case "node":
-			parent.AddCommand(newNodeListCommand(), newNodeAddCommand(), newNodeRemoveCommand(), newNodeReplaceCommand(),
+			parent.AddCommand(newNodeListCommand(), newNodeTargetsCommand(), newNodeAddCommand(), newNodeRemoveCommand(), newNodeReplaceCommand(),
 				newRekeyCommand(), newOKToStopCommand(), newRecoverWithoutCommand())
 		case "backup":
 			parent.AddCommand(newBackupSalvageCommand())

@@ -2,7 +2,9 @@ package setup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -21,7 +23,7 @@ func newNodeInitCommand() *cobra.Command {
 
 Run it on the node's own machine: the private key never leaves it. Append the entries of all
 nodes to one roster file, and pass that to "shiftkv cluster init" or "shiftkv node add". No file
-is overwritten.`,
+is overwritten: a repetition with the same address, public URL, host and zone prints the same entry.`,
 		Example: "  shiftkv node init --dir /var/lib/shiftkv --address 192.0.2.1:7001 --zone oslo >> roster.yaml",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return runNodeInit(command, options) },
@@ -54,6 +56,12 @@ func runNodeInit(command *cobra.Command, options node.InitializeOptions) (err er
 	}
 	defer signals.HoldFirst(command.Context())()
 	entry, err := node.Initialize(options)
+	isRepeated := errors.Is(err, fs.ErrExist)
+	if initializeErr := err; isRepeated {
+		if entry, err = node.LoadInitializedEntry(options); err != nil {
+			err = errors.Join(initializeErr, err)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -63,6 +71,10 @@ func runNodeInit(command *cobra.Command, options node.InitializeOptions) (err er
 	}
 	if _, err := command.OutOrStdout().Write(content); err != nil {
 		return err
+	}
+	if isRepeated {
+		fmt.Fprintf(command.ErrOrStderr(), "The node is already initialized. No file has changed, so %s keeps its settings.\n", filepath.Join(options.Directory, node.ConfigFileName))
+		return nil
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "The roster entry is also in %s. Once the cluster file is at %s, run:\n  shiftkv serve --config %s\n",
 		filepath.Join(options.Directory, node.RosterEntryFileName), cmp.Or(options.ClusterFile, filepath.Join(options.Directory, config.DefaultClusterFile)),

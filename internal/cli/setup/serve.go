@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"syscall"
 	"time"
 
@@ -48,7 +49,10 @@ func runServe(command *cobra.Command, configPath string) error {
 	queue := logqueue.New(command.ErrOrStderr())
 	defer queue.FlushLines()
 	command.SetErr(logqueue.FlushingWriter{Queue: queue})
-	logger := slog.New(slog.NewTextHandler(queue, &slog.HandlerOptions{Level: configuration.LogLevel}))
+	logger := queue.NewLogger(configuration.LogLevel, configuration.IsLogJSON)
+	if configuration.IsLogJSON {
+		command.SetErr(exitLogWriter{logger, queue})
+	}
 	node.LimitProcessors(configuration)
 	return runWithStopTimeout(ctx, configuration.ShutdownDelay+node.DrainTimeout+closeTimeout, func() error {
 		running, err := node.Start(configuration, logger)
@@ -57,6 +61,18 @@ func runServe(command *cobra.Command, configPath string) error {
 		}
 		return running.Wait(ctx)
 	})
+}
+
+// exitLogWriter logs the message with which the process exits, so that it has the format of the other lines.
+type exitLogWriter struct {
+	logger *slog.Logger
+	queue  *logqueue.Queue
+}
+
+func (writer exitLogWriter) Write(message []byte) (int, error) {
+	writer.logger.Error("node has stopped", "error", strings.TrimSpace(string(message)))
+	writer.queue.FlushLines()
+	return len(message), nil
 }
 
 // runWithStopTimeout abandons run if it has not returned within timeout after the end of ctx.

@@ -44,6 +44,8 @@ type Node struct {
 	// ShutdownDelay is the time for which a stopping node fails /readyz but still serves.
 	ShutdownDelay time.Duration
 	LogLevel      slog.Level
+	// IsLogJSON selects JSON Lines instead of key=value pairs.
+	IsLogJSON bool
 }
 
 // TLSFiles names a PEM certificate chain and its private key. The zero value selects plain HTTP.
@@ -68,7 +70,7 @@ func LoadNode(path string) (Node, error) {
 		return ResolvePath(directory, text), err
 	}
 	fields := file.readMapping(file.root, "key_file", "cluster_file", "data_directory", "audit_file", "shutdown_delay", "peer_listen", "peer_addresses",
-		"public_listen", "admin_listen", "memory_limit", "cache_size", "public_tls", "admin_tls", "allow_plaintext_tokens", "max_connections", "log_level")
+		"public_listen", "admin_listen", "memory_limit", "cache_size", "public_tls", "admin_tls", "allow_plaintext_tokens", "max_connections", "log_level", "log_format")
 	node := Node{
 		KeyFile:              readOptional(fields, "key_file", parsePath, ResolvePath(directory, DefaultKeyFile)),
 		ClusterFile:          readOptional(fields, "cluster_file", parsePath, ResolvePath(directory, DefaultClusterFile)),
@@ -86,6 +88,7 @@ func LoadNode(path string) (Node, error) {
 		AllowPlaintextTokens: readOptional(fields, "allow_plaintext_tokens", parseBoolean, false),
 		MaxConnections:       readOptional(fields, "max_connections", newIntegerParser(1, math.MaxInt32), 0),
 		LogLevel:             readOptional(fields, "log_level", parseLogLevel, slog.LevelInfo),
+		IsLogJSON:            readOptional(fields, "log_format", parseLogFormat, false),
 	}
 	checkListenersDiffer(fields, node)
 	return node, file.getError()
@@ -126,6 +129,10 @@ func checkListenersDiffer(fields mapping, node Node) {
 
 // WriteNode creates a configuration file with the fields of node that are not zero. It fails if path exists.
 func WriteNode(path string, node Node) error {
+	logFormat := ""
+	if node.IsLogJSON {
+		logFormat = "json"
+	}
 	content, err := encodeYAML(struct {
 		KeyFile              string        `yaml:"key_file,omitempty"`
 		ClusterFile          string        `yaml:"cluster_file,omitempty"`
@@ -142,10 +149,11 @@ func WriteNode(path string, node Node) error {
 		AllowPlaintextTokens bool          `yaml:"allow_plaintext_tokens,omitempty"`
 		MaxConnections       int           `yaml:"max_connections,omitempty"`
 		LogLevel             string        `yaml:"log_level"`
+		LogFormat            string        `yaml:"log_format,omitempty"`
 	}{
 		node.KeyFile, node.ClusterFile, node.DataDirectory, node.AuditFile, node.ShutdownDelay, node.PeerListen, node.PublicListen, node.AdminListen,
 		formatSize(node.MemoryLimit), formatSize(node.CacheSize), node.PublicTLS, node.AdminTLS, node.AllowPlaintextTokens, node.MaxConnections,
-		strings.ToLower(node.LogLevel.String()),
+		strings.ToLower(node.LogLevel.String()), logFormat,
 	})
 	if err != nil {
 		return err

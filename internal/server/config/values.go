@@ -124,6 +124,13 @@ func parseLogLevel(text string) (slog.Level, error) {
 	return level, nil
 }
 
+func parseLogFormat(text string) (isJSON bool, _ error) {
+	if text != "text" && text != "json" {
+		return false, errors.New("expected text or json")
+	}
+	return text == "json", nil
+}
+
 // ParseTimestamp decodes an RFC 3339 time.
 func ParseTimestamp(text string) (wire.Timestamp, error) {
 	instant, err := time.Parse(time.RFC3339, text)

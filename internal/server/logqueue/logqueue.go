@@ -19,6 +19,8 @@ const (
 // Queue is an io.Writer that never blocks. It replaces the lines that do not fit with a line that counts them.
 type Queue struct {
 	output io.Writer
+	// isJSON is set before the first line.
+	isJSON bool
 
 	mutex        sync.Mutex
 	lines        []byte
@@ -29,6 +31,20 @@ type Queue struct {
 
 // New returns a queue that writes to output.
 func New(output io.Writer) *Queue { return &Queue{output: output} }
+
+// NewLogger returns the only logger of the queue. It must precede the first Write.
+func (q *Queue) NewLogger(level slog.Level, isJSON bool) *slog.Logger {
+	q.isJSON = isJSON
+	return q.newLogger(q, level)
+}
+
+func (q *Queue) newLogger(output io.Writer, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if q.isJSON {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
 
 // Write queues one line.
 func (q *Queue) Write(line []byte) (int, error) {
@@ -58,7 +74,7 @@ func (q *Queue) takeLines() []byte {
 	defer q.mutex.Unlock()
 	lines := bytes.NewBuffer(q.lines)
 	if q.droppedCount > 0 {
-		slog.New(slog.NewTextHandler(lines, nil)).Error("standard error was blocked, and log lines were dropped: audit_file has every audit entry", "line_count", q.droppedCount)
+		q.newLogger(lines, slog.LevelError).Error("standard error was blocked, and log lines were dropped: audit_file has every audit entry", "line_count", q.droppedCount)
 	}
 	if q.lines, q.droppedCount = nil, 0; lines.Len() == 0 {
 		close(q.drained)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/server/config"
 	"github.com/jorvik-press/shiftkv/internal/server/storage"
@@ -74,6 +75,34 @@ func Initialize(options InitializeOptions) (_ config.RosterEntry, err error) {
 	}
 	createdPaths = append(createdPaths, entryPath)
 	return entry, storage.Initialize(dataDirectory, entry.PublicKey)
+}
+
+// LoadInitializedEntry returns the roster entry of an earlier Initialize in options.Directory, if options describe the same
+// entry. It changes nothing. In particular, it recreates no data directory, because a first one counts as having lost nothing.
+func LoadInitializedEntry(options InitializeOptions) (config.RosterEntry, error) {
+	_, expected, err := applyDefaults(options)
+	if err != nil {
+		return expected, err
+	}
+	configuration, err := config.LoadNode(filepath.Join(options.Directory, ConfigFileName))
+	if err != nil {
+		return expected, err
+	}
+	privateKey, keyErr := config.LoadKeyFile(configuration.KeyFile)
+	entryPath := filepath.Join(options.Directory, RosterEntryFileName)
+	entries, entryErr := config.LoadRoster(entryPath)
+	_, dataErr := os.Stat(configuration.DataDirectory)
+	if err := errors.Join(keyErr, entryErr, dataErr); err != nil {
+		return expected, err
+	}
+	ownKeys := append(listRetiredPublicKeys(configuration.KeyFile), config.GetPublicKey(privateKey))
+	if len(entries) != 1 || !slices.Contains(ownKeys, entries[0].PublicKey) {
+		return expected, fmt.Errorf("%s is not the entry of the key in %s", entryPath, configuration.KeyFile)
+	}
+	if expected.PublicKey = entries[0].PublicKey; expected != entries[0] {
+		return expected, fmt.Errorf("%s has another address, public URL, host or zone", entryPath)
+	}
+	return expected, nil
 }
 
 func describeExistingNode(err error) error {
