@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/failover"
@@ -78,6 +77,6 @@ func (reply *reply) getError() error {
 	case reply.problem != nil:
 		return reply.problem
 	default:
-		return fmt.Errorf("unexpected response with HTTP status %d", reply.status)
+		return failover.UnexpectedResponseError{Status: reply.status}
 	}
 }

@@ -81,8 +81,8 @@ func CallAdmin[Result any](ctx context.Context, settings Settings, reportRetry f
 			misconfiguredCount = 0
 		}
 		// The attempt that the timeout cuts off says nothing of the cause.
-		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && previousError != nil {
-			return result, fmt.Errorf("%w; the previous attempt: %w", err, previousError)
+		if adminapi.IsNodeFailure(err) && ctx.Err() != nil && previousError != nil {
+			return result, fmt.Errorf("%w; an earlier attempt: %w", err, previousError)
 		}
 		if !adminapi.IsNodeFailure(err) || misconfiguredCount == maxMisconfiguredAttempts || ctx.Err() != nil {
 			return result, err
@@ -90,11 +90,11 @@ func CallAdmin[Result any](ctx context.Context, settings Settings, reportRetry f
 		if previousError == nil {
 			reportRetry(err)
 		}
+		previousError = failover.SelectError(err, previousError)
 		select {
 		case <-ctx.Done():
-			return result, err
+			return result, previousError
 		case <-time.After(delay):
-			previousError = err
 		}
 	}
 }

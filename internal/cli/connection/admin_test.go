@@ -92,6 +92,7 @@ var faultyHandlers = map[string]http.HandlerFunc{
 	"paused process":        serveNothing,
 	"closed connection":     newActionHandler(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
 	"proxy 502":             newActionHandler(newFixedHandler(http.StatusBadGateway, "<html>Bad Gateway</html>")),
+	"proxy 413":             newActionHandler(newFixedHandler(http.StatusRequestEntityTooLarge, "")),
 	"proxy 429":             newFixedHandler(http.StatusTooManyRequests, ""),
 	"proxy 403 as JSON":     newActionHandler(newFixedHandler(http.StatusForbidden, `{"type": "about:blank", "status": 403}`)),
 	"proxy 200 as HTML":     newActionHandler(newFixedHandler(http.StatusOK, "<html>Maintenance</html>")),

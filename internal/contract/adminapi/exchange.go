@@ -29,9 +29,6 @@ const (
 	problemTypePrefix = "urn:shiftkv:problem:"
 )
 
-// errUnexpectedResponse is a response that no node sends, such as the error page of a proxy.
-var errUnexpectedResponse = errors.New("unexpected response")
-
 // exchangeError is the failure of a request that may or may not have reached a node.
 type exchangeError struct{ error }
 
@@ -98,11 +95,12 @@ func sendRequest[Document any](ctx context.Context, client *Client, request requ
 		case ended := <-outcomes:
 			// The refusal of an action may be the effect of a copy whose response is still to come.
 			_, isFromNode := errors.AsType[*publicapi.Problem](ended.err)
+			_, isFromProxy := errors.AsType[failover.UnexpectedResponseError](ended.err)
 			isQuery := request.method == http.MethodGet
 			if ended.err == nil || isFromNode && isQuery {
 				return ended.document, ended.err
 			}
-			if errs = append(errs, ended.err); isQuery && errors.Is(ended.err, errUnexpectedResponse) {
+			if errs = append(errs, ended.err); isQuery && isFromProxy {
 				startCopy()
 			}
 		}
@@ -161,7 +159,7 @@ func decodeResponse[Document any](status int, body []byte) (document Document, _
 	}
 	problem := new(publicapi.Problem)
 	if status == http.StatusOK || json.Unmarshal(body, problem) != nil || !strings.HasPrefix(problem.Type, problemTypePrefix) {
-		return *new(Document), exchangeError{fmt.Errorf("%w with HTTP status %d", errUnexpectedResponse, status)}
+		return *new(Document), exchangeError{failover.UnexpectedResponseError{Status: status}}
 	}
 	return document, problem
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -18,11 +19,25 @@ func IsRejection(problem *publicapi.Problem, status int) bool {
 		!errors.Is(problem, publicapi.ErrUnknownPath) && !errors.Is(problem, publicapi.ErrSizeMismatch)
 }
 
-// IsMisconfiguration reports whether err suggests a wrong URL or certificate authority, so that only another node can do better.
+// UnexpectedResponseError is a response that no node sends, such as the error page of a proxy.
+type UnexpectedResponseError struct{ Status int }
+
+func (err UnexpectedResponseError) Error() string {
+	return fmt.Sprintf("unexpected response with HTTP status %d", err.Status)
+}
+
+// transientProxyStatuses are the client errors that proxies also send during a reload, a timeout or a rate limit.
+var transientProxyStatuses = []int{
+	http.StatusForbidden, http.StatusNotFound, http.StatusRequestTimeout, http.StatusMisdirectedRequest, http.StatusTooManyRequests,
+}
+
+// IsMisconfiguration reports whether err suggests a wrong URL, certificate authority or proxy setting, so that only another node can do better.
 func IsMisconfiguration(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isPlaintextPort := errors.AsType[tls.RecordHeaderError](err)
-	return isUntrusted || isPlaintextPort || errors.Is(err, publicapi.ErrUnknownPath)
+	response, _ := errors.AsType[UnexpectedResponseError](err)
+	isRefusedByProxy := response.Status/100 == 4 && !slices.Contains(transientProxyStatuses, response.Status)
+	return isUntrusted || isPlaintextPort || isRefusedByProxy || errors.Is(err, publicapi.ErrUnknownPath)
 }
 
 // SelectError returns the first of errs among those that say most about the cause, or nil if all are nil.

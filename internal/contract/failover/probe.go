@@ -88,11 +88,11 @@ func (network Network) ProbePublicURL(ctx context.Context, clusterID, baseURL st
 // verifyChain accepts an expired certificate that no path to one of authorities needs. A nil pool is the system's.
 func verifyChain(chain []*x509.Certificate, host string, authorities []*x509.CertPool) error {
 	leaf, intermediates, now := chain[0], x509.NewCertPool(), time.Now()
-	if err := leaf.VerifyHostname(host); err != nil {
-		return err
-	}
 	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
 		return fmt.Errorf("expired TLS certificate, or one that is not valid yet: it is valid from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	if err := leaf.VerifyHostname(host); err != nil {
+		return err
 	}
 	firstExpiry := now
 	for _, certificate := range chain[1:] {
