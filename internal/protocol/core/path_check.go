@@ -80,8 +80,8 @@ func (n *Node) checkPaths(timeout time.Duration, isSelected func(wire.NodeID) bo
 	}
 	var firstAnswerAt, lastAnswerAt, roundTripSum time.Duration
 	answerCount := 0
-	hasWaitedFor := func(roundTripCount time.Duration) bool {
-		return answerCount > 0 && lastAnswerAt-firstAnswerAt > roundTripCount*roundTripSum/time.Duration(answerCount)
+	hasWaitedFor := func(roundTripCount int) bool {
+		return answerCount > 0 && lastAnswerAt-firstAnswerAt > time.Duration(roundTripCount)*roundTripSum/time.Duration(answerCount)
 	}
 	var hasOutbound, hasInbound, hasFullDatagram bool
 	race := &rpc.Race{Class: wire.ClassBackground, Delay: streamCheckRetryDelay, Deadline: n.endpoint.Clock.Now() + timeout}
