@@ -204,6 +204,7 @@ The tables give the state of every reported bug. An impossible fix has its argum
 
 | Find | State | File |
 |---|---|---|
+| environment/: admin_name_never_tries_second_address, admin_probe_repeats_slow_lookup, unwritable_audit_file_fails_admin_commands, expired_cross_certificate_reported_critical, small_path_mtu_reported_healthy | fixed | [connections-and-health-checks](connections-and-health-checks.md) |
 | Joining node blocks recovery | fixed: a cluster of one cannot grow | [first-node-serves-alone](bug-first-node-serves-alone.md) |
 | Core lead: no member forwards a proposal | fixed (simulator only) | [proposer-cannot-reach-leader](bug-proposer-cannot-reach-leader.md) |
 | The last misses of core/crash_restarts_outpace_rotation (both clients) | fixed | [discovery-waits-for-blocked-sample](bug-discovery-waits-for-blocked-sample.md) |
