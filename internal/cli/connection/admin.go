@@ -39,8 +39,8 @@ var errNotServing = errors.New("the node is not ready, is draining, or does not 
 // adminNode is what the calls of one command know about one of AdminURLs.
 type adminNode struct {
 	client *adminapi.Client
-	// hasFailed describes the last attempt. A node can pass the probe, and fail every action.
-	hasFailed atomic.Bool
+	// failureCount counts the attempts that have failed since the last success. A node can pass the probe, and fail every action.
+	failureCount atomic.Int32
 }
 
 func (settings Settings) withNewAdminNodes() Settings {
@@ -107,12 +107,16 @@ func runAdminAttempt[Result any](ctx context.Context, nodes []*adminNode, call f
 		return result, err
 	}
 	defer node.client.Close()
-	result, err = call(node.client, ctx)
-	node.hasFailed.Store(adminapi.IsNodeFailure(err))
+	if result, err = call(node.client, ctx); adminapi.IsNodeFailure(err) {
+		node.failureCount.Add(1)
+	} else {
+		node.failureCount.Store(0)
+	}
 	return result, err
 }
 
-// selectAdminNode probes several nodes in random order for one that is serving, and settles for one that answers.
+// selectAdminNode probes several nodes for one that is serving, and settles for one that answers. Those with the fewest
+// failures come first, in random order.
 func selectAdminNode(ctx context.Context, nodes []*adminNode) (*adminNode, error) {
 	if len(nodes) == 1 {
 		return nodes[0], nil
@@ -122,6 +126,9 @@ func selectAdminNode(ctx context.Context, nodes []*adminNode) (*adminNode, error
 	var fallback atomic.Pointer[adminNode]
 	var refusalCount atomic.Int32
 	order := rand.Perm(len(nodes))
+	slices.SortStableFunc(order, func(first, second int) int {
+		return cmp.Compare(nodes[first].failureCount.Load(), nodes[second].failureCount.Load())
+	})
 	selected, _, errs := failover.Race(ctx, len(nodes), adminProbeInterval, func(ctx context.Context, position int) (*adminNode, error) {
 		node := nodes[order[position]]
 		err := node.probeStatus(ctx)
@@ -143,7 +150,7 @@ func selectAdminNode(ctx context.Context, nodes []*adminNode) (*adminNode, error
 }
 
 func (node *adminNode) probeStatus(ctx context.Context) error {
-	if node.hasFailed.Load() {
+	if node.failureCount.Load() > 0 {
 		select {
 		case <-ctx.Done():
 		case <-time.After(failedNodeProbeDelay):

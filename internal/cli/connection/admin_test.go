@@ -107,7 +107,7 @@ var topologies = map[string]func(t *testing.T, faulty http.HandlerFunc) Settings
 		if err != nil {
 			t.Fatal(err)
 		}
-		nodes[1].hasFailed.Store(true)
+		nodes[1].failureCount.Store(1)
 		return settings
 	},
 	"one name": func(t *testing.T, faulty http.HandlerFunc) Settings {
