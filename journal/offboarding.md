@@ -72,7 +72,7 @@ On 256 idle nodes, 104 had a new key after 88 s, and 2 with 10% blocked. Reading
 | Every attempt of two steps parsed and encoded the cluster file, since the roster had changed again. | 0.35 s, and a heap of 187 MiB in a node that may have 256 | One rewrite for the three steps, and debounced ones. It encodes in parts, and parses only a file that someone else wrote. | 0.3 s, and a heap of 19 MiB |
 | Each answer to gossip scanned the whole catalog. | Not timed alone | A log of the last changed keys | Included above |
 
-The times are from `BenchmarkMerge` on a busy machine, and "before" is its drain, which still rebuilds the roster. The cluster file is the likely cause of the
+The times are from `BenchmarkMerge` on a busy machine, and "before" is its drain, which still rebuilds the roster. The cluster file is a possible cause of the
 machine that an offboarding nearly saturated, because `shiftkv dev` also makes all nodes share it under one lock. That was not profiled.
 
 A changed key still copies the list of nodes once for each merge, because other goroutines hold snapshots of it. A persistent tree would avoid that, for a change of every user of the
@@ -94,9 +94,13 @@ nodes make slow progress for minutes, so it now also has a deadline. The steps m
 | 1,024 simulated nodes | 92 s | 100 | 84,824, 0 | 417 ms |
 | 4,096 simulated nodes | 157 s | 229 | 578,859, 0 | 664 ms |
 | 30 processes, 3 of them stopped, on a busy machine | 47 s | not counted | 17,470, 0 | 349 ms |
+| 256 processes, 25 of them stopped | 60 s | not counted | 406,520, 0 | 167 ms |
 
 40 s of each run are the two barriers' wait for the blocked nodes. `TestKeysAreReplacedUnderAttack` is the simulation. It has one read a second for each node, and no
 handshakes or files. A switch of keys costs each pair of nodes one handshake, so the switches are spread over 30 ms a node, up to a minute.
+
+The 256 processes ran `offboard` once, under 4,000 operations a second, and used 5.2 cores during it instead of 4.3. With the earlier code, no node had a new key after 81 s.
+Other work loaded the machine during that run, so its latencies are no comparison. It did not reproduce the saturation: the nodes used 4.6 cores before and during it.
 
 Joins use the same collector. 48 nodes beside 16, in alternating runs on a busy machine:
 
