@@ -37,6 +37,21 @@ func TestReadWaitsForTheRetryAfterOnceTwoNodesReportAnOverloadedCluster(t *testi
 	})
 }
 
+func TestOneReportOfAnOverloadedClusterHalvesTheRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := startFakeNetwork(t, 20, func(request receivedRequest) behaviour {
+			if request.index == 0 {
+				return reportClusterOverload("1")
+			}
+			return sendProblem(publicapi.ErrOverloaded, "")
+		})
+		network.readTimeout = 3 * time.Second
+		if network.runReads(1, 0); len(network.getRequests()) > 9 {
+			t.Errorf("the read made %d attempts, expected at most 9", len(network.getRequests()))
+		}
+	})
+}
+
 func TestOneNodeThatReportsAnOverloadedClusterThrottlesNoRead(t *testing.T) {
 	for _, interval := range []time.Duration{millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
@@ -211,5 +226,41 @@ func TestReadsOfABlockedKeyThrottleNoOtherRead(t *testing.T) {
 		if latencies := network.runReads(10, 0); len(latencies) != 10 || latencies[9] != 10*millisecond {
 			t.Errorf("10 concurrent reads took %v, expected 10ms each", latencies)
 		}
+	})
+}
+
+func TestErrorResponseBetweenTwoTimeoutsPreventsThrottling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var respond atomic.Pointer[behaviour]
+		network := startFakeNetwork(t, 100, func(receivedRequest) behaviour { return *respond.Load() })
+		for _, next := range []behaviour{dropRequest, respondAfter(1500*millisecond, sendProblem(publicapi.ErrUnavailable, "")), dropRequest} {
+			respond.Store(&next)
+			network.runReads(1, 0)
+		}
+		respond.Store(new(respondAfter(10*millisecond, sendValue)))
+		if latencies := network.runReads(10, 0); len(latencies) != 10 || latencies[9] != 10*millisecond {
+			t.Errorf("10 concurrent reads took %v, expected 10ms each", latencies)
+		}
+	})
+}
+
+// Reads of a lost shard spend the retries down to the reserve. The next read is of another shard, and its first three nodes
+// cannot reach their peers.
+func TestReadAfterAnErrorRetriesAlthoughAShardIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var firstAnsweredIndex atomic.Int64
+		firstAnsweredIndex.Store(math.MaxInt64)
+		network := startFakeNetwork(t, 100, func(request receivedRequest) behaviour {
+			if int64(request.index) < firstAnsweredIndex.Load() {
+				return sendProblem(publicapi.ErrUnavailable, "")
+			}
+			return sendValue
+		})
+		network.runReads(4, network.readTimeout)
+		firstAnsweredIndex.Store(int64(len(network.getRequests()) + 3))
+		ctx, cancel := context.WithTimeout(t.Context(), network.readTimeout)
+		defer cancel()
+		_, err := network.client.Get(ctx, "key")
+		knownbug.ExpectFailure(t, "bug-lost-shard-spends-retries", err)
 	})
 }

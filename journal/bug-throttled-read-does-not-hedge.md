@@ -25,6 +25,10 @@ Open, in part. **Found by** an independent test of the clients' throttle, with t
 
 Charging no permit for an overlapping timeout made it collapse on 5 of 5 seeds. Three permits for a timeout still left 3 of 24.
 
+Reads of blocked keys time out too, if their first node is blocked and the hedge's error comes after 2 s. With 10% blocked, a round trip of 400 ms, and half or 90% of a client's reads
+at such keys, its other reads missed 4.1% or 24% with the first throttle. The changes above left 0.25% or 1.6%. An error response now also refills the balance of a client that is not throttled,
+which leaves 0.14% or 0.34%, and at most 0.03% at 150 ms. The client before the throttle missed at most 0.06%.
+
 **What is open.** After an outage of over 4 s, a read gets one or two probes and no hedge. It misses 2 s if they reach blocked nodes, or if the probe is late and the
 round trip long. A small app cannot tell that outage from a link that its neighbours fill, where the hedges sustain the collapse.
 

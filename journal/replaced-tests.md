@@ -254,3 +254,13 @@ The reviewer wrote none of these changes. Each verdict comes from comparing the 
 | `TestHeavilyWrittenHotShardMissesNoRead`, `TestCachedRangeFollowsEveryChange` | Stricter | They count every read, and have one more case. The helper has the same check. |
 | `TestRelocationIsCompleteOnlyAfterTheRotation` | Stricter | Only the case that required a false success changed. |
 | `TestPeriodicRelocationCoversAllDataWithinAPeriodAfterAClockStep` | As strict | The extracted set-up and check are the same. |
+
+# Review of the tests of the clients' throttle
+
+The reviewer wrote none of these tests, but later changed the throttle.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestReadWaitsForTheRetryAfterOfAnOverloadedCluster`, and its JavaScript equivalent | Changed contract | One node's header now delays a read by 400 ms. The new tests require the exact time of each wait, and the whole `Retry-After` after the second node. |
+| JavaScript's "refusals of an overloaded cluster without a request ID delay retries and halve their budget" | Was **weaker**; repaired | With the limit of the budget deleted, Go's client and model tests and JavaScript's read and throttle tests passed. Each language now has a test that fails. The new refusals still lack the ID. |
+| The limits of `overload-2x` and `overload-10x` | Stricter | Only the attempts and the share of misses changed, and both fell. |

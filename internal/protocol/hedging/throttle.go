@@ -130,8 +130,14 @@ func (t *throttle) recordAnswer(now time.Duration, isPrompt bool) {
 	t.returnPermits(now, earnedCount)
 }
 
-// recordErrorResponse counts a call that a node has failed, so the client's process and link can deliver a response.
-func (t *throttle) recordErrorResponse(now time.Duration) { t.returnPermits(now, 1) }
+// recordErrorResponse counts a call that a node has failed, so the client's process and link can deliver a response. Earlier
+// timeouts were then probably of blocked keys too, whose errors come late.
+func (t *throttle) recordErrorResponse(now time.Duration) {
+	if !t.isActive(now) {
+		t.spentCount = 0
+	}
+	t.returnPermits(now, 1)
+}
 
 // recordTimeout leaves the first probe due, because the client's link may be back after an outage.
 //

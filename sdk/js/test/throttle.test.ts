@@ -50,6 +50,16 @@ test("a read waits for the Retry-After once two nodes report an overloaded clust
   );
 });
 
+test("one report of an overloaded cluster halves the retries", async (t) => {
+  const { client, requests, runUntilSettled } = createFakeNetwork(t, (_, index) =>
+    index === 0
+      ? reportClusterOverload("1")
+      : createProblemResponse(503, "overloaded", undefined, { "Retry-After": "1" }),
+  );
+  await runUntilSettled(client.get("key", { timeoutMs: 3000 }).catch(() => {}));
+  assert.ok(requests.length <= 9, `the read made ${requests.length} attempts`);
+});
+
 test("one node that reports an overloaded cluster throttles no read", async (t) => {
   const { client, requests, runUntilSettled } = createFakeNetwork(t, ({ url }): Response =>
     url.host === requests[0]!.url.host ? reportClusterOverload("10") : createValueResponse("v"),
@@ -106,6 +116,20 @@ test("concurrent reads after a lasting outage are answered within 2 s", async (t
   await runUntilSettled(runReads(client, 24, 500));
   hasRecovered = true;
   assert.equal((await runUntilSettled(runReads(client, 200, 0))).length, 200);
+});
+
+test("an error response between two timeouts prevents throttling", async (t) => {
+  let respond: () => Response | undefined;
+  const { client, runUntilSettled } = createFakeNetwork(t, async () => {
+    await sleepFor(10);
+    return respond() ?? new Promise<never>(() => {});
+  });
+  for (respond of [() => undefined, () => createProblemResponse(503, "unavailable"), () => undefined]) {
+    await runUntilSettled(runReads(client, 1, 0));
+  }
+  respond = () => createValueResponse("v");
+  const latencies = await runUntilSettled(runReads(client, 10, 0));
+  assert.ok(latencies[9]! < 20, `10 concurrent reads took ${latencies} ms`);
 });
 
 test("a late timer starts no hedge while the response waits in the event loop", async (t) => {

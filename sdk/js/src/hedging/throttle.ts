@@ -71,7 +71,11 @@ export class Throttle {
     this.returnPermits(now, this.isActive(now) && isPrompt ? 2 : 1);
   }
 
+  /** Earlier timeouts were probably of blocked keys too, whose errors come late. */
   recordErrorResponse(now: number): void {
+    if (!this.isActive(now)) {
+      this.spentCount = 0;
+    }
     this.returnPermits(now, 1);
   }
 
