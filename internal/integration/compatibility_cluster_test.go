@@ -86,7 +86,8 @@ func checkClusterFixture(t *testing.T, path string) {
 	// The check fails for replicas whose digests differ, and until every node has verified its copies.
 	tokenPath := filepath.Join(directory, "token")
 	requireNoError(t, os.WriteFile(tokenPath, []byte(manifest.AdminToken), 0o600))
-	connection := []string{"--admin-url", nodes[0].adminURL, "--token-file", tokenPath}
+	// The roster keeps the public ports of the fixture, on which no node listens.
+	connection := []string{"--admin-url", nodes[0].adminURL, "--endpoints", nodes[0].url, "--token-file", tokenPath}
 	waitUntil(t, "no node is refilling", func() bool {
 		status, health := sendRequest(http.MethodGet, nodes[0].adminURL+"/v1/nodes/health", manifest.AdminToken, "")
 		return status == http.StatusOK && !strings.Contains(health, `"is_refilling":true`)
