@@ -89,9 +89,13 @@ func (f *fixture) releaseMessages(held *rule) {
 
 // startRequest delivers body as a request of another node, and returns the rule that receives the reply.
 func (f *fixture) startRequest(to wire.NodeID, body wire.Value) *rule {
+	return f.startRequestFrom(excludeNodes(f.ListNodes(), to)[0], to, body)
+}
+
+func (f *fixture) startRequestFrom(from, to wire.NodeID, body wire.Value) *rule {
 	f.lastRequestID++
 	requestID := f.lastRequestID
-	f.deliver(message{wire.Envelope{Class: wire.ClassMaintenance, RequestID: requestID, Body: body}, excludeNodes(f.ListNodes(), to)[0], to})
+	f.deliver(message{wire.Envelope{Class: wire.ClassMaintenance, RequestID: requestID, Body: body}, from, to})
 	return dropMessages(f, func(sent message, _ wire.Value) bool { return sent.IsReply && sent.RequestID == requestID })
 }
 

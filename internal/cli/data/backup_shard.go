@@ -86,7 +86,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 
 func describeShardRestore(totals backup.RestoreTotals) string {
 	if !totals.IsStateKept {
-		return describeImportTotals(totals.ImportTotals) + "No member had a complete state as new as the backup, so the backup's values replace all later writes and deletions.\n"
+		return describeImportTotals(totals.ImportTotals) + "No node that answered had a complete state as new as the backup, so the backup's values replace all later writes and deletions.\n"
 	}
 	return "Kept the newest committed state of the remaining members. The backup supplied only unreadable keys.\nWrites that only the lost nodes had are lost.\n"
 }

@@ -50,7 +50,7 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 }
 
 // FindSurvivors asks the nodes that can have the newest states of shard on their disks. It learns their descriptors too.
-// If they have none, it asks the whole roster, because no descriptor names the members of earlier groups. Those other nodes
+// If they have none of those, it asks the whole roster, because no descriptor names the members of earlier groups. Those other nodes
 // never count as SilentNodes: a large cluster always has some that are down.
 func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
 	descriptor := s.directory.GetDescriptor(shard)
@@ -63,7 +63,9 @@ func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), s.directory.Catalog.Roster.IsRemoved)
 	s.QuerySurvivors(shard, nodes, func(survivors Survivors) {
-		if source := survivors.Source; source != nil && (source.Group == descriptor.Group || source.Group == descriptor.Predecessor) {
+		// A state is the newest only if nodes has all remaining members of its group.
+		source := survivors.Source
+		if source != nil && (source.Group == descriptor.Group || source.Group == descriptor.Predecessor && !descriptor.IsEstablished) {
 			done(survivors)
 			return
 		}
