@@ -3,6 +3,7 @@ package sim_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,6 +55,40 @@ func TestNodeWithASlowClockRecordsNoLeadForACorrectID(t *testing.T) {
 	s.saveValue("key", []byte("saved"))
 	catalog, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(api.Catalog, error)) { operations.GetCatalog(true, done) })
 	s.require(err == nil && catalog.Restore.MaxWriteIDLead == 0, "MaxWriteIDLead is %v with error %v, expected 0", catalog.Restore.MaxWriteIDLead, err)
+}
+
+// The writer shares the clock of a node that has just started. With hasConflictingClocks, that node never measures the cluster time.
+func TestResetExpiresAnIDThatANodeWithAFastClockAccepted(t *testing.T) {
+	for _, lead := range []time.Duration{4 * time.Minute, time.Hour} {
+		for _, hasConflictingClocks := range []bool{false, true} {
+			t.Run(fmt.Sprintf("lead %v, hasConflictingClocks %t", lead, hasConflictingClocks), func(t *testing.T) {
+				s, others := startDisjointGroups(t, 1)
+				fastNode := resetScript{fixture: s.fixture, via: others[0]}
+				if hasConflictingClocks {
+					unreachable := excludeNodes(s.ListNodes(), fastNode.via)[:7]
+					dropMessages(s.fixture, func(sent message, _ *wire.ClockRequest) bool {
+						return sent.from == fastNode.via && slices.Contains(unreachable, sent.to)
+					})
+				}
+				s.Crash(fastNode.via)
+				s.StepClock(fastNode.via, lead)
+				s.Restart(fastNode.via)
+				request := s.newLeadingWrite(lead)
+				result, err := fastNode.write(request)
+				if lead > wire.MaxWriteIDLead {
+					expectedError := map[bool]error{false: api.ErrWriteIDInFuture, true: api.ErrNoClusterTime}[hasConflictingClocks]
+					s.require(result.Outcome == api.OutcomeNotAttempted && errors.Is(err, expectedError), "the write returned %+v and %v, expected %v", result, err, expectedError)
+					return
+				}
+				s.require(err == nil, "the write returned %v", err)
+				s.loseAndOpenShard()
+				s.saveValue("key", []byte("later"))
+				result, err = s.write(request)
+				s.require(errors.Is(err, api.ErrWriteIDExpired), "its copy returned %+v and %v after the reset", result, err)
+				s.requireValue("key", []byte("later"))
+			})
+		}
+	}
 }
 
 func TestWriteWithALargeLeadIsSavedWithoutTheSystemShard(t *testing.T) {

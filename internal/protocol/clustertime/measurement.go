@@ -91,6 +91,7 @@ func (t *Tracker) measureSample(nodes []wire.NodeID, timeout time.Duration, done
 	t.peers.ReadClocks(nodes, timeout, func(wallTime wire.Timestamp, readAt time.Duration) bool {
 		origins = append(origins, wallTime.Add(-readAt))
 		bounds, exists := findMajorityBounds(origins, len(nodes))
+		t.originLowerBound = max(t.originLowerBound, bounds.lower)
 		switch {
 		case !exists:
 		case bounds.isNarrow():

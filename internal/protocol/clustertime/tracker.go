@@ -34,6 +34,8 @@ type Tracker struct {
 	origin, leastOrigin wire.Timestamp
 	// approximateOrigin is the last result that was too wide for a measurement, but confirmed the wall clock.
 	approximateOrigin interval
+	// originLowerBound is the greatest lower bound of any sample, also of one that was too wide for a measurement.
+	originLowerBound wire.Timestamp
 	// hasLoggedClockError is set from the warning about a wrong wall clock until the clock is correct.
 	hasLoggedClockError bool
 }
@@ -66,6 +68,15 @@ func (t *Tracker) GetTimestamp() wire.Timestamp {
 		return t.origin.Add(t.clock.Now())
 	}
 	return local
+}
+
+// GetTimeLowerBound returns the cluster time. While HasClusterTime is false, it returns a time that a majority of
+// the clocks has reached, or one that precedes every real time if no majority has answered.
+func (t *Tracker) GetTimeLowerBound() wire.Timestamp {
+	if t.isMeasured {
+		return t.GetTimestamp()
+	}
+	return t.originLowerBound.Add(t.clock.Now())
 }
 
 // GetSteadyTimestamp returns the cluster time without the forward steps that this process has measured.

@@ -30,6 +30,8 @@ type WriteGuard struct {
 	directory   *directory.Directory
 	coordinator Coordinator
 	leadWaiters []leadWaiter
+	// measurementWaiters share one measurement of the cluster time.
+	measurementWaiters []func()
 }
 
 // NewWriteGuard returns the guard of one node.
@@ -56,9 +58,8 @@ func getMaxWriteIDLead(catalog *directory.Catalog) time.Duration {
 	return max(minWriteIDLead, catalog.Restore.MaxWriteIDLead)
 }
 
-// leadWaiter waits until the catalog covers lead, which is that of ids.
+// leadWaiter waits until the catalog covers lead.
 type leadWaiter struct {
-	ids  []wire.WriteID
 	lead time.Duration
 	done func(error)
 }
@@ -67,18 +68,19 @@ func (w *WriteGuard) isWaiterCovered(waiter leadWaiter) bool {
 	return waiter.lead <= getMaxWriteIDLead(w.directory.Catalog)
 }
 
-// computeLead returns the greatest lead of ids over the cluster time, or zero.
+// computeLead returns the greatest lead of ids over the cluster time, or zero. It must not use an unverified wall clock,
+// which hides a lead if it is ahead.
 func (w *WriteGuard) computeLead(ids []wire.WriteID) (lead time.Duration) {
-	now := w.endpoint.GetTimestamp().ToTime()
+	now := w.endpoint.GetTimeLowerBound().ToTime()
 	for _, id := range ids {
 		lead = max(lead, id.GetTimestamp().ToTime().Sub(now))
 	}
 	return lead
 }
 
-// startLeadTimer races a commit against delay, after which the catalog covers waiter without the system shard. It returns
+// startLeadTimer races a commit against delay, after which the catalog covers ids without the system shard. It returns
 // the callback of the commit. waiter.done runs once: at the first success, or after both have failed.
-func (w *WriteGuard) startLeadTimer(waiter leadWaiter, delay time.Duration) func(error) {
+func (w *WriteGuard) startLeadTimer(ids []wire.WriteID, waiter leadWaiter, delay time.Duration) func(error) {
 	pendingCount := 2
 	handleResult := func(err error) {
 		if pendingCount--; pendingCount == 0 || pendingCount > 0 && err == nil {
@@ -87,7 +89,7 @@ func (w *WriteGuard) startLeadTimer(waiter leadWaiter, delay time.Duration) func
 		}
 	}
 	w.endpoint.Clock.RunAfter(delay+leadDelayMargin, func() {
-		if waiter.lead = w.computeLead(waiter.ids); w.isWaiterCovered(waiter) {
+		if waiter.lead = w.computeLead(ids); w.isWaiterCovered(waiter) {
 			handleResult(nil)
 		} else {
 			handleResult(api.ErrUnavailable)
@@ -98,7 +100,24 @@ func (w *WriteGuard) startLeadTimer(waiter leadWaiter, delay time.Duration) func
 
 // RecordWriteIDLead succeeds once the catalog covers the lead of ids over the cluster time.
 func (w *WriteGuard) RecordWriteIDLead(ids []wire.WriteID, done func(error)) {
-	waiter := leadWaiter{ids: ids, lead: w.computeLead(ids), done: done}
+	if w.endpoint.HasClusterTime() || w.isWaiterCovered(leadWaiter{lead: w.computeLead(ids)}) {
+		w.recordLead(ids, done)
+		return
+	}
+	// The lower bound may be far behind. Its error would be recorded as a lead, and so delay every later reset.
+	if w.measurementWaiters = append(w.measurementWaiters, func() { w.recordLead(ids, done) }); len(w.measurementWaiters) == 1 {
+		w.endpoint.MeasureClusterTime(func(wire.Timestamp, error) {
+			waiters := w.measurementWaiters
+			w.measurementWaiters = nil
+			for _, resumeWaiter := range waiters {
+				resumeWaiter()
+			}
+		})
+	}
+}
+
+func (w *WriteGuard) recordLead(ids []wire.WriteID, done func(error)) {
+	waiter := leadWaiter{lead: w.computeLead(ids), done: done}
 	if w.isWaiterCovered(waiter) {
 		waiter.done(nil)
 		return
@@ -107,28 +126,21 @@ func (w *WriteGuard) RecordWriteIDLead(ids []wire.WriteID, done func(error)) {
 		waiter.done(err)
 		return
 	}
+	// CheckWriteIDs has then relied on an unverified wall clock, and no reset waits that long.
+	if waiter.lead > wire.MaxWriteIDLead {
+		waiter.done(api.ErrNoClusterTime)
+		return
+	}
 	if delay := waiter.lead - getMaxWriteIDLead(w.directory.Catalog); delay > 0 && delay <= maxLeadDelay {
-		waiter.done = w.startLeadTimer(waiter, delay)
+		waiter.done = w.startLeadTimer(ids, waiter, delay)
 	}
 	if w.leadWaiters = append(w.leadWaiters, waiter); len(w.leadWaiters) == 1 {
 		w.serveLeadWaiters()
 	}
 }
 
-// serveLeadWaiters keeps one commit in progress while w.leadWaiters is not empty. It first tries to measure the cluster
-// time: a wall clock that is behind would record its error as a lead, and so delay every later reset.
+// serveLeadWaiters keeps one commit in progress while w.leadWaiters is not empty.
 func (w *WriteGuard) serveLeadWaiters() {
-	if w.endpoint.HasClusterTime() {
-		w.serveFirstLeadWaiter()
-	} else {
-		w.endpoint.MeasureClusterTime(func(wire.Timestamp, error) { w.serveFirstLeadWaiter() })
-	}
-}
-
-func (w *WriteGuard) serveFirstLeadWaiter() {
-	for index, waiter := range w.leadWaiters {
-		w.leadWaiters[index].lead = min(waiter.lead, w.computeLead(waiter.ids))
-	}
 	w.commitWriteIDLead(w.leadWaiters[0], 0, func(err error) {
 		var finished []leadWaiter
 		w.leadWaiters = slices.DeleteFunc(w.leadWaiters, func(waiter leadWaiter) bool {
