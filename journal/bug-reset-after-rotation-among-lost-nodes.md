@@ -1,6 +1,6 @@
 # A reset fell back to the backup after a rotation among the lost nodes
 
-Fixed. **Found by** seed 3000000000012 of `TestLaterWritesWinOverNamedImportsAcrossResets` at bb91ece, as a stale read of the restore.
+Fixed in part. **Found by** seed 3000000000012 of `TestLaterWritesWinOverNamedImportsAcrossResets` at bb91ece, as a stale read of the restore.
 
 **Symptom.** `backup restore --shard` lost every write since the backup, although a member of the lost group had kept running with those writes.
 
@@ -21,6 +21,17 @@ The trace shows that the survivor had applied the write, and the scripted test f
 The wider query also finds a successor that the resetting node did not know. The reset then checks that group, instead of returning an error.
 Before, `TestSuccessorIsResetOnlyIfItCannotGetItsState` passed one case without ever learning of the successor.
 
-**Limit.** A member of an earlier group is no remaining member of the lost one. Its state is still deleted if it learns of the later group before the drain, and is not used if it is silent during the reset.
+**A flaw of the fix.** The reset skipped the wider query if any member had a state of the predecessor. But it asks the predecessor's members only while the group is not established.
+So one member with an old disk hid the newer state of another node, and a saved write was lost. `TestResetPrefersTheNewestRetainedState` covers that.
+The other tests that match `RetainedState` show that a kept state serves no client, yields to a newer backup, and is deleted after the next rotation or the reset.
+
+**Open.** In two cases, the shard still falls back to the backup. Both exceed the bounds of the guarantees, because a whole group is lost. The command reports the fallback, but only after the reset, which cannot be undone.
+
+| Case | Why it is open | Expected failure |
+|---|---|---|
+| The earlier member learns of the later group before the drain, and deletes its state. | It cannot distinguish that from an ordinary rotation. Every node would have to keep its old states. | `TestResetKeepsTheStateOfAnEarlierMemberThatKnewTheLaterGroup` |
+| The earlier member is silent during the reset. | No descriptor names it, so the reset would have to wait for every node. | `TestResetKeepsTheStateOfASilentEarlierMember` |
+
+In the second case the output does not name the node. If another node has an older state, the reset keeps that one, and reports no fallback.
 
 **Test.** `TestResetKeepsTheStateOfAGroupBeforeARotationAmongLostNodes`. With the fix, the seed at bb91ece keeps the survivor's state.

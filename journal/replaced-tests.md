@@ -264,3 +264,11 @@ The reviewer wrote none of these tests, but later changed the throttle.
 | `TestReadWaitsForTheRetryAfterOfAnOverloadedCluster`, and its JavaScript equivalent | Changed contract | One node's header now delays a read by 400 ms. The new tests require the exact time of each wait, and the whole `Retry-After` after the second node. |
 | JavaScript's "refusals of an overloaded cluster without a request ID delay retries and halve their budget" | Was **weaker**; repaired | With the limit of the budget deleted, Go's client and model tests and JavaScript's read and throttle tests passed. Each language now has a test that fails. The new refusals still lack the ID. |
 | The limits of `overload-2x` and `overload-10x` | Stricter | Only the attempts and the share of misses changed, and both fell. |
+
+# Review of the test of an unrelated removal
+
+The reviewer did not write this change.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `TestRemovalIgnoresALostValueThatTheNodeNeverHeld` (d7c731c) | As strict | The seed and both assertions are unchanged. The earlier version fails at the second removal, with the refusal that `TestRemovalNeedsEveryShardToHaveLeft` requires for an outdated count. The new wait has a timeout, and keeps such a count from causing the expected failure. Without the new write, the second removal is refused too, so the lost value is the cause. |
