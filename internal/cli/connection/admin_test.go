@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -211,6 +212,32 @@ func TestCopyOfAnActionHasItsTicketAndHidesNoSuccess(t *testing.T) {
 	})
 	if err := revokeToken(t, newTestSettings(new(failover.Resolver), url)); err != nil {
 		t.Error(err)
+	}
+}
+
+// The upload fills a slow link, which holds back every probe until the action has been answered.
+func TestLargeActionIsSentOnceThroughASlowLink(t *testing.T) {
+	t.Parallel()
+	const uploadDuration = 3500 * time.Millisecond
+	var actionCount atomic.Int32
+	settings := newTestSettings(new(failover.Resolver), startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Authorization") == "" {
+			serveNothing(writer, request)
+			return
+		}
+		if request.Method == http.MethodPost && actionCount.Add(1) == 1 {
+			select {
+			case <-time.After(uploadDuration):
+			case <-request.Context().Done():
+			}
+		}
+		serveAsHealthyNode(writer, request)
+	}))
+	_, err := CallAdmin(t.Context(), settings, func(error) {}, func(client *adminapi.Client, ctx context.Context) (adminapi.Revocation, error) {
+		return adminapi.RevokeTokens.Send(ctx, client, adminapi.RevokeTokensRequest{IDs: slices.Repeat([]string{revokedTokenID}, 1000)})
+	})
+	if err != nil || actionCount.Load() != 1 {
+		t.Errorf("got %v after %d actions, expected the success of one", err, actionCount.Load())
 	}
 }
 

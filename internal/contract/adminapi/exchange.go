@@ -75,6 +75,9 @@ func sendRequest[Document any](ctx context.Context, client *Client, request requ
 		err      error
 	}
 	outcomes, detector := make(chan outcome, maxCopyCount), newLossDetector(ctx, client)
+	if len(request.body) > maxPromptBodySize {
+		detector.stopProbes()
+	}
 	var errs []error
 	copyCount := 0
 	startCopy := func() {
