@@ -51,6 +51,34 @@ func TestUnavailableAdminURLIsNoRemainingNode(t *testing.T) {
 	}
 }
 
+func TestOwnRevocationIsExplainedAfterALostResponse(t *testing.T) {
+	var isRevoked atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var action adminapi.RevokeTokensRequest
+		var document any = adminapi.Revocation{}
+		switch {
+		case isRevoked.Load():
+			writer.WriteHeader(http.StatusUnauthorized)
+			document = publicapi.ErrUnauthenticated
+		case request.URL.Path == adminapi.TicketPath:
+			document = adminapi.Ticket{}
+		case json.NewDecoder(request.Body).Decode(&action) == nil && !action.IsDryRun:
+			isRevoked.Store(true)
+			panic(http.ErrAbortHandler)
+		}
+		_ = json.NewEncoder(writer).Encode(document) // The client may have cancelled.
+	}))
+	defer server.Close()
+	t.Setenv("SHIFTKV_TOKEN", auth.NewSecret(strings.Repeat("0", 32)))
+	command := newTokenRevokeCommand()
+	command.SetErr(io.Discard)
+	command.SetOut(io.Discard)
+	command.SetArgs([]string{"0123456789abcdef", "--admin-url", server.URL})
+	if err := command.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "token revoke --finish") {
+		t.Errorf("got %v, expected the advice to finish the revocation", err)
+	}
+}
+
 func TestOwnRemovalIsConfirmedAfterTheRemainingAdminNodeStops(t *testing.T) {
 	if err := runOwnRemoval(t, false); err != nil {
 		t.Error(err)

@@ -174,6 +174,9 @@ func (s *session) commitRevocation(ctx context.Context, options revokeOptions) (
 			return revocation, fmt.Errorf("the outcome is unknown, so keep both your old token and %s: %w", options.newTokenPath, err)
 		}
 		s.reportf("Your token is revoked. From now on, use --token-file %s.", options.newTokenPath)
+	} else if errors.Is(err, publicapi.ErrUnauthenticated) {
+		err = fmt.Errorf(`your token was valid when this command started, so the revocation may have taken effect and included it. `+
+			`With another token, check "shiftkv token list" and run "shiftkv token revoke --finish": %w`, err)
 	}
 	if len(revocation.Tokens) == 0 {
 		revocation.Tokens = preview.Tokens
