@@ -29,7 +29,7 @@ The schedule of hedges is the one part that the clients do not share. These opti
 | Hedge an action with a new ticket | The late copy could take effect after the command had continued, such as a second reset of a shard. |
 | **Send another copy only when a probe of the same URL is lost** | Chosen. A probe has no token, so it costs the cluster nothing. All copies have one ticket, and a refusal waits for the other copies, which may have caused it. |
 
-A proxy that drops one request and no probe still costs the attempt's 25 s.
+A proxy that drops one request and no probe still costs the attempt's 25 s. So does the loss of a request above 16 KiB, which [has no probes](independent-check-10.md#administrative-commands).
 
 The first version retried every answer of a proxy until the timeout. The tests that end a command with a 418 showed the cost: a body limit
 would take a minute to report, or never end a wait. Such statuses now get four attempts. Rotating through a name's addresses was

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 // testIssuer is a certificate with its key.
@@ -98,22 +100,38 @@ func TestCheckJudgesACertificateChainAsAClientDoes(t *testing.T) {
 	}
 }
 
+// blockPublicURL gives the node of slot a public URL at which nothing listens.
+func (c *testCluster) blockPublicURL(slot int) {
+	c.t.Helper()
+	entry := strings.Replace(c.readFile(c.getNodePath(slot, "roster-entry.yaml")), c.getURL(slot), c.getURL(slot+3), 1)
+	c.runCommand("node add", c.writeFile("entry.yaml", entry), "--output", c.getPath("cluster.yaml"))
+}
+
 // Nothing listens at the public URLs of the roster. The listeners themselves stand for a load balancer.
 func TestCheckFailsWhileNoPublicURLAnswers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.waitForCheckResult(0, "3 of 3 probed answer")
-	blockPublicURL := func(slot int) {
-		entry := strings.Replace(c.readFile(c.getNodePath(slot, "roster-entry.yaml")), c.getURL(slot), c.getURL(slot+3), 1)
-		c.runCommand("node add", c.writeFile("entry.yaml", entry), "--output", c.getPath("cluster.yaml"))
-	}
-	blockPublicURL(1)
+	c.blockPublicURL(1)
 	c.waitForCheckResult(1, "nodes [1] fail at their public URL")
-	blockPublicURL(0)
-	blockPublicURL(2)
+	c.blockPublicURL(0)
+	c.blockPublicURL(2)
 	c.waitForCheckResult(2, "nodes [0 1 2] fail at their public URL")
 	c.waitForCheckResult(0, "1 of 1 probed answer", "--endpoints", c.getURL(0))
 	c.waitForPublicURLMetric(0, 1, 0)
+}
+
+// The command runs on node 0, whose own public URL passes no firewall. The listener of node 1 stands for the load balancer.
+func TestCheckOnANodePassesBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.blockPublicURL(1)
+	c.blockPublicURL(2)
+	c.waitForCheckResult(1, "nodes [1 2] fail at their public URL")
+	check := c.startCommand(c.token, "status --check", "--endpoints", c.getURL(1))
+	<-check.exited
+	isReported := strings.Contains(check.stderr.String(), "nodes [1 2] fail at their public URL")
+	knownbug.ExpectFailure(t, "bug-check-on-node-behind-balancer", getViolation(isReported, "status --check fails although the load balancer answers"))
 }
 
 func TestJoinedNodeWithItsInitialKeyFilesIsExplained(t *testing.T) {
