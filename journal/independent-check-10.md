@@ -41,10 +41,3 @@ Both fixes have a test that fails without them.
 - At an MTU of 1,500, none of 156 checks failed with 0% or 2% of the datagrams lost. With 10%, none reported a small MTU, but 34 of 70 warned of inactive nodes, as did 23 of 72 of the released program.
 - A repeated `node init` changed no file after two key replacements, with another zone, with any one file missing, or with only the data directory left.
 - With `log_format: json`, every line of three nodes was JSON without duplicate keys, and so was a failed start. `node targets` listed each node.
-
-## Replaced tests
-
-| Test | Verdict |
-|---|---|
-| The mock servers of `stop_commands_test.go` and `admin_nodes_test.go` | As strict. They return each route's own document, and no assertion changed. |
-| `checkClusterFixture` | As strict. The fixture's public URLs are dead, so `--endpoints` names a running node. Every other cause of exit code 1 or 2 still fails the test. |

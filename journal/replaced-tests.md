@@ -272,3 +272,12 @@ The reviewer did not write this change.
 | Test | Verdict | Evidence |
 |---|---|---|
 | `TestRemovalIgnoresALostValueThatTheNodeNeverHeld` (d7c731c) | As strict | The seed and both assertions are unchanged. The earlier version fails at the second removal, with the refusal that `TestRemovalNeedsEveryShardToHaveLeft` requires for an outdated count. The new wait has a timeout, and keeps such a count from causing the expected failure. Without the new write, the second removal is refused too, so the lost value is the cause. |
+
+# Review of the tests that the connection policy and the probes changed
+
+The reviewer wrote none of these changes, and compared each diff.
+
+| Test | Verdict |
+|---|---|
+| The mock servers of `stop_commands_test.go` and `admin_nodes_test.go` | As strict. They return each route's own document, and no assertion changed. |
+| `checkClusterFixture` | As strict. The fixture's public URLs are dead, so `--endpoints` names a running node. Every other cause of exit code 1 or 2 still fails the test. |
