@@ -94,7 +94,7 @@ Two rules came from these runs:
 
 ### Real processes
 
-`hot-shard.yaml` has not passed with this design. Every run shared its 32 cores with other jobs, and its state is so small that replicas had no trouble with it.
+The state of `hot-shard.yaml` is so small that replicas had no trouble with it. These runs shared their 32 cores with other jobs:
 
 | Code; nodes; seed | Machine busy | Valid | Missed reads | A3 | CPU a read |
 |---|---|---|---|---|---|
@@ -107,6 +107,17 @@ Two rules came from these runs:
 
 In the last run all five shards missed reads at once, and most slow attempts were refusals for congestion. That suggests that the machine was saturated, but
 what started it is not established. These runs do not show whether relays or replicas do better on a saturated machine.
+
+Seed 1301 then ran three times on 256 nodes, to separate the code from the other jobs. Each row is one run, in this order:
+
+| Code | Other jobs | Machine busy | Valid | Missed reads | A3 | CPU a read | Warm p99.9, worst 5 s |
+|---|---|---|---|---|---|---|---|
+| `6c360b3` | Yes | 80% | No | **83,357**, during all of the attack | 2.96 | 815 µs | 2,834 ms |
+| `c3d337a` | None at its start | 70% | Yes | 0 | 2.32 | 943 µs | 1,090 ms |
+| `6c360b3` | None at its start | 67% | Yes | 0 | 2.24 | 911 µs | 844 ms |
+
+So the scenario passes A1 alone on the machine, but needs two thirds of it. With a few cores fewer, reads miss for as long as the attack lasts: 46,824 attempts were refused
+for congestion and 34,108 waited for a barrier. They recovered 1.9 s after it. The old code did not run beside the same jobs.
 
 ## What it costs
 
