@@ -12,7 +12,7 @@
 | `hot-shard`, seed 81, `cc7fc4f`, invalid | 6,505 | It ran between the first two of those, with 0 to 12% idle. One pair of runs does not show whether [the shared syncs](bug-replica-syncs-fill-member-link.md) worsen a collapse. |
 
 Seed 77 resembles KB80, which missed 6,619 reads within 12 s beside other work, and is probably [an overload](bug-overload-collapse.md). The first suggests that a hot shard stalls at some rotations.
-[The other runs of format 6](../docs/performance.md#format-6-under-attack) missed no read.
+[The other runs of format 6](cost-of-formats.md#format-6-under-attack) missed no read.
 At `f5f1d7e`, `insider` with seed 41 and `probing` with seed 23 missed none either, with an A3 of 2.42 and 3.54.
 
 The valid runs of format 5, at `53dbfa5`:

@@ -1,6 +1,6 @@
 # The runs of `a136937`
 
-[Performance](../docs/performance.md) has the figures. This page has what failed, and what is known about it.
+[Performance](../docs/performance.md) has the figures, and [the cost of each format](cost-of-formats.md) those of `insider`. This page has what failed, and what is known about it.
 
 ## Generating the data
 
