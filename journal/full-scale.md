@@ -47,3 +47,12 @@ That flood was also weaker than specified: the attacker used the client's conges
 
 Each machine split its history into 16 partitions, and 16 machines checked one each: 145 million operations in about 35 s,
 including the transfer. The clock error between machines was 457 ms, so operations closer than that count as concurrent.
+
+## Third series: questions that need several machines
+
+One 32-core machine holds 256 nodes at the brief's rates, and its disk holds 4 million keys. It cannot answer these:
+
+1. Does the one-command harness work on separate machines, and how much time do their hosts take today? Five machines answer that.
+2. With full shards (1.56 million keys each) and 20 nodes on each machine, which shard is late at the start, do intact disks still refill, do the
+   generators stay on schedule, and what saturates first under the flood? A quarter of the cluster answers that: 1,024 nodes and 50 million keys, with half of the attack's length.
+3. Only if the quarter is valid: does `full-scale.yaml` pass?
