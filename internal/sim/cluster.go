@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
@@ -32,6 +31,13 @@ type Config struct {
 	MemoryLimit int64
 	// ZoneCount, unless zero, distributes the nodes evenly over that many zones.
 	ZoneCount int
+	// ZoneIndexes, unless nil, replaces the even distribution: node i is in zone ZoneIndexes[i mod its length].
+	ZoneIndexes []int
+	// RoundTrips, unless nil, is the symmetric matrix of round trips between sites. Each zone is one site, and has the
+	// same index.
+	RoundTrips [][]time.Duration
+	// SiteIndexes, unless nil, makes the sites independent of the zones: node i is at SiteIndexes[i mod its length].
+	SiteIndexes []int
 	// PerformsNodeSteps makes nodes replace their keys and join when their entries say so. Otherwise a script commits that.
 	PerformsNodeSteps bool
 	// GetInitialRecords, unless nil, returns what the disks hold before the first start.
@@ -98,6 +104,7 @@ func NewCluster(config Config) *Cluster {
 	if config.TraceMessages {
 		world.Network.Describe = describeMessage
 	}
+	world.Network.RoundTrips = config.RoundTrips
 	cluster.origin = core.NewOrigin(&cluster.Genesis, config.Tuning)
 	var records map[wire.NodeID][]env.Mutation
 	if config.GetInitialRecords != nil {
@@ -118,13 +125,11 @@ func NewCluster(config Config) *Cluster {
 // addNode adds a stopped node. entry must have the next ID.
 func (c *Cluster) addNode(entry wire.Node) *node {
 	added := &node{machine: c.AddMachine(entry.PublicKeys[0].GetInitialDiskID()), publicKey: entry.PublicKeys[0], zone: entry.Zone}
+	added.machine.Site = c.Config.getSiteIndex(entry)
 	added.machine.OnCrash = func() { c.handleCrash(added) }
 	c.nodes = append(c.nodes, added)
 	return added
 }
-
-// getZoneName returns the empty name for index 0.
-func getZoneName(index int) string { return strings.Repeat("z", index) }
 
 func createRosterEntry(id wire.NodeID, zone string) wire.Node {
 	host := fmt.Sprintf("192.0.2.%d", id+1)
@@ -144,7 +149,7 @@ func createGenesis(config Config, createdAt wire.Timestamp) wire.Genesis {
 	binary.BigEndian.PutUint64(genesis.ClusterID[:], config.Seed)
 	genesis.ClusterID[len(genesis.ClusterID)-1] = 1
 	for index := range config.NodeCount {
-		genesis.Nodes = append(genesis.Nodes, createRosterEntry(wire.NodeID(index), getZoneName(index%max(1, config.ZoneCount))))
+		genesis.Nodes = append(genesis.Nodes, createRosterEntry(wire.NodeID(index), getZoneName(config.getZoneIndex(index))))
 	}
 	return genesis
 }

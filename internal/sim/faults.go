@@ -33,9 +33,11 @@ type faultConfig struct {
 	Weights []int
 	// DamageRate is the probability that a crash also damages the disk, if the budget allows it.
 	DamageRate float64
-	Network    simenv.NetworkConditions
-	Disk       simenv.DiskConditions
-	Batch      simenv.Latency
+	// ZoneCutRate is the probability that a fault is the cut of a zone, instead of one that Weights selects.
+	ZoneCutRate float64
+	Network     simenv.NetworkConditions
+	Disk        simenv.DiskConditions
+	Batch       simenv.Latency
 }
 
 func drawFaultConfig(random *rand.Rand) faultConfig {
@@ -156,7 +158,11 @@ func (f *faultInjector) schedule(delay time.Duration, action func()) {
 
 func (f *faultInjector) scheduleNextFault() {
 	f.schedule(drawInterval(f.random, f.config.MeanInterval), func() {
-		if !f.isSuspended {
+		switch {
+		case f.isSuspended:
+		case simenv.DrawBool(f.random, f.config.ZoneCutRate):
+			f.cutOffZone()
+		default:
 			slices.Concat(faultActions, diskFaultActions)[drawWeightedIndex(f.random, f.config.Weights)].start(f)
 		}
 		f.scheduleNextFault()

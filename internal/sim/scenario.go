@@ -15,6 +15,7 @@ const (
 	workloadStream
 	faultStream
 	operatorStream
+	zoneStream
 )
 
 // From firstLargeBudgetSeed on, recent holds many records through rotations, snapshots and relocations. Such a

@@ -65,6 +65,7 @@ func (r *Report) Add(other Report) {
 // progress, and checks the history. The error of a failed run ends with the command that replays it.
 func RunSeed(seed uint64, options Options) (Report, error) {
 	drawn := drawScenario(seed)
+	drawn.addZones()
 	config := drawn.Config
 	config.Trace, config.TraceMessages = options.Trace, options.TraceMessages
 	cluster := NewCluster(config)

@@ -39,8 +39,12 @@ func TestSeeds(t *testing.T) {
 		}
 		options.Trace = os.Stdout
 	}
-	if report := runSeeds(t, first, count, options); count >= quickSeedCount && report.RangeReads == 0 {
+	report := runSeeds(t, first, count, options)
+	if count >= quickSeedCount && report.RangeReads == 0 {
 		t.Errorf("no relay answered from a cached range in %d seeds", count)
+	}
+	if count >= quickSeedCount && report.FaultCounts[zoneCutCount] == 0 {
+		t.Errorf("no zone was cut off in %d seeds", count)
 	}
 }
 

@@ -45,7 +45,7 @@ func (n *Network) drawTransmission(message Message) (result transmission) {
 			break
 		}
 		if countLosses(1) == 0 {
-			result.extraDelay += 2 * n.Conditions.Latency.Draw(random)
+			result.extraDelay += 2 * n.drawLatency(message.From, message.To)
 			result.resentCount += missingCount
 			missingCount = countLosses(missingCount)
 		}

@@ -15,6 +15,8 @@ type Handler func(from wire.NodeID, payload []byte)
 type Machine struct {
 	ID   wire.NodeID
 	Disk *Disk
+	// Site is the machine's physical location, as an index of Network.RoundTrips.
+	Site int
 	// ClockOffset is the error of the wall clock.
 	ClockOffset time.Duration
 	// BatchLatency is the time that a batch occupies the process. Events that arrive meanwhile form the

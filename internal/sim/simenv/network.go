@@ -54,6 +54,9 @@ type link struct{ from, to wire.NodeID }
 // Network carries the messages of a World.
 type Network struct {
 	Conditions NetworkConditions
+	// RoundTrips, unless nil, is a symmetric matrix that is indexed by Machine.Site. A message takes half of its entry
+	// longer than the Conditions say.
+	RoundTrips [][]time.Duration
 	// Filter, unless nil, decides on each message before the partitions and the conditions do.
 	Filter Filter
 	// IsStreamBlocked, unless nil, selects the links on which ProbeStream fails.
@@ -116,6 +119,19 @@ func (n *Network) Release(isSelected func(Message) bool) int {
 	return releasedCount
 }
 
+// GetRoundTrip returns the part of the round trip between two machines that their distance causes.
+func (n *Network) GetRoundTrip(from, to wire.NodeID) time.Duration {
+	if n.RoundTrips == nil {
+		return 0
+	}
+	return n.RoundTrips[n.world.machines[from].Site][n.world.machines[to].Site]
+}
+
+// drawLatency returns the time that one packet takes.
+func (n *Network) drawLatency(from, to wire.NodeID) time.Duration {
+	return n.GetRoundTrip(from, to)/2 + n.Conditions.Latency.Draw(n.world.Random)
+}
+
 func (n *Network) transmit(message Message) {
 	n.Counters.Sent++
 	n.world.MixIntoTraceHash(message.checksum ^ uint64(message.From)<<16 ^ uint64(message.To))
@@ -135,10 +151,10 @@ func (n *Network) transmit(message Message) {
 		n.Counters.Lost++
 	default:
 		n.traceMessage("message sent", message)
-		n.scheduleDelivery(message, outcome.extraDelay+n.Conditions.Latency.Draw(random))
+		n.scheduleDelivery(message, outcome.extraDelay+n.drawLatency(message.From, message.To))
 		if DrawBool(random, n.Conditions.DuplicationRate) {
 			n.Counters.Duplicated++
-			n.scheduleDelivery(message, n.Conditions.Latency.Draw(random))
+			n.scheduleDelivery(message, n.drawLatency(message.From, message.To))
 		}
 	}
 }

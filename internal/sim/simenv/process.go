@@ -88,7 +88,7 @@ func (p *Process) ProbeStream(to wire.NodeID, onOpen func()) {
 	}
 	p.machine.HandshakeCount++
 	p.world.machines[to].HandshakeCount++
-	p.RunAfter(2*handshakeRoundTripCount*network.Conditions.Latency.Draw(p.world.Random), onOpen)
+	p.RunAfter(2*handshakeRoundTripCount*network.drawLatency(from, to), onOpen)
 }
 
 // SetRoster implements env.Network.
