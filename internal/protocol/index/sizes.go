@@ -15,7 +15,7 @@ const (
 	// DefaultFreshValueSize is the largest value that a write stores in the log, and in recent.
 	DefaultFreshValueSize = 4 << 10
 	// DefaultFreshBudget is the size of the fresh values in recent above which the oldest move to the p-store.
-	DefaultFreshBudget = 120 << 10
+	DefaultFreshBudget = 240 << 10
 	// DefaultResultRetention keeps a result for 15 minutes from the time in its ID, even if every clock jumps ahead.
 	DefaultResultRetention = 19 * time.Minute
 )

@@ -15,11 +15,22 @@ import (
 const (
 	// maxValueOffloadSize bounds the bytes of the values of one value offload.
 	maxValueOffloadSize = 2 << 20
+	// Up to maxBundlingNodeCount nodes, half of the budget gives each holder several copies in one bundle.
+	maxBundlingNodeCount = 512
 	// valueOffloadSyncDelay is how long a holder may wait for a sync to share.
 	valueOffloadSyncDelay = time.Second
 	// valueOffloadIDLead is how far the ID of a value offload is ahead of the write ID floor. No clock affects it.
 	valueOffloadIDLead = time.Minute
 )
+
+// getRetainedFreshSize returns the size of the fresh values that a value offload leaves. In a larger cluster the copies
+// of one offload rarely share a holder, so a large one would only lengthen the leader's burst of messages.
+func (m *Maintainer) getRetainedFreshSize() int {
+	if len(m.directory.Catalog.Roster.Order) <= maxBundlingNodeCount {
+		return m.config.FreshBudget / 2
+	}
+	return m.config.FreshBudget * 5 / 6
+}
 
 // scheduleValueOffload moves the oldest fresh values to the p-store once they exceed their budget. A value that is
 // overwritten before its turn never gets there. See journal/fresh-values.md.
@@ -28,8 +39,7 @@ func (m *Maintainer) scheduleValueOffload(s *schedule, state *index.State) {
 		return
 	}
 	s.nextValueOffloadAt = math.MaxInt64
-	// A third of the default budget nearly fills one batch.
-	size := min(state.GetFreshSize()-m.config.FreshBudget*2/3, maxValueOffloadSize)
+	size := min(state.GetFreshSize()-m.getRetainedFreshSize(), maxValueOffloadSize)
 	shard, offload := state.Shard, &wire.ValueOffload{Records: state.GetOldestFreshRecords(size), CatalogVersion: m.getRosterVersion()}
 	binary.BigEndian.PutUint64(offload.ID[:], uint64(state.Metadata.WriteIDTime.Add(valueOffloadIDLead))<<16)
 	binary.BigEndian.PutUint64(offload.ID[8:], m.endpoint.Random.Uint64())

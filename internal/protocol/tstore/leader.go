@@ -37,6 +37,9 @@ type leader struct {
 	heartbeatAt     time.Duration
 	lastHeartbeatAt time.Duration
 	nextPollAt      time.Duration
+	// announceAt is when a heartbeat must announce the last commit, unless an append has done so. An earlier
+	// heartbeatAt serves only the periodic tasks, and the members that do not keep up.
+	announceAt time.Duration
 	// lastIndex is the end of the leader's log, synced or not.
 	lastIndex uint64
 	// terms holds the last terms that this process has led. It is replaced, never modified.
@@ -50,6 +53,10 @@ type memberProgress struct {
 	// clockOffset is the member's wall clock less the leader's monotonic clock. It is zero until measured.
 	clockOffset  time.Duration
 	isRecovering bool
+	// hasAnsweredHeartbeat means that the member has also reported its restart, if any, in this term.
+	hasAnsweredHeartbeat bool
+	// skipsHeartbeat drops the heartbeat of the running tick.
+	skipsHeartbeat bool
 	// needsAppendProbe allows one MsgApp without entries.
 	needsAppendProbe bool
 	// snapshotCount counts the snapshots since the member last accepted an append.
@@ -114,20 +121,36 @@ func (l *leader) sendHeartbeats() {
 	if l.hasUndecidedEntries() {
 		l.heartbeatAt = now + l.getActiveHeartbeatInterval()
 	}
+	if now < l.announceAt {
+		l.heartbeatAt = min(l.heartbeatAt, l.announceAt)
+		for member := range l.members {
+			progress := &l.members[member]
+			progress.skipsHeartbeat = progress.hasAnsweredHeartbeat && progress.acceptedIndex >= l.raft.commit && l.getSilence(member) < idleHeartbeatInterval/2
+		}
+	}
 	l.raft.callNode(func(node *raft.RawNode) { node.Tick() })
+}
+
+// takeHeartbeat reports whether to send a heartbeat to member. Appends and their responses replace it in a busy group.
+func (l *leader) takeHeartbeat(member int) bool {
+	isSkipped := l.members[member].skipsHeartbeat
+	l.members[member].skipsHeartbeat = false
+	return !isSkipped
 }
 
 // expectAppend lets the batch at appendAt announce the last commit instead of a heartbeat.
 func (l *leader) expectAppend(appendAt time.Duration) {
 	if !l.hasUndecidedEntries() {
-		l.heartbeatAt = max(l.heartbeatAt, min(appendAt+activeHeartbeatInterval, l.lastHeartbeatAt+idleHeartbeatInterval))
+		l.announceAt = appendAt + activeHeartbeatInterval
+		l.heartbeatAt = max(l.heartbeatAt, min(l.announceAt, l.lastHeartbeatAt+idleHeartbeatInterval))
 	}
 }
 
 // appendEntries proposes entries as one batch.
 func (l *leader) appendEntries(entries []*pb.Entry) {
 	l.lastIndex += uint64(len(entries))
-	l.heartbeatAt = min(l.endpoint.Clock.Now()+l.getActiveHeartbeatInterval(), l.lastHeartbeatAt+idleHeartbeatInterval)
+	l.announceAt = l.endpoint.Clock.Now() + l.getActiveHeartbeatInterval()
+	l.heartbeatAt = min(l.announceAt, l.lastHeartbeatAt+idleHeartbeatInterval)
 	l.pollPausedMembers()
 	l.raft.stepMessage(&pb.Message{Type: pb.MsgProp.Enum(), From: new(getRaftID(l.selfIndex)), Entries: entries})
 }
@@ -168,7 +191,9 @@ func (l *leader) recordResponse(member int, response *wire.RaftMessage) {
 	now, progress := l.endpoint.Clock.Now(), &l.members[member]
 	progress.heardAt, progress.isRecovering = now, false
 	progress.clockOffset = time.Duration(response.SentAt)*time.Millisecond - now
-	progress.needsAppendProbe = response.IsReject || pb.MessageType(response.Type) == pb.MsgHeartbeatResp
+	isHeartbeatResponse := pb.MessageType(response.Type) == pb.MsgHeartbeatResp
+	progress.hasAnsweredHeartbeat = progress.hasAnsweredHeartbeat || isHeartbeatResponse
+	progress.needsAppendProbe = response.IsReject || isHeartbeatResponse
 	if !progress.needsAppendProbe {
 		progress.snapshotCount = 0
 		if response.Term == l.raft.term {

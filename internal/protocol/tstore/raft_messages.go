@@ -12,7 +12,7 @@ import (
 func (g *group) sendRaftMessage(message *pb.Message) {
 	member, kind := int(message.GetTo()-1), message.GetType()
 	isEmptyAppend := kind == pb.MsgApp && len(message.GetEntries()) == 0
-	if g.isRetired || isEmptyAppend && !g.leader.takeAppendProbe(member) {
+	if g.isRetired || isEmptyAppend && !g.leader.takeAppendProbe(member) || kind == pb.MsgHeartbeat && !g.leader.takeHeartbeat(member) {
 		return
 	}
 	converted := &wire.RaftMessage{
