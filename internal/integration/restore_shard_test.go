@@ -91,10 +91,20 @@ func TestLostShardIsRestoredAlone(t *testing.T) {
 	start("%s", remove).requireExit(t, 1, "--accept-data-loss")
 	start("%s --accept-data-loss", remove).requireExit(t, 0, "Removed nodes")
 
+	// A node outside the lost group may have a newer state too.
+	silent := wire.NodeID(0)
+	for slices.Contains(status.Shards[shard].Members, silent) {
+		silent++
+	}
+	requireNoError(t, syscall.Kill(cluster.Nodes[silent].PID, syscall.SIGSTOP))
+	start("%s", restore).requireExit(t, 1, fmt.Sprint("--without-nodes ", silent))
+	start("backup restore %s --without-nodes %d", backupPath, silent).requireExit(t, 1, "needs --shard")
+
 	// An interrupted restore leaves the shard closed, and the same command completes it.
-	interrupted := start("%s --rate 1", restore)
+	interrupted := start("%s --rate 1 --without-nodes %d", restore, silent)
 	waitUntil(t, "the shard is restoring", func() bool { return strings.Contains(start("status").requireExit(t, 0, ""), "restoring") })
 	requireNoError(t, interrupted.command.Process.Kill())
+	requireNoError(t, syscall.Kill(cluster.Nodes[silent].PID, syscall.SIGCONT))
 	survivor, lastIndex := wire.NodeID(0), keyCount-1
 	for slices.Contains(lost, survivor) {
 		survivor++

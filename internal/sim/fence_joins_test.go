@@ -44,7 +44,7 @@ func (s resetScript) tryResetWithout(lost []wire.NodeID) (wire.Generation, error
 		operations.UpdateCatalog(api.CatalogUpdate{DeleteNodes: lost}, done)
 	})
 	s.require(err == nil, "UpdateCatalog: %v", err)
-	return s.reset(dataShard)
+	return s.reset(dataShard, s.ListNodes()...)
 }
 
 // The separated nodes miss the later joins. They renew their leases if they are half of their roster, and k is 1.

@@ -80,7 +80,7 @@ func TestOldGroupIsFencedBeforeTheShardOpens(t *testing.T) {
 			separated := slices.Concat(s.getMembers(), others)[:test.separatedCount]
 			endFault := startFenceFault(s.fixture, test.fault, separated)
 			s.updateCatalog(api.CatalogUpdate{DeleteNodes: separated[:test.removedCount]})
-			generation, err := s.reset(dataShard)
+			generation, err := s.reset(dataShard, separated...)
 			s.require(err == nil, "ResetShard: %v", err)
 			s.openShardAndWrite(generation, "new")
 			endFault()
@@ -144,7 +144,7 @@ func TestOldDiskOfAConfirmingNodeGivesTheOldGroupNoLease(t *testing.T) {
 			image := s.SaveDiskImage(confirmingNode)
 			s.separateNodes(separated)
 			s.updateCatalog(api.CatalogUpdate{DeleteNodes: separated[:3]})
-			generation, resetError := s.reset(dataShard)
+			generation, resetError := s.reset(dataShard, separated...)
 			if resetError == nil {
 				s.openShardAndWrite(generation, "new")
 				s.RestoreDiskImage(confirmingNode, image)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/api"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
@@ -84,10 +83,11 @@ func (s *earlierMemberScript) getRetainedGroup() wire.GroupAddress {
 	return s.callEarlierMember(&wire.SurvivorRequest{Group: wire.GroupAddress{Shard: dataShard}}).(*wire.SurvivorReply).Source.Group
 }
 
-func (s *earlierMemberScript) resetWithAllSurvivors() (wire.Generation, error) {
-	return callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
-		operations.ResetShard(api.ResetRequest{Shard: dataShard, BackupVersion: s.backupVersion, TokenHash: s.Genesis.Tokens[0].Hash, RequiresAllSurvivors: true}, done)
-	})
+func (s resetScript) requireResetAwaits(expected wire.NodeID) {
+	s.t.Helper()
+	_, err := s.reset(dataShard)
+	silent, isSilent := errors.AsType[*api.SilentSurvivorsError](err)
+	s.require(isSilent && slices.Equal(silent.Nodes, []wire.NodeID{expected}), "ResetShard returned %v, expected a refusal that names node %d", err, expected)
 }
 
 // restoreAndFindLoss returns an error if the shard has fallen back to the backup, which the restore must then report.
@@ -105,22 +105,83 @@ func TestResetKeepsTheStateOfAnEarlierMemberThatKnewTheLaterGroup(t *testing.T) 
 	s.rotateAndCrashLaterMembers()
 	s.announceLaterGroup()
 	s.removeNodes(s.laterMembers)
-	generation, err := s.resetWithAllSurvivors()
+	generation, err := s.reset(dataShard)
 	s.require(err == nil, "ResetShard: %v", err)
-	knownbug.ExpectFailure(t, "bug-reset-after-rotation-among-lost-nodes", s.restoreAndFindLoss(generation))
+	loss := s.restoreAndFindLoss(generation)
+	s.require(loss == nil, "%v", loss)
 }
 
 func TestResetKeepsTheStateOfASilentEarlierMember(t *testing.T) {
 	s := startRetainedStateScript(t)
 	s.Crash(s.earlierMember)
-	generation, err := s.resetWithAllSurvivors()
+	s.requireResetAwaits(s.earlierMember)
 	s.Restart(s.earlierMember)
-	if errors.Is(err, api.ErrSurvivorsSilent) {
-		s.RunFor(5 * time.Second)
-		generation, err = s.resetWithAllSurvivors()
-	}
+	s.RunFor(5 * time.Second)
+	generation, err := s.reset(dataShard)
 	s.require(err == nil, "ResetShard: %v", err)
-	knownbug.ExpectFailure(t, "bug-reset-after-rotation-among-lost-nodes", s.restoreAndFindLoss(generation))
+	loss := s.restoreAndFindLoss(generation)
+	s.require(loss == nil, "%v", loss)
+}
+
+// The remaining member has a state of the newest group that any running node knows. A silent node has a newer one.
+func TestResetKeepsTheStateOfASilentMemberOfAnUnknownGroup(t *testing.T) {
+	s := startEarlierMemberScript(t)
+	newMember, lost := s.laterMembers[len(s.laterMembers)-1], s.laterMembers[:len(s.laterMembers)-1]
+	s.separateNodes(s.laterMembers)
+	inside := s.resetScript
+	inside.via = newMember
+	inside.saveValue("key", []byte("newer"))
+	s.rotate(1)
+	s.RunFor(time.Second)
+	s.Crash(s.laterMembers...)
+	s.Heal()
+	s.removeNodes(lost)
+	s.requireResetAwaits(newMember)
+	s.Restart(newMember)
+	s.RunFor(5 * time.Second)
+	generation, err := s.reset(dataShard)
+	s.require(err == nil, "ResetShard: %v", err)
+	s.restoreKeys(generation, "key")
+	s.requireValue("key", []byte("newer"))
+}
+
+func TestWaiverDiscardsAStateOnlyIfItsNodeIsSilent(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSilent ", isSilent), func(t *testing.T) {
+			s := startRetainedStateScript(t)
+			if isSilent {
+				s.Crash(s.earlierMember)
+			}
+			generation, err := s.reset(dataShard, s.earlierMember)
+			s.require(err == nil, "ResetShard: %v", err)
+			if isSilent {
+				s.Restart(s.earlierMember)
+			}
+			loss := s.restoreAndFindLoss(generation)
+			s.require((loss != nil) == isSilent, "the loss is %v", loss)
+		})
+	}
+}
+
+// The later members still run and reach earlierMember, but the operator is removing them as lost.
+func TestDrainingMembersReleaseNoRetainedState(t *testing.T) {
+	s := startEarlierMemberScript(t)
+	s.rotateAndCrashLaterMembers()
+	s.drainNodes(s.laterMembers...)
+	dropMessages(s.fixture, func(message, *wire.ProbeRequest) bool { return true })
+	s.Restart(s.laterMembers...)
+	s.announceLaterGroup()
+	s.require(s.getRetainedGroup() != wire.GroupAddress{}, "node %d has no state", s.earlierMember)
+}
+
+func TestRetainedStateIsDeletedOnceALaterMemberAnswers(t *testing.T) {
+	s := startEarlierMemberScript(t)
+	s.rotateAndCrashLaterMembers()
+	s.announceLaterGroup()
+	s.require(s.getRetainedGroup() != wire.GroupAddress{}, "node %d has no state", s.earlierMember)
+	s.Restart(s.laterMembers[0])
+	s.RunFor(10 * time.Second)
+	s.require(s.getRetainedGroup() == wire.GroupAddress{}, "node %d still has the state of %+v", s.earlierMember, s.getRetainedGroup())
 }
 
 func TestRetainedStateServesNoClient(t *testing.T) {
@@ -155,7 +216,7 @@ func TestRetainedStateIsUsedUnlessTheBackupIsNewerAndIsThenDeleted(t *testing.T)
 			s.announceLaterGroup()
 			// A member of the reset group would report the state of that group instead.
 			s.drainNodes(s.earlierMember)
-			generation, err := s.resetWithAllSurvivors()
+			generation, err := s.reset(dataShard)
 			s.require(err == nil, "ResetShard: %v", err)
 			loss := s.restoreAndFindLoss(generation)
 			s.require((loss != nil) == isBackupNewer, "the loss is %v", loss)
@@ -189,7 +250,7 @@ func TestResetPrefersTheNewestRetainedState(t *testing.T) {
 	s.Restart(laggingMember)
 	s.RunFor(10 * time.Second)
 	s.announceLaterGroup()
-	generation, err := s.resetWithAllSurvivors()
+	generation, err := s.reset(dataShard)
 	s.require(err == nil, "ResetShard: %v", err)
 	s.restoreKeys(generation, "key")
 	s.requireValue("key", []byte("newer"))

@@ -249,11 +249,10 @@ func TestResetKeepsTheStateOfAGroupBeforeARotationAmongLostNodes(t *testing.T) {
 				if s.RunFor(5 * time.Second); !knowsRemoval {
 					s.updateCatalog(removal)
 				}
-				// A node that was never a member must not prevent the reset.
+				// A node that was never a member needs a waiver, but no removal.
 				s.Crash(others[1])
-				generation, err := callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
-					operations.ResetShard(api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, RequiresAllSurvivors: true}, done)
-				})
+				s.requireResetAwaits(others[1])
+				generation, err := s.reset(dataShard, others[1])
 				s.require(err == nil, "ResetShard: %v", err)
 				s.Restart(others[1])
 				s.restoreKeys(generation, "key")
@@ -271,10 +270,10 @@ func TestResetInstallsASourceWithTheDigestOfAnEarlierFormat(t *testing.T) {
 	lost := s.getMembers()[:4]
 	s.Crash(lost...)
 	s.updateCatalog(api.CatalogUpdate{DeleteNodes: lost})
-	replies := dropMessages(s.fixture, func(message, *wire.SurvivorReply) bool { return true })
+	replies := dropMessages(s.fixture, func(_ message, reply *wire.SurvivorReply) bool { return len(reply.Source.Nodes) > 0 })
 	var reset future[wire.Generation]
 	sim.StartCall(s.Cluster, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
-		operations.ResetShard(api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash, RequiresAllSurvivors: true}, done)
+		operations.ResetShard(api.ResetRequest{Shard: dataShard, TokenHash: s.Genesis.Tokens[0].Hash}, done)
 	}, reset.complete)
 	reply := s.waitForMessage("the survivor replies", replies)
 	reply.Body.(*wire.SurvivorReply).Source.Checkpoint.Digest -= formatVersionStep

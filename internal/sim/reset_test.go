@@ -27,9 +27,9 @@ type resetScript struct {
 	backupVersion wire.Version
 }
 
-func (s resetScript) reset(shard wire.ShardID) (wire.Generation, error) {
+func (s resetScript) reset(shard wire.ShardID, waivedNodes ...wire.NodeID) (wire.Generation, error) {
 	return callNode(s.fixture, s.via, func(operations api.Operations, done func(wire.Generation, error)) {
-		operations.ResetShard(api.ResetRequest{Shard: shard, MinGeneration: 7, BackupVersion: s.backupVersion, TokenHash: s.Genesis.Tokens[0].Hash}, done)
+		operations.ResetShard(api.ResetRequest{Shard: shard, MinGeneration: 7, BackupVersion: s.backupVersion, TokenHash: s.Genesis.Tokens[0].Hash, WaivedNodes: waivedNodes}, done)
 	})
 }
 

@@ -240,7 +240,7 @@ func TestResetWaitsForSilentMembersAndPrefersANewerBackup(t *testing.T) {
 	s.saveValue("key", []byte("old"))
 	members, survivor := s.getMembers(), s.getFollowers()[0]
 	s.Crash(survivor)
-	request := api.ResetRequest{Shard: dataShard, MinGeneration: 7, TokenHash: s.Genesis.Tokens[0].Hash, RequiresAllSurvivors: true}
+	request := api.ResetRequest{Shard: dataShard, MinGeneration: 7, TokenHash: s.Genesis.Tokens[0].Hash}
 	request.BackupVersion = s.saveValue("key", backupValue)
 	s.Crash(excludeNodes(members, survivor)...)
 	s.updateCatalog(api.CatalogUpdate{DeleteNodes: excludeNodes(members, survivor)})

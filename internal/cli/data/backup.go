@@ -15,6 +15,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/cli/backup"
 	"github.com/jorvik-press/shiftkv/internal/cli/bulk"
 	"github.com/jorvik-press/shiftkv/internal/cli/connection"
+	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -132,8 +133,9 @@ The whole file is verified before anything changes. A cluster with other data th
 run the command again. If every copy of an index page is lost, --overwrite also needs --accept-data-loss.
 
 With --shard and --accept-data-loss, it restores only a shard that has lost its majority permanently. Remove
-the lost nodes first, with "shiftkv node remove --lost-shard". The newest state of the remaining members is kept,
-and the backup fills in what is unreadable. Writes that only the lost nodes had are lost.`,
+the lost nodes first, with "shiftkv node remove --lost-shard". The newest state of the remaining nodes is kept,
+and the backup fills in what is unreadable. Writes that only the lost nodes had are lost.
+Any node can have that state, so every node must answer, be removed, or be listed in --without-nodes.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addImportFlags(command)
@@ -142,16 +144,24 @@ and the backup fills in what is unreadable. Writes that only the lost nodes had 
 	command.Flags().BoolVar(&options.DeleteExtraKeys, "delete-extra-keys", false, "like --overwrite, and delete the cluster's keys that the backup lacks")
 	shard := command.Flags().Uint16("shard", 0, "restore only this lost data `SHARD`; needs the administration API")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes since the backup may be lost, with --shard, in lost index pages, or in a salvaged backup")
+	waivedLists := command.Flags().StringArray("without-nodes", nil, "with --shard, do not wait for the nodes `IDS`, such as 0,5-7, and lose the writes that only they have")
 	command.MarkFlagsMutuallyExclusive("shard", "delete-extra-keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		hasShard := command.Flags().Changed("shard")
 		if hasShard && !*acceptsDataLoss {
 			return errors.New("--shard needs --accept-data-loss: the shard's writes since the backup may be lost")
 		}
+		waivedNodes, err := adminapi.ParseNodeIDs(*waivedLists)
+		if err != nil {
+			return err
+		}
+		if len(waivedNodes) > 0 && !hasShard {
+			return errors.New("--without-nodes needs --shard")
+		}
 		options.MayDropLostPages = *acceptsDataLoss
 		return flags.runWithCluster(command, func(ctx context.Context, cluster bulk.Cluster) error {
 			if hasShard {
-				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard), options.MayOverwrite)
+				return restoreShard(ctx, command, flags, cluster, arguments[0], wire.ShardID(*shard), options.MayOverwrite, waivedNodes)
 			}
 			totals, err := restoreBackup(ctx, command, flags, cluster, arguments[0], options)
 			if err != nil {

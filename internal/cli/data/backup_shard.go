@@ -17,7 +17,9 @@ import (
 )
 
 // restoreShard resets a lost shard, imports the keys that no member has kept from the backup at path, and then opens it to clients.
-func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, shard wire.ShardID, mayOverwrite bool) error {
+func restoreShard(
+	ctx context.Context, command *cobra.Command, flags *importFlags, cluster bulk.Cluster, path string, shard wire.ShardID, mayOverwrite bool, waivedNodes []wire.NodeID,
+) error {
 	sorter, err := flags.newSorter(cluster)
 	if err != nil {
 		return err
@@ -37,7 +39,7 @@ func restoreShard(ctx context.Context, command *cobra.Command, flags *importFlag
 		return fmt.Errorf("nothing was restored: %w; --overwrite accepts that", err)
 	}
 	restore := adminapi.ShardRestore{
-		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()),
+		Shard: shard, Generation: wire.Generation(summary.Generation + 1), AcceptsDataLoss: true, Time: wire.NewTimestamp(time.Now()), WaivedNodes: waivedNodes,
 	}
 	if summary.ClusterID == cluster.Sharding.ClusterID {
 		restore.BackupVersion, restore.BackupFinishedAt = wire.Version(summary.ShardVersions[int(shard)]), wire.NewTimestamp(summary.FinishedAt)
@@ -88,7 +90,7 @@ func describeShardRestore(totals backup.RestoreTotals) string {
 	if !totals.IsStateKept {
 		return describeImportTotals(totals.ImportTotals) + "No node that answered had a complete state as new as the backup, so the backup's values replace all later writes and deletions.\n"
 	}
-	return "Kept the newest committed state of the remaining members. The backup supplied only unreadable keys.\nWrites that only the lost nodes had are lost.\n"
+	return "Kept the newest committed state of the remaining nodes. The backup supplied only unreadable keys.\nWrites that only the lost nodes had are lost.\n"
 }
 
 func describeAffectedKeys(shard wire.ShardID, totals backup.RestoreTotals) string {

@@ -41,14 +41,14 @@ have an undecided write, and the exit code is then 2. Its restore needs --accept
 		if arguments[0] == "-" {
 			return errors.New("a backup cannot go to standard output, because it is written atomically; name a file")
 		}
-		ids, err := parseNodeIDs(arguments[1:])
+		ids, err := adminapi.ParseNodeIDs(arguments[1:])
 		if err != nil {
 			return err
 		}
 		if len(*survivorLists) == 0 {
 			return errors.New("--survivors must name every node that still has its disk, because a survivor's roster may lack later nodes; each node logs its ID at its start")
 		}
-		survivorIDs, err := parseNodeIDs(*survivorLists)
+		survivorIDs, err := adminapi.ParseNodeIDs(*survivorLists)
 		if err != nil {
 			return err
 		}
@@ -111,10 +111,10 @@ func checkSalvageRoster(roster []wire.Node, survivorIDs, lostIDs []wire.NodeID) 
 		unknownIDs = slices.DeleteFunc(unknownIDs, func(id wire.NodeID) bool { return id == node.ID })
 	}
 	if len(unknownIDs) > 0 {
-		return fmt.Errorf("the roster of the node of --admin-url lacks nodes %s: omit any that were removed; %s", formatNodeIDs(unknownIDs), adminapi.OutdatedRosterHint)
+		return fmt.Errorf("the roster of the node of --admin-url lacks nodes %s: omit any that were removed; %s", adminapi.FormatNodeIDs(unknownIDs), adminapi.OutdatedRosterHint)
 	}
 	if len(unnamedIDs) > 0 {
-		return fmt.Errorf("nodes %s of the roster are named neither as lost nor in --survivors", formatNodeIDs(unnamedIDs))
+		return fmt.Errorf("nodes %s of the roster are named neither as lost nor in --survivors", adminapi.FormatNodeIDs(unnamedIDs))
 	}
 	return nil
 }
@@ -131,7 +131,7 @@ func (s *session) checkLostNodes(ctx context.Context, genesis wire.Genesis, ids 
 		return slices.Contains(responders, node.ID) || slices.ContainsFunc(cluster.Nodes, func(health adminapi.NodeHealth) bool { return health.ID == node.ID && health.IsReachable })
 	})
 	if len(running) > 0 {
-		return fmt.Errorf("nodes %s are running, and may have the newest writes: do not name them as lost, and repair their peer links if those are down", formatNodeIDs(running))
+		return fmt.Errorf("nodes %s are running, and may have the newest writes: do not name them as lost, and repair their peer links if those are down", adminapi.FormatNodeIDs(running))
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func printExplanation(output io.Writer, key string, explanation adminapi.Explana
 	fmt.Fprintf(table, "Key:\t%s\nShard:\t%d\n", formatText(key), shard.Shard)
 	if shard.IsAvailable {
 		fmt.Fprintf(table, "Group:\tepoch %d, drawn at %s\nMembers:\t%s\nActive members:\t%s\n",
-			shard.Epoch, formatTime(shard.GroupDrawnAt), formatNodeIDs(shard.Members), formatNodeIDs(shard.ActiveMembers))
+			shard.Epoch, formatTime(shard.GroupDrawnAt), adminapi.FormatNodeIDs(shard.Members), adminapi.FormatNodeIDs(shard.ActiveMembers))
 	}
 	if shard.HasLeader {
 		fmt.Fprintf(table, "Leader:\t%d\n", shard.Leader)
@@ -49,10 +49,10 @@ func printExplanation(output io.Writer, key string, explanation adminapi.Explana
 	default:
 		record, value := "in the group", "inside the record"
 		if len(entry.PageHolders) > 0 {
-			record = "in a page on nodes " + formatNodeIDs(entry.PageHolders)
+			record = "in a page on nodes " + adminapi.FormatNodeIDs(entry.PageHolders)
 		}
 		if len(entry.ValueHolders) > 0 {
-			value = "on nodes " + formatNodeIDs(entry.ValueHolders)
+			value = "on nodes " + adminapi.FormatNodeIDs(entry.ValueHolders)
 		}
 		fmt.Fprintf(table, "Record:\tversion %d, %s\nValue:\t%d bytes, %s\nOldest placement:\t%s\n", entry.Version, record, entry.Size, value, formatTime(entry.PlacedAt))
 	}

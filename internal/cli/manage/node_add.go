@@ -140,7 +140,7 @@ func (s *session) waitUntilJoined(ctx context.Context, ids []wire.NodeID) error 
 		if leaving := selectIDs(roster, func(node adminapi.Node) bool {
 			return node.IsDraining && !node.IsJoining() && slices.Contains(ids, node.ID)
 		}); len(leaving) > 0 {
-			err = notMetError{fmt.Errorf("nodes %s will not join, because they are being removed", formatNodeIDs(leaving))}
+			err = notMetError{fmt.Errorf("nodes %s will not join, because they are being removed", adminapi.FormatNodeIDs(leaving))}
 		}
 		progress := fmt.Sprintf("%d of %d nodes have joined", len(ids)-len(pending), len(ids))
 		if len(pending) > 0 {
@@ -166,7 +166,7 @@ at the address of an old one takes over that ID at once: use this when a node ha
 	outputPath := addClusterFileFlag(command)
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) (err error) {
 		var request adminapi.AddNodesRequest
-		if request.Replaces, err = parseNodeIDs(arguments); err != nil {
+		if request.Replaces, err = adminapi.ParseNodeIDs(arguments); err != nil {
 			return err
 		}
 		if request.Nodes, err = loadRosterFiles(*paths); err != nil {

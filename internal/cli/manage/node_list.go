@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,43 +25,12 @@ const (
 	maxProbeRounds      = 64
 )
 
-// parseNodeIDs accepts IDs and inclusive ranges such as 3-7, also in comma-separated lists.
-func parseNodeIDs(arguments []string) (ids []wire.NodeID, _ error) {
-	for _, argument := range arguments {
-		for text := range strings.SplitSeq(argument, ",") {
-			firstText, lastText, isRange := strings.Cut(text, "-")
-			if !isRange {
-				lastText = firstText
-			}
-			first, firstErr := strconv.ParseUint(firstText, 10, 16)
-			last, lastErr := strconv.ParseUint(lastText, 10, 16)
-			if firstErr != nil || lastErr != nil || first > last {
-				return nil, fmt.Errorf(`invalid node ID %q: expected a number from "shiftkv node list", or a range such as 3-7`, text)
-			}
-			for id := first; id <= last; id++ {
-				ids = append(ids, wire.NodeID(id))
-			}
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids), nil
-}
-
-// formatNodeIDs returns a list that parseNodeIDs accepts, or a dash for an empty one.
-func formatNodeIDs(ids []wire.NodeID) string {
-	texts := make([]string, len(ids))
-	for index, id := range ids {
-		texts[index] = strconv.Itoa(int(id))
-	}
-	return cmp.Or(strings.Join(texts, ","), "-")
-}
-
-// summarizeNodeIDs is formatNodeIDs for at most maxSummarizedIDs of ids.
+// summarizeNodeIDs is adminapi.FormatNodeIDs for at most maxSummarizedIDs of ids.
 func summarizeNodeIDs(ids []wire.NodeID) string {
 	if len(ids) <= maxSummarizedIDs {
-		return formatNodeIDs(ids)
+		return adminapi.FormatNodeIDs(ids)
 	}
-	return fmt.Sprintf("%s and %d more", formatNodeIDs(ids[:maxSummarizedIDs]), len(ids)-maxSummarizedIDs)
+	return fmt.Sprintf("%s and %d more", adminapi.FormatNodeIDs(ids[:maxSummarizedIDs]), len(ids)-maxSummarizedIDs)
 }
 
 func selectIDs(roster adminapi.Roster, isSelected func(adminapi.Node) bool) (ids []wire.NodeID) {

@@ -36,7 +36,7 @@ undo it with --cancel.`,
 	lostShards := command.Flags().UintSlice("lost-shard", nil, "do not wait for these data `SHARDS` if they are unavailable, or for their copies if all draining nodes are down; restore them from a backup afterwards")
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that --lost-shard may lose the writes since the last backup")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		ids, err := parseNodeIDs(arguments)
+		ids, err := adminapi.ParseNodeIDs(arguments)
 		if err != nil {
 			return err
 		}
@@ -70,7 +70,7 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 	if err != nil {
 		return err
 	}
-	s.reportf("Draining nodes %s. Do not stop them yet.", formatNodeIDs(ids))
+	s.reportf("Draining nodes %s. Do not stop them yet.", adminapi.FormatNodeIDs(ids))
 	for round := 1; ; round++ {
 		if err = s.waitUntilDrained(ctx, settings); err == nil {
 			err = s.checkLostShards(ctx, selection)
@@ -79,7 +79,7 @@ func (s *session) removeNodes(ctx context.Context, ids []wire.NodeID) error {
 			err = sendRemoval(ctx, selection)
 		}
 		if err == nil {
-			s.reportf("Removed nodes %s. Stop them, and delete their keys and data.", formatNodeIDs(ids))
+			s.reportf("Removed nodes %s. Stop them, and delete their keys and data.", adminapi.FormatNodeIDs(ids))
 			return nil
 		}
 		if round == maxDrainRounds || !errors.Is(err, adminapi.ErrRefused) {

@@ -44,7 +44,7 @@ replaced, do so with the new token and without --new-token-file.`,
 	flags.StringSliceVar(&options.review.KeepTokens, "keep-token", nil, "confirm that the person does not have the tokens with these `IDS`")
 	keptNodes := flags.StringArray("keep-node", nil, "confirm that the person does not control the nodes with these `IDS`")
 	return setWaitingRunner(command, func(ctx context.Context, s *session, _ []string) (err error) {
-		options.review.KeepNodes, err = parseNodeIDs(*keptNodes)
+		options.review.KeepNodes, err = adminapi.ParseNodeIDs(*keptNodes)
 		if err := errors.Join(err, admin.CheckMaintenancePrefixes(options.relayout)); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ them as its only members in a second zone, the wait reserves the stop early, and
 	isWaiting := command.Flags().Bool("wait", false, "wait until the answer is yes")
 	duration := command.Flags().Duration("reserve", 0, fmt.Sprintf("time for which the stop is reserved (default %v with --wait, and otherwise 0)", defaultStopReservation))
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		ids, err := parseNodeIDs(arguments)
+		ids, err := adminapi.ParseNodeIDs(arguments)
 		if err != nil {
 			return err
 		}
@@ -51,9 +51,9 @@ them as its only members in a second zone, the wait reserves the stop early, and
 				return false, checkError.Error(), err
 			}
 			if *duration == 0 {
-				return true, fmt.Sprintf("it is safe to stop nodes %s now, but that is not reserved", formatNodeIDs(ids)), err
+				return true, fmt.Sprintf("it is safe to stop nodes %s now, but that is not reserved", adminapi.FormatNodeIDs(ids)), err
 			}
-			return true, fmt.Sprintf("it is safe to stop nodes %s within %v", formatNodeIDs(ids), *duration), err
+			return true, fmt.Sprintf("it is safe to stop nodes %s within %v", adminapi.FormatNodeIDs(ids), *duration), err
 		}
 		if *isWaiting {
 			return s.waitUntil(ctx, check)

@@ -59,8 +59,8 @@ func FuzzParseNodeIDs(f *testing.F) {
 	f.Add("7,3-5,4")
 	f.Add("65534-65535")
 	f.Fuzz(func(t *testing.T, text string) {
-		if ids, err := parseNodeIDs([]string{text}); err == nil {
-			if again, err := parseNodeIDs([]string{formatNodeIDs(ids)}); err != nil || !slices.Equal(ids, again) {
+		if ids, err := adminapi.ParseNodeIDs([]string{text}); err == nil {
+			if again, err := adminapi.ParseNodeIDs([]string{adminapi.FormatNodeIDs(ids)}); err != nil || !slices.Equal(ids, again) {
 				t.Fatalf("%v became %v, with error %v", ids, again, err)
 			}
 		}
@@ -68,7 +68,7 @@ func FuzzParseNodeIDs(f *testing.F) {
 }
 
 func TestSummaryTruncatesNoNodeID(t *testing.T) {
-	ids, err := parseNodeIDs([]string{"1000-1019"})
+	ids, err := adminapi.ParseNodeIDs([]string{"1000-1019"})
 	expected := "1000,1001,1002,1003,1004,1005,1006,1007,1008,1009 and 10 more"
 	if summary := summarizeNodeIDs(ids); err != nil || summary != expected {
 		t.Errorf("got %q and %v, expected %q", summary, err, expected)

@@ -26,7 +26,7 @@ The exit code is 2 if a node did not replace its key. It does so once it runs an
 		Args: cobra.ArbitraryArgs,
 	}
 	return setWaitingRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		ids, err := parseNodeIDs(arguments)
+		ids, err := adminapi.ParseNodeIDs(arguments)
 		if err == nil && len(ids) == 0 {
 			ids, err = s.listNodeIDs(ctx)
 		}
@@ -45,7 +45,7 @@ func checkKeysReplaced(pending []wire.NodeID) error {
 		return nil
 	}
 	return notMetError{fmt.Errorf(`%w of nodes %s. Start or unblock each, which then replaces its key, or remove it with "shiftkv node remove"`,
-		errOldKeys, formatNodeIDs(pending))}
+		errOldKeys, adminapi.FormatNodeIDs(pending))}
 }
 
 // listNodeIDs returns the IDs of the current roster.

@@ -29,7 +29,7 @@ func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, a
 		case verdict.ReservationErr != nil:
 			return false, verdict.ReservationErr.Error(), nil
 		case checkError == nil:
-			return true, "it is safe to replace nodes " + formatNodeIDs(ids), nil
+			return true, "it is safe to replace nodes " + adminapi.FormatNodeIDs(ids), nil
 		case verdict.IsWaivable && acceptsDataLoss:
 			return true, fmt.Sprintf("%v: restore a backup if keys stay unavailable", checkError), nil
 		}
@@ -42,6 +42,6 @@ func (s *session) waitUntilReplaceable(ctx context.Context, ids []wire.NodeID, a
 		if verdict.IsWaivable {
 			checkError = fmt.Errorf("%w. These nodes may have the last copies: bring them back, or pass --accept-data-loss if their disks are lost", checkError)
 		}
-		return false, "", notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", formatNodeIDs(ids), checkError)}
+		return false, "", notMetError{fmt.Errorf("it is not safe to replace nodes %s at their addresses now: %w", adminapi.FormatNodeIDs(ids), checkError)}
 	})
 }

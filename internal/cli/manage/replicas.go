@@ -31,7 +31,7 @@ it names a file that you must first create on one node.`,
 	}
 	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that writes that only these nodes have are lost")
 	return setRunner(command, func(ctx context.Context, s *session, arguments []string) error {
-		ids, err := parseNodeIDs(arguments)
+		ids, err := adminapi.ParseNodeIDs(arguments)
 		if err != nil {
 			return err
 		}
@@ -78,7 +78,7 @@ func (s *session) checkWaivedNodes(ctx context.Context, ids []wire.NodeID) error
 	})
 	if len(disconnected) > 0 {
 		return notMetError{fmt.Errorf("nodes %s are running, and may have the newest writes or the last copies, but their peers cannot reach them: repair their peer links, or stop them",
-			formatNodeIDs(disconnected))}
+			adminapi.FormatNodeIDs(disconnected))}
 	}
 	return err
 }
@@ -93,14 +93,14 @@ func (s *session) recoverWithoutNodes(ctx context.Context, ids []wire.NodeID) er
 		return err
 	}
 	if len(waived.IDs) == 0 {
-		return notMetError{fmt.Errorf(`no group is waiting for nodes %s: see "shiftkv status"`, formatNodeIDs(ids))}
+		return notMetError{fmt.Errorf(`no group is waiting for nodes %s: see "shiftkv status"`, adminapi.FormatNodeIDs(ids))}
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.settings.Timeout)
 	defer cancel()
 	return s.waitUntil(ctx, func() (bool, string, error) {
 		status, err := callAdmin(ctx, s, (*adminapi.Client).GetStatus)
 		if err != nil || status.UnavailableShardCount == 0 {
-			return true, "every shard is available; replace or remove nodes " + formatNodeIDs(waived.IDs) + " if they are down", err
+			return true, "every shard is available; replace or remove nodes " + adminapi.FormatNodeIDs(waived.IDs) + " if they are down", err
 		}
 		// A member that has only just restarted was not waiting yet.
 		if status.AwaitedNodesHint != "" || slices.ContainsFunc(ids, func(id wire.NodeID) bool { return slices.Contains(status.AwaitedNodes, id) }) {

@@ -63,7 +63,7 @@ func (s *session) prepareStop(ctx context.Context, ids []wire.NodeID, stopVersio
 		return err
 	}
 	preparation.nextStartAt = time.Now().Add(preparationDuration)
-	s.reportf("Rotating the groups, so that each gets another member in a second zone. Do not stop nodes %s yet.", formatNodeIDs(ids))
+	s.reportf("Rotating the groups, so that each gets another member in a second zone. Do not stop nodes %s yet.", adminapi.FormatNodeIDs(ids))
 	_, err := sendAction(ctx, s, adminapi.RequestMaintenance, adminapi.MaintenanceRequest{Rotate: true})
 	return err
 }

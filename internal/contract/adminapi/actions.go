@@ -166,6 +166,8 @@ type ShardRestore struct {
 	BackupVersion wire.Version `json:"backup_version,omitempty"`
 	// BackupFinishedAt is compared instead for a backup without version counters.
 	BackupFinishedAt wire.Timestamp `json:"backup_finished_at,omitempty"`
+	// WaivedNodes need not answer StartRestore, which then discards any newer state that they have.
+	WaivedNodes []wire.NodeID `json:"without_nodes,omitempty"`
 }
 
 // MaintenanceRequest asks for work ahead of the schedule, or pauses relocation.

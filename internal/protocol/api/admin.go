@@ -128,8 +128,8 @@ type ResetRequest struct {
 	BackupVersion wire.Version
 	// BackupFinishedAt, unless zero, is compared instead if BackupVersion is zero.
 	BackupFinishedAt wire.Timestamp
-	// RequiresAllSurvivors fails with ErrSurvivorsSilent unless every member in the roster answers.
-	RequiresAllSurvivors bool
+	// WaivedNodes may be silent, which discards any newer state on them. Any other silent node gives a SilentSurvivorsError.
+	WaivedNodes []wire.NodeID
 }
 
 // ShardStatus describes a shard.

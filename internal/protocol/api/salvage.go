@@ -10,6 +10,18 @@ import (
 // ErrSurvivorsSilent refuses a reset that could discard a newer state than it keeps.
 var ErrSurvivorsSilent = errors.New("nodes of the roster that may have the shard's newest state do not answer")
 
+// SilentSurvivorsError is ErrSurvivorsSilent with the nodes.
+type SilentSurvivorsError struct {
+	Nodes []wire.NodeID
+}
+
+func (e *SilentSurvivorsError) Error() string {
+	return fmt.Sprintf("%v: %v", ErrSurvivorsSilent, e.Nodes)
+}
+
+// Unwrap returns ErrSurvivorsSilent.
+func (e *SilentSurvivorsError) Unwrap() error { return ErrSurvivorsSilent }
+
 // ErrBackupOrderUnknown refuses a reset or a survivor scan that could prefer an older backup to a newer state.
 var ErrBackupOrderUnknown = errors.New("the backup has no shard_versions, and the survivors' state may be newer or older than it")
 

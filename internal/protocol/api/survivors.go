@@ -8,7 +8,7 @@ type SurvivorScanRequest struct {
 	ScanID uint64
 	Shard  wire.ShardID
 	Start  string
-	// LostNodes is sorted. Every other node of the roster must answer.
+	// LostNodes are not asked. Every other node of the roster must answer.
 	LostNodes []wire.NodeID
 	// BackupVersion and BackupFinishedAt are those of ResetRequest.
 	BackupVersion    wire.Version

@@ -11,11 +11,17 @@ func (c *Catalog) getFirstJoin(id wire.NodeID) (version wire.Version, hasJoined 
 	return record.Version, !exists || record.IsTombstone
 }
 
+// HasJoined reports whether the node id of the roster has ever joined. No other node has been a member of a group.
+func (c *Catalog) HasJoined(id wire.NodeID) bool {
+	_, hasJoined := c.getFirstJoin(id)
+	return hasJoined
+}
+
 // ListVoters returns the nodes that count in the quorums of leases and fences: those that have ever joined. It
 // returns none while the roster is from a cluster file that is newer than the catalog, which does not say who has.
 func (c *Catalog) ListVoters() (voters []wire.Node) {
 	for _, node := range c.Roster.Nodes {
-		if _, hasJoined := c.getFirstJoin(node.ID); hasJoined && c.Version >= c.laterVersion {
+		if c.HasJoined(node.ID) && c.Version >= c.laterVersion {
 			voters = append(voters, node)
 		}
 	}

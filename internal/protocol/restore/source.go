@@ -2,7 +2,6 @@ package restore
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -78,9 +77,12 @@ func isSuperseded(source *wire.ResetSource, backupVersion wire.Version, catalog 
 // that replaced all keys.
 func (r *Resetter) findSource(request api.ResetRequest, done func(*wire.ResetSource, error)) {
 	lost := r.directory.GetDescriptor(request.Shard)
-	r.store.FindSurvivors(request.Shard, func(survivors tstore.Survivors) {
+	r.store.FindSurvivors(request.Shard, nil, func(survivors tstore.Survivors) {
 		source, hasMajority := survivors.Source, r.hasMajorityInRoster(lost.GetNodes())
 		isInstallingSource := source != nil && isAwaitingSource(lost) && canInstallState(lost, source)
+		awaitedNodes := slices.DeleteFunc(survivors.SilentNodes, func(node wire.NodeID) bool {
+			return slices.Contains(request.WaivedNodes, node) || !r.directory.Catalog.HasJoined(node)
+		})
 		switch {
 		case r.directory.GetDescriptor(request.Shard).Group != lost.Group:
 			done(nil, errLaterGroup)
@@ -90,8 +92,8 @@ func (r *Resetter) findSource(request api.ResetRequest, done func(*wire.ResetSou
 		case hasMajority && isInstallingSource:
 			done(nil, api.ErrResetInProgress)
 		// A silent node may have that state, or a newer one than source.
-		case len(survivors.SilentNodes) > 0 && (hasMajority || request.RequiresAllSurvivors):
-			done(nil, fmt.Errorf("%w: %v", api.ErrSurvivorsSilent, survivors.SilentNodes))
+		case len(awaitedNodes) > 0:
+			done(nil, &api.SilentSurvivorsError{Nodes: awaitedNodes})
 		case isSuperseded(source, request.BackupVersion, r.directory.Catalog):
 			done(nil, nil)
 		// Without a BackupVersion, the comparison of times can prove only that the state is newer.

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -73,16 +72,9 @@ func (c *survivorCache) evictIdleStates() {
 	}
 }
 
-// fetchState passes done nil if no node has a state. It asks the whole roster, because the directory may be
-// outdated, and so that api.ErrSurvivorsSilent reveals no membership.
+// fetchState passes done nil if no node has a state.
 func (c *survivorCache) fetchState(request api.SurvivorScanRequest, done func(*survivorState, error)) {
-	var nodes []wire.NodeID
-	for _, node := range c.directory.Catalog.Roster.Nodes {
-		if _, isLost := slices.BinarySearch(request.LostNodes, node.ID); !isLost {
-			nodes = append(nodes, node.ID)
-		}
-	}
-	c.store.QuerySurvivors(request.Shard, nodes, func(survivors tstore.Survivors) {
+	c.store.FindSurvivors(request.Shard, request.LostNodes, func(survivors tstore.Survivors) {
 		source := survivors.Source
 		finishFetch := func(state *index.State) {
 			if state == nil || state.Applied.Index < source.Checkpoint.Position.Index {
@@ -96,7 +88,7 @@ func (c *survivorCache) fetchState(request api.SurvivorScanRequest, done func(*s
 		}
 		switch cached := c.findState(request); {
 		case len(survivors.SilentNodes) > 0:
-			done(nil, fmt.Errorf("%w: %v", api.ErrSurvivorsSilent, survivors.SilentNodes))
+			done(nil, &api.SilentSurvivorsError{Nodes: survivors.SilentNodes})
 		case source == nil:
 			done(nil, nil)
 		case cached != nil && cached.GetCheckpoint() == source.Checkpoint:

@@ -6,13 +6,15 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/jorvik-press/shiftkv/internal/protocol/placement"
+	"github.com/jorvik-press/shiftkv/internal/protocol/rpc"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
 const (
 	// announceInterval, times the group size, spreads the repeated announcements of the old members.
 	announceInterval = 100 * time.Millisecond
+	// confirmationInterval separates the requests of awaitLaterState.
+	confirmationInterval = time.Second
 	// lingerDuration keeps a deleted group in memory, so that non-voting replicas can fetch its last entries.
 	lingerDuration = 10 * time.Second
 )
@@ -34,6 +36,8 @@ type handover struct {
 	// seal is the position of this group's seal, once the successor's descriptor is known.
 	seal      wire.Position
 	isDeleted bool
+	// confirmation is the race of awaitLaterState.
+	confirmation *rpc.Race
 }
 
 // recordSeal takes the position that the descriptor of this group's successor names.
@@ -120,16 +124,25 @@ func (h *handover) mayHaveOnlyStateOutsideZone(later *wire.Descriptor) bool {
 	})
 }
 
-// isLosingMajority reports that less than a majority of the members of later will stay in the roster. A group that is cut
-// off can rotate among the nodes that the operator is removing as lost, so a reset may find no state but an earlier one.
-// Draining members count as removed, because later can arrive before the catalog that has their removal.
-func (h *handover) isLosingMajority(later *wire.Descriptor) bool {
-	roster := h.directory.Catalog.Roster
-	remaining := slices.DeleteFunc(later.GetNodes(), func(id wire.NodeID) bool {
-		node := roster.FindNode(id)
-		return roster.IsRemoved(id) || node != nil && node.IsDraining
-	})
-	return len(remaining) < placement.GetMajority(len(later.Members))
+// awaitLaterState calls done once a member of later that stays in the roster replies that it has that group's state.
+// A descriptor alone is no proof: a group that is cut off can rotate among nodes that are then lost, and a
+// reset would find no state but this one. Draining members do not count, because a drain precedes each removal.
+func (h *handover) awaitLaterState(later *wire.Descriptor, done func()) {
+	race := &rpc.Race{Class: wire.ClassBackground, Delay: confirmationInterval, Deadline: h.endpoint.Clock.Now() + confirmationInterval*time.Duration(len(later.Members))}
+	race.OnTimeout = func() { h.awaitLaterState(later, done) }
+	race.RunRound = func(round int) {
+		// The old members start at different indexes, which spreads their requests.
+		node := later.Members[(slices.Index(h.nodes, h.endpoint.Self)+round)%len(later.Members)].Node
+		race.Call(node, &wire.DiagnosisRequest{Group: later.Group}, func(body wire.Value) {
+			entry := h.directory.Catalog.Roster.FindNode(node)
+			if reply, isReply := body.(*wire.Diagnosis); isReply && reply.HasState && entry != nil && !entry.IsDraining {
+				race.Finish()
+				done()
+			}
+		})
+	}
+	h.confirmation = race
+	h.endpoint.StartRace(race)
 }
 
 // deleteLog deletes the log at once only if later descends from its state. Any other log may have the last copy of a lost
@@ -153,7 +166,7 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 	for _, g := range slices.Clone(s.groups) {
 		if g.address.Shard == address.Shard && g.address.Epoch < address.Epoch {
 			g.handleLaterDescriptor(descriptor)
-			s.deleteIfReleased(g, descriptor)
+			s.deleteIfReleased(g)
 		}
 	}
 	// The entries that the older groups have just applied may have led to a still later descriptor.
@@ -174,18 +187,24 @@ func (s *Store) handleDescriptor(descriptor *wire.Descriptor, source wire.NodeID
 	g.installer.startInstall(source)
 }
 
-// deleteIfReleased deletes the retired group g, unless later or a reset may need its state.
-func (s *Store) deleteIfReleased(g *group, later *wire.Descriptor) {
+// deleteIfReleased deletes the retired group g once neither the newest group nor a reset can need its state.
+func (s *Store) deleteIfReleased(g *group) {
+	later := s.directory.GetDescriptor(g.address.Shard)
+	g.handover.confirmation.Cancel()
 	if g.handover.isDeleted || g.handover.isStillNeeded(later) {
 		return
 	}
 	hasLaterState := slices.ContainsFunc(s.groups, func(other *group) bool {
 		return other.address.Shard == g.address.Shard && other.address.Epoch > g.address.Epoch && other.log.base != nil
 	})
-	mayBeResetSource := g.machine.hasState() && (g.handover.mayHaveOnlyStateOutsideZone(later) || g.handover.isLosingMajority(later))
-	if mayBeResetSource && !hasLaterState {
-		return
+	if hasLaterState || !g.machine.hasState() {
+		s.deleteGroup(g, later)
+	} else if !g.handover.mayHaveOnlyStateOutsideZone(later) {
+		g.handover.awaitLaterState(later, func() { s.deleteGroup(g, later) })
 	}
+}
+
+func (s *Store) deleteGroup(g *group, later *wire.Descriptor) {
 	g.handover.deleteLog(later)
 	s.endpoint.Clock.RunAfter(min(lingerDuration, s.directory.Catalog.Settings.EpochDuration), func() {
 		s.groups = slices.DeleteFunc(s.groups, func(other *group) bool { return other == g })

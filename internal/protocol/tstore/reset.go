@@ -49,40 +49,14 @@ func (s *Store) handleSurvivorRequest(caller rpc.Caller, request *wire.SurvivorR
 	caller.Reply(reply)
 }
 
-// FindSurvivors asks the nodes that can have the newest states of shard on their disks. It learns their descriptors too.
-// If they have none of those, it asks the whole roster, because no descriptor names the members of earlier groups. Those other nodes
-// never count as SilentNodes: a large cluster always has some that are down.
-func (s *Store) FindSurvivors(shard wire.ShardID, done func(Survivors)) {
-	descriptor := s.directory.GetDescriptor(shard)
-	nodes := descriptor.GetNodes()
-	if !descriptor.IsEstablished {
-		if nodes = append(nodes, descriptor.PredecessorNodes...); descriptor.Source != nil {
-			nodes = append(nodes, descriptor.Source.SurvivorNodes...)
-		}
+// FindSurvivors asks every node of the roster but excludedNodes for its newest state of shard, and learns their descriptors.
+// No smaller set is enough: lost members may have rotated to any node, and no descriptor names the members of earlier groups.
+func (s *Store) FindSurvivors(shard wire.ShardID, excludedNodes []wire.NodeID, done func(Survivors)) {
+	var nodes []wire.NodeID
+	for _, node := range s.directory.Catalog.Roster.Nodes {
+		nodes = append(nodes, node.ID)
 	}
-	slices.Sort(nodes)
-	nodes = slices.DeleteFunc(slices.Compact(nodes), s.directory.Catalog.Roster.IsRemoved)
-	s.QuerySurvivors(shard, nodes, func(survivors Survivors) {
-		// A state is the newest only if nodes has all remaining members of its group.
-		source := survivors.Source
-		if source != nil && (source.Group == descriptor.Group || source.Group == descriptor.Predecessor && !descriptor.IsEstablished) {
-			done(survivors)
-			return
-		}
-		var rosterNodes []wire.NodeID
-		for _, node := range s.directory.Catalog.Roster.Nodes {
-			rosterNodes = append(rosterNodes, node.ID)
-		}
-		s.QuerySurvivors(shard, rosterNodes, func(survivors Survivors) {
-			survivors.SilentNodes = slices.DeleteFunc(survivors.SilentNodes, func(node wire.NodeID) bool { return !slices.Contains(nodes, node) })
-			done(survivors)
-		})
-	})
-}
-
-// QuerySurvivors is FindSurvivors for the given nodes.
-func (s *Store) QuerySurvivors(shard wire.ShardID, nodes []wire.NodeID, done func(Survivors)) {
-	s.querySurvivors(nodes, &wire.SurvivorRequest{Group: s.directory.GetDescriptor(shard).Group}, done)
+	s.querySurvivors(excludeNodes(nodes, excludedNodes...), &wire.SurvivorRequest{Group: s.directory.GetDescriptor(shard).Group}, done)
 }
 
 func (s *Store) querySurvivors(nodes []wire.NodeID, request *wire.SurvivorRequest, done func(Survivors)) {
@@ -127,7 +101,6 @@ func selectResetSource(replies []*wire.SurvivorReply) (source *wire.ResetSource,
 	source.Nodes = nil
 	lastIndex := source.Checkpoint.Position.Index
 	for _, reply := range replies {
-		source.SurvivorNodes = append(source.SurvivorNodes, reply.Source.Nodes...)
 		if reply.Source.Group != source.Group {
 			continue
 		}

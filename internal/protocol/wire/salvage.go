@@ -38,7 +38,7 @@ type ResetSource struct {
 	Watermark  Epoch
 	// UndecidedCount counts the later log entries, which no surviving member knows to be committed.
 	UndecidedCount uint64
-	// SurvivorNodes have any state of the shard. A repeated reset asks them, in case Nodes are lost too.
+	// SurvivorNodes is set only in a stored descriptor of format 6 or earlier, and is not read.
 	SurvivorNodes []NodeID
 	// DrawnAt is that of Group, so the state has every earlier commit.
 	DrawnAt     Timestamp

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
@@ -84,15 +85,16 @@ func (s *Service) resetShard(
 	}
 	started, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(wire.Generation, error)) {
 		operations.ResetShard(api.ResetRequest{
-			Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash, RequiresAllSurvivors: true,
+			Shard: request.Shard, MinGeneration: wire.Generation(generation), TokenHash: actor.Hash, WaivedNodes: request.WaivedNodes,
 			BackupVersion: request.BackupVersion, BackupFinishedAt: request.BackupFinishedAt,
 		}, done)
 	})
-	switch {
+	switch silent, isSilent := errors.AsType[*api.SilentSurvivorsError](err); {
 	case errors.Is(err, api.ErrResetInProgress):
 		err = adminapi.ErrRefused.WithDetail("%v; repeat the command when the shard is restoring", err)
-	case errors.Is(err, api.ErrSurvivorsSilent):
-		err = adminapi.ErrRefused.WithDetail(`%v; start them, or remove them with "shiftkv node remove --lost-shard %d --accept-data-loss"`, err, request.Shard)
+	case isSilent:
+		err = adminapi.ErrRefused.WithDetail("%v; start them, or discard the writes that only they have with --without-nodes %s",
+			err, adminapi.FormatNodeIDs(slices.Concat(request.WaivedNodes, silent.Nodes)))
 	case errors.Is(err, api.ErrBackupOrderUnknown):
 		err = adminapi.ErrRefused.WithDetail(`%v; to keep that state, restore shard %d from an earlier backup, or from a file of "shiftkv backup salvage". `+
 			"Keep this backup, which may have writes that the state lacks", err, request.Shard)

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/entrycodec"
@@ -17,7 +16,7 @@ func (s *Service) ScanSurvivors(ctx context.Context, scan adminapi.SurvivorScan)
 		return adminapi.SurvivorPage{}, publicapi.ErrMalformedRequest.WithDetail("scan_id must not be 0, and shard must be from 1 to %d", s.Genesis.ShardCount)
 	}
 	request := api.SurvivorScanRequest{
-		ScanID: scan.ScanID, Shard: scan.Shard, Start: string(scan.Start), LostNodes: slices.Sorted(slices.Values(scan.LostNodes)),
+		ScanID: scan.ScanID, Shard: scan.Shard, Start: string(scan.Start), LostNodes: scan.LostNodes,
 		BackupVersion: scan.BackupVersion, BackupFinishedAt: scan.BackupFinishedAt,
 	}
 	result, err := api.Call(ctx, s.Backend, func(operations api.Operations, done func(api.SurvivorScanResult, error)) {
