@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -80,4 +81,36 @@ func TestWriteIsSavedDuringARotationOnSlowDisks(t *testing.T) {
 	err := writeDuring(func() {})
 	f.require(err == nil, "without a rotation, a write returned %v", err)
 	knownbug.ExpectFailure(t, "bug-rotation-exceeds-write-timeout", writeDuring(func() { f.startOneRotation() }))
+}
+
+// One node is down for 1 s in each 5 s, so the group always has a majority of running nodes.
+func TestGroupRotatesDuringRollingRestartsOnSlowDisks(t *testing.T) {
+	const syncLatency, restartInterval, downtime = 3 * time.Second, 5 * time.Second, time.Second
+	config := newConfig()
+	config.NodeCount, config.Tuning.GroupSize = 32, 17
+	rotatesDuring := func(hasRestarts bool) bool {
+		f := startFixture(t, config)
+		for _, node := range f.ListNodes() {
+			f.GetMachine(node).Disk.Conditions.SyncLatency = simenv.Latency{Min: syncLatency, Max: syncLatency + 100*time.Millisecond}
+		}
+		f.SetLayoutFrozen(false)
+		var warmedUpEpoch wire.Epoch
+		f.Schedule(time.Minute, func() { warmedUpEpoch = f.getEpoch() })
+		for _, node := range f.ListNodes() {
+			if hasRestarts {
+				f.Crash(node)
+				f.Schedule(downtime, func() { f.Restart(node) })
+			}
+			f.RunFor(restartInterval)
+		}
+		return f.getEpoch() > warmedUpEpoch
+	}
+	if !rotatesDuring(false) {
+		t.Fatal("without restarts, the group did not rotate")
+	}
+	var violation error
+	if !rotatesDuring(true) {
+		violation = errors.New("the group did not rotate in the last 100 s")
+	}
+	knownbug.ExpectFailure(t, "bug-restarts-on-slow-disks-stop-rotation", violation)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/contract/adminapi"
 	"github.com/jorvik-press/shiftkv/internal/contract/failover"
 	"github.com/jorvik-press/shiftkv/internal/contract/publicapi"
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 )
 
 const revokedTokenID = "0123456789abcdef"
@@ -249,4 +250,26 @@ func TestUntrustedCertificateEndsTheCallBeforeItsTimeout(t *testing.T) {
 	if !failover.IsMisconfiguration(err) || errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "--ca-file") {
 		t.Errorf("got %v, expected the hint of --ca-file", err)
 	}
+}
+
+func TestQuerySurvivesAProxyThatDropsOneRequestAndNoProbe(t *testing.T) {
+	t.Parallel()
+	var hasDropped atomic.Bool
+	settings := newTestSettings(new(failover.Resolver), startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		if isProbe := request.Header.Get("Authorization") == ""; !isProbe && hasDropped.CompareAndSwap(false, true) {
+			serveNothing(writer, request)
+		} else {
+			serveAsHealthyNode(writer, request)
+		}
+	}))
+	settings.Timeout = 10 * time.Second // The default of "shiftkv status".
+	getNodeStatus := func() error {
+		_, err := CallAdmin(t.Context(), settings, func(error) {}, (*adminapi.Client).GetNodeStatus)
+		return err
+	}
+	violation := getNodeStatus()
+	if err := getNodeStatus(); err != nil {
+		t.Fatalf("without a dropped request, the query returned %v", err)
+	}
+	knownbug.ExpectFailure(t, "bug-dropped-admin-request-waits", violation)
 }

@@ -1,9 +1,11 @@
 package index
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/jorvik-press/shiftkv/internal/knownbug"
 	"github.com/jorvik-press/shiftkv/internal/protocol/wire"
 )
 
@@ -114,4 +116,32 @@ func TestResolutionAfterARestoreFailsNoCurrentWriteOfAnotherToken(t *testing.T) 
 	if status := sendWrite(2, limit); status != wire.StatusApplied {
 		t.Errorf("the write of another token has status %d, expected %d", status, wire.StatusApplied)
 	}
+}
+
+func TestResolutionAtTheQuotaFailsNoOldWriteOfAnotherToken(t *testing.T) {
+	const limit = 64
+	now := wire.Timestamp(0).Add(DefaultResultRetention)
+	sendOldWriteAfter := func(hasResolution bool) wire.Status {
+		state := NewGenesisState(1, nil, 0, 0)
+		sendWrite := func(token wire.TokenTag, nonce byte, age time.Duration) wire.Status {
+			write := &wire.Write{ID: wire.WriteID{15: nonce}.WithTimestamp(now.Add(-age)), Record: wire.Record{Key: "a"}}
+			return applyCommand(state, &wire.Command{Body: write, Token: token, ResultLimit: limit}).Status
+		}
+		for nonce := range byte(limit) {
+			sendWrite(1, nonce, 0)
+		}
+		if hasResolution {
+			cancel := &wire.Cancel{ID: wire.WriteID{}.WithTimestamp(now.Add(-minCancelledIDAge)), Key: "a", IsIDOld: true}
+			applyCommand(state, &wire.Command{Body: cancel, Token: 1, ResultLimit: limit})
+		}
+		return sendWrite(2, limit, minCancelledIDAge+time.Minute)
+	}
+	if status := sendOldWriteAfter(false); status != wire.StatusApplied {
+		t.Fatalf("without a resolution, the write has status %d, expected %d", status, wire.StatusApplied)
+	}
+	var violation error
+	if status := sendOldWriteAfter(true); status != wire.StatusApplied {
+		violation = fmt.Errorf("the write of another token has status %d, expected %d", status, wire.StatusApplied)
+	}
+	knownbug.ExpectFailure(t, "bug-resolution-fails-other-tokens-writes", violation)
 }
