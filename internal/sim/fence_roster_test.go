@@ -12,10 +12,10 @@ import (
 	"github.com/jorvik-press/shiftkv/internal/sim"
 )
 
-func (s resetScript) removeNodesAndReset(nodes []wire.NodeID) wire.Generation {
+func (s resetScript) removeNodesAndReset(nodes []wire.NodeID, waivedNodes ...wire.NodeID) wire.Generation {
 	s.t.Helper()
 	s.updateCatalog(api.CatalogUpdate{DeleteNodes: nodes})
-	generation, err := s.reset(dataShard)
+	generation, err := s.reset(dataShard, waivedNodes...)
 	s.require(err == nil, "ResetShard: %v", err)
 	return generation
 }

@@ -108,7 +108,7 @@ func TestNearlyFullNodeKeepsUnconfirmedDeletionsAcrossARestart(t *testing.T) {
 				s.Crash(lostMembers...)
 				s.Heal()
 				s.RunFor(5 * time.Second)
-				generation := s.removeNodesAndReset(lostMembers)
+				generation := s.removeNodesAndReset(lostMembers, worker)
 				if outcome == "restart during a reset" {
 					// The worker stores the new descriptor, and gets no result that would discard its queue.
 					results := dropMessages(s.fixture, func(sent message, _ *wire.Result) bool { return sent.to == worker })

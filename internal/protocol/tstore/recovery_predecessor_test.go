@@ -15,10 +15,19 @@ func TestPredecessorStaysOnDiskUntilSuccessorIsEstablished(t *testing.T) {
 		expectedLogCount int
 	}{{false, 1}, {true, 0}} {
 		successor := &wire.Descriptor{
-			Group: wire.GroupAddress{Shard: scriptShard, Epoch: s.descriptor.Group.Epoch + 1}, Members: []wire.Member{{}},
+			Group: wire.GroupAddress{Shard: scriptShard, Epoch: s.descriptor.Group.Epoch + 1}, Members: s.descriptor.Members[2:3],
 			Predecessor: s.descriptor.Group, IsEstablished: step.isEstablished,
 		}
+		// The successor's only member has its state, and confirms that to whoever asks.
+		s.runOnMember(3, func(g *group) {
+			state := g.machine.state.Clone()
+			state.Epoch = successor.Group.Epoch
+			if g.directory.Learn(successor, 2); !step.isEstablished {
+				g.store.findGroup(successor.Group).installer.installState(state)
+			}
+		})
 		s.runOnMember(1, func(g *group) { g.directory.Learn(successor, 2) })
+		s.exchangeMessages(nodeList{1, 3}, kindOther)
 		if logs, err := loadLogs(s.getGroup(1).endpoint, nil); err != nil || len(logs) != step.expectedLogCount {
 			t.Fatalf("with IsEstablished = %t, the disk has %d logs and error %v, expected %d logs", step.isEstablished, len(logs), err, step.expectedLogCount)
 		}
