@@ -457,7 +457,11 @@ The tables give the state of every reported bug. An impossible fix has its argum
 | A flood that moves between key ranges exceeds the load ratio | open, in whole or in part | [moving-hot-range](bug-moving-hot-range.md) |
 | Reads waited for the syncs of undecided writes and seals | fixed, unless the leader is silent too | [slow-disks](slow-disks.md) |
 | Repeated recoveries prevented an election on slow disks | fixed | [repeated-recoveries-prevent-election](bug-repeated-recoveries-prevent-election.md) |
-| A reset fell back to the backup after a rotation among the lost nodes | open, in whole or in part | [reset-after-rotation-among-lost-nodes](bug-reset-after-rotation-among-lost-nodes.md) |
+| A reset fell back to the backup after a rotation among the lost nodes | fixed | [reset-after-rotation-among-lost-nodes](bug-reset-after-rotation-among-lost-nodes.md) |
 | A node's slow clock delayed every later restore of a shard | fixed | [slow-clock-records-lead](bug-slow-clock-records-lead.md) |
 | A node's fast clock let a write take effect twice across a reset | fixed | [fast-clock-hides-lead](bug-fast-clock-hides-lead.md) |
 | After the loss of a leader, reads of its last writes wait for slow syncs | open | [silent-leader-on-slow-disks](bug-silent-leader-on-slow-disks.md) |
+| An added node's old key is accepted until it runs | open | [added-node-has-old-key](bug-added-node-has-old-key.md) |
+| Restarts on slow disks stop the rotation | open | [restarts-on-slow-disks-stop-rotation](bug-restarts-on-slow-disks-stop-rotation.md) |
+| A resolution at a token's quota fails other tokens' old writes | open | [resolution-fails-other-tokens-writes](bug-resolution-fails-other-tokens-writes.md) |
+| A dropped administrative request waits for its timeout | open | [dropped-admin-request-waits](bug-dropped-admin-request-waits.md) |

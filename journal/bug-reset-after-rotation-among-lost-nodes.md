@@ -1,6 +1,6 @@
 # A reset fell back to the backup after a rotation among the lost nodes
 
-Fixed in part. **Found by** seed 3000000000012 of `TestLaterWritesWinOverNamedImportsAcrossResets` at bb91ece, as a stale read of the restore.
+Fixed, by the [redesign](#redesign) that replaced the first two fixes. **Found by** seed 3000000000012 of `TestLaterWritesWinOverNamedImportsAcrossResets` at bb91ece, as a stale read of the restore.
 
 **Symptom.** `backup restore --shard` lost every write since the backup, although a member of the lost group had kept running with those writes.
 
@@ -9,6 +9,8 @@ That group was established, so the fourth member deleted its state, although its
 
 **Wrong guesses.** The suspects were the new read barrier, the back-off without a majority, [undecided entries](bug-reset-discards-undecided-entries.md), and the test's model.
 The trace shows that the survivor had applied the write, and the scripted test fails at c3d337a too. The model is unchanged.
+
+The first fix considered these options.
 
 | Option | Verdict |
 |---|---|
@@ -25,13 +27,34 @@ Before, `TestSuccessorIsResetOnlyIfItCannotGetItsState` passed one case without 
 So one member with an old disk hid the newer state of another node, and a saved write was lost. `TestResetPrefersTheNewestRetainedState` covers that.
 The other tests that match `RetainedState` show that a kept state serves no client, yields to a newer backup, and is deleted after the next rotation or the reset.
 
-**Open.** In two cases, the shard still falls back to the backup. Both exceed the bounds of the guarantees, because a whole group is lost. The command reports the fallback, but only after the reset, which cannot be undone.
+## Redesign
 
-| Case | Why it is open | Expected failure |
-|---|---|---|
-| The earlier member learns of the later group before the drain, and deletes its state. | It cannot distinguish that from an ordinary rotation. Every node would have to keep its old states. | `TestResetKeepsTheStateOfAnEarlierMemberThatKnewTheLaterGroup` |
-| The earlier member is silent during the reset. | No descriptor names it, so the reset would have to wait for every node. | `TestResetKeepsTheStateOfASilentEarlierMember` |
+Those fixes left two expected failures, and a review found a third case.
 
-In the second case the output does not name the node. If another node has an older state, the reset keeps that one, and reports no fallback.
+| Case | Test |
+|---|---|
+| The earlier member learns of the later group before the drain, and deletes its state. | `TestResetKeepsTheStateOfAnEarlierMemberThatKnewTheLaterGroup` |
+| The earlier member is silent during the reset. | `TestResetKeepsTheStateOfASilentEarlierMember` |
+| A new member of a group that no running node knows is silent. The reset keeps an older state, and reports no fallback. | `TestResetKeepsTheStateOfASilentMemberOfAnUnknownGroup` |
 
-**Test.** `TestResetKeepsTheStateOfAGroupBeforeARotationAmongLostNodes`. With the fix, the seed at bb91ece keeps the survivor's state.
+Each fix had inferred from descriptors where a state must be. Two rules now ask instead.
+
+1. **A reset needs an answer from every node that has joined.** A lost majority can seal a successor of any nodes without a survivor's knowledge, so no smaller set is enough.
+   This is the rule of `backup salvage`, and both now share one query. The two-stage query and the list of survivors in the descriptor are no longer used.
+2. **An old member deletes its state only after a new member has replied that it has a later one.** Draining and removed members do not count. This replaces the count of the draining members.
+
+| Option | Verdict |
+|---|---|
+| Wait for all nodes only if the newest known group has no state | Misses the third case. |
+| Require the removal of every silent node | A large cluster always has one, and a removal moves its copies. So the refusal names the nodes, and `--without-nodes` waives them. |
+| Keep every old state until the node has a later one | Not built: each node would in time hold a state of every shard. |
+| Delete once the descriptor arrives from a new member | Not built: a member can know its descriptor without the state, and gossip may deliver it first. |
+
+**Wrong guess.** The first case had seemed impossible, because the earlier member could not distinguish it from an ordinary rotation. It can: in an ordinary one, the new members answer.
+
+**Cost.** One request and one reply for each old member and rotation, and one request a second while no new member answers. An operator must start or name each node that is down.
+
+**Limit.** If a whole group is lost after its predecessor's members have reached it, no node has a state, and the backup supplies the shard. A retained state also lacks the writes of the later groups.
+
+**Tests.** `TestResetKeepsTheNewestStateInRandomSchedules` lets a group rotate in a partition, loses most or all of it, and crashes nodes during the repeated reset.
+Of 120 seeds, 9 lose a write without rule 2, and 3 if only the known members must answer. `TestResetKeepsTheStateOfAGroupBeforeARotationAmongLostNodes` has the first schedule.
