@@ -59,8 +59,8 @@ func (g *group) sendRaftMessage(message *pb.Message) {
 // handleRaftMessage steps a peer's message, unless a rule of this package drops it. Raft tolerates the loss of any
 // message, so no drop can make it unsafe.
 func (g *group) handleRaftMessage(_ rpc.Caller, sender int, received *wire.RaftMessage) {
-	// Raft treats a message without a term as a local command, which no peer may give.
-	if isLocal := received.Term == 0 || sender == g.selfIndex; isLocal {
+	// Raft treats a message without a term as a local command, which no peer may give. It panics at a negative type.
+	if isLocal := received.Term == 0 || sender == g.selfIndex; isLocal || received.Type < 0 {
 		return
 	}
 	// Members whose states contradict each other ignore each other, so only a majority that agrees commits.
